@@ -88,7 +88,7 @@ class Counting:
             patched(planner, compile_query=self.compile),
             patched(job, Estimator=self.estimator),
             patched(scan, fuse_key=lambda plan: plan.table),
-            patched(fold, empty=self.empty, merge=self.merge, split=self.split),
+            patched(fold, empty=self.empty, merge=self.merge, split=self.split, join=self.join),
             patched(fold, finish=self.finish, finish_digests=self.finish_digests),
         ):
             yield
@@ -114,15 +114,20 @@ class Counting:
         return Run(ChunkSet.union(ChunkSet(), *(run.chunks for run in runs)), State(counted, rows))
 
     def split(self, _: object, __: Plan, run: Run, count: int) -> list[Run]:
-        counted, rows = run.state.counted, len(run.state) // count
+        counted, rows, self._partitions = run.state.counted, len(run.state) // count, count
         return [Run(run.chunks, State(counted, rows, (part,))) for part in range(count)]
+
+    def join(self, states: list[State]) -> State:
+        require(len({state.counted for state in states}) == 1, "parts of several runs were joined")
+        places = tuple(chain.from_iterable(state.partitions for state in states))
+        return State(states[0].counted, sum(map(len, states)), places)
 
     def finish(self, _: object, __: Plan, run: Run, *___: object) -> Answer:
         return Answer(Cells([run.state]), [], True)
 
     def finish_digests(self, _: object, __: Plan, parts: list[Reduced], *___: object) -> Answer:
-        places = [part.digest.partitions for part in parts]
-        require(places == [(p,) for p in range(len(parts))], "the partitions are {}", places)
+        places = [place for part in parts for place in part.digest.partitions]
+        require(places == list(range(self._partitions)), "the partitions are {}", places)
         return Answer(Cells([part.digest for part in parts]), [], True)
 
     def scan(self, plan: Plan, chunks: list[Chunk]) -> Run:
@@ -142,8 +147,9 @@ class Counting:
 
     def reduce(self, plan: Plan, runs: list[Run]) -> Partition:
         counted = tuple(chain.from_iterable(run.state.counted for run in runs))
-        places = tuple({place for run in runs for place in run.state.partitions})
-        return Partition(State(counted, 1, places), [])
+        places = {run.state.partitions for run in runs}
+        require(len(places) == 1, "different partitions were folded: {}", places)
+        return Partition(State(counted, 1, places.pop()), [])
 
     def verify(self, sql: str, manifest: Manifest) -> None:
         cells, listed = manifest.answer.cells, list(manifest.scanned)
@@ -161,7 +167,7 @@ class Guesser:
         self._query, self._table = query, table
         self._packs = synopsis.packs if synopsis else []
         self.pruned = table.everything[: query.pruned] if query.pruned else ChunkSet()
-        self.is_hopeless, self.groups = query.needs is None, 0
+        self.is_hopeless, self.is_wide = query.needs is None, False
         wanted = table.ids[query.pruned :]
         self._order = wanted[np.argsort(wanted * 7919 % 10007, kind="stable")]
         self._depth = 0

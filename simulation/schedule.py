@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.synopsis import Synopsis
-from foresum.planner import job
+from foresum.planner import job, reduction
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
 from simulation.faults import FAULTS
@@ -26,6 +26,8 @@ from simulation.world import World
 REAL_EVERY = 100
 """One seed in this many runs DuckDB."""
 PARTITIONS = 4
+FETCH_ROWS = (0, 2_000, 1_000_000)
+"""Taken in turn, so that partitions are reduced both alone and together."""
 DURATIONS = (0.05, 0.05, 0.3, 0.3, 1.0, 1.0, 1.0, 2.5, 2.5, 13.0)
 PATIENCE = 120.0
 """The seconds after the last fault within which every job must end."""
@@ -47,7 +49,11 @@ def play(seed: int, *, traced: bool = False) -> Outcome:
     machines = [Machine(f"w{n}", kind) for n, kind in enumerate(kinds)]
     load, queries = _workload(seed, chance, [machine.name for machine in machines])
     try:
-        with load.installed(), patched(job, partitions_for=lambda _: PARTITIONS):
+        with (
+            load.installed(),
+            patched(job, partitions_for=lambda _: PARTITIONS),
+            patched(reduction, FETCH_ROWS=FETCH_ROWS[seed % len(FETCH_ROWS)]),
+        ):
             cluster = Cluster(
                 world, load, machines, *chance.choice([(1, 1), (1, 2), (2, 1), (3, 1)])
             )

@@ -180,7 +180,8 @@ class Worker(Node):
                 while peer.is_alive and world.now < give_up and not self._reaches(peer):
                     yield 0.25
                 if run.worker in work.peers and self._reaches(peer) and run.id in peer.held:
-                    runs.append(peer.held[run.id][1][task.partition])
+                    parts = peer.held[run.id][1][task.partition : task.partition + task.span]
+                    runs.append(Run(parts[0].chunks, fold.join([part.state for part in parts])))
                 else:
                     lacking.append(run.id)
         if lacking:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+import pytest
 from msgspec.structs import replace
 
 from foresum.model.job import Request
@@ -70,6 +71,20 @@ def test_a_worker_lost_in_the_reduce_costs_a_rescan_and_not_the_answer():
 
     usual, hurt = run(WIDE), run(WIDE, kill_in_reduce)
     assert last(hurt).exact and last(hurt).elapsed > last(usual).elapsed
+
+
+@pytest.mark.parametrize(("groups", "reduces"), [(50_000, 0), (60_000, 16), (10**7, 64)])
+def test_the_less_state_the_workers_have_the_fewer_reduces_fetch_it(monkeypatch, groups, reduces):
+    def keep_job(cluster: Cluster) -> None:
+        cluster.world.run(0.2)
+        jobs.extend(cluster.world.nodes["c0.p0"].planner.jobs.values())
+
+    jobs = []
+    monkeypatch.setattr("foresum.planner.job.PLANNER_ROWS", 50_000)
+    monkeypatch.setattr("foresum.planner.reduction.FETCH_ROWS", 6_000)
+    query = Query(cpu=0.002, share=0.0, needs=None, rows=groups, groups=groups)
+    assert last(run(query, keep_job)).exact
+    assert len(jobs[0]._reduction.done) == reduces
 
 
 def test_a_loose_deadline_is_met_for_at_least_a_third_less():

@@ -35,6 +35,7 @@ class Rig:
         self.chunk_cpu, self.chunk_bytes, self.read_cpu = 0.025, 0, 0.004
         self.held_chunks = 0
         """For each chunk. At 0, runs are small."""
+        self.held_rows = 1
         self.fault: Callable[[Step], Exception | None] = lambda _: None
         self.sent: list[tuple[float, Outcome]] = []
         self.given: list[Instruction] = []
@@ -105,7 +106,7 @@ class Rig:
         if self.held_chunks:  # the most that fit in memory
             chunks = min(chunks, self.held_chunks)
             done = ChunkSet(chunk.id for chunk in step.chunks[:chunks])
-            products = [Held("id", "w", done, 1) for _ in products]
+            products = [Held("id", "w", done, self.held_rows) for _ in products]
         cpu = self.chunk_cpu * chunks * len(step.works)
         return Result(cpu, self.chunk_bytes * chunks, products, self.fault(step))
 

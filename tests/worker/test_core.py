@@ -305,3 +305,14 @@ def test_a_flood_of_reads_yields_both_early_slots_to_another_users_scan():
     rig.assign("mine", "early", scan(range(20)), user="bob")
     rig.run()
     assert rig.ended("mine") < 0.1 + 22 * rig.chunk_cpu
+
+
+@pytest.mark.parametrize(("rows", "cuts_first"), [(60_000, False), (2_000_000, True)])
+def test_rows_are_cut_before_grouping_only_once_a_run_has_outgrown_the_cache(rows, cuts_first):
+    rig = Rig()
+    rig.held_chunks, rig.held_rows = 1, rows
+    rig.assign("j", "sweep", scan(range(4)))
+    [work] = rig.steps[0].works
+    assert not work.cuts_first
+    rig.run(0.03)
+    assert work.cuts_first == cuts_first

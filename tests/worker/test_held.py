@@ -21,6 +21,8 @@ def test_a_partition_comes_back_from_memory_or_disk_until_its_job_ends(tmp_path,
     held.discard("another job")
     parts = held.fetch(FetchRuns([name, "unknown"], 2))
     assert parts == {name: PARTITIONS[2].state}
+    [both] = held.fetch(FetchRuns([name], 1, span=2)).values()
+    assert both["k0"].to_pylist() == [3, 4, 5, 6]
     held.discard("job")
     assert held.fetch(FetchRuns([name], 2)) == {}
     assert not list(tmp_path.glob("held/*"))
@@ -31,7 +33,7 @@ def test_a_truncated_run_is_missing_and_not_short(tmp_path):
     name = held.put("job", PARTITIONS)
     path = tmp_path / "held" / name
     path.write_bytes(path.read_bytes()[:-20])
-    assert held.fetch(FetchRuns([name], 2)) == {}
+    assert held.fetch(FetchRuns([name], 2)) == held.fetch(FetchRuns([name], 1, span=2)) == {}
 
 
 def test_a_large_partition_is_gathered_in_several_calls_and_kept_on_disk(tmp_path, monkeypatch):

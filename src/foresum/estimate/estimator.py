@@ -76,8 +76,8 @@ class Estimator:
         self.pruned = study.pruned
         self.is_hopeless = not study.can_be_ready
         """No snapshot can be ready before the exact one."""
-        self.groups = 0
-        """How many the last estimate met."""
+        self.is_wide = False
+        """The samples have more groups, and smaller ones, than any depth could estimate."""
         stored = synopsis if plan.outer is None else None
         self._reads = Reads("estimate", stored, self.pruned)
         self._probes = self._plan_probes(seed)
@@ -134,8 +134,8 @@ class Estimator:
             verdict, self.is_hopeless = verdict.in_part(), True
 
         basis = Basis(depths, self._probes.seed, self._probes.stride, self._listed, self._unseen)
-        self.groups, self._shortfall = len(tally.exact), verdict.shortfall
-        self._by_chunk = self.groups <= few_groups(study.terms, len(live))
+        self._shortfall = verdict.shortfall
+        self._by_chunk = len(tally.exact) <= few_groups(study.terms, len(live))
         is_over = verdict.answer.ready or self.is_hopeless
         deepen = not is_over and self._deepen(tally, verdict, live)
         sampled = ChunkSet().union(*depths.values())
@@ -183,7 +183,7 @@ class Estimator:
         listed, shortfall = self._shortlist(tally, verdict), verdict.shortfall / verdict.penalty
         step = next_step(tally, reads.rates, reads.depth, shortfall, listed)
         if step.is_wide:
-            self.is_hopeless = True
+            self.is_hopeless = self.is_wide = True
             return False
         is_deeper, reads.depth = step.depth > reads.depth, step.depth
         will_scan = step.shortfall > 1 or not is_deeper

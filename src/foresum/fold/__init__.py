@@ -4,7 +4,7 @@ raw scan → `runs` (state, as `limbs`) → `rollup` (totals) → `values` (grou
 """
 
 from foresum.fold.answer import answer_sql, finish, headline, order_sql, select_sql, typed_groups
-from foresum.fold.partition import finish_digests, finish_partition, scan_split, split
+from foresum.fold.partition import finish_digests, finish_partition, join, scan_split, split
 from foresum.fold.runs import empty, merge, run_of
 from foresum.fold.values import groups
 
@@ -16,6 +16,7 @@ __all__ = [
     "finish_partition",
     "groups",
     "headline",
+    "join",
     "merge",
     "order_sql",
     "run_of",

@@ -37,6 +37,7 @@ from foresum.fold.cutting import (
 )
 from foresum.fold.rollup import combine_totals, roll_up
 from foresum.fold.runs import state_of
+from foresum.fold.state import stack
 from foresum.fold.thinning import thin
 from foresum.fold.values import groups_of
 from foresum.model.codec import ChunkSet
@@ -55,6 +56,11 @@ def split(engine: Engine, plan: Plan, run: Run, partitions: int) -> list[Run]:
     """The run's partitions. Each is labelled with all of its chunks."""
     state, ends = arrange(engine, plan, run.state, partition_hash(plan), partitions)
     return [Run(run.chunks, state[start:end]) for start, end in pairwise(ends)]
+
+
+def join(states: list[pa.Table]) -> pa.Table:
+    """Several partitions of one run, as one."""
+    return states[0] if len(states) == 1 else stack(states).combine_chunks()
 
 
 def scan_split(

@@ -88,12 +88,14 @@ class Held(Struct, frozen=True, array_like=True):
 
 
 class Reduce(Struct, frozen=True, tag=True):
-    """Fold one key partition of runs that are disjoint and cover the table, and finish it."""
+    """Fold some key partitions of runs that are disjoint and cover the table, and finish them."""
 
     partition: int
     held: list[Held]
     inline: Run | None
-    """What the planner folded itself, with all its partitions."""
+    """The same partitions of what the planner folded itself."""
+    span: int = 1
+    """How many partitions, from `partition` on."""
 
 
 Task = Scan | Read | Probe | Reduce

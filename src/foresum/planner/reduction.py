@@ -2,11 +2,15 @@
 
 A partition is only ever reduced from runs that cover the whole table. So one that is finished
 stays good when a held run is lost, and only the others wait for the rescan.
+
+Every reducer fetches from every worker, so where the workers hold few rows each, neighbouring
+partitions are reduced together.
 """
 
 from dataclasses import dataclass
 from statistics import median
 
+from foresum import fold
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Failed, Held, Reduce, Reduced
 from foresum.planner.dispatch import Dispatcher
@@ -15,10 +19,20 @@ from foresum.planner.pool import NEARLY_IDLE, Machine
 
 ROW_SECONDS = 100e-9
 PATIENCE = 1.0
+FETCH_ROWS = 2_000
+"""A fetch costs about as much as folding so many rows."""
 
 
 def partitions_for(workers: int) -> int:
     return 64 if workers <= 64 else 128
+
+
+def _span_for(rows_each: float, partitions: int) -> int:
+    """A power of two. With no held rows, the state is all in the planner, and large."""
+    span = 1
+    while span < partitions and 0 < rows_each * span / partitions < FETCH_ROWS:
+        span *= 2
+    return span
 
 
 @dataclass
@@ -33,11 +47,13 @@ class Reduction:
         self._dispatcher = dispatcher
         self._durations: list[float] = []
         self._retry_at = 0.0
+        self._span = 0
+        """The partitions in each task, once that is chosen."""
         self.open: dict[int, Attempt] = {}
         self.done: dict[int, Reduced] = {}
 
     def is_done(self) -> bool:
-        return len(self.done) == self._dispatcher.partitions
+        return len(self.done) * self._span == self._dispatcher.partitions
 
     def advance(
         self, held: list[Held], inline: list[Run], machines: dict[str, Machine], now: float
@@ -45,18 +61,23 @@ class Reduction:
         """Send out each partition that lacks a timely attempt. Any `inline` is by partition."""
         if now < self._retry_at or not machines:
             return
+        rows, peers = sum(run.rows for run in held), {run.worker for run in held}
+        count = self._dispatcher.partitions
+        span = self._span = self._span or _span_for(rows / max(1, len(peers)), count)
         late = self._late(machines, now)
         running = {a.partition for a in self.open.values() if not a.is_covered}
-        todo = sorted(set(range(self._dispatcher.partitions)) - running - self.done.keys())
+        todo = sorted(set(range(0, count, span)) - running - self.done.keys())
         if not todo:
             return
-        cost = ROW_SECONDS * (1 + sum(run.rows for run in held)) / self._dispatcher.partitions
+        cost = ROW_SECONDS * (1 + rows) * span / count
         others = {name: m for name, m in machines.items() if name not in late} or machines
         dealt = deal(todo, lambda _: cost, others, lambda m: m.wait("sweep", now))
-        peers = {run.worker for run in held}
         for name, partitions in dealt.hands.items():
             for partition in partitions:
-                task = Reduce(partition, held, inline[partition] if inline else None)
+                own = [run.state for run in inline[partition : partition + span]]
+                task = Reduce(
+                    partition, held, Run(inline[0].chunks, fold.join(own)) if own else None, span
+                )
                 machines[name].book("sweep", cost / machines[name].speed, now)
                 number = self._dispatcher.assign(machines[name], "sweep", task, now, peers)
                 self.open[number] = Attempt(partition, now)
@@ -82,7 +103,7 @@ class Reduction:
 
     def _late(self, machines: dict[str, Machine], now: float) -> set[str]:
         """Mark the attempts that need cover, and return their machines."""
-        is_nearly_done = 2 * len(self.done) > self._dispatcher.partitions
+        is_nearly_done = 2 * len(self.done) * self._span > self._dispatcher.partitions
         limit = 2 * median(self._durations) + PATIENCE if is_nearly_done else None
         spare = sum(m.wait("sweep", now) <= NEARLY_IDLE for m in machines.values())
         late = set()

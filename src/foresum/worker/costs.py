@@ -29,8 +29,8 @@ def predict(machine: MachineClass, work: Work) -> float:
             stored = sum(chunk.size for chunk in chunks) / stride
             cpu = (stored + len(chunks) * OPENING_BYTES) * work.job.cpu_rate
             size = stored * SHARE_READ
-        case Reduce(held=held):
-            rows = sum(run.rows for run in held) / work.job.brief.partitions
+        case Reduce(held=held, span=span):
+            rows = sum(run.rows for run in held) * span / work.job.brief.partitions
             cpu, size = rows * STATE_ROW_CPU, 0.0
     return machine_seconds(machine, QUERY_CPU + cpu, size)
 
@@ -44,4 +44,5 @@ def learn(job: Job, chunks: list[Chunk], cpu: float, seconds: float, product: Pr
     size, weight = sum(map(bulk, chunks)), 0.5 if job.time_rate else 1.0
     job.cpu_rate += weight * (cpu / size - job.cpu_rate)
     job.time_rate += weight * (seconds / size - job.time_rate)
-    job.is_wide |= isinstance(product, Held)
+    if isinstance(product, Held):
+        job.held_rows = max(job.held_rows or 0, product.rows)

@@ -17,6 +17,7 @@ from uuid import uuid4
 import pyarrow as pa
 from msgspec import Struct
 
+from foresum import fold
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.snapshot import Run
 
@@ -24,13 +25,14 @@ REPLY_BYTES = 32 << 20
 
 
 class FetchRuns(Struct, frozen=True):
-    """A call to a peer. The reply has one partition of each run, by id, but for those it lacks.
+    """A call to a peer. The reply has these partitions of each run, by id, but for runs it lacks.
 
     It stops once it has `REPLY_BYTES`, and the caller asks again for the rest.
     """
 
     ids: list[str]
     partition: int
+    span: int = 1
 
 
 @dataclass(frozen=True)
@@ -78,10 +80,12 @@ class HeldRuns:
 
     def fetch(self, request: FetchRuns) -> dict[str, pa.Table]:
         parts, room = {}, REPLY_BYTES
+        wanted = range(request.partition, request.partition + request.span)
         for name in request.ids:
-            if room > 0 and (part := self._read(name, request.partition)) is not None:
-                parts[name] = part
-                room -= part.nbytes
+            found = [self._read(name, partition) for partition in wanted if room > 0]
+            if found and all(table is not None for table in found):
+                parts[name] = fold.join(found)
+                room -= parts[name].nbytes
         return parts
 
     def park(self, table: pa.Table) -> pa.Table:

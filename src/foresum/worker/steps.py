@@ -48,7 +48,7 @@ class Steps:
         plans, layout = [work.job.brief.plan for work in works], works[0].job.brief.layout
         columns = {name for plan in plans for name in plan.columns}
         size = sum(source.stored_bytes(layout, chunk, columns) for chunk in chunks)
-        if len(works) == 1 and works[0].goes_wide:
+        if len(works) == 1 and works[0].cuts_first:
             lookups, count = works[0].inputs.lookups, works[0].job.brief.partitions
             parts = fold.scan_split(engine, plans[0], layout, chunks, lookups, source, count)
             return [self._hold(works[0], parts)], size

@@ -67,12 +67,12 @@ class Transfers:
         # In one order, every reducer would call on the same peer at the same time.
         workers = random.sample(list(by_worker), len(by_worker))
         parts: dict[str, pa.Table] = {}
-        number, room = task.partition, GATHERED_BYTES
+        wanted, room = (task.partition, task.span), GATHERED_BYTES
 
         async def fetch(worker: str) -> None:
             nonlocal room
             ids = [run.id for run in by_worker[worker]]
-            while ids and (found := await self._fetch(worker, FetchRuns(ids, number), peers)):
+            while ids and (found := await self._fetch(worker, FetchRuns(ids, *wanted), peers)):
                 ids = [name for name in ids if name not in found]
                 while found:
                     name, part = found.popitem()

@@ -20,6 +20,8 @@ from foresum.model.tasks import Brief, Held, Lane, Outcome, Scan, Task
 from foresum.worker.throttle import Slot
 
 MOST_JOBS = 1024
+CACHED_GROUPS = 250_000
+"""DuckDB groups so many quicker than the rows can be listed and cut."""
 
 
 class Missing(Error):
@@ -47,11 +49,15 @@ class Job:
     cpu_rate: float = BYTE_SECONDS
     time_rate: float = 0.0
     """These two are the CPU and machine seconds that scanning takes for each unit of `bulk`."""
-    is_wide: bool = False
-    """Whether a run has been too large to send."""
+    held_rows: int | None = None
+    """Of its largest run that was too large to send, if there has been one."""
     need: float = 0.0
     """From its latest scan."""
     is_forgotten: bool = False
+
+    @property
+    def is_wide(self) -> bool:
+        return self.held_rows is not None
 
     @cached_property
     def kin(self) -> Hashable | None:
@@ -89,10 +95,12 @@ class Work:
         return isinstance(self.task, Scan)
 
     @property
-    def goes_wide(self) -> bool:
-        """Whether a scan's next run is known to be one that will be held."""
+    def cuts_first(self) -> bool:
+        """Whether a scan's next run should have so many groups that its rows are best cut first."""
         assert isinstance(self.task, Scan)
-        return (self.job.is_wide or not self.task.inline_rows) and self.run is None
+        rows = self.job.held_rows
+        is_vast = not self.task.inline_rows if rows is None else rows > CACHED_GROUPS
+        return is_vast and self.run is None
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,119 @@
+"""Rehearse a large run on one machine, with a process for each node.
+
+    local.py FOLDER DATA WORKERS STAGE...
+
+The workers are throttled, and link to the chunks in DATA that layout.py gives them. After each of
+drive.py's stages it prints what each kind of process used. The `faults` stage kills one worker in
+twenty and freezes a coordinator as the crowd peaks, and brings them back later. The same FOLDER
+reopens the same cluster.
+"""
+
+import os
+import random
+import signal
+import sys
+import threading
+import time
+from collections import defaultdict
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import drive
+import layout
+import numpy as np
+import psutil
+
+import foresum
+from foresum.model.machine import CLASSES
+
+WINDOW = 5
+WORKERS_A_PLANNER = 200
+OUTAGE = 20.0
+
+
+def link_chunks(folder, files, workers):
+    for file, pair in zip(files, layout.holders(workers, len(files)), strict=True):
+        for worker in pair:
+            link = folder / f"worker-{worker}" / "chunks" / file.name
+            link.parent.mkdir(parents=True, exist_ok=True)
+            with suppress(FileExistsError):
+                link.symlink_to(file)
+
+
+def processes_of(cluster):
+    for node in cluster.nodes[3:]:
+        yield node.machine.name, psutil.Process(node._session.leader)
+    for node in cluster.nodes[:3]:
+        for process in map(psutil.Process, node.pids):
+            is_planner = ".planners" in " ".join(process.cmdline())
+            yield (
+                "planner" if is_planner else "etcd" if "etcd" in process.name() else "front",
+                process,
+            )
+
+
+@contextmanager
+def metered(cluster, stage):
+    """Says each kind's CPU seconds, and its busiest process's share of a core in WINDOW seconds."""
+    (kinds, processes), done = zip(*processes_of(cluster), strict=True), threading.Event()
+    used, readings = [0.0] * len(kinds), []
+
+    def read():
+        for place, process in enumerate(processes):
+            with suppress(psutil.Error):
+                used[place] = sum(process.cpu_times()[:2])
+        readings.append([time.monotonic(), *used])
+
+    def watch():
+        while not done.wait(WINDOW):
+            read()
+
+    read()
+    (watcher := threading.Thread(target=watch, daemon=True)).start()
+    yield
+    done.set()
+    watcher.join()
+    read()
+    spans = np.diff(readings, axis=0)
+    peaks = (spans[:, 1:] / np.maximum(spans[:, :1], WINDOW)).max(axis=0)
+    cpu, peak = defaultdict(float), defaultdict(float)
+    for kind, seconds, share in zip(kinds, spans[:, 1:].sum(axis=0), peaks, strict=True):
+        cpu[kind], peak[kind] = round(cpu[kind] + seconds, 2), round(max(peak[kind], share), 2)
+    drive.say(stage, seconds=spans[:, 0].sum(), cpu=cpu, peak=peak, load=os.getloadavg()[0])
+
+
+def inject(cluster):
+    arrivals, workers = drive.CROWDS["faults"].arrivals(), cluster.nodes[3:]
+    victims = random.Random(1).sample(workers, max(1, round(len(workers) / 20)))
+    frozen = cluster.nodes[0].pids
+    time.sleep(arrivals[len(arrivals) // 2].at)
+    for pid in frozen:
+        os.kill(pid, signal.SIGSTOP)
+    for node in victims:
+        os.killpg(node._session.leader, signal.SIGKILL)
+    time.sleep(OUTAGE)
+    for pid in frozen:
+        os.kill(pid, signal.SIGCONT)
+    for node in victims:
+        node.start()
+
+
+def main(folder, data, workers, *stages):
+    folder, workers = Path(folder).absolute(), int(workers)
+    link_chunks(folder, sorted(Path(data).absolute().glob("*.parquet")), workers)
+    planners = max(2, workers // WORKERS_A_PLANNER)
+    with foresum.LocalCluster(folder, 3, 0, planners=planners) as cluster:
+        for worker in range(workers):
+            cluster.add_worker(CLASSES[layout.class_of(worker)])
+        cluster.wait()
+        os.environ["FORESUM_URL"] = cluster.url
+        for stage in stages:
+            faults = threading.Thread(target=inject if stage == "faults" else None, args=[cluster])
+            with metered(cluster, stage):
+                faults.start()
+                drive.main(folder, stage)
+                faults.join()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -23,6 +23,7 @@ from foresum.bench.traffic import Arrival, Traffic
 CROWDS = {
     "steady": Traffic(jobs=100, rate=0.5, wide_share=0.015, seed=11),
     "burst": Traffic(jobs=600, rate=None, wide_share=0, seed=12),
+    "pileup": Traffic(jobs=600, rate=None, wide_share=0, seed=12),
     "calm": Traffic(jobs=100, rate=2, wide_share=0, seed=13),
     "faults": Traffic(jobs=100, rate=2, wide_share=0, seed=13),
 }
@@ -43,6 +44,14 @@ def run(folder, stage, arrivals, **options):
     (folder / f"{stage}-{time.time():.0f}.jobs").write_text(json.dumps(jobs))
     for record in load.summarise(jobs):
         say(stage, **record)
+
+
+def crowd(stage):
+    """In the burst each analyst has one job. Elsewhere a few analysts have most of them."""
+    arrivals = CROWDS[stage].arrivals()
+    if stage == "burst":
+        return [arrival._replace(user=f"analyst-{n}") for n, arrival in enumerate(arrivals)]
+    return arrivals
 
 
 def singles(folder, stage, chosen, gap, **options):
@@ -97,7 +106,7 @@ def check(folder, truth):
 def main(folder, *stages):
     folder = Path(folder)
     if stages == ("queries",):
-        texts = {arrival.sql for crowd in CROWDS.values() for arrival in crowd.arrivals()}
+        texts = {arrival.sql for stage in CROWDS for arrival in crowd(stage)}
         texts |= {query.sql for query in SINGLES} | {FOLDED.format("count(*)", "price_micros")}
         return print(json.dumps(sorted(texts)))
     if stages[0] == "check":
@@ -113,7 +122,7 @@ def main(folder, *stages):
         }
         for stage in stages:
             if stage in CROWDS:
-                run(folder, stage, CROWDS[stage].arrivals())
+                run(folder, stage, crowd(stage))
             else:
                 actions[stage]()
     return None

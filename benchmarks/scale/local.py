@@ -83,7 +83,7 @@ def metered(cluster, stage):
 
 
 def inject(cluster):
-    arrivals, workers = drive.CROWDS["faults"].arrivals(), cluster.nodes[3:]
+    arrivals, workers = drive.crowd("faults"), cluster.nodes[3:]
     victims = random.Random(1).sample(workers, max(1, round(len(workers) / 20)))
     frozen = cluster.nodes[0].pids
     time.sleep(arrivals[len(arrivals) // 2].at)
@@ -91,7 +91,13 @@ def inject(cluster):
         os.kill(pid, signal.SIGSTOP)
     for node in victims:
         os.killpg(node._session.leader, signal.SIGKILL)
-    time.sleep(OUTAGE)
+    time.sleep(OUTAGE / 2)
+    with foresum.connect() as db:
+        reasons = [job.progress.message for job in db.jobs() if job.progress.state == "running"]
+    drive.say(
+        "faults", killed=len(victims), running=len(reasons), said=sorted(filter(None, reasons))[:3]
+    )
+    time.sleep(OUTAGE / 2)
     for pid in frozen:
         os.kill(pid, signal.SIGCONT)
     for node in victims:

@@ -8,6 +8,7 @@ any part fails, the process ends: what it held is in the ledger, and its jobs ar
 import asyncio
 import logging
 import signal
+from collections.abc import Mapping
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import uvloop
 
 from foresum.blobs import Blobs, Shelf
 from foresum.coordinator.backup import Backups
+from foresum.coordinator.catalog.entries import TABLES
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.folder import claim
 from foresum.coordinator.http.server import serve
@@ -28,7 +30,9 @@ from foresum.coordinator.retention import Retention
 from foresum.coordinator.workers import Workers
 from foresum.ledger import EtcdMember, Ledger, Mirror, SqliteLedger
 from foresum.model import control
+from foresum.model.codec import decode
 from foresum.model.config import Config
+from foresum.model.entry import Entry
 from foresum.model.errors import Error
 from foresum.model.machine import Hello
 from foresum.sql import table_names
@@ -59,6 +63,7 @@ class Coordinator:
         self.workers = Workers()
         self.catalog = Catalog(self.ledger, self.blobs, self.workers, config.limits)
         self.planners = Planners(config, self.member, folder / "spill")
+        self.mirror.listeners.append(self._preload_tables)
         self.pulse = Pulse(config, self.member, self.ledger, self.mirror, self.workers)
         self.ownership = Ownership(
             config, self.member, self.book, self.blobs, self.planners, self.pulse
@@ -99,6 +104,14 @@ class Coordinator:
     async def _pinned_synopses(self) -> set[str]:
         await self.mirror.sync()
         return {job.synopsis for job, _ in self.book.running.values() if job.synopsis}
+
+    def _preload_tables(self, changes: Mapping[str, object]) -> None:
+        if any(key.startswith(TABLES) for key in changes):
+            records = [r for key, r in self.mirror.records.items() if key.startswith(TABLES)]
+            entries = (decode(r.value, Entry) for r in sorted(records, key=lambda r: r.revision))
+            self.planners.preload(
+                [control.Preload(e.table, e.synopsis) for e in entries if e.table]
+            )
 
     def _handlers(self) -> Handlers:
         return {

@@ -21,6 +21,13 @@ class Attach(Struct, frozen=True):
     number: int
 
 
+class Preload(Struct, frozen=True):
+    """Fetch these blobs of a table now, so that its first job does not wait for them."""
+
+    table: str
+    synopsis: str | None
+
+
 class Start(Struct, frozen=True):
     """Compile and run a job. The call raises `QueryError` if its SQL is refused."""
 

@@ -9,6 +9,7 @@ import asyncio
 import gc
 import shutil
 import time
+from contextlib import suppress
 from math import inf
 from pathlib import Path
 from typing import Any
@@ -26,11 +27,13 @@ from foresum.model.control import (
     Describe,
     GetBlob,
     Load,
+    Preload,
     Publish,
     Start,
     Stop,
     Story,
 )
+from foresum.model.errors import Error
 from foresum.model.machine import Hello
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
@@ -39,7 +42,8 @@ from foresum.planner import Inputs, Planner, warm
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
 
-CACHED_BLOBS = 32
+CACHED_BLOBS, CACHED_SYNOPSES = 32, 6
+"""A synopsis takes about 3 KB a chunk."""
 PULSE = 0.1
 GIVE_UP = 10.0
 """The seconds past a worker's due report at which its link is closed."""
@@ -55,6 +59,7 @@ class PlannerProcess:
         self._links: dict[str, Link] = {}
         self._names: dict[Link, str] = {}
         self._blob = alru_cache(CACHED_BLOBS)(self._fetch)
+        self._synopsis = alru_cache(CACHED_SYNOPSES)(self._fetch)
         self._timer: asyncio.Handle | None = None
         self._timer_due = inf
         self._pulse = time.monotonic()
@@ -64,6 +69,7 @@ class PlannerProcess:
         from_workers: Handlers = {Hello: self._greet, Report: self._hear}
         server = await listen(member.planner_address(number), from_workers, server_tls)
         orders: Handlers = {
+            Preload: self._preload,
             Start: self._start,
             Stop: self._stop,
             Describe: self._describe,
@@ -118,10 +124,17 @@ class PlannerProcess:
             if report.outcomes:
                 self._wake(0.0)
 
+    async def _preload(self, _: Link, order: Preload) -> None:
+        with suppress(Error):  # the first job will try again
+            await self._load(order.table, order.synopsis)
+
+    async def _load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
+        listed = await self._blob(table, Table)
+        return listed, await self._synopsis(synopsis, Synopsis) if synopsis else None
+
     async def _start(self, _: Link, order: Start) -> None:
         job = order.job
-        table = await self._blob(job.table, Table)
-        synopsis = await self._blob(job.synopsis, Synopsis) if job.synopsis else None
+        table, synopsis = await self._load(job.table, job.synopsis)
         lookups = {name: await self._blob(blob, pa.Table) for name, blob in job.lookups.items()}
         age = max(time.time() - job.submitted, order.last.elapsed if order.last else 0.0)
         self._planner.start(Inputs(job, order.epoch, order.last, table, synopsis, lookups, age))

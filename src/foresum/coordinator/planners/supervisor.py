@@ -16,6 +16,7 @@ from weakref import WeakValueDictionary
 from msgspec import json
 
 from foresum.model.config import Config, Member
+from foresum.model.control import Preload
 from foresum.model.errors import Unavailable
 from foresum.system import child
 from foresum.wire import Link, Ping
@@ -25,6 +26,7 @@ TICK = 0.25
 STALLED = 1.0
 HUNG = 60.0
 STARTS, STARTS_A_USER = 8, 2
+PRELOADED = 4
 log = logging.getLogger(__name__)
 
 
@@ -50,6 +52,7 @@ class Planners:
         self.attached: dict[int, Planner] = {}
         self.all_attached = asyncio.Event()
         self._config, self._member, self._spill = config, member, spill
+        self._preloads: list[Preload] = []
 
     @property
     def answering(self) -> list[Planner]:
@@ -66,8 +69,17 @@ class Planners:
 
     def attach(self, link: Link, number: int) -> None:
         self.attached[number] = Planner(link)
+        for order in self._preloads:
+            link.send(order)
         if len(self.attached) == self._config.planners:
             self.all_attached.set()
+
+    def preload(self, newest_last: list[Preload]) -> None:
+        """Have every planner, now and after a restart, hold the tables that changed last."""
+        before, self._preloads = self._preloads, newest_last[-PRELOADED:]
+        for order in self._preloads:
+            for planner in self.attached.values() if order not in before else ():
+                planner.link.send(order)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as supervisors:

@@ -18,6 +18,8 @@ class Scripted(ThreadingHTTPServer):
     def __init__(self, script: Callable[[str], tuple[int, bytes] | None]) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
         self.script, self.calls, self.released = script, [], threading.Event()
+        self.health_checks = []
+        """Those that `calls` leaves out."""
         self.address = f"127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
 
@@ -25,7 +27,8 @@ class Scripted(ThreadingHTTPServer):
 class Handler(BaseHTTPRequestHandler):
     def answer(self) -> None:
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.server.calls.append((self.path, self.headers["Idempotency-Key"]))
+        record = self.server.health_checks if self.path == "/health" else self.server.calls
+        record.append((self.path, self.headers["Idempotency-Key"]))
         if (reply := self.server.script(self.path)) is None:
             self.server.released.wait()
             return

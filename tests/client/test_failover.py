@@ -1,3 +1,5 @@
+import threading
+
 import msgspec
 import pytest
 
@@ -22,8 +24,31 @@ def test_a_submit_that_one_coordinator_fails_goes_to_another_under_the_same_id(s
         for _ in range(4):
             db.submit("SELECT 1")
     assert len(bad.calls) == 1, "after one failure it is tried last"
+    assert len(bad.health_checks) <= 1
     assert bad.calls[0] in good.calls
     assert len({path for path, _ in good.calls}) == 4
+
+
+def test_a_submit_leaves_a_silent_coordinator_without_waiting_out_its_silence(
+    scripted, monkeypatch
+):
+    monkeypatch.setattr(transport, "SILENCE", 3600)
+    paused, good = scripted(lambda _: None), scripted(lambda _: JOB)
+    with connect(paused, good) as db:
+        assert [db.submit("SELECT 1").id for _ in range(2)] == ["j", "j"]
+    assert (len(paused.calls), len(good.calls)) == (1, 2)
+
+
+def test_a_slow_submit_is_not_repeated_while_its_coordinator_is_healthy(scripted):
+    def answer_after_a_check(path):
+        checked.set() if path == "/health" else checked.wait()
+        return JOB
+
+    checked = threading.Event()
+    servers = [scripted(answer_after_a_check) for _ in range(2)]
+    with connect(*servers) as db:
+        db.submit("SELECT 1")
+    assert sorted(len(server.calls) for server in servers) == [0, 1]
 
 
 def test_submits_are_spread_over_the_coordinators(scripted):

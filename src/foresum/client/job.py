@@ -42,7 +42,8 @@ class Job:
     @classmethod
     def submit(cls, store: Store, request: Request) -> Self:
         """The id is chosen here, so that however often the call is repeated it makes one job."""
-        reply = store.transport.call("PUT", route("jobs", secrets.token_hex(8)), request)
+        path = route("jobs", secrets.token_hex(8))
+        reply = store.transport.call("PUT", path, request, is_urgent=True)
         return cls(store, reply.json(JobInfo), reply.coordinator)
 
     def refresh(self) -> Progress:

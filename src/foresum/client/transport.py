@@ -14,13 +14,15 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import count
+from functools import partial
+from itertools import count, zip_longest
 from typing import NamedTuple, TypeVar
 from urllib.parse import quote, urlsplit
 
 import msgspec
 import urllib3
 
+from foresum.client.race import race
 from foresum.model.api import KEY_HEADER, PATIENCE, USER_HEADER, Failure
 from foresum.model.errors import Denied, Error, Unavailable, rebuild
 from foresum.wire.tls import is_loopback
@@ -108,22 +110,40 @@ class Transport:
         for pool in self._pools:
             pool.close()
 
-    def call(self, method: str, path: str, body: object = None, near: int | None = None) -> Reply:
-        """`body` goes as JSON unless it is bytes. The coordinator `near` is tried first."""
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        near: int | None = None,
+        *,
+        is_urgent: bool = False,
+    ) -> Reply:
+        """`body` goes as JSON unless it is bytes. The coordinator `near` is tried first.
+
+        An urgent call leaves a silent coordinator as soon as another is seen to answer.
+        """
         headers = {**self._headers, KEY_HEADER: uuid.uuid4().hex}
         if body is not None and not isinstance(body, bytes):
             body, headers["Content-Type"] = msgspec.json.encode(body), "application/json"
         silence, failing_since = SILENCE, None
-        for number, is_last in self._rounds(near):
+        for number, following in self._rounds(near):
+            ask = partial(self._ask, number, method, path, body, headers, silence)
             try:
-                while (data := self._ask(number, method, path, body, headers, silence)) is None:
+                if is_urgent and following is not None:
+                    data = race(ask, self._health(number), self._health(following))
+                else:
+                    data = ask()
+                while data is None:
                     failing_since = None
+                    data = ask()
                 return Reply(data, number)
             except Unavailable as error:
                 now = time.monotonic()
                 self._shunned_until[number] = now + SHUNNED
                 failing_since = failing_since or now
-                if is_last:
+                if following is None:
+                    is_urgent = False
                     self._check_patience(now - failing_since, error)
                     silence = min(max(SILENCE, now - failing_since), LONGEST_SILENCE)
                     time.sleep(random.uniform(0.05, 0.25))
@@ -136,15 +156,18 @@ class Transport:
             advice = "check the URL, and whether it should begin with https"
             raise Unavailable(f"no cluster is there ({advice}): {error}") from error
 
-    def _rounds(self, near: int | None) -> Iterator[tuple[int, bool]]:
-        """Each coordinator to try, and whether it ends a round."""
+    def _rounds(self, near: int | None) -> Iterator[tuple[int, int | None]]:
+        """Each coordinator to try, and the next one unless it ends a round."""
         size = len(self._pools)
         first = next(self._turns) if near is None else near
         while not self._closed:
             now = time.monotonic()
             order = [(first + step) % size for step in range(size)]
             order.sort(key=lambda number: max(self._shunned_until[number], now))
-            yield from ((number, number == order[-1]) for number in order)
+            yield from zip_longest(order, order[1:])
+
+    def _health(self, number: int) -> Callable[[], object]:
+        return partial(self._ask, number, "GET", "/health", None, {}, SILENCE)
 
     def _ask(
         self,

@@ -174,6 +174,7 @@ class Job:
             if fault := _fault(self.id, manifest) or _regression(earlier, later):
                 raise Error(f"snapshot {manifest.version} of job {self.id} is refused: {fault}")
             self._newest = later
+        self._store.paths(manifest, self._near)  # from a coordinator that has just answered
         return Snapshot(manifest, self._store)
 
     def why_stopped(self) -> JobStopped:

@@ -38,10 +38,10 @@ class Store:
         self._paths: dict[str, dict[int, str]] = {}
         self._lock = threading.Lock()
 
-    def paths(self, manifest: Manifest) -> dict[int, str]:
+    def paths(self, manifest: Manifest, near: int | None = None) -> dict[int, str]:
         """By chunk id. They are fetched once for each version of a table."""
         if (paths := self._paths.get(manifest.table)) is None:
-            reply = self.transport.call("GET", route("jobs", manifest.job, "chunks"))
+            reply = self.transport.call("GET", route("jobs", manifest.job, "chunks"), near=near)
             listed = reply.json(ChunkList)
             paths = dict(zip(listed.ids, listed.paths, strict=True))
             with self._lock:

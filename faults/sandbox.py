@@ -17,7 +17,7 @@ from pathlib import Path
 
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
 INSIDE = "FAULTS_SANDBOX"
-CLIENTS = "10.77.0.1"
+CLIENTS = "10.231.0.1"
 
 _rule_sets = itertools.count()
 
@@ -45,12 +45,12 @@ def enter() -> bool:
 
 
 def address(number: int) -> str:
-    return f"10.77.{number + 1}.2"
+    return f"10.231.{number + 1}.2"
 
 
 def add_host(name: str, number: int) -> list[str]:
     """Makes a host at `address(number)`. Returns the words that run a command on it."""
-    gateway, link = f"10.77.{number + 1}.1", f"to-{name}"
+    gateway, link = f"10.231.{number + 1}.1", f"to-{name}"
     command("ip", "netns", "add", name)
     command("ip", "link", "add", link, "type", "veth", "peer", "name", "eth0", "netns", name)
     command("ip", "address", "add", f"{gateway}/24", "dev", link)

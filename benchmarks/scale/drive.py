@@ -28,6 +28,7 @@ CROWDS = {
     "faults": Traffic(jobs=100, rate=2, wide_share=0, seed=13),
 }
 SINGLES = [query for query in queries() if query.kind != "wide"]
+BROAD = [query for query in SINGLES if query.kind == "broad"]
 WIDE = "SELECT user_id, count(*) AS n, sum(price_micros) AS spend FROM events GROUP BY 1"
 FOLDED = "SELECT user_id % 1009 AS k, {} AS n, sum({}) AS spend FROM events GROUP BY 1"
 """The wide answer is checked through these sums of it, and by its keys being distinct."""
@@ -38,7 +39,6 @@ def say(stage, **facts):
 
 
 def run(folder, stage, arrivals, **options):
-    say(stage)
     url = os.environ["FORESUM_URL"]
     jobs = load.run_load(url, arrivals, 6, **options)
     (folder / f"{stage}-{time.time():.0f}.jobs").write_text(json.dumps(jobs))
@@ -108,23 +108,26 @@ def main(folder, *stages):
     if stages == ("queries",):
         texts = {arrival.sql for stage in CROWDS for arrival in crowd(stage)}
         texts |= {query.sql for query in SINGLES} | {FOLDED.format("count(*)", "price_micros")}
-        return print(json.dumps(sorted(texts)))
+        first = [query.sql for query in BROAD]
+        return print(json.dumps(first + sorted(texts.difference(first))))
     if stages[0] == "check":
         return check(folder, Truth(stages[1]))
-    broad = [query for query in SINGLES if query.kind == "broad"]
     with foresum.connect() as db:
         actions = {
             "table": lambda: add_table(db, samples=True),
             "singles": lambda: singles(folder, "singles", SINGLES, 3.0),
-            "early": lambda: singles(folder, "early", broad * 10, 0.25, stop_when_ready=True),
+            "early": lambda: singles(folder, "early", BROAD * 10, 0.25, stop_when_ready=True),
+            "idle": lambda: time.sleep(20),
             "wide": lambda: wide(db, folder),
-            "cold": lambda: (add_table(db, samples=False), singles(folder, "cold", broad[:2], 6.0)),
+            "cold": lambda: (add_table(db, samples=False), singles(folder, "cold", BROAD[:2], 6.0)),
         }
         for stage in stages:
+            say(stage, event="begin")
             if stage in CROWDS:
                 run(folder, stage, crowd(stage))
             else:
                 actions[stage]()
+            say(stage, event="end")
     return None
 
 

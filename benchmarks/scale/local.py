@@ -22,6 +22,7 @@ import drive
 import layout
 import numpy as np
 import psutil
+import usage
 
 import foresum
 from foresum.model.machine import CLASSES
@@ -45,11 +46,7 @@ def processes_of(cluster):
         yield node.machine.name, psutil.Process(node._session.leader)
     for node in cluster.nodes[:3]:
         for process in map(psutil.Process, node.pids):
-            is_planner = ".planners" in " ".join(process.cmdline())
-            yield (
-                "planner" if is_planner else "etcd" if "etcd" in process.name() else "front",
-                process,
-            )
+            yield usage.role(process), process
 
 
 @contextmanager

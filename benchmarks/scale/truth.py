@@ -12,6 +12,7 @@ COUNT(DISTINCT) does not add, so those queries must filter on `clicked`, and suc
 import hashlib
 import json
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.request import urlretrieve
@@ -21,7 +22,7 @@ import pyarrow.parquet as pq
 import sqlglot
 from sqlglot import exp
 
-FILES = ("parts", "clicked", "schema")
+FILES = ("parts", "clicked", "schema", "costs")
 SMALL = ["region", "country", "device", "format", "won", "clicked", "is_fraud"]
 CUBES = [SMALL] + [
     ["region", "device", "format", key] for key in ("advertiser_id", "publisher_id", "latency_ms")
@@ -29,6 +30,8 @@ CUBES = [SMALL] + [
 KEPT = 30
 """Each machine keeps this many times the LIMIT."""
 PARTS = 4
+TIMED = 8
+"""So many of the first queries also run as they are, for the CPU seconds of a plain scan."""
 
 
 def answer_path(folder, sql):
@@ -109,7 +112,13 @@ def write_parts(queries, folder, files):
             db.execute(f"INSERT INTO parts {query.part_sql(number)}")
     clicked = """SELECT date_trunc('day', ts) AS ts, region, device, format, clicked, user_id,
         price_micros FROM events WHERE clicked"""
-    for name, sql in zip(FILES, ("FROM parts", clicked, "FROM events LIMIT 0"), strict=True):
+    db.execute("CREATE TABLE costs (query VARCHAR, seconds DOUBLE)")
+    for sql in queries[:TIMED]:
+        began = time.process_time()
+        db.sql(sql).fetchall()
+        db.execute("INSERT INTO costs VALUES (?, ?)", [sql, time.process_time() - began])
+    contents = ("FROM parts", clicked, "FROM events LIMIT 0", "FROM costs")
+    for name, sql in zip(FILES, contents, strict=True):
         db.sql(sql).write_parquet(str(folder / f"{name}.parquet"), compression="zstd")
 
 
@@ -137,6 +146,9 @@ def write_answers(queries, folder, urls):
     db.execute(f"""
         CREATE TABLE parts AS FROM read_parquet('{folder}/parts-*', filename = true) ORDER BY query;
         CREATE TABLE clicked AS FROM read_parquet('{folder}/clicked-*')""")
+    costs = f"SELECT query, sum(seconds) FROM read_parquet('{folder}/costs-*') GROUP BY 1"
+    for sql, seconds in db.sql(costs).fetchall():
+        print(f"{seconds:.1f} CPU seconds: {' '.join(sql.split())[:60]}")
     for number, sql in enumerate(queries):
         query = Query(sql)
         rows = "clicked" if query.is_distinct else f"read_parquet('{folder}/schema-0')"

@@ -1,17 +1,70 @@
-"""Print, every two seconds, the CPU seconds that each process under a node has used so far.
+"""The CPU time that a large run's processes use.
 
-usage.py PID
+usage.py log PID              print, every two seconds, the seconds so far of each process of a node
+usage.py report LOG URL...    given drive.py's output and each node's log, say what each stage used
+
+Each URL is written KIND=URL, where KIND is `coordinator` or the worker's class.
 """
 
+import json
 import sys
 import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import pairwise
+from pathlib import Path
+from urllib.request import urlopen
 
+import numpy as np
 import psutil
 
-node = psutil.Process(int(sys.argv[1]))
-while node.is_running():
-    with suppress(psutil.Error):
-        used = [sum(p.cpu_times()[:2]) for p in (node, *node.children(recursive=True))]
-        print(f"{time.time():.1f}", *(f"{seconds:.2f}" for seconds in used), flush=True)
-    time.sleep(2 - time.time() % 2)
+WINDOW = 6
+
+
+def role(process):
+    is_planner = ".planners" in " ".join(process.cmdline())
+    return "planner" if is_planner else "etcd" if "etcd" in process.name() else "main"
+
+
+def log(pid):
+    node = psutil.Process(int(pid))
+    while node.is_running():
+        with suppress(psutil.Error):
+            for process in (node, *node.children(recursive=True)):
+                seconds = sum(process.cpu_times()[:2])
+                print(f"{time.time():.1f} {role(process)} {process.pid} {seconds:.2f}", flush=True)
+        time.sleep(2 - time.time() % 2)
+
+
+def fetch(source):
+    """Each process's kind, times and readings."""
+    kind, url = source.split("=", 1)
+    processes = defaultdict(list)
+    with suppress(OSError), urlopen(url, timeout=20) as reply:
+        for at, name, pid, seconds in map(str.split, reply.read().decode().splitlines()):
+            processes[kind if name == "main" else name, pid].append((float(at), float(seconds)))
+    return [(name, *np.transpose(readings)) for (name, _), readings in processes.items()]
+
+
+def report(path, *sources):
+    """Each kind's CPU seconds, and its busiest process's share of a core in WINDOW seconds."""
+    with ThreadPoolExecutor(32) as threads:
+        processes = [process for node in threads.map(fetch, sources) for process in node]
+    said = [json.loads(line) for line in Path(path).read_text().splitlines() if line[:1] == "{"]
+    for first, last in pairwise(line for line in said if "event" in line):
+        if first["event"] == "begin":
+            edges = [*np.arange(first["clock"], last["clock"], WINDOW), last["clock"]]
+            cpu, peak = defaultdict(float), defaultdict(float)
+            for kind, times, readings in processes:
+                used = np.diff(np.interp(edges, times, readings))
+                cpu[kind] = round(cpu[kind] + float(used.sum()), 1)
+                peak[kind] = round(max(peak[kind], float(used.max()) / WINDOW), 2)
+            seconds = round(edges[-1] - edges[0], 1)
+            print(
+                json.dumps({"stage": first["stage"], "seconds": seconds, "cpu": cpu, "peak": peak})
+            )
+
+
+if __name__ == "__main__":
+    {"log": log, "report": report}[sys.argv[1]](*sys.argv[2:])

@@ -41,6 +41,11 @@ class Chunk(Struct, frozen=True, array_like=True):
     """Its place in `Layout.shapes`."""
 
 
+def bulk(chunk: Chunk) -> int:
+    """What a scan's time is taken to be proportional to."""
+    return chunk.size + OPENING_BYTES
+
+
 class Dialect(Struct, frozen=True, array_like=True):
     """How a text file is written. All but the first field are for CSV."""
 

@@ -1,7 +1,7 @@
 """Jobs as state machines. Time is passed in and messages are passed out, so they run anywhere."""
 
 from foresum.planner.dispatch import Outlet
-from foresum.planner.job import Inputs
+from foresum.planner.inputs import Inputs
 from foresum.planner.planner import Planner
 from foresum.planner.warming import warm
 

@@ -3,36 +3,28 @@
 A job first reads samples, going deeper while that pays. If that does not make it ready, its
 top-ranked chunks are scanned in the early lane, and it looks again and re-ranks as they arrive.
 Once it is ready, or if the sweep would make it so as soon, the rest goes to the sweep.
-
-A look freezes the folded run, has the samples read for all other chunks, and only then estimates,
-so an answer always rests on one exact set of scanned chunks.
 """
 
 import zlib
-from collections.abc import Callable
-from dataclasses import dataclass
 from math import inf
 from typing import Literal
 
-import pyarrow as pa
 from pyroaring import AbstractBitMap
 
 from foresum import fold
-from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, Ranking
 from foresum.model.codec import ChunkSet
 from foresum.model.control import Conclude
 from foresum.model.errors import Error, QueryError
-from foresum.model.job import Job
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Manifest, Run
-from foresum.model.synopsis import Synopsis
-from foresum.model.table import Table
 from foresum.model.tasks import Brief, Failed, Measured, Probe, Read, Reduced, Released, Scanned
 from foresum.planner import sweep
 from foresum.planner.budget import Budget
-from foresum.planner.dispatch import Dispatcher, Outlet
-from foresum.planner.pool import Machine, Pool
+from foresum.planner.dispatch import Dispatcher
+from foresum.planner.inputs import Inputs, Shared
+from foresum.planner.looks import Looks
+from foresum.planner.pool import Machine
 from foresum.planner.publisher import Publisher
 from foresum.planner.readings import Readings
 from foresum.planner.reduction import Reduction, partitions_for
@@ -52,43 +44,8 @@ PATROL_REST = 50
 """The least time between patrols, as a multiple of what the last one took."""
 HEAD_START = 0.15
 BUG_PATIENCE = 2 * REST
-LOOK_GAP, LONGEST_LOOK_GAP = 0.05, 1.0
-"""The least time between looks, as a share of the job's age. A wrong clock can make that huge."""
-REREAD_GAP = 1.0
-"""A look that must read the samples again waits up to this long for the chunks it needs."""
 
 Phase = Literal["sampling", "ranked", "queued", "sweeping", "over"]
-
-
-@dataclass(frozen=True)
-class Inputs:
-    """A job, and what its blob ids stand for."""
-
-    job: Job
-    epoch: int
-    last: Manifest | None
-    table: Table
-    synopsis: Synopsis | None
-    lookups: dict[str, pa.Table]
-    age: float
-    """The seconds since it was submitted."""
-
-    @property
-    def key(self) -> str:
-        return f"{self.job.id}/{self.epoch}"
-
-
-@dataclass(frozen=True)
-class Shared:
-    """What the jobs of one planner have in common."""
-
-    engine: Engine
-    pool: Pool
-    homes: sweep.Homes
-    outlet: Outlet
-    clock: Callable[[], float]
-    crowd: Callable[[], int]
-    """How many they are."""
 
 
 class RunningJob:
@@ -111,11 +68,8 @@ class RunningJob:
         self._wanted = table.everything - self.estimator.pruned
         self._budget = Budget(job.request, self.born, last.cost if last else 0.0, self.scans)
         self._sprint = Sprint(self.scans, self._budget, job.user, len(table.chunks))
-        self._frozen: Run | None = None
-        self._looked_at: int | None = None
-        """How many chunks the last look had."""
-        self._look_began = self._next_look = self._next_patrol = self._next_deal = 0.0
-        self._must_reread = False
+        self._looks = Looks(self.tally, self.born)
+        self._next_patrol = self._next_deal = 0.0
         self._note = ""
         self._first_bug = inf
         self._splits: dict[ChunkSet, list[Run]] = {}
@@ -165,7 +119,7 @@ class RunningJob:
             self.end("stopped", "it was asked to stop when ready")
         elif excuse := self._overrun(now):
             run = self.tally.run()
-            if self._frozen is None and not self.estimator.wants(run.chunks):
+            if self._looks.frozen is None and not self.estimator.wants(run.chunks):
                 self._estimate(run)  # a last look, as it needs no reading
             self.end("stopped", excuse)
         else:
@@ -177,7 +131,7 @@ class RunningJob:
         is_on_its_way = (is_first and bool(self._readings.open)) or (
             self.publisher.is_ready and not self.publisher.is_idle()
         )
-        is_recent = self._shared.clock() - self._look_began < HEAD_START
+        is_recent = self._shared.clock() - self._looks.began < HEAD_START
         return self.phase == "queued" and not (is_on_its_way and is_recent)
 
     def begin_sweep(self) -> None:
@@ -206,12 +160,12 @@ class RunningJob:
 
     def _look(self, now: float) -> None:
         """Carry the present look forward, or begin one if it is time."""
-        if self._frozen is None:
+        if (run := self._looks.frozen) is None:
             if not self._is_look_due(now):
                 return
-            self._frozen, self._look_began = self.tally.run(), now
+            run = self._looks.begin(now)
         while not self._readings.open:
-            if tasks := self.estimator.wants(self._frozen.chunks):
+            if tasks := self.estimator.wants(run.chunks):
                 if not self._shared.pool.usable(now):
                     return
                 for task in tasks:
@@ -220,26 +174,22 @@ class RunningJob:
                         continue
                     self._readings.start(task, now)
                     if isinstance(task, Read) and task.predict is None:
-                        self._must_reread = not task.by_chunk
+                        self._looks.must_reread = not task.by_chunk
                 is_cold = not any(isinstance(task, Read) for task in tasks)
                 if self.phase == "sampling" and (is_cold or self.estimator.is_hopeless):
                     self.phase = "queued"
                 continue
-            run, estimate = self._frozen, self._estimate(self._frozen)
+            estimate = self._estimate(run)
             if not estimate.deepen or estimate.answer.ready:
-                self._frozen, self._looked_at = None, len(run.chunks)
+                self._looks.end(run)
                 self._steer(run)
                 return
 
     def _is_look_due(self, now: float) -> bool:
-        if self._looked_at is None:
-            return True
-        if len(self.tally.inline) == self._looked_at or now < self._next_look:
-            return False
-        if self.phase == "ranked" and self._must_reread and now < self._look_began + REREAD_GAP:
-            return self._sprint.is_nearly_done(len(self.tally.inline) - self._looked_at)
         is_eager = not (self.publisher.is_ready or self.estimator.is_hopeless)
-        return is_eager or now - self.born >= self.publisher.due
+        is_wanted = is_eager or now - self.born >= self.publisher.due
+        sprint = self._sprint if self.phase == "ranked" else None
+        return self._looks.is_due(now, sprint, is_wanted=is_wanted)
 
     def _steer(self, run: Run) -> None:
         """After a look: choose the lane, and leave time for other work before the next look."""
@@ -251,10 +201,7 @@ class RunningJob:
                 self.first_ranking = self.first_ranking or self.ranking
                 stays = self._sprint.follow(self.ranking, len(run.chunks), self._shared.clock())
                 self.phase = "ranked" if stays else "queued"
-        now = self._shared.clock()
-        rest = (now - self._look_began) * (1 if self._looked_at else 0)
-        rest = rest if self.phase == "ranked" else max(3 * rest, 0.02)
-        self._next_look = now + max(rest, min(LOOK_GAP * (now - self.born), LONGEST_LOOK_GAP))
+        self._looks.rest(self._shared.clock(), is_sprinting=self.phase == "ranked")
 
     def _keep_scanning(self, now: float) -> None:
         is_patrol_due = now >= self._next_patrol
@@ -279,9 +226,13 @@ class RunningJob:
         self.wake = self._next_patrol
         if is_deal_put_off:
             self.wake = min(self.wake, self._next_deal)
-        if self._next_look > now and len(self.tally.inline) != self._looked_at:
-            self.wake = min(self.wake, self._next_look)
-        if self._frozen is not None and not self._readings.open and self._shared.pool.usable(now):
+        if self._looks.next > now and not self._looks.is_current:
+            self.wake = min(self.wake, self._looks.next)
+        if (
+            self._looks.frozen is not None
+            and not self._readings.open
+            and self._shared.pool.usable(now)
+        ):
             self.wake = now
 
     def _spread(self, now: float) -> None:
@@ -290,7 +241,7 @@ class RunningJob:
         self._say_why(sweep.spread(self.scans, order, chosen, self._terms(chosen, now), now))
 
     def _push_ranked(self, now: float) -> None:
-        if not self._sprint.push(now, is_looked_at=len(self.tally.inline) == self._looked_at):
+        if not self._sprint.push(now, is_looked_at=self._looks.is_current):
             self.phase = "queued"
 
     def _order(self) -> list[int]:
@@ -371,7 +322,7 @@ class RunningJob:
         )
 
     def _overrun(self, now: float) -> str:
-        is_published = self._frozen is None and len(self.tally.inline) == self._looked_at
+        is_published = self._looks.frozen is None and self._looks.is_current
         why = self._budget.excuse(now, is_ready=self.publisher.is_ready, is_published=is_published)
         return (
             why and f"{why}: {len(self.tally.counted)} of {len(self._wanted)} chunks were scanned"

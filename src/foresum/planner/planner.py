@@ -17,7 +17,8 @@ from foresum.model.errors import Error, NotFound
 from foresum.model.machine import Hello
 from foresum.model.tasks import Report
 from foresum.planner.dispatch import Outlet
-from foresum.planner.job import Inputs, RunningJob, Shared
+from foresum.planner.inputs import Inputs, Shared
+from foresum.planner.job import RunningJob
 from foresum.planner.pool import Pool
 from foresum.planner.story import tell
 from foresum.planner.sweep import Homes

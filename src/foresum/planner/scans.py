@@ -15,7 +15,7 @@ from math import ceil, inf
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.errors import ChunkError
-from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Table
+from foresum.model.table import BYTE_SECONDS, Table, bulk
 from foresum.model.tasks import Failed, Lane, Released, Scan, Scanned
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.placement import Deal, deal
@@ -91,7 +91,7 @@ class Scans:
         return self._paces >= MEASURED
 
     def cost(self, chunk: int) -> float:
-        return (self._chunks[chunk].size + OPENING_BYTES) * self._pace
+        return bulk(self._chunks[chunk]) * self._pace
 
     def work(self, chunks: AbstractBitMap) -> float:
         """About how many seconds these take at full speed."""

@@ -10,7 +10,7 @@ from statistics import median
 
 from pyroaring import BitMap
 
-from foresum.model.table import OPENING_BYTES, Chunk, Table
+from foresum.model.table import Chunk, Table, bulk
 from foresum.planner.placement import deal
 from foresum.planner.pool import NEARLY_IDLE, Machine
 from foresum.planner.scans import Scans, Terms
@@ -29,7 +29,7 @@ class Homes:
         if names != machines.keys():
             dealt = deal(
                 table.chunks,
-                lambda chunk: chunk.size + OPENING_BYTES,
+                bulk,
                 machines,
                 lambda _: 0.0,
                 _holders if table.is_local else None,

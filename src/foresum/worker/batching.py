@@ -15,9 +15,9 @@ from collections.abc import Iterable
 from itertools import chain, islice
 
 from foresum.model.machine import MachineClass
-from foresum.model.table import Chunk
+from foresum.model.table import Chunk, bulk
 from foresum.worker.costs import time_rate
-from foresum.worker.work import Work, bulk
+from foresum.worker.work import Work
 
 BATCH_CPU, BATCH_SECONDS = 0.1, 0.3
 """A batch ends at either: the first is of computing, and the second of machine time."""

@@ -20,7 +20,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import ChunkError, Error, OutOfMemory, QueryError
 from foresum.model.machine import MachineClass
 from foresum.model.snapshot import Page, Run
-from foresum.model.table import Chunk
+from foresum.model.table import Chunk, bulk
 from foresum.model.tasks import (
     Assign,
     Failed,
@@ -67,7 +67,6 @@ from foresum.worker.work import (
     Step,
     Store,
     Work,
-    bulk,
 )
 
 EXPRESS_CPU = 0.05

@@ -5,10 +5,10 @@ is predicted from their size.
 """
 
 from foresum.model.machine import MachineClass
-from foresum.model.table import OPENING_BYTES, Chunk
+from foresum.model.table import OPENING_BYTES, Chunk, bulk
 from foresum.model.tasks import Held, Probe, Read, Reduce, Scan
 from foresum.worker.throttle import machine_seconds
-from foresum.worker.work import Job, Product, Work, bulk
+from foresum.worker.work import Job, Product, Work
 
 QUERY_CPU = 0.003
 SAMPLE_ROW_CPU = 2e-8

@@ -19,9 +19,10 @@ from collections import Counter
 from collections.abc import Collection
 
 from foresum.model.machine import MachineClass
+from foresum.model.table import bulk
 from foresum.model.tasks import Lane
 from foresum.worker import costs
-from foresum.worker.work import Chore, Work, bulk
+from foresum.worker.work import Chore, Work
 
 ROUND_CPU = 0.5
 """Each user's share of a round of the sweep."""

@@ -15,7 +15,7 @@ from foresum import scan
 from foresum.engine import Engine
 from foresum.model.errors import Error
 from foresum.model.snapshot import Run
-from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Chunk
+from foresum.model.table import BYTE_SECONDS, Chunk
 from foresum.model.tasks import Brief, Held, Lane, Outcome, Scan, Task
 from foresum.worker.throttle import Slot
 
@@ -30,11 +30,6 @@ class Missing(Error):
     def __init__(self, message: str, ids: list[str]) -> None:
         super().__init__(message)
         self.ids = ids
-
-
-def bulk(chunk: Chunk) -> int:
-    """What a scan's time is taken to be proportional to."""
-    return chunk.size + OPENING_BYTES
 
 
 @dataclass(eq=False)

@@ -1,0 +1,54 @@
+"""When a job next estimates its answer.
+
+A look freezes the folded run, has the samples read for all other chunks, and only then estimates,
+so an answer always rests on one exact set of scanned chunks. Looks cost the planner time, so they
+come the more seldom the longer they take and the older the job is.
+"""
+
+from foresum.model.snapshot import Run
+from foresum.planner.sprint import Sprint
+from foresum.planner.tally import Tally
+
+LOOK_GAP, LONGEST_LOOK_GAP = 0.05, 1.0
+"""The least time between looks, as a share of the job's age. A wrong clock can make that huge."""
+REREAD_GAP = 1.0
+"""A look that must read the samples again waits up to this long for the chunks it needs."""
+
+
+class Looks:
+    def __init__(self, tally: Tally, born: float) -> None:
+        self._tally, self._born = tally, born
+        self._seen: int | None = None
+        """How many chunks the last look had."""
+        self.frozen: Run | None = None
+        """The run of the look that is under way."""
+        self.began = self.next = 0.0
+        self.must_reread = False
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the last look had all that has been folded."""
+        return len(self._tally.inline) == self._seen
+
+    def is_due(self, now: float, sprint: Sprint | None, *, is_wanted: bool) -> bool:
+        """`sprint` is given while the job is in one, and `is_wanted` if a snapshot may follow."""
+        if self._seen is None:
+            return True
+        if self.is_current or now < self.next:
+            return False
+        if sprint and self.must_reread and now < self.began + REREAD_GAP:
+            return sprint.is_nearly_done(len(self._tally.inline) - self._seen)
+        return is_wanted
+
+    def begin(self, now: float) -> Run:
+        self.frozen, self.began = self._tally.run(), now
+        return self.frozen
+
+    def end(self, run: Run) -> None:
+        self.frozen, self._seen = None, len(run.chunks)
+
+    def rest(self, now: float, *, is_sprinting: bool) -> None:
+        """Leave time for other work before the next look."""
+        rest = (now - self.began) * (1 if self._seen else 0)
+        rest = rest if is_sprinting else max(3 * rest, 0.02)
+        self.next = now + max(rest, min(LOOK_GAP * (now - self._born), LONGEST_LOOK_GAP))

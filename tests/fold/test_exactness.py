@@ -113,11 +113,15 @@ def test_a_wide_scan_that_runs_out_of_room_loses_no_row(wild, monkeypatch, modul
 
 
 @pytest.mark.parametrize("keys", ["k", "x", "k::VARCHAR, x > 0"])
-def test_a_large_partition_is_merged_in_parts_to_the_same_answer(wild, monkeypatch, keys):
+@pytest.mark.parametrize("merged_rows", [1, 10**9])
+def test_a_large_partition_is_merged_in_parts_to_the_same_answer(
+    wild, monkeypatch, keys, merged_rows
+):
     plan = wild.plan(f"SELECT {keys}, sum(x), min(k), count(DISTINCT x) FROM events GROUP BY ALL")
     runs = wild.runs(plan)
     whole = wild.finish(plan, runs).cells
     monkeypatch.setattr(cutting, "_MORSEL_ROWS", 4000)
+    monkeypatch.setattr(cutting, "_MERGED_ROWS", merged_rows)
     monkeypatch.setattr(cutting, "_GROUPED_ROWS", 4000)
     merged = cutting.merge_partition(wild.engine, plan, runs)
     assert len(merged.state) == len(fold.merge(wild.engine, plan, runs).state)

@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.model.codec import ChunkSet
+from foresum.model.errors import Unavailable
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Held, Reduce
 from foresum.worker.held import FetchRuns, HeldRuns
@@ -47,3 +48,16 @@ def test_a_large_partition_is_gathered_in_several_calls_and_kept_on_disk(tmp_pat
     inputs = asyncio.run(Transfers(SimpleNamespace(name="w"), held).prepare(work))
     assert [run.state for run in inputs.runs] == [PARTITIONS[2].state] * 3
     assert not list((tmp_path / "held").iterdir())
+
+
+def test_a_peer_that_misses_one_call_has_not_lost_its_run(tmp_path):
+    async def dial(_):
+        if failures:
+            raise failures.pop()
+        return SimpleNamespace(call=lambda request, *_: asyncio.to_thread(held.fetch, request))
+
+    held, failures = HeldRuns(tmp_path / "held", 10_000), [Unavailable("timed out")]
+    run = Held(held.put("job", PARTITIONS), "peer", ChunkSet([1]), 6)
+    work = SimpleNamespace(task=Reduce(2, [run], None), peers={"peer": "address"})
+    inputs = asyncio.run(Transfers(SimpleNamespace(name="w", peer=dial), held).prepare(work))
+    assert [run.state for run in inputs.runs] == [PARTITIONS[2].state]

@@ -25,6 +25,8 @@ from foresum.scan.columns import QUANTILES, extreme_types, key_types, value_type
 _MORSEL_ROWS = 200_000
 _GROUPED_ROWS = 100_000
 """About the most that are grouped at once."""
+_MERGED_ROWS = 8_000_000
+"""About the most that are copied to be merged, while that makes them fewer."""
 _RANGES = 256
 """NumPy sorts so many values in one pass."""
 _IDENTIFIER_TYPES = {"INTEGER", "BIGINT", "UINTEGER", "UBIGINT", "HUGEINT", "UUID"}
@@ -83,7 +85,20 @@ def morsels(table: pa.Table) -> Iterator[pa.Table]:
 
 
 def merge_partition(engine: Engine, plan: Plan, runs: list[Run]) -> Run:
-    """As `merge`, at the same cost a row however many there are."""
+    """As `merge`, at the same cost a row however many there are, and never copying them all."""
+    total: list[Run] = []
+    fresh: list[Run] = []
+    room = _MERGED_ROWS
+    for run in runs:
+        if room < 0:
+            total, fresh = [_merge_at_once(engine, plan, total + fresh)], []
+            room = max(_MERGED_ROWS, 2 * len(total[0].state))
+        fresh.append(run)
+        room -= len(run.state)
+    return _merge_at_once(engine, plan, total + fresh)
+
+
+def _merge_at_once(engine: Engine, plan: Plan, runs: list[Run]) -> Run:
     states = [run.state for run in runs if len(run.state)]
     if len(states) < 2 or sum(map(len, states)) <= 2 * _MORSEL_ROWS:
         return merge(engine, plan, runs)

@@ -24,7 +24,7 @@ from foresum.samples.summary import summarise
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 
-PEERS_AT_ONCE = 8
+PEERS_AT_ONCE = 32
 ROWS_TIMEOUT, PACK_TIMEOUT = 15.0, 5.0
 FRESH_SECONDS = 15.0
 """How long after its build a pack is safe from removal, while its synopsis is committed."""

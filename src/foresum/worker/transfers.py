@@ -3,6 +3,8 @@
 import asyncio
 import random
 from collections import defaultdict
+from contextlib import suppress
+from time import monotonic
 
 import pyarrow as pa
 
@@ -17,9 +19,10 @@ from foresum.worker.held import FetchRuns, HeldRuns
 from foresum.worker.host import WorkerHost
 from foresum.worker.work import Inputs, Missing, Store, Work
 
-FETCHES, SERVINGS, UPLOADS = 6, 4, 2
+DIALS, FETCHES, SERVINGS, UPLOADS = 32, 6, 4, 2
 """How many of each run at once."""
-FETCH_TIMEOUT = 15.0
+FETCH_TIMEOUT, FETCH_TRIES = 15.0, 3
+"""A reduce makes a fetch for each worker, and a run that it cannot get is scanned again."""
 BLOB_TIMEOUT = 30.0
 CACHED_LOOKUPS = 8
 GATHERED_BYTES, LEAST_PARKED_BYTES = 128 << 20, 1 << 20
@@ -31,6 +34,7 @@ class Transfers:
         self._host = host
         self._held = held
         self._lookups: dict[str, asyncio.Task[pa.Table]] = {}
+        self._dials = asyncio.Semaphore(DIALS)
         self._fetches = asyncio.Semaphore(FETCHES)
         self._servings = asyncio.Semaphore(SERVINGS)
         self._uploads = asyncio.Semaphore(UPLOADS)
@@ -94,12 +98,17 @@ class Transfers:
             return await self.serve(None, request)
         if worker not in peers:
             return {}
-        try:
-            async with self._fetches:
-                link = await self._host.peer(peers[worker])
-                return await link.call(request, dict[str, pa.Table], FETCH_TIMEOUT)
-        except Error:
-            return {}
+        async with self._dials:
+            give_up = monotonic() + FETCH_TIMEOUT
+            for _ in range(FETCH_TRIES):
+                with suppress(Error):
+                    await self._host.peer(peers[worker])  # a slow dial holds up no fetch
+                    async with self._fetches:
+                        link = await self._host.peer(peers[worker])
+                        return await link.call(request, dict[str, pa.Table], FETCH_TIMEOUT)
+                if monotonic() > give_up:
+                    break
+        return {}
 
     async def _lookup(self, blob: str) -> pa.Table:
         loading = self._lookups.pop(blob, None) or asyncio.create_task(self._load(blob))

@@ -4,15 +4,12 @@ A batch is one DuckDB query. With small state it is just long enough to make the
 negligible, so that a recall or another user's turn comes soon. With large state it is long, and
 ends early if memory fills, since groups that meet in one batch are never sent or folded twice.
 
-The scan whose turn it is leads. It starts with the chunk that most other sweeps still want, so all
-go round the worker's chunks together, and one that comes late joins them where they are. Those
-whose queries can be fused with its query ride along. The batch is of chunks that all of them want.
+The scan whose turn it is leads. Other sweeps that want its first chunk, and whose queries can be
+fused with its query, ride along out of turn. The batch is then of chunks that all of them want.
 When a shared step fails, its jobs try again in halves, and so on down to the one at fault.
 """
 
-from collections import Counter
 from collections.abc import Iterable
-from itertools import chain, islice
 
 from foresum.model.machine import MachineClass
 from foresum.model.table import Chunk, bulk
@@ -26,8 +23,6 @@ FIRST_STRETCH, WIDE_STRETCH, CROWDED_WIDE_STRETCH = 0.25, 60.0, 8.0
 the same while other jobs wait."""
 EARLY_STRETCH = 0.5
 """Other jobs that are not ready wait for the end of an early batch."""
-CHOICES = 128
-"""The leader's first chunk is chosen from so many."""
 
 Batch = tuple[list[Work], list[Chunk]]
 
@@ -58,19 +53,15 @@ def next_batch(machine: MachineClass, leader: Work, riders: list[Work], is_crowd
     return works, chunks
 
 
-def gather_riders(leader: Work, queued: Iterable[Work]) -> list[Work]:
-    """Put the leader's most wanted chunk first, and give the others that could share its scan."""
-    others = [work for work in queued if work is not leader and work.is_scan]
-    if not (leader.is_scan and others and _may_share(leader)):
+def able_riders(leader: Work, queued: Iterable[Work]) -> list[Work]:
+    if not leader.is_scan:
+        return []
+    first = next(iter(leader.queue.values()))
+    riders = [work for work in queued if work is not leader and _wants(work, first)]
+    if not (riders and _may_share(leader)):
         return []
     alike = (leader.most_jobs, leader.job.kin)
-    others = [w for w in others if _may_share(w) and (w.most_jobs, w.job.kin) == alike]
-    choices = list(islice(leader.queue, CHOICES))
-    wanted = Counter(chain.from_iterable(filter(w.queue.__contains__, choices) for w in others))
-    first = leader.queue[max(choices, key=wanted.__getitem__)]
-    if first.id != choices[0]:
-        leader.queue = {first.id: first} | leader.queue
-    return [work for work in others if _wants(work, first)]
+    return [work for work in riders if _may_share(work) and (work.most_jobs, work.job.kin) == alike]
 
 
 def _may_share(work: Work) -> bool:

@@ -38,7 +38,7 @@ from foresum.model.tasks import (
     Scanned,
 )
 from foresum.worker import costs
-from foresum.worker.batching import gather_riders, next_batch
+from foresum.worker.batching import able_riders, next_batch
 from foresum.worker.fairness import (
     CHORES,
     Allowances,
@@ -281,7 +281,7 @@ class Core:
         if isinstance(first, Chore):
             self._begin(Step("sweep", [], chore=self._chores.pop(0)))
         else:
-            able = gather_riders(first, works)
+            able = able_riders(first, works)
             self._start("sweep", first, fair_riders(self._machine, shares, first, able))
 
     def _start(self, slot: Slot, work: Work, riders: list[Work]) -> None:

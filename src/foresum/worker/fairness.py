@@ -113,18 +113,11 @@ def fair_riders(
 ) -> list[Work]:
     """Those that may share the leader's step, which is slower for each of them.
 
-    All whose users are in its round may, and half as many again. A shared scan's cost soon levels
-    off, so each user may also bring a job for every user who shares it beyond the second.
+    All whose users are in its round may. Of the rest, at most half as many again.
     """
     places = {work: _place_in_sweep(machine, shares, work) for work in [leader, *able]}
     due = sum(place[0] <= places[leader][0] for place in places.values())
-    quota, riders = len(set(map(user_of, places))) - 2, []
-    brought = Counter[str]()
-    for rank, work in enumerate(sorted(able, key=places.__getitem__)):
-        brought[user_of(work)] += 1
-        if rank < due + due // 2 - 1 or brought[user_of(work)] <= quota:
-            riders.append(work)
-    return riders
+    return sorted(able, key=places.__getitem__)[: due + due // 2 - 1]
 
 
 def _place_in_sweep(

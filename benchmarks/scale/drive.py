@@ -40,7 +40,7 @@ def say(stage, **facts):
 
 def run(folder, stage, arrivals, **options):
     url = os.environ["FORESUM_URL"]
-    jobs = load.run_load(url, arrivals, 6, **options)
+    jobs = load.run_load(url, arrivals, 8, **options)
     (folder / f"{stage}-{time.time():.0f}.jobs").write_text(json.dumps(jobs))
     for record in load.summarise(jobs):
         say(stage, **record)

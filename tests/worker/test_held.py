@@ -51,10 +51,13 @@ def test_a_large_partition_is_gathered_in_several_calls_and_kept_on_disk(tmp_pat
 
 
 def test_a_peer_that_misses_one_call_has_not_lost_its_run(tmp_path):
+    async def serve(request):
+        return held.fetch(request)
+
     async def dial(_):
         if failures:
             raise failures.pop()
-        return SimpleNamespace(call=lambda request, *_: asyncio.to_thread(held.fetch, request))
+        return SimpleNamespace(begin_call=lambda ask, _: asyncio.create_task(serve(ask)))
 
     held, failures = HeldRuns(tmp_path / "held", 10_000), [Unavailable("timed out")]
     run = Held(held.put("job", PARTITIONS), "peer", ChunkSet([1]), 6)

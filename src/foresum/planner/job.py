@@ -42,6 +42,9 @@ DEAL_REST, LONGEST_DEAL_REST = 4, 0.15
 took, times the jobs that share the planner."""
 PATROL_REST = 50
 """The least time between patrols, as a multiple of what the last one took."""
+CROWD = 24
+"""With more jobs on its planner, a job publishes no estimate that a deeper read will soon replace.
+Each snapshot costs the coordinators as much as a submit."""
 HEAD_START = 0.15
 BUG_PATIENCE = 2 * REST
 
@@ -294,7 +297,9 @@ class RunningJob:
         if run.chunks or estimate.sampled:
             resume = run if run.state.nbytes <= RESUME_BYTES else None
             early = estimate.sampled, estimate.basis, resume
-            self.publisher.offer(self._manifest(estimate.answer, run.chunks, early))
+            can_wait = estimate.deepen and self._shared.crowd() > CROWD
+            manifest = self._manifest(estimate.answer, run.chunks, early)
+            self.publisher.offer(manifest, can_wait=can_wait)
         return estimate
 
     def _manifest(

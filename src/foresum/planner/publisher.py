@@ -31,12 +31,13 @@ class Publisher:
         self.due = 0.0
         """The age of the job at which an ordinary snapshot is next worth publishing."""
 
-    def offer(self, manifest: Manifest, *, urgent: bool = False) -> None:
+    def offer(self, manifest: Manifest, *, urgent: bool = False, can_wait: bool = False) -> None:
         """Publish it under the next version, if it may be and is worth it."""
         ready = manifest.answer.ready
         if ready < self.is_ready or not self.floor <= manifest.scanned:
             return
-        if not (urgent or self.is_blank or ready > self.is_ready or manifest.elapsed >= self.due):
+        is_due = not can_wait and (self.is_blank or manifest.elapsed >= self.due)
+        if not (urgent or is_due or ready > self.is_ready):
             self._withheld = manifest
             return
         self.floor, self.is_ready, self.is_blank = manifest.scanned, ready, False

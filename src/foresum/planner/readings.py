@@ -22,6 +22,7 @@ from foresum.planner.pool import Machine
 ROW_SECONDS = 30e-9
 PACK_SECONDS = 0.001
 PATIENCE = 0.2
+LONGEST_CALM = 1.0
 MOST_TRIES = 4
 
 Item = Pack | Chunk
@@ -36,6 +37,8 @@ class Piece:
     number: int | None = None
     """None once it is no longer awaited."""
     due: float = 0.0
+    calm_until: float = 0.0
+    """No cover is looked for before this, as the last look found none."""
     moments: pa.Table | None = None
     cover: "list[Piece]" = field(default_factory=list)
 
@@ -86,7 +89,8 @@ class Readings:
                 self._end(piece, now)
             elif self._dispatcher.user in machine.barred:  # it would be held back anywhere
                 piece.due = now + PATIENCE
-            elif now > piece.due and not piece.cover:
+            elif now > max(piece.due, piece.calm_until) and not piece.cover:
+                piece.calm_until = now + min((now - piece.due) / 2, LONGEST_CALM)
                 cover = self._deal(piece.task, piece.tried, now)
                 if not cover.stranded and self._is_prompt(cover, now - piece.due + PATIENCE, now):
                     piece.cover = self._send(piece.task, cover, piece, now)
@@ -124,8 +128,9 @@ class Readings:
                 self._stop(part, is_running=True)
 
     def _deal(self, task: Read | Probe, tried: frozenset[str], now: float) -> Deal[Item]:
-        usable = self._dispatcher.pool.usable(now) if len(tried) < MOST_TRIES else {}
-        machines = {name: machine for name, machine in usable.items() if name not in tried}
+        machines = dict(self._dispatcher.pool.usable(now) if len(tried) < MOST_TRIES else {})
+        for name in tried:
+            machines.pop(name, None)
         items: list[Item] = [*task.packs] if isinstance(task, Read) else [*task.chunks]
         stride = task.stride if isinstance(task, Probe) else 1
 

@@ -115,7 +115,7 @@ class Links:
         except Unavailable:
             del self._peers[address]
             raise
-        link.closed.add_done_callback(lambda _: self._peers.pop(address))
+        link.closed.add_done_callback(lambda _: self._forget(address, link))
         self._close_when_idle(address, link)
         return link
 
@@ -126,7 +126,13 @@ class Links:
             self._wanted.discard(address)
             asyncio.get_running_loop().call_later(PEER_IDLE, self._close_when_idle, address, link)
         else:
+            self._forget(address, link)  # at once, or a caller could be handed it as it closes
             link.close()
+
+    def _forget(self, address: str, link: Link) -> None:
+        dialled = self._peers.get(address)
+        if dialled and dialled.done() and dialled.result() is link:
+            del self._peers[address]
 
     async def _keep(
         self, address: str, handlers: Handlers, use: Callable[[Link], Awaitable[None]]

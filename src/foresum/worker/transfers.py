@@ -1,9 +1,9 @@
 """What a task exchanges with other nodes: lookups, packs and runs before it, and pages after."""
 
 import asyncio
+import logging
 import random
 from collections import defaultdict
-from contextlib import suppress
 from time import monotonic
 
 import pyarrow as pa
@@ -13,7 +13,7 @@ from foresum.model.control import GetBlob, PutPage
 from foresum.model.errors import Error
 from foresum.model.snapshot import Page, Run
 from foresum.model.tasks import Held, Read, Reduce
-from foresum.wire import Link
+from foresum.wire import Link, Ping
 from foresum.worker import sampling
 from foresum.worker.held import FetchRuns, HeldRuns
 from foresum.worker.host import WorkerHost
@@ -23,10 +23,23 @@ DIALS, FETCHES, SERVINGS, UPLOADS = 32, 6, 4, 2
 """How many of each run at once."""
 FETCH_TIMEOUT, FETCH_TRIES = 15.0, 3
 """A reduce makes a fetch for each worker, and a run that it cannot get is scanned again."""
+PING_GAP = 1.0
 BLOB_TIMEOUT = 30.0
 CACHED_LOOKUPS = 8
 GATHERED_BYTES, LEAST_PARKED_BYTES = 128 << 20, 1 << 20
 """A partition may hold all of a quantile's values. Past this, its large parts are kept on disk."""
+log = logging.getLogger(__name__)
+
+
+async def _await_runs(link: Link, request: FetchRuns) -> dict[str, pa.Table]:
+    """Every reducer calls on a holder at once, so it is given as long as it shows signs of life."""
+    reply, began = link.begin_call(request, dict[str, pa.Table]), monotonic()
+    try:
+        while not (await asyncio.wait([reply], timeout=PING_GAP))[0]:
+            await link.call(Ping(), type(None), FETCH_TIMEOUT)
+        return reply.result()
+    finally:
+        reply.cancel()
 
 
 class Transfers:
@@ -101,11 +114,13 @@ class Transfers:
         async with self._dials:
             give_up = monotonic() + FETCH_TIMEOUT
             for _ in range(FETCH_TRIES):
-                with suppress(Error):
+                try:
                     await self._host.peer(peers[worker])  # a slow dial holds up no fetch
                     async with self._fetches:
                         link = await self._host.peer(peers[worker])
-                        return await link.call(request, dict[str, pa.Table], FETCH_TIMEOUT)
+                        return await _await_runs(link, request)
+                except Error as error:
+                    log.warning("cannot fetch from %s: %s", worker, error)
                 if monotonic() > give_up:
                     break
         return {}

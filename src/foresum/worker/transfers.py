@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 
 async def _await_runs(link: Link, request: FetchRuns) -> dict[str, pa.Table]:
     """Every reducer calls on a holder at once, so it is given as long as it shows signs of life."""
-    reply, began = link.begin_call(request, dict[str, pa.Table]), monotonic()
+    reply = link.begin_call(request, dict[str, pa.Table])
     try:
         while not (await asyncio.wait([reply], timeout=PING_GAP))[0]:
             await link.call(Ping(), type(None), FETCH_TIMEOUT)

@@ -127,6 +127,47 @@ old one for 20,000 seeds with 400 s to finish, and none broke. The author also r
 bug that 1,500 seeds had missed. That plant was not kept, so I could not tell whether it was harmless
 or shows a blind spot. Each of the 12 present is caught by seed 151.
 
+## A third check, at a7d852e
+
+A third checker, a model that had written none of the code, ran the harness unchanged on new seeds,
+up to six at once, at a load average of up to about 65. No run was repeated or left out.
+
+| Seed | N | `--users` | Asked | Faults | Under 20 jobs or more | Jobs | Snapshots | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | 3 | 60,000 | 200 | 202 | 202 | 1,882 | 7,376 | clean |
+| 102 | 5 | 60,000 | 200 | 201 | 200 | 2,058 | 7,984 | clean |
+| 103 | 3 | 60,000 | 200 | 200 | 200 | 1,898 | 8,303 | clean |
+| 104 | 5 | 60,000 | 200 | 202 | 202 | 2,012 | 7,264 | clean |
+| 105 | 3 | 60,000 | 200 | 201 | 201 | 2,086 | 8,755 | clean |
+| 106 | 3 | 1,000,000 | 80 | 81 | 81 | 323 | 1,219 | clean |
+| 107 | 5 | 1,000,000 | 100 | 101 | 101 | 427 | 1,676 | clean |
+
+In all, 1,188 faults, 10,686 jobs and 42,577 snapshots. Each of the 20 kinds struck at least 22 times,
+and each query had the same bits in every run on the same files. `failover` with three coordinators,
+once, beside seed 107: 1.51 to 2.76 s with a fault, and 1.41 to 1.95 s without. Seeds 200,000 to
+219,999 of the simulation broke nothing.
+
+**With 60,000 users, the wide queries do not reach the partitioned reduce.** On five workers with no
+faults, none of the five wide or distinct queries made a reduce task, here or at 127539c. So runs on
+that table say little about held runs and their fetches. With 1,000,000 users three of them do, one
+with two partitions a task. Seeds 106 and 107 were added for that reason.
+
+**The client's stand-in is slightly less strict** since it lists health checks apart (ce452d6). Of 11
+bugs planted in the client, the old test caught all and the new one 10, among them every bug of ids,
+keys, failover and shunning. It misses a needless health check after each successful submit, since
+nothing counts those sent to a healthy coordinator. Two more plants pass all of `test_failover.py`:
+a race that ignores its own coordinator's health, and one that ignores the other's failure.
+
+**The simulation's checks are stricter** than at 2499526. Of nine bugs planted in the reduce, 500
+schedules caught eight then and catch nine now. The ninth drops the last partition. Of five more in
+the reduce of several partitions at once, they catch four. The fifth, which chooses that number anew
+in mid-job, breaks 3 schedules of 6,000.
+
+On a `LocalCluster` with three coordinators and two copies of each chunk on workers' disks, 108
+submits made while a coordinator was paused for 0.06 to 4 s made 108 jobs, all exact. With both
+holders of three chunks killed or paused, a job waited, named them within 6 s, and ended exact
+once one returned.
+
 ## Seed 9: an empty coordinator took 126 s to return (fixed)
 
 After fault 135, with about 8,900 snapshots stored, c2 and c3 lost their disks, and c3 was restarted

@@ -99,6 +99,90 @@ By the medians:
   overlap.
 - **Worse.** Alone, concentrated queries are exact 10% later and sparse ones 7%, though DuckDB was
   also 3% and 8% slower in those runs. On the busy pool, broad jobs' p95 to exact is 26% later, and
-  the same 70 jobs take 21% longer and cost 21% more. We have not looked for the cause.
+  the same 70 jobs take 21% longer and cost 21% more. See `mid-size-state.md` for the cause.
+
+## Against `a7d852e`
+
+The same machine type, table and two commands, in three alternating runs. All 612 answers matched
+DuckDB's, and no job was refused.
+
+The host was busier than last time, and the baseline had the worse of it. Its runs waited 512, 30
+and 286 s for the host's CPUs, and those of `a7d852e` 176, 60 and 9 s, out of 4,500 to 5,900 CPU
+seconds a run. That flatters `a7d852e`. The second pair of runs is the most even.
+
+One query at a time, in milliseconds. In every run 156 of 162 bounds held.
+
+| `ea04947` | First | Ready | Exact | DuckDB |
+| --- | --- | --- | --- | --- |
+| broad | 87, 68, 62 | 171, 130, 115 | 903, 745, 685 | 747, 643, 576 |
+| concentrated | 67, 59, 57 | 182, 150, 141 | 377, 298, 293 | 336, 241, 237 |
+| sparse | 62, 53, 55 | 127, 79, 88 | 326, 278, 287 | 345, 262, 250 |
+| census | 261, 77, 150 | when exact | 1,468, 1,130, 1,330 | 1,654, 1,361, 1,598 |
+| wide | 210, 167, 167 | when exact | 10,674, 7,305, 7,915 | 6,858, 4,018, 4,947 |
+| `top_publishers` | 81, 67, 67 | 209, 159, 163 | 1,621, 1,103, 1,084 | 906, 712, 685 |
+| `spend_by_country` | 103, 94, 81 | 238, 208, 180 | 913, 832, 747 | 675, 688, 564 |
+
+| `a7d852e` | First | Ready | Exact | DuckDB |
+| --- | --- | --- | --- | --- |
+| broad | 60, 63, 56 | 92, 97, 96 | 748, 741, 733 | 634, 639, 597 |
+| concentrated | 58, 59, 56 | 118, 122, 112 | 313, 306, 296 | 247, 256, 230 |
+| sparse | 52, 56, 47 | 73, 79, 76 | 300, 306, 293 | 263, 290, 259 |
+| census | 279, 119, 93 | when exact | 1,583, 1,134, 1,075 | 1,939, 1,291, 1,126 |
+| wide | 178, 196, 157 | when exact | 4,897, 5,321, 4,697 | 4,533, 4,964, 4,113 |
+| `top_publishers` | 88, 80, 71 | 129, 121, 103 | 1,199, 1,150, 1,075 | 777, 740, 743 |
+| `spend_by_country` | 60, 105, 60 | 125, 187, 191 | 815, 840, 864 | 599, 693, 591 |
+
+Every wide job, in seconds:
+
+| Query | Foresum | DuckDB |
+| --- | --- | --- |
+| `top_users`, `ea04947` | 7.5, 5.8, 4.3, 4.3, 4.4, 4.4 | 5.6, 3.5, 2.6, 2.5, 2.5, 2.8 |
+| `top_users`, `a7d852e` | 3.0, 2.9, 3.5, 3.4, 2.9, 2.9 | 2.7, 2.7, 3.4, 2.9, 2.5, 2.6 |
+| `spend_by_user`, `ea04947` | 17.7, 16.5, 11.7, 13.2, 14.9, 13.5 | 12.1, 8.6, 6.0, 6.7, 11.4, 6.8 |
+| `spend_by_user`, `a7d852e` | 8.2, 7.9, 8.8, 7.9, 7.7, 7.7 | 6.9, 8.2, 8.8, 7.0, 6.2, 7.0 |
+
+The slowest broad job was ready in 562, 258 and 212 ms, and then 148, 207 and 218 ms. Building
+samples took 28.4, 19.4 and 18.6 s, and then 23.0, 20.1 and 20.3 s.
+
+The busy pool, in milliseconds:
+
+| `ea04947` | Jobs | Ready, p50 | Ready, p95 | Exact, p95 |
+| --- | --- | --- | --- | --- |
+| broad | 50 | 409, 394, 737 | 1,111, 977, 2,817 | 16,908, 16,307, 18,899 |
+| concentrated | 17 | 393, 377, 948 | 2,262, 2,312, 3,440 | 18,699, 18,210, 20,314 |
+| sparse | 3 | 2,374, 2,388, 2,849 | 7,302, 8,667, 11,686 | 14,823, 14,831, 16,995 |
+
+| `a7d852e` | Jobs | Ready, p50 | Ready, p95 | Exact, p95 |
+| --- | --- | --- | --- | --- |
+| broad | 50 | 345, 229, 256 | 1,203, 653, 802 | 13,896, 8,257, 12,909 |
+| concentrated | 17 | 403, 229, 256 | 1,185, 598, 735 | 9,528, 5,132, 10,103 |
+| sparse | 3 | 893, 679, 846 | 1,278, 768, 849 | 5,417, 2,485, 2,871 |
+
+| All 70 jobs | Seconds until the last ended | Cost | Bounds that held |
+| --- | --- | --- | --- |
+| `ea04947` | 23.6, 23.3, 24.7 | 0.843, 0.837, 0.879 | 606 of 635, 603 of 635, 567 of 596 |
+| `a7d852e` | 22.7, 21.2, 21.5 | 0.818, 0.765, 0.782 | 586 of 616, 609 of 635, 607 of 635 |
+
+The slowest broad job was ready in 3.1, 3.1 and 4.7 s, and then 1.8, 1.0 and 0.9 s.
+
+By the medians:
+
+- **Better, with ranges apart.** Alone, broad queries are ready 26% sooner and concentrated ones
+  21%, and wide ones are exact 38% sooner. On the busy pool, p95 to ready is 3.1 times sooner for
+  concentrated jobs and 10 times for the three sparse ones. Broad jobs' p50 to ready is 37% sooner
+  and their p95 to exact 24%. The 70 jobs take 9% less time and cost 7% less.
+- **No better, as the ranges meet.** Alone: the sparse query's time to ready (88 to 76 ms), and the
+  time to exact of broad queries (745 to 741 ms) and the census (1,330 to 1,134 ms). On the busy
+  pool: broad jobs' p95 to ready (1,111 to 802 ms) and concentrated jobs' p50 (393 to 256 ms).
+- **Worse, though each is inside the baseline's range.** Alone, concentrated queries are exact 3%
+  later, the sparse one 5%, `top_publishers` 4% and `spend_by_country` 1%. The single query that
+  lost most is `fraud_spend`, at 12% (336, 282 and 273 ms, then 316, 316 and 286). The first
+  estimate is 7% later for wide queries and 19% for `top_publishers`. Samples take 5% longer to
+  build.
+
+On the busy pool the baseline was slower here than in the section above. Against those quieter
+runs, broad jobs at `a7d852e` are no better at p95: ready in 802 ms against 786, and exact in 12.9 s
+against 12.2. The 70 jobs' time and cost are level too (21.5 s against 22.0, and 0.782 against
+0.794). So the 21% loss at `127539c` is gone, but a gain in throughput is not certain.
 
 `docs/benchmarks.md` has today's figures.

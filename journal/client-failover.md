@@ -31,6 +31,22 @@ loading. The time of one call whose coordinator has just failed, for each of the
 | SIGSTOP | 1.76, 1.76, 1.76 |
 | SIGKILL | 0.66, 0.02, 0.53 |
 
+## A submit cannot wait 1.75 s
+
+That wait is paid once a connection, which seemed rare. But with 600 analysts most submits come on a
+connection that has not met the fault yet. With one coordinator frozen, a third of the jobs took 1.8 s
+to their first snapshot, and broad p95 to ready went from 0.45 to 1.92 s (26 local workers, 100 jobs).
+
+| Option | Verdict |
+| --- | --- |
+| Ask for health before each submit | A round trip more for every job, faults or not. Not built. |
+| Send the submit to a second coordinator after 40 ms | In a burst every submit is that late, so it doubles the work when there is least room. Not built. |
+| After 40 ms ask the same coordinator for its health, after 40 more ask another, and leave only if the other wins clearly | Chosen. Of 694 submits on 100 machines, 600 of them at once, at most 7 were repeated. |
+
+It made no difference at first: p95 was 1.83 s. The next call, for the table's chunk list, went to the
+next coordinator in turn, and met the frozen one there. It now goes where the snapshot came from.
+[many-machines.md](many-machines.md) has the result.
+
 ## What it asks of the rest
 
 Every call must be safe to repeat on another coordinator. So the client picks the job's id, adding a

@@ -22,6 +22,8 @@ from foresum.wire.tls import node_context
 FIRST_PAUSE, LONGEST_PAUSE = 0.02, 1.0
 HELLO_TIMEOUT = 30.0
 PING_TIMEOUTS = (0.2, 3.0)
+PEER_DIAL = 15.0
+"""Connections take seconds when a large pool makes thousands at once."""
 PEER_IDLE = 3.0
 """Links between all pairs of a large pool would be too many to keep."""
 BUSY_BEAT, IDLE_BEAT = 0.25, 1.0
@@ -111,7 +113,7 @@ class Links:
 
     async def _dial_peer(self, address: str) -> Link:
         try:
-            link = await dial(address, {}, self._tls)
+            link = await dial(address, {}, self._tls, PEER_DIAL)
         except Unavailable:
             del self._peers[address]
             raise

@@ -5,6 +5,7 @@ them, and writes packs of its own. Rows and packs pass only between workers.
 """
 
 import asyncio
+import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -26,9 +27,12 @@ from foresum.worker.host import WorkerHost
 
 PEERS_AT_ONCE = 32
 ROWS_TIMEOUT, PACK_TIMEOUT = 15.0, 5.0
-FRESH_SECONDS = 15.0
+ROWS_TRIES, ROWS_PATIENCE = 8, 40.0
+"""A shallow pack needs rows from every worker, and one that gives none must draw them again."""
+FRESH_SECONDS = 120.0
 """How long after its build a pack is safe from removal, while its synopsis is committed."""
 _fetching: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
+log = logging.getLogger(__name__)
 
 
 def handlers(host: WorkerHost) -> Handlers:
@@ -116,11 +120,16 @@ class _Sampler:
 
         async def gather(address: str, take: calls.TakeRows) -> None:
             async with turns:
-                try:
-                    peer = await self._host.peer(address)
-                    parts.append(await peer.call(take, pa.Table, ROWS_TIMEOUT))
-                except Error:
-                    failed.append(address)
+                give_up = monotonic() + ROWS_PATIENCE
+                for _ in range(ROWS_TRIES):
+                    try:
+                        peer = await self._host.peer(address)
+                        return parts.append(await peer.call(take, pa.Table, ROWS_TIMEOUT))
+                    except Error as error:
+                        log.warning("cannot take rows from %s: %s", address, error)
+                    if monotonic() > give_up:
+                        break
+                return failed.append(address)
 
         written = self._join(link, call.build)
         await asyncio.gather(*(gather(*source) for source in call.sources.items()))

@@ -245,6 +245,7 @@ class _Pool:
         ask = calls.WritePack(self._id, self._table.layout, order.id, sources)
         reply = await worker.link.call(ask, calls.Written, CALL_TIMEOUT)
         if reply.failed:
+            log.warning("%d workers gave no rows for a pack", len(reply.failed))
             self._staged = {
                 c: w for c, w in self._staged.items() if w.hello.address not in reply.failed
             }

@@ -13,8 +13,8 @@ the result is committed only if the claim is still the builder's own.
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -32,6 +32,8 @@ from foresum.model.table import Table
 CLAIMS = "catalog/claims/"
 BEAT_SECONDS = 1.0
 STALE_SECONDS = 5.0
+STORING_SECONDS = 0.003
+"""More, for each chunk. A claim stands still while its synopsis is copied and committed."""
 SWEEP_SECONDS = 5.0
 GRACE_SECONDS = 15.0
 """How long samples may be missing before they are rebuilt. It doubles while that does not help."""
@@ -68,6 +70,14 @@ class _Contents(NamedTuple):
 def _unsampled(synopsis: Synopsis) -> list[int]:
     """The places of the chunks that could not be read."""
     return np.flatnonzero(synopsis.summaries["id"].is_null().to_numpy()).tolist()
+
+
+@contextmanager
+def _noting_why(table: str) -> Iterator[None]:
+    try:
+        yield
+    except (Unavailable, Fenced) as error:
+        log.warning("the samples of %s are left for another try: %s", table, error)
 
 
 class Upkeep:
@@ -122,11 +132,12 @@ class Upkeep:
 
     async def _claim_and_build(self, entry: Entry, watch: _Watch) -> None:
         key = CLAIMS + entry.lineage
-        with suppress(Unavailable, Fenced):  # the next look tries again
+        with _noting_why(entry.name):
             other = await self._ledger.get(key)
             if other and other.revision != watch.claim[0]:
                 watch.claim = other.revision, time.monotonic()
-            if other and time.monotonic() < watch.claim[1] + STALE_SECONDS:
+            stale = STALE_SECONDS + entry.chunks * STORING_SECONDS
+            if other and time.monotonic() < watch.claim[1] + stale:
                 return
             claim = await self._renew(key, other.revision if other else 0)
             build = asyncio.create_task(self._build(entry.name))

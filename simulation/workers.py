@@ -8,7 +8,7 @@ from foresum import fold
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.machine import Hello, MachineClass
 from foresum.model.snapshot import Page, Run
-from foresum.model.tasks import Held, Probe, Read, Reduce, Report, Scan
+from foresum.model.tasks import Assign, Held, Probe, Read, Reduce, Report, Scan
 from foresum.worker import costs
 from foresum.worker.core import Core
 from foresum.worker.links import BUSY_BEAT, IDLE_BEAT
@@ -54,6 +54,7 @@ class Line:
     origin: int
     outcomes: list[Any] = field(default_factory=list)
     due: float = inf
+    busy_beat: float = BUSY_BEAT
     """When the next report goes."""
 
 
@@ -73,7 +74,9 @@ class Worker(Node):
     def receive(self, end: End, message: Any) -> None:
         line = self._lines[end]
         self._tell(self.core.receive, line.origin, message)
-        self._hasten(line, BUSY_BEAT)
+        if isinstance(message, Assign):
+            line.busy_beat = BUSY_BEAT * message.stretch
+        self._hasten(line, line.busy_beat)
 
     def part(self, end: End) -> None:
         line = self._lines.pop(end)
@@ -101,7 +104,7 @@ class Worker(Node):
             barred = tuple(sorted(self.core.barred))
             line.end.send(Report(line.outcomes, *self.core.backlogs(), self.is_draining, barred))
             line.outcomes, line.due = [], inf
-            self._hasten(line, BUSY_BEAT if self.core.has_work(line.origin) else IDLE_BEAT)
+            self._hasten(line, line.busy_beat if self.core.has_work(line.origin) else IDLE_BEAT)
 
     def _tell(self, event: Any, *details: object) -> None:
         now = self.world.now

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 import foresum
-from foresum.client import transport
+from foresum.client import race, transport
 from foresum.cluster import ports
 from foresum.model.api import Failure, JobInfo
 from foresum.model.job import Progress, Request
@@ -41,7 +41,10 @@ def test_a_submit_leaves_a_silent_coordinator_without_waiting_out_its_silence(
 
 def test_a_slow_submit_is_not_repeated_while_its_coordinator_is_healthy(scripted):
     def answer_after_a_check(path):
-        checked.set() if path == "/health" else checked.wait()
+        if path == "/health":
+            threading.Timer(10 * race.LATE, checked.set).start()
+        else:
+            checked.wait()
         return JOB
 
     checked = threading.Event()
@@ -51,12 +54,29 @@ def test_a_slow_submit_is_not_repeated_while_its_coordinator_is_healthy(scripted
     assert sorted(len(server.calls) for server in servers) == [0, 1]
 
 
-def test_submits_are_spread_over_the_coordinators(scripted):
+def test_a_silent_coordinator_is_kept_while_the_other_is_unwell(scripted):
+    def own(_):
+        return checked.wait() and JOB
+
+    def unwell(_):
+        threading.Timer(10 * race.LATE, checked.set).start()
+        return NO_QUORUM
+
+    checked = threading.Event()
+    servers = scripted(own), scripted(unwell)
+    with connect(*servers) as db:
+        db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True)
+    assert [len(server.calls) for server in servers] == [1, 0]
+
+
+def test_submits_are_spread_over_the_coordinators(scripted, monkeypatch):
+    monkeypatch.setattr(race, "LATE", 3600)
     servers = [scripted(lambda _: JOB) for _ in range(3)]
     with connect(*servers) as db:
         for _ in range(9):
             db.submit("SELECT 1")
     assert [len(server.calls) for server in servers] == [3, 3, 3]
+    assert not any(server.health_checks for server in servers)
 
 
 def test_slow_work_is_awaited_under_one_key_however_short_the_timeout(scripted):

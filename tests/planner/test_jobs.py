@@ -80,7 +80,7 @@ def test_the_less_state_the_workers_have_the_fewer_reduces_fetch_it(monkeypatch,
         jobs.extend(cluster.world.nodes["c0.p0"].planner.jobs.values())
 
     jobs = []
-    monkeypatch.setattr("foresum.planner.job.PLANNER_ROWS", 50_000)
+    monkeypatch.setattr("foresum.planner.job.SENT_ROWS", 4 * 50_000)
     monkeypatch.setattr("foresum.planner.reduction.FETCH_ROWS", 6_000)
     query = Query(cpu=0.002, share=0.0, needs=None, rows=groups, groups=groups)
     assert last(run(query, keep_job)).exact

@@ -60,3 +60,14 @@ def test_a_silent_or_draining_machine_is_not_usable_until_it_is_back():
     assert list(pool.usable(SILENCE + 0.03)) == ["fast"]
     pool.leave("fast")
     assert not pool.usable(SILENCE + 0.04)
+
+
+def test_workers_of_a_large_pool_may_be_silent_for_longer():
+    def is_silent_after_a_second(workers):
+        pool = Pool()
+        for number in range(workers):
+            pool.join(Hello(f"w{number}", "", CLASSES["fast"]), 0.0)
+        pool.machines["w0"].take_task(0.0, pool.stretch)
+        return pool.machines["w0"].is_silent(1.0)
+
+    assert [is_silent_after_a_second(workers) for workers in (100, 1000)] == [True, False]

@@ -112,6 +112,8 @@ class Assign(Struct, frozen=True):
     """Sent with the job's first task on this link."""
     peers: dict[str, str] = {}
     """The addresses of the other workers that the task may need to fetch from."""
+    stretch: float = 1.0
+    """How many times less often than usual the worker should report while it is busy."""
 
 
 class Recall(Struct, frozen=True):

@@ -34,9 +34,9 @@ class Dispatcher:
         brief = None if machine in self._briefed else self._brief
         addresses = {name: known[name].hello.address for name in sorted(peers) if name in known}
         self._outlet.to_worker(
-            machine.name, Assign(self._key, number, lane, task, brief, addresses)
+            machine.name, Assign(self._key, number, lane, task, brief, addresses, self.pool.stretch)
         )
-        machine.take_task(now)
+        machine.take_task(now, self.pool.stretch)
         self._briefed.add(machine)
         self.open[number] = machine
         return number

@@ -33,9 +33,12 @@ from foresum.planner.sprint import Sprint
 from foresum.planner.tally import Tally
 
 PLANNER_ROWS = 1_000_000
-"""About the most rows of state that a planner folds for one job, unless the workers are many."""
-LEAST_INLINE_ROWS = 50_000
-"""A run of so many rows costs a planner less to fold than it costs the pool to hold and fetch."""
+"""The most groups that a planner finishes by itself."""
+SENT_ROWS, LEAST_SENT_ROWS = 2_000_000, 2_000
+"""About the most rows that all workers together send in a round of reports, and the least for one.
+They share the coordinator's network with its heartbeats."""
+UNREADY_SENT_ROWS = 50_000
+"""Only state that is sent counts towards being ready."""
 RESUME_BYTES = 1 << 20
 DEAL_REST, LONGEST_DEAL_REST = 4, 0.15
 """A deal weighs every machine. So a job waits between deals, for a few times as long as the last
@@ -259,13 +262,14 @@ class RunningJob:
         speed = sum(machine.speed for machine in machines.values()) or 1.0
         seconds = self.scans.work(self.scans.waiting) / speed
         patience = seconds + sweep.usual_wait(machines, now)
-        rows = max(LEAST_INLINE_ROWS, PLANNER_ROWS // max(1, len(machines)))
+        rows = max(LEAST_SENT_ROWS, SENT_ROWS // max(1, len(machines)))
         if self.estimator.is_hopeless:
             gap, rows = max(10.0, patience), 0 if self.estimator.is_wide else rows
         elif self.publisher.is_ready:
             gap = max(1.0, patience * min(max(1 / 3, len(machines) / 500), 2))
         else:
             gap = max(0.05, seconds * min(max(1 / 10, len(machines) / 5000), 1 / 3))
+            rows = max(rows, UNREADY_SENT_ROWS)
         return Terms("sweep", min(gap, self._budget.report_every), rows)
 
     def _finish(self, now: float) -> None:

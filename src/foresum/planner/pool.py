@@ -13,6 +13,7 @@ from foresum.model.tasks import Lane, Report
 SILENCE = 0.7
 """Seconds without a report, from a worker that has work, before that work is done elsewhere."""
 IDLE_SILENCE = 2.0
+QUICK_POOL, MOST_STRETCH = 250, 4.0
 NEARLY_IDLE = 0.005
 SURVEY_GAP_EACH = 3e-5
 """The seconds between searches for idle machines, for each machine in the pool."""
@@ -47,10 +48,10 @@ class Machine:
     def is_silent(self, now: float) -> bool:
         return now > self.expected
 
-    def take_task(self, now: float) -> None:
+    def take_task(self, now: float, stretch: float) -> None:
         """Only a report earns more time: giving up on one task and sending another does not."""
         if not (self.tasks or self.owes_report):
-            self.expected = now + SILENCE
+            self.expected = now + SILENCE * stretch
         self.tasks, self.owes_report = self.tasks + 1, True
 
     def wait(self, lane: Lane, now: float) -> float:
@@ -80,6 +81,11 @@ class Pool:
         self._idle: list[Machine] = []
         self._usable_until = self._next_survey = -inf
 
+    @property
+    def stretch(self) -> float:
+        """Every planner hears every worker, so in a large pool they report less often."""
+        return min(max(len(self.machines) / QUICK_POOL, 1.0), MOST_STRETCH)
+
     def join(self, hello: Hello, now: float) -> None:
         self.machines[hello.name] = Machine(hello, now + IDLE_SILENCE)
         self._usable_until = -inf
@@ -90,7 +96,7 @@ class Pool:
 
     def hear(self, name: str, report: Report, now: float) -> None:
         machine = self.machines[name]
-        machine.expected = now + (SILENCE if machine.tasks else IDLE_SILENCE)
+        machine.expected = now + (SILENCE if machine.tasks else IDLE_SILENCE) * self.stretch
         machine.owes_report = False
         machine.early_free = now + report.early_backlog
         machine.sweep_free = now + report.sweep_backlog

@@ -21,16 +21,18 @@ ROW_SECONDS = 100e-9
 PATIENCE = 1.0
 FETCH_ROWS = 2_000
 """A fetch costs about as much as folding so many rows."""
+LINKED_PEERS = 250
+"""In a larger pool a fetch costs more, as most need a new connection."""
 
 
 def partitions_for(workers: int) -> int:
     return 64 if workers <= 64 else 128
 
 
-def _span_for(rows_each: float, partitions: int) -> int:
+def _span_for(rows: int, holders: int, partitions: int) -> int:
     """A power of two. With no held rows, the state is all in the planner, and large."""
-    span = 1
-    while span < partitions and 0 < rows_each * span / partitions < FETCH_ROWS:
+    span, least = 1, FETCH_ROWS * holders * max(1, holders / LINKED_PEERS)
+    while span < partitions and 0 < rows * span / partitions < least:
         span *= 2
     return span
 
@@ -63,7 +65,7 @@ class Reduction:
             return
         rows, peers = sum(run.rows for run in held), {run.worker for run in held}
         count = self._dispatcher.partitions
-        span = self._span = self._span or _span_for(rows / max(1, len(peers)), count)
+        span = self._span = self._span or _span_for(rows, len(peers), count)
         late = self._late(machines, now)
         running = {a.partition for a in self.open.values() if not a.is_covered}
         todo = sorted(set(range(0, count, span)) - running - self.done.keys())

@@ -39,7 +39,7 @@ class Reporter:
         self._link, self._build, self._is_busy = link, build, is_busy
         self._loop = asyncio.get_running_loop()
         self._outcomes: list[object] = []
-        self._pause = 0.0
+        self._pause, self.busy_beat = 0.0, BUSY_BEAT
         self._timer = self._loop.call_soon(self._flush)
 
     def add(self, outcome: object) -> None:
@@ -56,7 +56,7 @@ class Reporter:
         if not self._link.closed.done():
             outcomes, self._outcomes = self._outcomes, []
             self._link.send(self._build(outcomes))
-            self._pause = BUSY_BEAT if self._is_busy() else IDLE_BEAT
+            self._pause = self.busy_beat if self._is_busy() else IDLE_BEAT
             self._timer = self._loop.call_later(self._pause, self._flush)
 
 

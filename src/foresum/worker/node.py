@@ -188,7 +188,10 @@ class Worker:
 
     def _receive(self, planner: Link, order: Assign | Recall | Forget) -> None:
         self._tell(self._core.receive, id(planner), order)
-        self._reporters[id(planner)].hasten(BUSY_BEAT)
+        reporter = self._reporters[id(planner)]
+        if isinstance(order, Assign):
+            reporter.busy_beat = BUSY_BEAT * order.stretch
+        reporter.hasten(reporter.busy_beat)
 
     def _build_report(self, outcomes: list[Any]) -> Report:
         return Report(outcomes, *self._core.backlogs(), self._draining, tuple(self._core.barred))

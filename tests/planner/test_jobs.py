@@ -1,5 +1,6 @@
 """Whole jobs on a simulated pool with one worker of each class."""
 
+import dataclasses
 from collections.abc import Callable
 
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
 from foresum.model.synopsis import Synopsis
+from foresum.planner import sweep
 from simulation.checker import History
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
@@ -118,3 +120,29 @@ def test_a_job_that_cannot_pay_for_probes_scans_instead_and_has_a_snapshot():
         cluster.settle(120)
     assert history.progress.state == "stopped"
     assert len(last(history).scanned) > 5 and last(history).cost <= 1.1 * 3e-4
+
+
+def test_a_planner_rests_between_deals_that_find_no_worker(monkeypatch):
+    def slow_spread(*details):
+        spent.append(0.1)
+        return spread(*details)
+
+    def lose_workers(cluster: Cluster) -> None:
+        planner = cluster.world.nodes["c0.p0"].planner
+        cluster.world.run(0.2)
+        [job] = planner.jobs.values()
+        job._shared = dataclasses.replace(job._shared, clock=lambda: now() + sum(spent))
+        now = planner._shared.clock
+        monkeypatch.setattr(sweep, "spread", slow_spread)
+        for name in list(planner.pool.machines):
+            planner.leave(name)
+        job._keep_scanning(job._shared.clock())
+        rests.append(job._next_deal - job._shared.clock())
+        monkeypatch.undo()
+        job._shared = planner._shared
+        cluster.world.nodes["c0.p0"].kill()
+        cluster.start("c0.p0")
+
+    spread, spent, rests = sweep.spread, [], []
+    assert last(run(BROAD, lose_workers)).exact
+    assert rests == [pytest.approx(0.4)]

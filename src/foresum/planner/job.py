@@ -43,6 +43,9 @@ RESUME_BYTES = 1 << 20
 DEAL_REST, LONGEST_DEAL_REST = 4, 0.15
 """A deal weighs every machine. So a job waits between deals, for a few times as long as the last
 took, times the jobs that share the planner."""
+STRANDED_REST = 10.0
+"""The longest such wait while chunks have no worker. Dealing those again and again would leave the
+planner no time to accept the workers that hold them."""
 PATROL_REST = 50
 """The least time between patrols, as a multiple of what the last one took."""
 CROWD = 24
@@ -218,7 +221,8 @@ class RunningJob:
             (self._push_ranked if self.phase == "ranked" else self._spread)(now)
             dealt = self._shared.clock()
             rest = DEAL_REST * (dealt - now) * self._shared.crowd()
-            self._next_deal = dealt + min(rest, LONGEST_DEAL_REST)
+            is_stranded = self.phase == "sweeping" and self.scans.waiting
+            self._next_deal = dealt + min(rest, STRANDED_REST if is_stranded else LONGEST_DEAL_REST)
         if is_patrol_due:
             began = self._shared.clock()
             self._readings.patrol(now)

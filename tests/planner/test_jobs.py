@@ -141,7 +141,8 @@ def test_a_planner_rests_between_deals_that_find_no_worker(monkeypatch):
         monkeypatch.undo()
         job._shared = planner._shared
         cluster.world.nodes["c0.p0"].kill()
-        cluster.start("c0.p0")
+        cluster.world.nodes["c0"].kill()
+        cluster.start("c0")
 
     spread, spent, rests = sweep.spread, [], []
     assert last(run(BROAD, lose_workers)).exact

@@ -280,3 +280,30 @@ against 1.36 s. The load fell too, so the two causes are still not told apart.
 - Power loss. A killed node's unsynced writes survive, and on a tmpfs `fsync` does nothing.
 - Real machines, a skewed clock in etcd, and whether bounds cover the truth as often as they say.
 - Recovery time under load, other than against the 90 s limit.
+
+## A fourth check, at c4e7af6
+
+A fourth checker, a model that had written none of the code, ran the harness unchanged on new seeds,
+five at once, at a load average of up to about 22. No run was repeated or left out.
+
+| Seed | N | `--users` | Asked | Faults | Under 20 jobs or more | Jobs | Snapshots | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 201 | 3 | 60,000 | 100 | 101 | 101 | 905 | 3,964 | clean |
+| 202 | 5 | 60,000 | 100 | 102 | 102 | 1,059 | 4,837 | clean |
+| 203 | 3 | 60,000 | 100 | 100 | 100 | 870 | 3,363 | clean |
+| 204 | 3 | 1,000,000 | 50 | 50 | 50 | 267 | 1,041 | clean |
+| 205 | 5 | 1,000,000 | 50 | 50 | 50 | 247 | 1,093 | clean |
+
+In all, 403 faults, 3,348 jobs and 14,298 snapshots. Each of the 20 kinds struck at least 5 times,
+and each query had the same bits in every run on the same files. The harness has five workers, so
+it does not reach what has changed for large pools since a7d852e: slower heartbeats and wider
+reduces begin above 250 workers, and the limit on sent state falls below its old floor above 40.
+
+`tests/client/test_failover.py` now catches the three plants that passed it at a7d852e. Each failed
+one test in three runs of three. With no plant, all 28 tests passed each time.
+
+| Plant | Caught by |
+| --- | --- |
+| A health check after each successful submit | `test_submits_are_spread_over_the_coordinators` |
+| A race that ignores its own coordinator's health | `test_a_slow_submit_is_not_repeated_while_its_coordinator_is_healthy` |
+| A race without `or rival.exception()` | `test_a_silent_coordinator_is_kept_while_the_other_is_unwell` |

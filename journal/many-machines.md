@@ -3,35 +3,76 @@
 ## The problem
 
 The target is 20,000 chunks on 1,000 machines, where no one machine holds the table, so no one
-DuckDB can give the right answers. Machine time is scarce, so checking must be quick.
+DuckDB can give the right answers. Machine time is scarce: there was enough for one run at full size,
+of about half an hour. `docs/benchmarks.md` has the figures.
 
 ## Right answers
 
-| Option | Cost on 1,000 machines (estimated) | |
+| Option | Cost on 1,000 machines | |
 | --- | --- | --- |
-| Every query over every chunk | About 620 queries × 30 chunks × 25 ms: 8 minutes | Too dear. |
+| Every query over every chunk | About 620 queries × 30 chunks × 25 ms: 8 minutes, estimated | Too dear. |
 | Send each machine's cubes to one place | About a billion rows for the publishers' cube | Too large. |
-| Cubes on each machine, and each query's sums sent | About a minute | Chosen. |
+| Cubes on each machine, and each query's sums sent | Under 5 minutes, with writing the chunks | Chosen. |
 
 Top-k lists are cut on each machine, and an answer is kept only if the cut rows provably cannot
-change it. On 64 small chunks split in two, 621 of the 622 answers were decided, and all of those
-matched DuckDB over the whole table.
+change it. That decided 621 of the 622 answers at every size.
 
-## What happened
+## On one machine first
 
-No machines could be had. Twelve requests over two hours, for 16 nodes and then for 10 and for 9,
-were all turned down for lack of capacity. So nothing was measured at 16, 100 or 1,000 machines, and
-no power was cut.
+A thousand worker processes on 32 cores overloaded the host, and said little about times. Smaller
+pools on 20,000 tiny chunks showed that each planner's first job waited 0.35 s for a 65 MB synopsis,
+against 0.03 s for the whole of the next. Planners now load a table when it changes. Three other
+decisions came from here: `mid-size-state.md`, `sweep-convoy.md` and `client-failover.md`.
 
-The `table`, `burst`, `wide`, `cold` and `check` stages ran once on one machine, with four workers
-and two copies of 64 small chunks on their own disks. All 603 exact answers were right. The other
-stages and `usage.py` have never run.
+## 16 machines
 
-## What to look at first
+Nothing broke.
 
-- On a busy local pool, 127539c took 21% longer than the baseline to make the same 70 jobs exact, at
-  21% more cost ([baseline](baseline.md)). The cause is not known.
-- The synopsis is 3.2 KB a chunk, so each planner's first job on 20,000 chunks loads about 65 MB.
-- Packing samples has not run at that size, and a shallow layer's packer visits every worker.
-- In simulation, 600 jobs at once put the busiest of 15 planners at 80% of a core.
-- Each reducer of a wide job fetches from every worker, and holds its whole partition in memory.
+## 100 machines
+
+- **The wide job took 71 s, against 20 on 16.** Reducers reported held runs missing, which were
+  scanned again. With retries and logging it took 40 s, and the only failures were links handed out
+  just as they closed for idleness. That race is fixed. The first run's failures came at about the
+  fetch's 15 s timeout, so a busy holder now has as long as it answers pings; that cause is a guess.
+- **600 at once filled each front process** for ten seconds. Its profile is flat: HTTP, TLS, fsyncs and
+  etcd, none over 9%. So in a crowd a job now skips estimates that a deeper read will replace. A
+  planner spent 15% of its time looking for cover for late reads, and now looks less often. Neither
+  change was timed alone.
+
+## 1,000 machines
+
+In the order that they were met. Each restart cost a twentieth of the time that was left.
+
+1. **The first sample build was thrown away as it ended.** Another coordinator began again, and
+   succeeded. The other two showed a burst of CPU at that moment, which fits a 65 MB synopsis being
+   copied while the claim stood still for over 5 s. Nothing was logged, so this is inferred. A claim's
+   patience now grows with the table, and a build that is given up says why. I also guessed at failed
+   transfers, and gave those retries; there was no evidence for it.
+2. **Top publishers was ready in 0.3 s and exact in 95 s**, and then 600 jobs at once brought the
+   cluster down: 71 were ready after 90 s, and the coordinators had no quorum. Their tunnels were at
+   70 to 85% of a core. Earlier I had let a worker send 50,000 rows, pricing the planner's CPU
+   and forgetting its network: 400 MB a round, on the links that carry heartbeats. A late worker's
+   chunks are duplicated one run each, which sends more still. The cap is now 2 million rows for the pool.
+3. **It collapsed again with that cap**, as soon as the jobs were adopted. Five planners hearing 1,000
+   busy workers four times a second is 20,000 messages a second to one machine, and an idle 6,000 had
+   taken 35 to 40% of the tunnel. Reports now slow down as the pool grows, to one a second, and the run
+   went on with three planners a coordinator. The two changes were made together.
+4. **Two planners spun at 100% for the rest of the run.** They had started with hundreds of jobs and no
+   workers. A profile showed 55 to 70% in dealing stranded chunks, and TLS handshakes still under way
+   seven minutes later. Their jobs stalled. The rest between such deals was capped at 0.15 s however
+   many jobs there were, and is now up to 10 s. There was no time to try that at size.
+5. **Reducers could not hold a thousand connections.** With the cap of item 2, 20,000 groups are reduced
+   on workers again, and those took 47 to 126 s. The network here sets up a tunnel for each new pair.
+
+My own mistakes: I ran two jobs as "cold" without seeing that the samples had just been stored, and
+dropped their figures. I fetched logs on the client's machine while the crowd began. And the right
+answers were not saved, so that crowd's 515 exact answers could not be checked afterwards.
+
+## What to try next
+
+| Problem | Idea |
+| --- | --- |
+| Overload costs the quorum, and does not pass | Admit sweeps by the coordinator's own load; back off the workers' redials. |
+| Reports grow with planners × workers | One link from a worker to each coordinator, or a relay for every 32 workers. |
+| Mid-size state is too much to send and too scattered to fetch | Fold it up a tree of fixed neighbours. |
+| In the crowd, half the jobs were ready on their coordinator within 4 s of being recorded, but clients held nothing until 23 s | Submits were slow, and 861 were sent for 600. Each new connection also fetches a 500 KB chunk list before its first snapshot. |

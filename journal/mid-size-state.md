@@ -19,19 +19,19 @@ twenty thousand. Two thresholds had been one, and it shrank as the pool grew.
 
 | Question | Was | Is |
 | --- | --- | --- |
-| Send the run, or hold it? | Held above 5,000 rows on a large pool | Above 50,000 |
+| Send the run, or hold it? | Held above a million rows over the workers | Two million over the workers |
 | Group first, or cut first? | Cut first once any run was held | Once a held run has 250,000 groups, or the samples say that it will |
-| How many reduces? | Always 64 or 128 | So few that each fetch brings 2,000 rows |
+| How many reduces? | Always 64 or 128 | So few that each fetch brings 2,000 rows, and more past 250 workers |
 
-The first figure is reasoned, not tuned. A held run costs the pool up to 128 fetches, about 40 ms. A
-sent one costs its planner about 50 ns a row, and a planner's second is worth 27 of a worker's (15
-planners to 400 cores). They meet near 30,000 rows. The second is from `large-state.md`, where
-cutting first still lost at 300,000 groups.
+I first let any worker send 50,000 rows. A held run costs the pool up to 128 fetches, about 40 ms, and
+a sent one costs its planner 50 ns a row, so that seemed cheap. It left out the network, and on 1,000
+machines it flooded the coordinators (`many-machines.md`). The second figure is from `large-state.md`,
+where cutting first still lost at 300,000 groups.
 
-Raising the first alone would have fixed this table and left the same cliff at 50,001 groups. Without
+Raising the first alone would have fixed this pool and left the same cliff on a larger one. Without
 the third, a distinct count with 60,000 values a worker makes 128,000 fetches on 1,000 workers.
 
 ## Result
 
-`baseline.md` has the 70 jobs again. On real machines, top publishers costs about what the other
-broad queries do for its bytes: 0.17 on 96 workers, beside 0.09 for spend by country.
+The 70 jobs take 21.5 s again, against 26.7 (`baseline.md`). On 1,000 machines this size of state is
+still slow, for another reason.

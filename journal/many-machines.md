@@ -68,6 +68,14 @@ My own mistakes: I ran two jobs as "cold" without seeing that the samples had ju
 dropped their figures. I fetched logs on the client's machine while the crowd began. And the right
 answers were not saved, so that crowd's 515 exact answers could not be checked afterwards.
 
+## 44 machines, with what was left
+
+Faults and the cold job ran here, as the large run had no time for them. Under faults the slow jobs still had
+their first snapshot within 0.7 s, so the client's race does its work. I first killed two fast workers,
+so that some chunks would lose both copies, and p95 to ready rose fivefold. With a standard and a slow
+one it did not move. Deep packs have two holders, both likely to be fast, and a job that loses a pack
+never asks for it again; I take that to be the cause, but did not confirm it.
+
 ## What to try next
 
 | Problem | Idea |
@@ -75,4 +83,4 @@ answers were not saved, so that crowd's 515 exact answers could not be checked a
 | Overload costs the quorum, and does not pass | Admit sweeps by the coordinator's own load; back off the workers' redials. |
 | Reports grow with planners × workers | One link from a worker to each coordinator, or a relay for every 32 workers. |
 | Mid-size state is too much to send and too scattered to fetch | Fold it up a tree of fixed neighbours. |
-| In the crowd, half the jobs were ready on their coordinator within 4 s of being recorded, but clients held nothing until 23 s | Submits were slow, and 861 were sent for 600. Each new connection also fetches a 500 KB chunk list before its first snapshot. |
+| In the crowd, half the jobs were ready on their coordinator within 4 s of being recorded, but clients held nothing until 23 s | Submits were slow, and about 860 were sent for 600. Each new connection also fetches a 500 KB chunk list before its first snapshot. |

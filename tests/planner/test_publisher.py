@@ -55,3 +55,14 @@ def test_one_is_sent_at_a_time_and_the_ending_comes_last():
     publisher.acknowledge()
     publisher.acknowledge()
     assert (outlet.published, outlet[2:]) == ([(1, 0), (2, 2)], [ending])
+
+
+def test_an_estimate_that_can_wait_is_published_only_if_ready_or_the_job_stops():
+    publisher = Publisher(outlet := Outlet(), 1, None)
+    publisher.offer(snapshot(1), can_wait=True)
+    assert outlet.published == []
+    publisher.end(Conclude("j", 1, "stopped", "its deadline"))
+    assert outlet.published == [(1, 1)]
+
+    Publisher(outlet := Outlet(), 1, None).offer(snapshot(2, ready=True), can_wait=True)
+    assert outlet.published == [(1, 2)]

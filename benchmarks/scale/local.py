@@ -87,7 +87,7 @@ def inject(cluster):
     for pid in frozen:
         os.kill(pid, signal.SIGSTOP)
     for node in victims:
-        os.killpg(node._session.leader, signal.SIGKILL)
+        node.kill()
     time.sleep(OUTAGE / 2)
     with foresum.connect() as db:
         reasons = [job.progress.message for job in db.jobs() if job.progress.state == "running"]

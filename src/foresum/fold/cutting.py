@@ -86,16 +86,15 @@ def morsels(table: pa.Table) -> Iterator[pa.Table]:
 
 def merge_partition(engine: Engine, plan: Plan, runs: list[Run]) -> Run:
     """As `merge`, at the same cost a row however many there are, and never copying them all."""
-    total: list[Run] = []
-    fresh: list[Run] = []
+    pile: list[Run] = []
     room = _MERGED_ROWS
     for run in runs:
         if room < 0:
-            total, fresh = [_merge_at_once(engine, plan, total + fresh)], []
-            room = max(_MERGED_ROWS, 2 * len(total[0].state))
-        fresh.append(run)
+            pile = [_merge_at_once(engine, plan, pile)]
+            room = max(_MERGED_ROWS, 2 * len(pile[0].state))
+        pile.append(run)
         room -= len(run.state)
-    return _merge_at_once(engine, plan, total + fresh)
+    return _merge_at_once(engine, plan, pile)
 
 
 def _merge_at_once(engine: Engine, plan: Plan, runs: list[Run]) -> Run:

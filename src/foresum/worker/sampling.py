@@ -5,7 +5,6 @@ them, and writes packs of its own. Rows and packs pass only between workers.
 """
 
 import asyncio
-import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -24,6 +23,7 @@ from foresum.samples.staging import Staging
 from foresum.samples.summary import summarise
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
+from foresum.worker.retrying import insist
 
 PEERS_AT_ONCE = 32
 ROWS_TIMEOUT, PACK_TIMEOUT = 15.0, 5.0
@@ -32,7 +32,6 @@ ROWS_TRIES, ROWS_PATIENCE = 8, 40.0
 FRESH_SECONDS = 120.0
 """How long after its build a pack is safe from removal, while its synopsis is committed."""
 _fetching: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
-log = logging.getLogger(__name__)
 
 
 def handlers(host: WorkerHost) -> Handlers:
@@ -118,21 +117,21 @@ class _Sampler:
         turns = asyncio.Semaphore(PEERS_AT_ONCE)
         failed, parts = [], []
 
-        async def gather(address: str, take: calls.TakeRows) -> None:
+        async def take_from(address: str) -> pa.Table:
+            peer = await self._host.peer(address)
+            return await peer.call(call.sources[address], pa.Table, ROWS_TIMEOUT)
+
+        async def gather(address: str) -> None:
+            ask, what = partial(take_from, address), f"take rows from {address}"
             async with turns:
-                give_up = monotonic() + ROWS_PATIENCE
-                for _ in range(ROWS_TRIES):
-                    try:
-                        peer = await self._host.peer(address)
-                        return parts.append(await peer.call(take, pa.Table, ROWS_TIMEOUT))
-                    except Error as error:
-                        log.warning("cannot take rows from %s: %s", address, error)
-                    if monotonic() > give_up:
-                        break
-                return failed.append(address)
+                rows = await insist(ask, what, ROWS_TRIES, ROWS_PATIENCE)
+            if rows is None:
+                failed.append(address)
+            else:
+                parts.append(rows)
 
         written = self._join(link, call.build)
-        await asyncio.gather(*(gather(*source) for source in call.sources.items()))
+        await asyncio.gather(*map(gather, call.sources))
         if failed:
             return calls.Written(failed=failed)
         return await self._write(call, written, lambda: pa.concat_tables(parts))

@@ -1,10 +1,8 @@
 """What a task exchanges with other nodes: lookups, packs and runs before it, and pages after."""
 
 import asyncio
-import logging
 import random
 from collections import defaultdict
-from time import monotonic
 
 import pyarrow as pa
 
@@ -17,6 +15,7 @@ from foresum.wire import Link, Ping
 from foresum.worker import sampling
 from foresum.worker.held import FetchRuns, HeldRuns
 from foresum.worker.host import WorkerHost
+from foresum.worker.retrying import insist
 from foresum.worker.work import Inputs, Missing, Store, Work
 
 DIALS, FETCHES, SERVINGS, UPLOADS = 32, 6, 4, 2
@@ -28,7 +27,6 @@ BLOB_TIMEOUT = 30.0
 CACHED_LOOKUPS = 8
 GATHERED_BYTES, LEAST_PARKED_BYTES = 128 << 20, 1 << 20
 """A partition may hold all of a quantile's values. Past this, its large parts are kept on disk."""
-log = logging.getLogger(__name__)
 
 
 async def _await_runs(link: Link, request: FetchRuns) -> dict[str, pa.Table]:
@@ -111,19 +109,14 @@ class Transfers:
             return await self.serve(None, request)
         if worker not in peers:
             return {}
+
+        async def ask() -> dict[str, pa.Table]:
+            await self._host.peer(peers[worker])  # a slow dial holds up no fetch
+            async with self._fetches:
+                return await _await_runs(await self._host.peer(peers[worker]), request)
+
         async with self._dials:
-            give_up = monotonic() + FETCH_TIMEOUT
-            for _ in range(FETCH_TRIES):
-                try:
-                    await self._host.peer(peers[worker])  # a slow dial holds up no fetch
-                    async with self._fetches:
-                        link = await self._host.peer(peers[worker])
-                        return await _await_runs(link, request)
-                except Error as error:
-                    log.warning("cannot fetch from %s: %s", worker, error)
-                if monotonic() > give_up:
-                    break
-        return {}
+            return await insist(ask, f"fetch from {worker}", FETCH_TRIES, FETCH_TIMEOUT) or {}
 
     async def _lookup(self, blob: str) -> pa.Table:
         loading = self._lookups.pop(blob, None) or asyncio.create_task(self._load(blob))

@@ -78,8 +78,9 @@ class Planners:
         """Have every planner, now and after a restart, hold the tables that changed last."""
         before, self._preloads = self._preloads, newest_last[-PRELOADED:]
         for order in self._preloads:
-            for planner in self.attached.values() if order not in before else ():
-                planner.link.send(order)
+            if order not in before:
+                for planner in self.attached.values():
+                    planner.link.send(order)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as supervisors:

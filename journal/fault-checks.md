@@ -307,3 +307,13 @@ one test in three runs of three. With no plant, all 28 tests passed each time.
 | A health check after each successful submit | `test_submits_are_spread_over_the_coordinators` |
 | A race that ignores its own coordinator's health | `test_a_slow_submit_is_not_repeated_while_its_coordinator_is_healthy` |
 | A race without `or rival.exception()` | `test_a_silent_coordinator_is_kept_while_the_other_is_unwell` |
+
+## At f7c8d26
+
+The author ran the unchanged harness, ten runs at once: seeds 301 to 308 with 115 faults asked on the
+60,000-user table, and 309 and 310 with 50 on the million-user one. Odd seeds had five coordinators
+and even ones three. All were clean: 1,026 faults (1,018 under 20 jobs or more), 9,100 jobs and 39,320
+snapshots.
+
+`failover` took 1.66 to 2.85 s with a fault. `straggler`, on the two queries above, was within its
+limit in every median. The closest single run took 1.31 s against a limit of 1.31.

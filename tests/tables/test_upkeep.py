@@ -11,7 +11,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.workers import Workers
 from foresum.ledger import MemoryLedger
 from foresum.model.entry import Entry
-from foresum.model.errors import QueryError
+from foresum.model.errors import QueryError, Unavailable
 from foresum.model.synopsis import Synopsis
 from tests.tables.rig import add, write
 
@@ -69,6 +69,45 @@ async def test_a_build_under_way_is_left_alone(scene, monkeypatch):
         await asyncio.sleep(0.01)
     scene.builds[0].set_result("first")
     await scene.look(scene.second, until=lambda entry: entry.sampled)
+    assert (len(scene.builds), await scene.marks()) == (1, ["first"])
+
+
+async def test_a_claim_is_kept_alive_until_its_synopsis_is_committed(scene, monkeypatch):
+    ledger, put, copied = scene.entries.ledger, scene.entries.blobs.put, asyncio.Event()
+
+    async def slow_put(*blob):
+        await copied.wait()
+        return await put(*blob)
+
+    monkeypatch.setattr(scene.entries.blobs, "put", slow_put)
+    monkeypatch.setattr(upkeep, "BEAT_SECONDS", 0.001)
+    scene.builds[0].set_result("first")
+    for _ in range(10):
+        seen = await ledger.revision()
+        async with asyncio.timeout(30):
+            while await ledger.revision() == seen:
+                await asyncio.sleep(0.001)
+    copied.set()
+    await scene.look(scene.first, until=lambda entry: entry.sampled)
+    assert (len(scene.builds), await scene.marks()) == (1, ["first"])
+
+
+async def test_a_beat_that_times_out_but_takes_effect_does_not_fence_its_build(scene, monkeypatch):
+    commit, doubted = scene.entries.ledger.commit, []
+
+    async def doubtful_commit(*change):
+        revision = await commit(*change)
+        if not scene.builds[0].done():
+            doubted.append(revision)
+            raise Unavailable("timed out")
+        return revision
+
+    monkeypatch.setattr(scene.entries.ledger, "commit", doubtful_commit)
+    monkeypatch.setattr(upkeep, "BEAT_SECONDS", 0.001)
+    await scene.look(scene.first, until=lambda _: len(doubted) > 1)
+    assert None not in doubted
+    scene.builds[0].set_result("first")
+    await scene.look(scene.first, until=lambda entry: entry.sampled)
     assert (len(scene.builds), await scene.marks()) == (1, ["first"])
 
 

@@ -5,9 +5,10 @@ found one of its packs missing or one of its chunks unsampled. A build starts fr
 synopsis, so it redoes only what is missing. The sweep also removes the packs that no table or
 running job refers to, from every worker as it comes to be connected.
 
-One coordinator builds a table at a time. It holds a claim in the ledger and rewrites it as it goes.
-Another takes over a claim that it has watched stand still. Clocks only decide when to try that:
-the result is committed only if the claim is still the builder's own.
+One coordinator builds a table at a time. It writes a claim in the ledger once, and rewrites a beat
+beside it until its result is committed. Another takes over a claim whose beat it has watched stand
+still. Clocks only decide when to try that: the result is committed only if the claim is still the
+builder's own. They are two keys so that a beat cannot fence the builder's own commit.
 """
 
 import asyncio
@@ -29,11 +30,9 @@ from foresum.model.errors import Error, Fenced, Unavailable
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 
-CLAIMS = "catalog/claims/"
+CLAIMS, BEATS = "catalog/claims/", "catalog/beats/"
 BEAT_SECONDS = 1.0
 STALE_SECONDS = 5.0
-STORING_SECONDS = 0.003
-"""More, for each chunk. A claim stands still while its synopsis is copied and committed."""
 SWEEP_SECONDS = 5.0
 GRACE_SECONDS = 15.0
 """How long samples may be missing before they are rebuilt. It doubles while that does not help."""
@@ -50,8 +49,8 @@ class _Watch:
         self.build: asyncio.Task[None] | None = None
         self.retry: tuple[str | None, float] = None, 0.0
         """The version that failed, and when to try it again."""
-        self.claim = 0, 0.0
-        """The revision of another's claim, and when it was first seen."""
+        self.beat = 0, 0.0
+        """The revision of another's beat, and when it was first seen."""
         self.lacking_since: float | None = None
         self.grace = GRACE_SECONDS
 
@@ -91,7 +90,7 @@ class Upkeep:
         for lineage in self._watches.keys() - wanted.keys():
             if build := self._watches.pop(lineage).build:
                 build.cancel()
-            await self._ledger.commit({}, {}, [CLAIMS + lineage])
+            await self._ledger.commit({}, {}, [CLAIMS + lineage, BEATS + lineage])
         for lineage, entry in wanted.items():
             watch = self._watches.setdefault(lineage, _Watch())
             is_free = watch.build is None or watch.build.done()
@@ -131,35 +130,32 @@ class Upkeep:
         return _Contents(synopsis.packs, not _unsampled(synopsis))
 
     async def _claim_and_build(self, entry: Entry, watch: _Watch) -> None:
-        key = CLAIMS + entry.lineage
+        key, beat = CLAIMS + entry.lineage, BEATS + entry.lineage
         with _noting_why(entry.name):
-            other = await self._ledger.get(key)
-            if other and other.revision != watch.claim[0]:
-                watch.claim = other.revision, time.monotonic()
-            stale = STALE_SECONDS + entry.chunks * STORING_SECONDS
-            if other and time.monotonic() < watch.claim[1] + stale:
+            other = await self._ledger.get(beat)
+            if other and other.revision != watch.beat[0]:
+                watch.beat = other.revision, time.monotonic()
+            if other and time.monotonic() < watch.beat[1] + STALE_SECONDS:
                 return
-            claim = await self._renew(key, other.revision if other else 0)
-            build = asyncio.create_task(self._build(entry.name))
+            seen = {beat: other.revision if other else 0}
+            if (claim := await self._ledger.commit(seen, {key: b"1", beat: b"1"})) is None:
+                return
+            fence = {key: claim}
+            work = asyncio.create_task(self._build_and_commit(entry, fence))
             try:
-                while not (await asyncio.wait([build], timeout=BEAT_SECONDS))[0]:
+                while not (await asyncio.wait([work], timeout=BEAT_SECONDS))[0]:
                     with suppress(Unavailable):  # an election need not waste the build
-                        claim = await self._renew(key, claim)
-                if await self._conclude(entry, build, {key: claim}):
+                        if await self._ledger.commit(fence, {beat: b"1"}) is None:
+                            raise Fenced("another coordinator has taken over the build")
+                if work.result():
                     if watch.lacking_since and entry.sampled:
                         watch.grace = min(2 * watch.grace, LONGEST_GRACE_SECONDS)
                     watch.lacking_since = None
                 else:
                     watch.retry = entry.table, time.monotonic() + RETRY_SECONDS
             finally:
-                build.cancel()
-                await self._ledger.commit({key: claim}, {}, [key])
-
-    async def _renew(self, key: str, revision: int) -> int:
-        renewed = await self._ledger.commit({key: revision}, {key: b"1"})
-        if renewed is None:
-            raise Fenced("another coordinator has taken over the build")
-        return renewed
+                work.cancel()
+                await self._ledger.commit(fence, {}, [key, beat])
 
     async def _build(self, name: str) -> tuple[Entry, Table, Synopsis]:
         entry, _ = await self._entries.read(name)  # under the claim, so it has the last build
@@ -169,12 +165,10 @@ class Upkeep:
         previous = await self._entries.load(entry.synopsis, Synopsis) if entry.synopsis else None
         return entry, table, await build_synopsis(self._workers, table, entry.seed, previous)
 
-    async def _conclude(
-        self, due: Entry, build: asyncio.Task[tuple[Entry, Table, Synopsis]], fence: dict[str, int]
-    ) -> bool:
+    async def _build_and_commit(self, due: Entry, fence: dict[str, int]) -> bool:
         """Commit the samples, or else why there are none. Says which."""
         try:
-            built, table, synopsis = build.result()
+            built, table, synopsis = await self._build(due.name)
         except (Unavailable, Fenced):
             raise
         except Exception as error:

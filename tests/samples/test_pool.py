@@ -3,8 +3,10 @@
 import asyncio
 import errno
 import shutil
+import threading
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
@@ -12,11 +14,12 @@ from foresum.coordinator.catalog import dealing, holding
 from foresum.coordinator.catalog import sampling as coordinator
 from foresum.coordinator.workers import Workers
 from foresum.engine import Engine
+from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.samples import PackStore, calls
 from foresum.scan.source import ChunkSource
-from foresum.wire import dial, listen
+from foresum.wire import Ping, dial, listen
 from foresum.worker import sampling
 from tests.samples.lab import SMALL, assert_whole, down_to
 
@@ -175,6 +178,63 @@ async def test_a_cancelled_build_leaves_nothing(pool):
     with pytest.raises(asyncio.CancelledError):
         await build
     assert pool.files() == []
+
+
+@pytest.fixture
+async def drawing(pool):
+    """A link to a worker, and a draw for it, of a build that is not under way."""
+    await pool.build()
+    return pool.workers.live["a"].link, replace(pool.served(calls.Draw)[0], build="again")
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+async def test_a_draw_that_outlives_its_build_is_no_bug(pool, drawing, monkeypatch, has_begun):
+    (link, call), before = drawing, pool.files()
+    loop, real_draw, background = asyncio.get_running_loop(), sampling.draw, Host.background
+    draws, errors = [], []
+
+    def end():
+        return link.call(calls.EndBuild(call.build, []), type(None))
+
+    def draw(*what):
+        draws.append(asyncio.run_coroutine_threadsafe(end(), loop).result())
+        return real_draw(*what)
+
+    async def step(*chore):
+        if not has_begun:
+            await end()
+        try:
+            return await background(*chore)
+        except Exception as error:
+            errors.append(type(error))  # a real worker logs all but the product's own
+            raise
+
+    monkeypatch.setattr(sampling, "draw", draw)
+    monkeypatch.setattr(Host, "background", step)
+    with pytest.raises(Unavailable):
+        await link.call(call, list[float])
+    assert (errors, len(draws), pool.files()) == ([Unavailable], has_begun, before)
+
+
+async def test_clearing_up_after_a_lost_link_spares_the_rows_drawn_since(drawing, monkeypatch):
+    (link, call), rmtree = drawing, shutil.rmtree
+    is_drawn = threading.Event()
+
+    def slow_rmtree(*folder, **options):
+        is_drawn.wait()
+        rmtree(*folder, **options)
+
+    await link.call(call, list[float])
+    monkeypatch.setattr(shutil, "rmtree", slow_rmtree)
+    ended = link.begin_call(calls.EndBuild(call.build, []), type(None))
+    await link.call(Ping(), type(None))
+    try:
+        await link.call(call, list[float])
+    finally:
+        is_drawn.set()
+    await ended
+    take = calls.TakeRows(call.build, ChunkSet([call.chunk.id]), "rank", (0, 1))
+    assert len(await link.call(take, pa.Table)) > 0
 
 
 async def test_chunks_are_read_by_their_holders_and_an_absent_ones_are_sampled_later(pool):

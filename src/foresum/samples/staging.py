@@ -6,8 +6,11 @@ a shallow layer decodes few rows.
 
 import json
 import shutil
+from collections.abc import Callable
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
+from uuid import uuid4
 
 import numpy as np
 import pyarrow as pa
@@ -33,8 +36,14 @@ class Staging:
     def begin(self, build: str) -> None:
         self._path(build).mkdir(parents=True, exist_ok=True)
 
-    def end(self, build: str) -> None:
-        shutil.rmtree(self._path(build), ignore_errors=True)
+    def end(self, build: str) -> Callable[[], None]:
+        """Returns the slow part, which is safe beside a late `put` or the same build's `begin`."""
+        ended = self._folder / f"ended-{uuid4().hex}"
+        try:
+            self._path(build).rename(ended)
+        except OSError:  # it never began here, or the disk is too full even for a new name
+            ended = self._path(build)
+        return partial(shutil.rmtree, ended, ignore_errors=True)
 
     def put(self, build: str, chunk: int, drawn: pa.Table, recipe: Recipe) -> None:
         """Raises `OSError` if the disk is full or the build has ended."""

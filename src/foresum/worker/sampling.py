@@ -102,13 +102,14 @@ class _Sampler:
 
     async def draw(self, link: Link, call: calls.Draw) -> list[float]:
         def work(engine: Engine) -> list[float]:
+            self._check_under_way(call.build, written)
             drawn = draw(engine, self._host.source, call.layout, call.chunk, call.recipe)
-            self._staging.put(call.build, call.chunk.id, drawn, call.recipe)
+            with self._disk():
+                self._staging.put(call.build, call.chunk.id, drawn, call.recipe)
             return profile(drawn, call.recipe)
 
-        self._join(link, call.build)
-        with self._disk():
-            return await self._host.background(work, call.chunk.size)
+        written = self._join(link, call.build)
+        return await self._host.background(work, call.chunk.size)
 
     async def take_rows(self, _: Link, call: calls.TakeRows) -> pa.Table:
         return await asyncio.to_thread(self._staging.take, call)
@@ -209,6 +210,10 @@ class _Sampler:
             written.add(pack_id)
         if self._builds.get(build) is not written:
             self._discard(written)
+        self._check_under_way(build, written)
+
+    def _check_under_way(self, build: str, written: set[str]) -> None:
+        if self._builds.get(build) is not written:
             raise Unavailable("the build has ended")
 
     @contextmanager
@@ -228,7 +233,7 @@ class _Sampler:
 
     def _end(self, build: str) -> asyncio.Future[None]:
         self._discard(self._builds.pop(build, set()))
-        return asyncio.get_running_loop().run_in_executor(None, self._staging.end, build)
+        return asyncio.get_running_loop().run_in_executor(None, self._staging.end(build))
 
     def _discard(self, packs: set[str]) -> None:
         while packs:

@@ -4,7 +4,8 @@
 
 The workers are throttled, and link to the chunks in DATA that layout.py gives them. After each of
 drive.py's stages it prints what each kind of process used. The `faults` stage kills one worker in
-twenty and freezes a coordinator as the crowd peaks, and brings them back later. The same FOLDER
+twenty and freezes a coordinator as the crowd peaks, and brings them back later. `faults:0,10` kills
+just those workers; these two are fast, so they share the most packs and chunks. The same FOLDER
 reopens the same cluster.
 """
 
@@ -79,9 +80,12 @@ def metered(cluster, stage):
     drive.say(stage, seconds=spans[:, 0].sum(), cpu=cpu, peak=peak, load=os.getloadavg()[0])
 
 
-def inject(cluster):
+def inject(cluster, chosen):
     arrivals, workers = drive.crowd("faults"), cluster.nodes[3:]
-    victims = random.Random(1).sample(workers, max(1, round(len(workers) / 20)))
+    if chosen:
+        victims = [workers[int(number)] for number in chosen.split(",")]
+    else:
+        victims = random.Random(1).sample(workers, max(1, round(len(workers) / 20)))
     frozen = cluster.nodes[0].pids
     time.sleep(arrivals[len(arrivals) // 2].at)
     for pid in frozen:
@@ -110,8 +114,9 @@ def main(folder, data, workers, *stages):
             cluster.add_worker(CLASSES[layout.class_of(worker)])
         cluster.wait()
         os.environ["FORESUM_URL"] = cluster.url
-        for stage in stages:
-            faults = threading.Thread(target=inject if stage == "faults" else None, args=[cluster])
+        for stage, _, victims in (stage.partition(":") for stage in stages):
+            target = inject if stage == "faults" else None
+            faults = threading.Thread(target=target, args=[cluster, victims])
             with metered(cluster, stage):
                 faults.start()
                 drive.main(folder, stage)

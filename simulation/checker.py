@@ -12,7 +12,7 @@ from foresum.model.codec import decode
 from foresum.model.control import Conclude, Publish
 from foresum.model.job import Job, Progress
 from foresum.model.snapshot import Manifest
-from foresum.model.tasks import Failed, Report, Scanned
+from foresum.model.tasks import Failed, Gathered, Report, Scanned
 from foresum.planner import Planner
 from foresum.planner.job import RunningJob
 from foresum.planner.scans import MOST_TRIES
@@ -62,6 +62,8 @@ class Checker:
             if job and isinstance(outcome, Scanned) and (run := outcome.run or outcome.held):
                 if run.chunks.intersect(job.tally.counted):
                     self._world.note("a chunk was reported twice")
+            elif job and isinstance(outcome, Gathered):
+                self._world.note(f"a gathered run {_fate(job, outcome)}")
             elif isinstance(outcome, Failed) and outcome.chunk is not None:
                 chunk = self._load.table.by_id[outcome.chunk]
                 refusals = self._refusals.get(chunk.id, set())
@@ -141,6 +143,14 @@ class Checker:
             require(is_late or is_content or request.max_cost, "{} stopped: {}", id, new.message)
 
 
+def _fate(job: RunningJob, outcome: Gathered) -> str:
+    if (group := job._gathering.open.get(outcome.number)) is None:
+        return "came too late"
+    if any(run.id not in job.tally.held for run in group):
+        return "outlived a part"
+    return "was held" if outcome.held else "was sent"
+
+
 def _inspect_job(job: RunningJob) -> None:
     tally, scans, key = job.tally, job.scans, job.inputs.key
     runs = BitMap(tally.inline)
@@ -154,5 +164,6 @@ def _inspect_job(job: RunningJob) -> None:
         if grant.is_trusted:
             runs |= grant.left
     require(runs == job._wanted, "some chunks of {} are neither waiting nor granted", key)
-    tasks = len(scans.grants) + len(job._readings.open) + len(job._reduction.open)
+    tasks = len(scans.grants) + len(job._readings.open)
+    tasks += len(job._gathering.open) + len(job._reduction.open)
     require(tasks == len(job._dispatcher.open), "{} has lost track of a task", key)

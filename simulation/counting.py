@@ -109,6 +109,8 @@ class Counting:
         return Run(ChunkSet(), State((), 0))
 
     def merge(self, _: object, plan: Plan, runs: list[Run]) -> Run:
+        cuts = {len(run.state.partitions) for run in runs} - {0}
+        require(not cuts or cuts == {self._partitions}, "only part of a run was merged")
         rows = min(sum(len(run.state) for run in runs), self.query(plan).groups)
         counted = tuple(chain.from_iterable(run.state.counted for run in runs))
         return Run(ChunkSet.union(ChunkSet(), *(run.chunks for run in runs)), State(counted, rows))

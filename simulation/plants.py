@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from foresum.coordinator.jobs import rules
 from foresum.planner.dispatch import Dispatcher
+from foresum.planner.gathering import Gathering
 from foresum.planner.job import RunningJob
 from foresum.planner.publisher import Publisher
 from foresum.planner.readings import Piece
@@ -39,6 +40,12 @@ class Plant(NamedTuple):
 PLANTS = {
     "a duplicate is counted": Plant(Tally, "take", "self.counted.intersect(run.chunks)", "False"),
     "a lost run stays counted": Plant(Tally, "drop", "self.counted -= chunks", "pass"),
+    "a gathered run counts beside its parts": Plant(
+        Tally, "swap", "self.held.pop(part.id)", "self.held[part.id]"
+    ),
+    "a gatherer merges a run twice": Plant(
+        Gathering, "_begin", "Gather(group,", "Gather(group + group[:1],"
+    ),
     "a lost worker keeps its grants": Plant(Scans, "lose", "grant.machine is machine", "False"),
     "a missing run is asked for again": Plant(
         RunningJob, "hear", "run.id in outcome.missing", "False"

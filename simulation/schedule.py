@@ -1,7 +1,7 @@
 """One schedule: a seed draws a small cluster, a few jobs and some faults, and it is played out.
 
 Each schedule uses only a few kinds of fault, so that those meet each other often. Faults come
-while work is under way, and some are aimed at the moment that a job begins its reduce.
+while work is under way, and some are aimed at the moment that a job gathers or reduces.
 """
 
 import random
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.synopsis import Synopsis
-from foresum.planner import job, reduction
+from foresum.planner import gathering, job, reduction
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
 from simulation.faults import FAULTS
@@ -28,6 +28,8 @@ REAL_EVERY = 100
 PARTITIONS = 4
 FETCH_ROWS = (0, 2_000, 1_000_000)
 """Taken in turn, so that partitions are reduced both alone and together."""
+FEW_HOLDERS = (0, 0, 0, 64, 64, 64)
+"""Likewise, so that half the schedules gather their held runs."""
 DURATIONS = (0.05, 0.05, 0.3, 0.3, 1.0, 1.0, 1.0, 2.5, 2.5, 13.0)
 PATIENCE = 120.0
 """The seconds after the last fault within which every job must end."""
@@ -53,6 +55,7 @@ def play(seed: int, *, traced: bool = False) -> Outcome:
             load.installed(),
             patched(job, partitions_for=lambda _: PARTITIONS),
             patched(reduction, FETCH_ROWS=FETCH_ROWS[seed % len(FETCH_ROWS)]),
+            patched(gathering, FEW_HOLDERS=FEW_HOLDERS[seed % len(FEW_HOLDERS)], LEAST_GAIN=1),
         ):
             cluster = Cluster(
                 world, load, machines, *chance.choice([(1, 1), (1, 2), (2, 1), (3, 1)])
@@ -127,6 +130,7 @@ def _disturb(cluster: Cluster) -> None:
 
 
 def _is_holding(cluster: Cluster) -> bool:
-    """Whether some job has held runs, and none is reducing."""
+    """Whether some job has held runs, and none is gathering or reducing."""
     jobs = [j for name in cluster.planners for j in cluster.world.nodes[name].planner.jobs.values()]
-    return any(j.tally.held for j in jobs) and not any(j._reduction.open for j in jobs)
+    is_folding = any(j._gathering.open or j._reduction.open for j in jobs)
+    return any(j.tally.held for j in jobs) and not is_folding

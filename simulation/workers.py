@@ -8,7 +8,7 @@ from foresum import fold
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.machine import Hello, MachineClass
 from foresum.model.snapshot import Page, Run
-from foresum.model.tasks import Assign, Held, Probe, Read, Reduce, Report, Scan
+from foresum.model.tasks import Assign, Gather, Held, Probe, Read, Reduce, Report, Scan
 from foresum.worker import costs
 from foresum.worker.core import Core
 from foresum.worker.links import BUSY_BEAT, IDLE_BEAT
@@ -157,14 +157,17 @@ class Worker(Node):
             return load.reduce(
                 brief.plan, work.inputs.runs + ([task.inline] if task.inline else [])
             )
-        run = load.scan(brief.plan, step.chunks)
+        if isinstance(task, Gather):
+            run = fold.merge(load.engine, brief.plan, work.inputs.runs)
+        else:
+            run = load.scan(brief.plan, step.chunks)
         if work.run is not None:
             run = fold.merge(load.engine, brief.plan, [work.run, run])
         if len(run.state) <= min(task.inline_rows, load.most_inline):
             return run
         id = f"run-{next(self.world.numbers)}"
         self.held[id] = work.job, fold.split(load.engine, brief.plan, run, brief.partitions)
-        return Held(id, self.name, run.chunks, len(run.state))
+        return Held(id, self.name, run.chunks, len(run.state), run.state.nbytes)
 
     def _prepare(self, work: Work) -> Routine:
         task, world, runs, lacking = work.task, self.world, [], []
@@ -175,7 +178,7 @@ class Worker(Node):
                 sources = [self.name, *(n for n in keepers if world.answers(self.name, n))]
                 if all(pack.id in world.nodes[name].machine.lost_packs for name in sources):
                     lacking.append(pack.id)
-        elif isinstance(task, Reduce):
+        elif isinstance(task, Gather | Reduce):
             give_up = world.now + FETCH_TIMEOUT
             yield 2 * world.latency()
             for run in task.held:
@@ -183,14 +186,15 @@ class Worker(Node):
                 while peer.is_alive and world.now < give_up and not self._reaches(peer):
                     yield 0.25
                 if run.worker in work.peers and self._reaches(peer) and run.id in peer.held:
-                    parts = peer.held[run.id][1][task.partition : task.partition + task.span]
+                    parts = peer.held[run.id][1]
+                    if isinstance(task, Reduce):
+                        parts = parts[task.partition : task.partition + task.span]
                     runs.append(Run(parts[0].chunks, fold.join([part.state for part in parts])))
                 else:
                     lacking.append(run.id)
         if lacking:
-            world.note(
-                "a reduce lacked a run" if isinstance(task, Reduce) else "a pack was lacking"
-            )
+            kind = type(task).__name__.lower()
+            world.note("a pack was lacking" if kind == "read" else f"a {kind} lacked a run")
             self._tell(self.core.failed, work, Missing("some inputs cannot be had", lacking))
         else:
             self._tell(self.core.prepared, work, Inputs({}, runs))

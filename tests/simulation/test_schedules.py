@@ -14,6 +14,9 @@ COUNTING_SEEDS = [seed for seed in range(5000) if seed % REAL_EVERY]
 RARE = [
     "a chunk was reported twice",
     "a commit applied after its timeout",
+    "a gather lacked a run",
+    "a gathered run was held",
+    "a gathered run was sent",
     "a job changed owner",
     "a job ended failed",
     "a job ended stopped",

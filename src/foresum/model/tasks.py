@@ -85,6 +85,16 @@ class Held(Struct, frozen=True, array_like=True):
     worker: str
     chunks: ChunkSet
     rows: int
+    size: int = 0
+    """In bytes."""
+
+
+class Gather(Struct, frozen=True, tag=True):
+    """Merge these runs, which are disjoint, into one."""
+
+    held: list[Held]
+    inline_rows: int
+    """If that has more rows than this, it is held on the worker."""
 
 
 class Reduce(Struct, frozen=True, tag=True):
@@ -98,7 +108,7 @@ class Reduce(Struct, frozen=True, tag=True):
     """How many partitions, from `partition` on."""
 
 
-Task = Scan | Read | Probe | Reduce
+Task = Scan | Read | Probe | Gather | Reduce
 
 
 class Assign(Struct, frozen=True):
@@ -166,6 +176,13 @@ class Measured(Outcome, frozen=True):
     moments: pa.Table
 
 
+class Gathered(Outcome, frozen=True):
+    """The run that a `Gather` made. Exactly one of the two is set."""
+
+    run: Run | None = None
+    held: Held | None = None
+
+
 class Reduced(Outcome, frozen=True):
     """One finished key partition."""
 
@@ -189,7 +206,7 @@ class Failed(Outcome, frozen=True):
 class Report(Struct, frozen=True):
     """Also the heartbeat: sent each quarter second while the link has work, else each second."""
 
-    outcomes: list[Scanned | Released | Measured | Reduced | Failed]
+    outcomes: list[Scanned | Released | Measured | Gathered | Reduced | Failed]
     early_backlog: float
     sweep_backlog: float
     """These two are the predicted seconds of queued work, from all planners."""

@@ -18,10 +18,21 @@ from foresum.model.control import Conclude
 from foresum.model.errors import Error, QueryError
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Manifest, Run
-from foresum.model.tasks import Brief, Failed, Measured, Probe, Read, Reduced, Released, Scanned
+from foresum.model.tasks import (
+    Brief,
+    Failed,
+    Gathered,
+    Measured,
+    Probe,
+    Read,
+    Reduced,
+    Released,
+    Scanned,
+)
 from foresum.planner import sweep
 from foresum.planner.budget import Budget
 from foresum.planner.dispatch import Dispatcher
+from foresum.planner.gathering import Gathering
 from foresum.planner.inputs import Inputs, Shared
 from foresum.planner.looks import Looks
 from foresum.planner.pool import Machine
@@ -73,6 +84,7 @@ class RunningJob:
         self.scans = Scans(self._dispatcher, self.tally, table, self.estimator.pruned)
         self.publisher = Publisher(shared.outlet, inputs.epoch, last)
         self._readings = Readings(self._dispatcher, self.estimator)
+        self._gathering = Gathering(self._dispatcher, self.tally)
         self._reduction = Reduction(self._dispatcher)
         self._wanted = table.everything - self.estimator.pruned
         self._budget = Budget(job.request, self.born, last.cost if last else 0.0, self.scans)
@@ -90,7 +102,7 @@ class RunningJob:
         self.stepped = shared.clock()
 
     def hear(
-        self, machine: Machine, outcome: Scanned | Released | Measured | Reduced | Failed
+        self, machine: Machine, outcome: Scanned | Released | Measured | Gathered | Reduced | Failed
     ) -> None:
         now, self.wake = self._shared.clock(), 0.0
         self._budget.spent += outcome.seconds * machine.hello.machine.price / 3600
@@ -102,16 +114,20 @@ class RunningJob:
             self._first_bug = inf
         if isinstance(outcome, Measured | Failed) and outcome.number in self._readings.open:
             self._readings.hear(outcome, now)
+        elif isinstance(outcome, Gathered | Failed) and outcome.number in self._gathering.open:
+            self._gathering.hear(outcome, now)
         elif isinstance(outcome, Reduced | Failed) and outcome.number in self._reduction.open:
             self._reduction.hear(outcome, now)
-            if isinstance(outcome, Failed):
-                self.scans.requeue(self.tally.drop(lambda run: run.id in outcome.missing))
         elif isinstance(outcome, Scanned | Released | Failed):
             self.scans.hear(machine, outcome, now)
+            return
+        if isinstance(outcome, Failed):
+            self.scans.requeue(self.tally.drop(lambda run: run.id in outcome.missing))
 
     def lose(self, machine: Machine) -> None:
         self.wake = 0.0
         self._readings.lose(machine, self._shared.clock())
+        self._gathering.lose(machine)
         self._reduction.lose(machine)
         self.scans.lose(machine)
         self.scans.requeue(self.tally.drop(lambda run: run.worker == machine.name))
@@ -277,6 +293,10 @@ class RunningJob:
         return Terms("sweep", min(gap, self._budget.report_every), rows)
 
     def _finish(self, now: float) -> None:
+        self._gathering.advance(self.scans.machines(now), SENT_ROWS, now)
+        if self._gathering.open:
+            self.phase = "sweeping"
+            return
         engine, run = self._shared.engine, self.tally.run()
         if not self.tally.held and len(run.state) <= PLANNER_ROWS and not self._reduction.done:
             answer = fold.finish(engine, self.plan, run, self._request, self.inputs.lookups)

@@ -21,8 +21,6 @@ ROW_SECONDS = 100e-9
 PATIENCE = 1.0
 FETCH_ROWS = 2_000
 """A fetch costs about as much as folding so many rows."""
-LINKED_PEERS = 250
-"""In a larger pool a fetch costs more, as most need a new connection."""
 
 
 def partitions_for(workers: int) -> int:
@@ -31,7 +29,7 @@ def partitions_for(workers: int) -> int:
 
 def _span_for(rows: int, holders: int, partitions: int) -> int:
     """A power of two. With no held rows, the state is all in the planner, and large."""
-    span, least = 1, FETCH_ROWS * holders * max(1, holders / LINKED_PEERS)
+    span, least = 1, FETCH_ROWS * holders
     while span < partitions and 0 < rows * span / partitions < least:
         span *= 2
     return span

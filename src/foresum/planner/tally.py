@@ -46,6 +46,13 @@ class Tally:
             self.run()
         return True
 
+    def swap(self, parts: list[Held], whole: Run | Held) -> None:
+        """Count the merge of some held runs in their place, unless any has been dropped."""
+        if all(part.id in self.held for part in parts):
+            for part in parts:
+                self.counted -= self.held.pop(part.id).chunks
+            self.take(whole)
+
     def drop(self, is_lost: Callable[[Held], bool]) -> ChunkSet:
         """Forget held runs, and return the chunks that must be scanned again."""
         lost = [self.held.pop(run.id).chunks for run in list(self.held.values()) if is_lost(run)]

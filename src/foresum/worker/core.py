@@ -25,6 +25,8 @@ from foresum.model.tasks import (
     Assign,
     Failed,
     Forget,
+    Gather,
+    Gathered,
     Held,
     Lane,
     Measured,
@@ -203,7 +205,7 @@ class Core:
             work.report_at, job.need = now + task.report_every, task.need
             if task.report_every == 0:
                 work.most_chunks = 1
-        if isinstance(task, Reduce):
+        if isinstance(task, Gather | Reduce):
             self._reduces[work] = None
         elif isinstance(task, Read) or job.brief.lookups:
             self._prepare(work)
@@ -331,7 +333,10 @@ class Core:
             self._take(work, product)
 
     def _take(self, work: Work, product: Product) -> None:
-        if isinstance(product, Run):
+        if isinstance(work.task, Gather):
+            self._report(work, Gathered, **{"run" if isinstance(product, Run) else "held": product})
+            self._end(work)
+        elif isinstance(product, Run):
             work.run = product
         elif isinstance(product, Held):
             work.run = None
@@ -367,7 +372,8 @@ class Core:
         elif isinstance(error, ChunkError) and not work.is_scan:
             self._report(work, Failed, kind="chunk", message=str(error), chunk=error.chunk)
         elif isinstance(error, Error | OSError):
-            kind = "query" if isinstance(error, QueryError) else "transient"
+            is_fatal = isinstance(error, QueryError) and not isinstance(work.task, Gather)
+            kind = "query" if is_fatal else "transient"
             self._report(work, Failed, kind=kind, message=str(error) or type(error).__name__)
         else:
             self._report(work, Failed, kind="internal", message=repr(error))

@@ -6,7 +6,7 @@ is predicted from their size.
 
 from foresum.model.machine import MachineClass
 from foresum.model.table import OPENING_BYTES, Chunk, bulk
-from foresum.model.tasks import Held, Probe, Read, Reduce, Scan
+from foresum.model.tasks import Gather, Held, Probe, Read, Reduce, Scan
 from foresum.worker.throttle import machine_seconds
 from foresum.worker.work import Job, Product, Work
 
@@ -29,6 +29,8 @@ def predict(machine: MachineClass, work: Work) -> float:
             stored = sum(chunk.size for chunk in chunks) / stride
             cpu = (stored + len(chunks) * OPENING_BYTES) * work.job.cpu_rate
             size = stored * SHARE_READ
+        case Gather(held=held):
+            cpu, size = sum(run.rows for run in held) * STATE_ROW_CPU, 0.0
         case Reduce(held=held, span=span):
             rows = sum(run.rows for run in held) * span / work.job.brief.partitions
             cpu, size = rows * STATE_ROW_CPU, 0.0

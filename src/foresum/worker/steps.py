@@ -10,7 +10,7 @@ from foresum.model.codec import ChunkSet, table_to_bytes
 from foresum.model.errors import NotFound
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk
-from foresum.model.tasks import Held, Probe, Read, Reduce, Scan
+from foresum.model.tasks import Gather, Held, Probe, Read, Reduce, Scan
 from foresum.worker.held import HeldRuns
 from foresum.worker.host import WorkerHost
 from foresum.worker.work import Missing, Partition, Product, Step, Work
@@ -40,6 +40,9 @@ class Steps:
                 return self._read(engine, work, work.task)
             case Probe():
                 return self._probe(engine, work, work.task)
+            case Gather():
+                run = fold.merge(engine, work.job.brief.plan, work.inputs.runs)
+                return [self._combine(engine, work, run)], 0
             case Reduce():
                 return [_reduce(engine, work, work.task)], 0
 
@@ -65,7 +68,7 @@ class Steps:
         return products, size
 
     def _combine(self, engine: Engine, work: Work, run: Run) -> Product:
-        assert isinstance(work.task, Scan)
+        assert isinstance(work.task, Scan | Gather)
         brief = work.job.brief
         if work.run is not None:
             run = fold.merge(engine, brief.plan, [work.run, run])
@@ -75,7 +78,8 @@ class Steps:
 
     def _hold(self, work: Work, parts: list[Run]) -> Held:
         rows = sum(len(part.state) for part in parts)
-        return Held(self._held.put(work.job, parts), self._host.name, parts[0].chunks, rows)
+        name, size = self._held.put(work.job, parts), sum(part.state.nbytes for part in parts)
+        return Held(name, self._host.name, parts[0].chunks, rows, size)
 
     def _read(self, engine: Engine, work: Work, task: Read) -> tuple[list[Product], int]:
         plan, packs = work.job.brief.plan, self._host.packs

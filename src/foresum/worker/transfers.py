@@ -10,7 +10,7 @@ from foresum.model.codec import table_from_bytes
 from foresum.model.control import GetBlob, PutPage
 from foresum.model.errors import Error
 from foresum.model.snapshot import Page, Run
-from foresum.model.tasks import Held, Read, Reduce
+from foresum.model.tasks import Gather, Held, Read, Reduce
 from foresum.wire import Link, Ping
 from foresum.worker import sampling
 from foresum.worker.held import FetchRuns, HeldRuns
@@ -53,7 +53,9 @@ class Transfers:
     async def prepare(self, work: Work) -> Inputs:
         task = work.task
         if isinstance(task, Reduce):
-            return Inputs({}, await self._gather_runs(task, work.peers))
+            return await self._fetch_runs(task.held, (task.partition, task.span), work.peers)
+        if isinstance(task, Gather):
+            return await self._fetch_runs(task.held, (0, work.job.brief.partitions), work.peers)
         if isinstance(task, Read):
             lacking = await sampling.ensure_packs(self._host, task.packs, work.peers)
             if lacking:
@@ -75,14 +77,17 @@ class Transfers:
         async with self._servings:
             return await asyncio.to_thread(self._held.fetch, request)
 
-    async def _gather_runs(self, task: Reduce, peers: dict[str, str]) -> list[Run]:
+    async def _fetch_runs(
+        self, held: list[Held], wanted: tuple[int, int], peers: dict[str, str]
+    ) -> Inputs:
+        """`wanted` is the first partition, and how many."""
         by_worker: dict[str, list[Held]] = defaultdict(list)
-        for run in task.held:
+        for run in held:
             by_worker[run.worker].append(run)
         # In one order, every reducer would call on the same peer at the same time.
         workers = random.sample(list(by_worker), len(by_worker))
         parts: dict[str, pa.Table] = {}
-        wanted, room = (task.partition, task.span), GATHERED_BYTES
+        room = GATHERED_BYTES
 
         async def fetch(worker: str) -> None:
             nonlocal room
@@ -98,9 +103,9 @@ class Transfers:
                     )
 
         await asyncio.gather(*map(fetch, workers))
-        if lacking := [run.id for run in task.held if run.id not in parts]:
+        if lacking := [run.id for run in held if run.id not in parts]:
             raise Missing("some held runs cannot be had", lacking)
-        return [Run(run.chunks, parts[run.id]) for run in task.held]
+        return Inputs({}, [Run(run.chunks, parts[run.id]) for run in held])
 
     async def _fetch(
         self, worker: str, request: FetchRuns, peers: dict[str, str]

@@ -8,7 +8,17 @@ from pytest import approx
 
 from foresum.model.errors import ChunkError, OutOfMemory, QueryError
 from foresum.model.machine import CLASSES
-from foresum.model.tasks import Failed, Forget, Measured, Recall, Reduce, Released, Scan, Scanned
+from foresum.model.tasks import (
+    Failed,
+    Forget,
+    Gather,
+    Measured,
+    Recall,
+    Reduce,
+    Released,
+    Scan,
+    Scanned,
+)
 from foresum.worker.work import Chore, Discard, Interrupt, Prepare, Resolve
 from tests.worker.rig import PLAN, Rig, read, scan
 
@@ -240,6 +250,14 @@ def test_only_three_partitions_are_in_memory_at_once():
     assert sum(isinstance(instruction, Prepare) for instruction in rig.given) == 3
     rig.run()
     assert len(rig.outcomes("j")) == 5
+
+
+def test_a_gather_that_runs_out_of_memory_does_not_condemn_its_query():
+    rig = Rig()
+    rig.fault = lambda _: OutOfMemory()
+    rig.assign("j", "sweep", Gather([], 1000))
+    rig.run()
+    assert [outcome.kind for outcome in rig.outcomes("j")] == ["transient"]
 
 
 def test_the_backlog_is_predicted_from_measured_speed():

@@ -20,7 +20,7 @@ from foresum.model.control import GetBlob, Planners, PutPage
 from foresum.model.errors import Denied
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES, UNTHROTTLED, Hello
-from foresum.model.tasks import Assign, Brief, Forget, Reduce, Report, Scan
+from foresum.model.tasks import Assign, Brief, Forget, Gather, Reduce, Report, Scan
 from foresum.sql import compile_query
 from foresum.tables import survey_here
 from foresum.wire import listen
@@ -149,6 +149,20 @@ async def test_large_runs_are_held_and_reduced_into_pages(boss):
     boss.assign("a", BY_USER, Reduce(0, held, None))
     failure = await boss.outcomes.get()
     assert (failure.kind, failure.missing) == ("missing", [h.id for h in held if h.worker == "b"])
+
+
+async def test_held_runs_are_gathered_into_one_that_is_sent_or_held(boss):
+    await boss.hire("a", "b")
+    chunks = boss.table.chunks
+    held = await boss.hold("a", chunks[:3]) + await boss.hold("b", chunks[3:])
+    plan = boss.assign("a", BY_USER, Gather(held, 3000))
+    sent = (await boss.outcomes.get()).run
+    assert boss.is_right(BY_USER, fold.finish(boss.engine, plan, sent, Request(BY_USER)).cells)
+
+    boss.assign("a", BY_USER, Gather(held, 100))
+    whole = (await boss.outcomes.get()).held
+    assert (whole.worker, whole.chunks, whole.rows) == ("a", sent.chunks, len(sent.state))
+    assert whole.rows < whole.size < sum(run.size for run in held)
 
 
 async def test_a_corrupt_file_is_named_and_the_others_are_counted(boss):

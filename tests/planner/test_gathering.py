@@ -1,0 +1,90 @@
+"""Jobs on a simulated pool of a hundred workers, each of which holds a run."""
+
+import pytest
+
+from foresum.model.codec import ChunkSet
+from foresum.model.job import Request
+from foresum.model.machine import CLASSES
+from foresum.model.tasks import Gather, Held, Reduce
+from foresum.planner.dispatch import Dispatcher
+from foresum.planner.gathering import GROUP_BYTES, groups_of
+from simulation.cluster import Cluster, table_of
+from simulation.counting import Counting, Query
+from simulation.workers import Machine
+from simulation.world import World
+
+SHARED = Query(share=0.0, needs=None, rows=30_000, groups=30_000)
+DISTINCT = Query(share=0.0, needs=None, rows=30_000, groups=10**7)
+
+
+def held(sizes: list[int]) -> list[Held]:
+    return [Held(f"r{n}", f"w{n:04}", ChunkSet([n]), 1, size) for n, size in enumerate(sizes)]
+
+
+def test_a_thousand_holders_make_groups_of_neighbours_whatever_order_they_reported_in():
+    runs = held([1] * 1000)
+    assert groups_of(reversed(runs)) == [runs[n : n + 32] for n in range(0, 1000, 32)]
+
+
+def test_a_group_fits_in_memory_and_a_holder_that_does_not_is_left_out():
+    runs = held([GROUP_BYTES // 8] * 500 + [GROUP_BYTES + 1] + [1] * 499)
+    groups = groups_of(runs)
+    assert max(sum(run.size for run in group) for group in groups) == GROUP_BYTES
+    assert [run for group in groups for run in group] == runs[:500] + runs[501:]
+
+
+@pytest.mark.parametrize("sizes", [[1] * 64, [GROUP_BYTES // 3] * 1000])
+def test_few_holders_and_large_runs_are_not_gathered(sizes):
+    assert groups_of(held(sizes)) == []
+
+
+@pytest.fixture
+def play(monkeypatch):
+    """Gives the job's gathers, how many holders its reduces call on, and its seconds."""
+
+    def play(query: Query, meddle=lambda nodes, gatherer, others: None):
+        def assign_and_note(self, machine, lane, task, *rest):
+            if isinstance(task, Gather) and not any(isinstance(t, Gather) for t in tasks):
+                others = sorted({run.worker for run in task.held} - {machine.name})
+                cluster.world.after(0.0, None, meddle, cluster.world.nodes, machine.name, others)
+            tasks.append(task)
+            return assign(self, machine, lane, task, *rest)
+
+        tasks, assign = [], Dispatcher.assign
+        monkeypatch.setattr(Dispatcher, "assign", assign_and_note)
+        load = Counting(table_of([64_000_000] * 400), None, {"q": query})
+        with load.installed():
+            machines = [Machine(f"w{n:02}", CLASSES["standard"]) for n in range(100)]
+            cluster = Cluster(World(1), load, machines)
+            history = cluster.submit(Request("q"), after=0.1)
+            cluster.settle(120)
+        last = history.snapshots[history.progress.version]
+        assert last.exact
+        holders = {run.worker for task in tasks if isinstance(task, Reduce) for run in task.held}
+        return sum(isinstance(task, Gather) for task in tasks), len(holders), last.elapsed
+
+    return play
+
+
+def test_groups_that_all_workers_share_need_no_reduce(play):
+    assert play(SHARED)[:2] == (10, 0)
+
+
+def test_values_that_do_not_merge_are_reduced_from_the_gatherers(play):
+    assert play(DISTINCT)[:2] == (10, 10)
+
+
+def test_a_gather_that_fails_is_not_tried_again_and_leaves_its_runs_to_the_reduce(play):
+    def fill_disk(nodes, gatherer, _):
+        nodes[gatherer].machine.is_full = True
+        nodes[gatherer].later(0.5, setattr, nodes[gatherer].machine, "is_full", False)
+
+    assert play(SHARED, fill_disk)[:2] == (10, 10)
+
+
+def test_a_gatherer_that_cannot_reach_a_holder_is_not_waited_for(play):
+    def cut(nodes, gatherer, others):
+        nodes[gatherer].world.cuts.add((gatherer, others[0]))
+
+    gathers, holders, seconds = play(SHARED, cut)
+    assert (gathers, holders) == (10, 10) and seconds < 10

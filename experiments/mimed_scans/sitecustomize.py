@@ -1,0 +1,48 @@
+"""Workers that only mime their sweeps, so that a thousand fit on one machine.
+
+On nodes that have this folder on their PYTHONPATH, every chunk counts as 64 MB. A scan is billed
+what it would cost at that size, and the throttle holds its result back for as long. But in the
+sweep nothing is read, and the run is empty. Answers are therefore wrong: this is for measuring
+planners, coordinators and messages. Sample reads and early scans are real.
+"""
+
+import os
+
+os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+
+from dataclasses import replace
+
+from foresum import fold
+from foresum.engine import Engine
+from foresum.model import table
+from foresum.model.codec import ChunkSet
+from foresum.model.snapshot import Run
+from foresum.worker.threads import SlotThread
+from foresum.worker.work import Result
+
+CHUNK_BYTES, CPU, SHARE_READ = 64_000_000, 0.025, 0.15
+FUSED_CPU, FUSED_CPU_EACH = 0.09, 0.0011
+table.OPENING_BYTES = CHUNK_BYTES
+run, empty = SlotThread._run, {}
+
+
+def state(plan):
+    if (shape := (plan.keys, plan.aggregates)) not in empty:
+        empty[shape] = fold.empty(Engine(), plan).state
+    return empty[shape]
+
+
+def mime(self, step):
+    if not step.chunks:
+        return run(self, step)
+    jobs, count = len(step.works), len(step.chunks)
+    cpu = count * min(CPU * jobs, FUSED_CPU + FUSED_CPU_EACH * jobs)
+    size = int(count * CHUNK_BYTES * min(SHARE_READ * jobs, 0.6))
+    if step.slot != "sweep":
+        return replace(run(self, step), cpu=cpu, size=size)
+    ids = ChunkSet(chunk.id for chunk in step.chunks)
+    runs = [Run(ids | w.run.chunks if w.run else ids, state(w.job.brief.plan)) for w in step.works]
+    return Result(cpu, size, runs)
+
+
+SlotThread._run = mime

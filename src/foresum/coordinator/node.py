@@ -81,7 +81,7 @@ class Coordinator:
             tls = node_context(self.config.certificates, server=True)
             try:
                 stack.callback((await listen(self.member.address, self._handlers(), tls)).close)
-                stack.push_async_callback((await serve(self)).cleanup)
+                await stack.enter_async_context(serve(self))
             except OSError as error:
                 raise Error(f"{self.member.name} cannot listen: {error}") from error
             async with asyncio.TaskGroup() as parts:

@@ -22,6 +22,7 @@ from msgspec import Struct
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error, Unavailable, rebuild
 from foresum.system import Background
+from foresum.wire.accepting import accept
 
 T = TypeVar("T")
 Handlers = Mapping[type, Callable[["Link", Any], Any]]
@@ -44,6 +45,7 @@ class Link(asyncio.Protocol):
         self._calls: dict[int, tuple[Any, asyncio.Future[Any]]] = {}
         self._numbers = count(1)
         self._serving = Background()
+        self._gathered: list[bytes] = []
         self._pieces: list[bytes] = []
         self._lacking = HEADER.size
         self.closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -51,6 +53,15 @@ class Link(asyncio.Protocol):
     def send(self, message: object) -> None:
         """Send without waiting. On a closed link the message is lost."""
         self._write(type(message).__name__.encode(), 0, message)
+
+    def gather(self, message: object) -> None:
+        """Send with the next write."""
+        self._gathered += _frame(type(message).__name__.encode(), 0, message)
+
+    def flush(self) -> None:
+        frames, self._gathered = self._gathered, []
+        if frames and not self._transport.is_closing():
+            self._transport.writelines(frames)
 
     async def call(self, message: object, reply: type[T], timeout: float | None = None) -> T:
         """Raises `Unavailable` if the link closes or time runs out; it may still take effect."""
@@ -113,9 +124,8 @@ class Link(asyncio.Protocol):
         self._pieces, self._lacking = [bytes(rest)] if rest else [], end - len(rest)
 
     def _write(self, name: bytes, number: int, message: object) -> None:
-        if not self._transport.is_closing():
-            body = encode(message)
-            self._transport.writelines([HEADER.pack(len(name), len(body), number) + name, body])
+        self._gathered += _frame(name, number, message)
+        self.flush()
 
     def _receive(self, name: bytes, number: int, body: memoryview) -> None:
         if name in (REPLY, FAILURE):
@@ -155,14 +165,18 @@ class Link(asyncio.Protocol):
             self.close()  # the sender must not go on as if its message had been taken
 
 
+def _frame(name: bytes, number: int, message: object) -> tuple[bytes, bytes]:
+    body = encode(message)
+    return HEADER.pack(len(name), len(body), number) + name, body
+
+
 def _split(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host, int(port)
 
 
 async def listen(address: str, handlers: Handlers, tls: ssl.SSLContext | None) -> asyncio.Server:
-    loop = asyncio.get_running_loop()
-    return await loop.create_server(lambda: Link(handlers), *_split(address), ssl=tls, backlog=4096)
+    return await accept(lambda: Link(handlers), *_split(address), tls)
 
 
 async def dial(

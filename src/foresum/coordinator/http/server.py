@@ -6,6 +6,8 @@ is, and turns a `foresum.Error` into a status and a JSON body. Only `/v1/` needs
 
 import logging
 import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -27,7 +29,7 @@ from foresum.coordinator.http.calls import (
 from foresum.coordinator.http.metrics import Metrics
 from foresum.model.errors import Error, NotFound, Refused, Unavailable
 from foresum.web import routes as page
-from foresum.wire import tls
+from foresum.wire import accept, tls
 
 if TYPE_CHECKING:
     from foresum.coordinator.node import Coordinator
@@ -42,14 +44,19 @@ HEADERS = {
 }
 
 
-async def serve(node: "Coordinator") -> web.AppRunner:
+@asynccontextmanager
+async def serve(node: "Coordinator") -> AsyncIterator[None]:
     host, certificates = node.member.host, node.config.certificates
     tls.require_tls(certificates, host)
     runner = web.AppRunner(application(node), access_log=None, shutdown_timeout=0.5)
     await runner.setup()
     context = None if certificates is None else _tls(Path(certificates))
-    await web.TCPSite(runner, host, node.member.port, ssl_context=context, backlog=4096).start()
-    return runner
+    try:
+        assert runner.server is not None
+        with closing(await accept(runner.server, host, node.member.port, context)):
+            yield
+    finally:
+        await runner.cleanup()
 
 
 def application(node: "Coordinator") -> web.Application:

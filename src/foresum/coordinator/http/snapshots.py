@@ -6,6 +6,7 @@ server-sent events whose ids are versions, or as a download of all its rows.
 """
 
 import asyncio
+import gzip
 from collections import deque
 from collections.abc import AsyncIterator
 from contextlib import suppress
@@ -91,13 +92,20 @@ async def get_blob(request: web.Request) -> web.Response:
 
 @routes.get(JOB + "/chunks")
 async def get_chunks(request: web.Request) -> web.Response:
-    return reply(await _job_chunks(request))
+    """Each new client asks for this, and it is far larger than a snapshot."""
+    node = request.app[NODE]
+    status = await node.jobs.status(request.match_info["id"])
+    body = await _packed_chunk_list(node.blobs, status.job.table)
+    return web.Response(
+        body=body, content_type="application/json", headers={"Content-Encoding": "gzip"}
+    )
 
 
 @routes.get(JOB + "/story")
 async def get_story(request: web.Request) -> web.Response:
-    story = await request.app[NODE].jobs.story(request.match_info["id"])
-    chunks = await _job_chunks(request)
+    node, id = request.app[NODE], request.match_info["id"]
+    story = await node.jobs.story(id)
+    chunks = await _chunk_list(node.blobs, node.book.status(id).job.table)
     paths = dict(zip(chunks.ids, chunks.paths, strict=True))
     columns = {name: to_python(story.chunks[name]) for name in story.chunks.column_names}
     return reply(columns | {"path": [paths[chunk] for chunk in columns["id"]]})
@@ -177,16 +185,15 @@ async def _stored(request: web.Request) -> bytes:
     return await request.app[NODE].jobs.snapshot(request.match_info["id"], number)
 
 
-async def _job_chunks(request: web.Request) -> ChunkList:
-    node = request.app[NODE]
-    status = await node.jobs.status(request.match_info["id"])
-    return await _chunk_list(node.blobs, status.job.table)
-
-
 @alru_cache(maxsize=16)
 async def _chunk_list(blobs: Blobs, table: str) -> ChunkList:
     chunks = decode(await blobs.get(table), TableChunks).chunks
     return ChunkList([chunk.id for chunk in chunks], [chunk.path for chunk in chunks])
+
+
+@alru_cache(maxsize=16)
+async def _packed_chunk_list(blobs: Blobs, table: str) -> bytes:
+    return await asyncio.to_thread(gzip.compress, to_json(await _chunk_list(blobs, table)), 6)
 
 
 async def _cells(blobs: Blobs, manifest: Manifest, start: int, end: int) -> AsyncIterator[pa.Table]:

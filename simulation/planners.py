@@ -3,7 +3,7 @@
 from math import inf
 from typing import Any, NamedTuple
 
-from foresum.coordinator.planners.process import GIVE_UP, PULSE
+from foresum.coordinator.planners.process import PULSE
 from foresum.model.control import Conclude, Publish, Start, Stop
 from foresum.model.machine import Hello
 from foresum.model.tasks import Assign, Forget, Recall, Report
@@ -83,9 +83,8 @@ class PlannerNode(Node):
             self.later(0.0, self.planner.pool.forgive, seconds)
 
     def _drop_silent(self) -> None:
-        for name, machine in list(self.planner.pool.machines.items()):
-            if machine.is_silent(self.world.now - GIVE_UP):
-                self._links[name].close()
+        for name in self.planner.pool.lost(self.world.now):
+            self._links[name].close()
         self.later(1.0, self._drop_silent)
 
     def _changed(self, due: float) -> None:

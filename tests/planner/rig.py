@@ -39,15 +39,15 @@ class Rig:
         self.wait(0.05)
         return self
 
-    def wait(self, seconds: float = 0.05, silent: str = "") -> None:
-        """Let time pass, with heartbeats from all workers but the silent one."""
+    def wait(self, seconds: float = 0.05, silent=()) -> None:
+        """Let time pass, with heartbeats from all workers but the silent ones."""
         until = self.now + seconds
         with self.load.installed():
             while self.now < until:
                 self.planner.step()
                 self.planner.acknowledge("j", 1)
                 self.now += 0.01
-                for name in self.planner.pool.machines.keys() - {silent}:
+                for name in self.planner.pool.machines.keys() - set(silent):
                     self.report(name)
 
     def report(self, name: str, *outcomes) -> None:

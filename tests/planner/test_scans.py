@@ -29,7 +29,7 @@ def test_a_silent_workers_chunks_are_duplicated_singly_and_each_counts_once():
     rig = Rig(4, a="fast", b="fast").start()
     [mine], [theirs] = rig.hands("a"), rig.hands("b")
     rig.scanned("a", mine)
-    rig.wait(1.0, silent="b")
+    rig.wait(1.0, silent=["b"])
     assert (rig.hands("a")[1:], rig.scans("a")[1].task.report_every) == ([theirs], 0)
     rig.scanned("a", theirs[:1])
     rig.scanned("b", theirs)  # the original overlaps the duplicate, so all of it is refused

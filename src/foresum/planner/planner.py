@@ -97,6 +97,7 @@ class Planner:
         """Do a slice of what is due. Returns the time of the next step."""
         clock = self._shared.clock
         began = clock()
+        self.pool.usable(began)  # before any job judges a machine to be silent
         due = [job for job in self.jobs.values() if job.phase != "over" and job.wake <= began]
         for job in sorted(due, key=self._priority):
             self._served[job.inputs.job.user] = clock()

@@ -13,6 +13,10 @@ from foresum.model.tasks import Lane, Report
 SILENCE = 0.7
 """Seconds without a report, from a worker that has work, before that work is done elsewhere."""
 IDLE_SILENCE = 2.0
+GIVE_UP = 10.0
+"""The seconds past a worker's due report at which its link is closed."""
+HUSH_LEAST, HUSH_SHARE = 8, 0.25
+"""When more machines than both of these fall quiet together, the network is the likely cause."""
 QUICK_POOL, MOST_STRETCH = 250, 4.0
 NEARLY_IDLE = 0.005
 SURVEY_GAP_EACH = 3e-5
@@ -24,6 +28,8 @@ class Machine:
     hello: Hello
     expected: float
     """When its next report is overdue."""
+    excused: float = 0.0
+    """How much of that time it was lent, for being one of many that were quiet."""
     form: float = 1.0
     """Its measured speed over its class's."""
     early_free: float = 0.0
@@ -97,7 +103,7 @@ class Pool:
     def hear(self, name: str, report: Report, now: float) -> None:
         machine = self.machines[name]
         machine.expected = now + (SILENCE if machine.tasks else IDLE_SILENCE) * self.stretch
-        machine.owes_report = False
+        machine.owes_report, machine.excused = False, 0.0
         machine.early_free = now + report.early_backlog
         machine.sweep_free = now + report.sweep_backlog
         machine.reads_free = min(machine.reads_free, machine.early_free)
@@ -111,6 +117,10 @@ class Pool:
             machine.expected += seconds
         self._usable_until = -inf
 
+    def lost(self, now: float) -> list[str]:
+        """Those whose links should be closed."""
+        return [n for n, m in self.machines.items() if m.is_silent(now + m.excused - GIVE_UP)]
+
     def idle(self, now: float) -> list[Machine]:
         """In a large pool, one that has only just run dry may be missed."""
         soon, candidates = now + NEARLY_IDLE, self._idle
@@ -123,7 +133,17 @@ class Pool:
     def usable(self, now: float) -> dict[str, Machine]:
         """Those that answer and are not draining. All jobs share the result: never change it."""
         if now > self._usable_until:
+            self._excuse_hush(now)
             machines = self.machines.items()
             self._usable = {name: m for name, m in machines if now <= m.expected and not m.draining}
             self._usable_until = min([now + SILENCE, *(m.expected for m in self._usable.values())])
         return self._usable
+
+    def _excuse_hush(self, now: float) -> None:
+        """To duplicate the work of all that a full network keeps quiet would only fill it more."""
+        soon = now + SILENCE * self.stretch / 2
+        quiet = [machine for machine in self._usable.values() if machine.is_silent(soon)]
+        if len(quiet) > max(HUSH_LEAST, HUSH_SHARE * len(self.machines)):
+            for machine in quiet:
+                machine.excused += soon - machine.expected
+                machine.expected = soon

@@ -17,6 +17,7 @@ from typing import Any
 import pyarrow as pa
 from async_lru import alru_cache
 
+from foresum.coordinator.planners.outbox import Outbox
 from foresum.engine import Engine
 from foresum.model.codec import decode, table_from_bytes
 from foresum.model.config import Config, Member
@@ -37,7 +38,7 @@ from foresum.model.errors import Error
 from foresum.model.machine import Hello
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Assign, Forget, Recall, Report
+from foresum.model.tasks import Assign, Forget, Probe, Read, Recall, Report
 from foresum.planner import Inputs, Planner, warm
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
@@ -45,17 +46,16 @@ from foresum.wire.tls import node_context
 CACHED_BLOBS, CACHED_SYNOPSES = 32, 6
 """A synopsis takes about 3 KB a chunk."""
 PULSE = 0.1
-GIVE_UP = 10.0
-"""The seconds past a worker's due report at which its link is closed."""
 
 
 class PlannerProcess:
-    def __init__(self, spill: Path) -> None:
+    def __init__(self, outbox: Outbox, spill: Path) -> None:
         self._loop = asyncio.get_running_loop()
         shutil.rmtree(spill, ignore_errors=True)
         engine = Engine(spill=spill)
         warm(engine)
         self._planner = Planner(engine, self, time.monotonic)
+        self._outbox = outbox
         self._links: dict[str, Link] = {}
         self._names: dict[Link, str] = {}
         self._blob = alru_cache(CACHED_BLOBS)(self._fetch)
@@ -82,13 +82,13 @@ class PlannerProcess:
         while not self._coordinator.closed.done():
             await asyncio.sleep(PULSE)
             self._keep_time()
-            for name, machine in self._planner.pool.machines.items():
-                if machine.is_silent(self._pulse - GIVE_UP):
-                    self._links[name].close()
+            for name in self._planner.pool.lost(self._pulse):
+                self._links[name].close()
         server.close()
 
     def to_worker(self, name: str, message: Assign | Recall | Forget) -> None:
-        self._links[name].send(message)
+        is_read = isinstance(message, Assign) and isinstance(message.task, Read | Probe)
+        self._outbox.send(self._links[name], message, is_urgent=is_read)
 
     def to_coordinator(self, message: Publish | Conclude) -> None:
         if isinstance(message, Conclude):
@@ -183,4 +183,4 @@ class PlannerProcess:
 
 
 async def run_planner(config: Config, member: Member, number: int, spill: Path) -> None:
-    await PlannerProcess(spill).run(config, member, number)
+    await PlannerProcess(Outbox(config.planners), spill).run(config, member, number)

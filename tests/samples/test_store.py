@@ -60,7 +60,7 @@ def test_only_the_columns_read_are_charged(lab, packs):
     assert kind < 2 * packs[0].rows < 8 * packs[0].rows < order_id < packs[0].size
 
 
-def test_packs_go_to_the_faster_classes_in_proportion_to_speed():
+def test_two_copies_go_to_the_faster_classes_by_speed_and_a_third_to_the_others():
     speeds = {
         f"{m.name}{n}": m.cpu for m, share in STANDARD_POOL.items() for n in range(int(share * 100))
     }
@@ -70,7 +70,21 @@ def test_packs_go_to_the_faster_classes_in_proportion_to_speed():
     ]
     shallow, *deep = holders.spread([shallow, *deep], speeds)
     assert len(shallow.holders) == 35
-    assert all(len(set(pack.holders)) == 2 for pack in deep)
-    held = Counter(name for pack in deep for name in pack.holders)
+    assert all(len(set(pack.holders)) == 3 for pack in deep)
+    assert all(speeds[pack.holders[2]] < 0.6 for pack in deep)
+    held = Counter(name for pack in deep for name in pack.holders[:2])
     assert {n: held[n] for n in speeds if speeds[n] < 0.6 and held[n]} == {}
     assert {held[f"standard{n}"] for n in range(25)} == {8}
+
+
+@pytest.mark.parametrize(
+    ("speeds", "left", "expected"),
+    [
+        ({"a": 1, "b": 1}, "a", "ab"),
+        ({"a": 1, "b": 1, "c": 1, "d": 1}, "a", "abc"),
+        ({"a": 1, "b": 1, "s": 0.3, "t": 0.3}, "as", "asb"),
+    ],
+)
+def test_a_pack_that_lacks_holders_is_topped_up(speeds, left, expected):
+    pack = Pack("p", "estimate", 5, ChunkSet(), 3_000_000, 1, tuple(left))
+    assert holders.spread([pack], speeds)[0].holders == tuple(expected)

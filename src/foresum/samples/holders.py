@@ -2,11 +2,13 @@
 
 A read waits for its slowest pack, so packs go only to the faster half of the pool, and there in
 proportion to speed. Every job reads the shallow layers, which are small, so those get many holders.
+The others get a third from the whole pool, whose slower half has memory and time to spare: a job
+that finds no holder of a deep pack must scan most of that pack's chunks instead.
 """
 
 import heapq
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -15,6 +17,8 @@ from foresum.model.synopsis import Pack
 LAYER_ROWS_EACH = 300_000
 """A layer is copied until each eligible worker holds about this many of its rows."""
 LEAST_HOLDERS, MOST_HOLDERS = 2, 128
+"""Among the eligible."""
+LEAST_COPIES = 3
 
 
 def eligible(speeds: Mapping[str, float]) -> list[str]:
@@ -30,19 +34,31 @@ def eligible(speeds: Mapping[str, float]) -> list[str]:
 
 
 def spread(packs: list[Pack], speeds: Mapping[str, float]) -> list[Pack]:
-    """Add holders to the packs that have too few, always the one that is least loaded by speed."""
-    names = eligible(speeds)
-    layer_rows, held = Counter[tuple[str, int]](), Counter[str]()
+    """Add holders to the packs that have too few."""
+    faster, layer_rows = {name: speeds[name] for name in eligible(speeds)}, Counter[object]()
     for pack in packs:
         layer_rows[pack.sample, pack.layer] += pack.rows
+
+    def copies(pack: Pack) -> int:
+        even = len(faster) * LAYER_ROWS_EACH // max(layer_rows[pack.sample, pack.layer], 1)
+        return min(max(even, LEAST_HOLDERS), MOST_HOLDERS)
+
+    return _add(_add(packs, faster, copies), speeds, lambda _: LEAST_COPIES)
+
+
+def _add(
+    packs: list[Pack], speeds: Mapping[str, float], copies: Callable[[Pack], int]
+) -> list[Pack]:
+    """Give each pack so many holders among `speeds`, always adding the least loaded by speed."""
+    held = Counter[str]()
+    for pack in packs:
         held.update(dict.fromkeys(pack.holders, pack.rows))
-    queue = sorted(((held[name] + LAYER_ROWS_EACH) / speeds[name], name) for name in names)
+    queue = sorted(((held[name] + LAYER_ROWS_EACH) / speeds[name], name) for name in speeds)
     result = []
     for pack in packs:
-        copies = len(names) * LAYER_ROWS_EACH // max(layer_rows[pack.sample, pack.layer], 1)
-        copies = min(max(copies, LEAST_HOLDERS), MOST_HOLDERS)
         holders, taken = dict.fromkeys(pack.holders), []
-        while queue and len(holders) < copies:
+        wanted = copies(pack) + sum(name not in speeds for name in holders)
+        while queue and len(holders) < wanted:
             load, name = heapq.heappop(queue)
             taken.append((load if name in holders else load + pack.rows / speeds[name], name))
             holders[name] = None

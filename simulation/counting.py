@@ -220,8 +220,9 @@ class Guesser:
             Answer(cells, [], ready), ChunkSet.union(ChunkSet(), *spans), b"", deepen, 1
         )
 
-    def rank(self, run: Run) -> Ranking:
+    def rank(self, run: Run, away: ChunkSet) -> Ranking:
         order = self._order[~np.isin(self._order, run.chunks.to_array(), kind="table")]
+        order = order[np.argsort(np.isin(order, away.to_array()), kind="stable")]
         return Ranking(order, np.ones(len(order)), max(1, self._needed(run)))
 
     def _needed(self, run: Run) -> int:

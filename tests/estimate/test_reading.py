@@ -98,6 +98,16 @@ def test_a_lost_deep_pack_leaves_only_its_chunks_shallower(shop):
     assert row["lo0"] < shop.truth(CAMPAIGN)[0][0] < row["hi0"]
 
 
+def test_the_chunks_of_a_lost_pack_rank_first(shop):
+    job, estimator = deepened(shop, TOTAL, 0.008)
+    read = estimator.wants(NONE)[0]
+    lost = next(pack for pack in read.packs if pack.layer == read.depth)
+    estimator.lose(replace(read, packs=[lost]))
+    while job.look(estimator, job.run([])).deepen:
+        pass
+    assert ChunkSet(estimator.rank(job.run([])).order[: len(lost.chunks)].tolist()) == lost.chunks
+
+
 def test_chunks_without_samples_are_bounded_by_their_summaries_and_rank_first(shop):
     job = shop.job(TOTAL)
     estimator = job.estimator(shop.synopsis, 1)
@@ -118,6 +128,26 @@ def test_ranking_finds_the_chunks_that_hold_the_answer(last):
     assert estimate.answer.ready
     assert run.chunks == ChunkSet([4, 11, 19])
     assert len(last(CAMPAIGN, 0.02, order="random")[1].chunks) > 9
+
+
+def test_chunks_that_cannot_be_scanned_rank_last_and_others_make_up_for_them(shop):
+    job, estimator = deepened(shop, TOTAL, 0.008)
+    while job.look(estimator, job.run([])).deepen:
+        pass
+    usual = estimator.rank(job.run([]))
+    order, needed = usual.order.tolist(), usual.needed
+    around = estimator.rank(job.run([]), ChunkSet(order[:2]))
+    assert around.order.tolist() == order[2:] + order[:2]
+    assert 2 < needed <= around.needed <= 22
+    assert job.look(estimator, job.run(order[2 : around.needed + 3])).answer.ready
+
+
+def test_the_whole_table_is_not_needed_for_want_of_a_chunk_that_nothing_makes_up_for(shop):
+    job, estimator = deepened(shop, CAMPAIGN, 0.02)
+    while job.look(estimator, job.run([])).deepen:
+        pass
+    needed = estimator.rank(job.run([])).needed
+    assert estimator.rank(job.run([]), ChunkSet([11])).needed == needed - 1 < 5
 
 
 def test_each_condition_of_a_rare_filter_guides_the_ranking(shop):

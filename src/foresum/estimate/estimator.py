@@ -37,6 +37,7 @@ CLEARLY_SHORT = 2
 """If bounds are expected to stay this many times too wide, the ranking sample is read at once."""
 SHORTLIST_GAIN = 4
 """Reads are kept to a shortlist if it has at most one in this many of the groups."""
+NO_CHUNKS = ChunkSet()
 
 
 class Estimate(NamedTuple):
@@ -142,13 +143,16 @@ class Estimator:
         return Estimate(verdict.answer, sampled, encode(basis), deepen, verdict.shortfall)
 
     @np.errstate(all="ignore")
-    def rank(self, run: Run) -> Ranking:
-        """Chunks are ranked as if read at the deepest depth, wherever the estimate has got to."""
+    def rank(self, run: Run, away: ChunkSet = NO_CHUNKS) -> Ranking:
+        """Chunks are ranked as if read at the deepest depth, wherever the estimate has got to.
+
+        Those that are `away` cannot be scanned now. They come last, and others make up for them.
+        """
         live = self._study.wanted - run.chunks
         depths = self._depths(live, len(self._reads.rates) - 1)
         coverage = Coverage.of(self._study.table, live, depths)
         design = coverage.design(self._reads.rates, self._probes.stride)
-        ranking = self._ranker.rank(run, design, self._shortfall)
+        ranking = self._ranker.rank(run, design, self._shortfall, away)
         return ranking._replace(needed=len(ranking.order)) if self.is_hopeless else ranking
 
     def replay(self, basis: bytes) -> None:

@@ -75,7 +75,7 @@ class Ranker:
     def reads_of(self, task: Read) -> Reads:
         return self._clue_reads if task.clues else self._reads
 
-    def rank(self, run: Run, design: Design, shortfall: float) -> Ranking:
+    def rank(self, run: Run, design: Design, shortfall: float, away: ChunkSet) -> Ranking:
         """The real `shortfall` may say how many chunks to scan, though never which."""
         table, request = self._study.table, self._study.request
         if request.order == "random" or not design.live.any():
@@ -90,7 +90,14 @@ class Ranker:
             doubt = _from_summaries(taus[self._study.deciding].max(axis=(0, 1)), design)
         z = gamma.z_score(np.array(1 - request.confidence))
         order, significance = best_order(doubt, places(table, live), table.sizes + 1, z)
-        return Ranking(table.ids[order], significance, _needed(doubt, order, z, shortfall))
+        needed = _needed(doubt, order, z, shortfall)
+        if away:
+            is_away = np.isin(order, places(table, away))
+            detour = np.argsort(is_away, kind="stable")
+            around = _needed(doubt, order[detour], z, shortfall)
+            needed = around if around <= np.sum(~is_away) else int(np.sum(~is_away[:needed]))
+            order, significance = order[detour], significance[detour]
+        return Ranking(table.ids[order], significance, needed)
 
     @np.errstate(all="ignore")
     def _settle_groups(self, live: ChunkSet, like: Read) -> Read:
@@ -125,7 +132,9 @@ class Ranker:
         if self._clues and self._guess is None:
             self._guess = guess(study, self._clue_reads.parts(live))
         outlook = Outlook(tally, cells, self._guess, design.rate.max() / self._reads.rates[-1])
-        return doubt_of(outlook, groups, study.deciding, study.request.error)
+        doubt = doubt_of(outlook, groups, study.deciding, study.request.error)
+        shallowness = np.where(design.rate > 0, design.rate.max() / design.rate, 1)
+        return doubt._replace(variance=doubt.variance * shallowness)  # where packs are lost
 
     def _choose(self, tally: Tally, design: Design, is_shortlisted: bool) -> Choice | None:
         """The rows that this sample would show, if the query cuts any."""

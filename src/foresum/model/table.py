@@ -1,6 +1,7 @@
 """One version of a table: a complete list of immutable files, with one schema."""
 
-from collections.abc import Collection
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 from functools import cached_property
 from typing import Literal
 
@@ -121,3 +122,17 @@ class Table(Struct, frozen=True, dict=True):
     @cached_property
     def everything(self) -> ChunkSet:
         return ChunkSet(self.by_id)
+
+    def beyond(self, workers: Iterable[str]) -> ChunkSet:
+        """The chunks that only other workers hold."""
+        held = (self._holdings[name] for name in self._holdings.keys() & {"", *workers})
+        return self.everything - ChunkSet().union(*held)
+
+    @cached_property
+    def _holdings(self) -> dict[str, ChunkSet]:
+        """By worker. Shared files are under the empty name."""
+        held = defaultdict(list)
+        for chunk in self.chunks:
+            for name in chunk.holders or [""]:
+                held[name].append(chunk.id)
+        return {name: ChunkSet(ids) for name, ids in held.items()}

@@ -222,7 +222,8 @@ class RunningJob:
             if self.publisher.is_ready or self.estimator.is_hopeless:
                 self.phase = "queued"
             else:
-                self.ranking = self.estimator.rank(run)
+                machines = self._shared.pool.usable(self._shared.clock())
+                self.ranking = self.estimator.rank(run, self.inputs.table.beyond(machines))
                 self.first_ranking = self.first_ranking or self.ranking
                 stays = self._sprint.follow(self.ranking, len(run.chunks), self._shared.clock())
                 self.phase = "ranked" if stays else "queued"

@@ -47,14 +47,8 @@ def store(tmp_path_factory):
     ]
     ports = dict(zip(names, free_ports(len(names)), strict=True))
     command = [
-        *(
-            "weed",
-            "server",
-            "-s3",
-            "-ip=127.0.0.1",
-            "-ip.bind=127.0.0.1",
-            "-master.telemetry=false",
-        ),
+        *("weed", "-logtostderr", "server", "-s3", "-master.telemetry=false"),
+        *("-ip=127.0.0.1", "-ip.bind=127.0.0.1"),
         *("-dir=.", "-s3.config=s3.json", "-s3.port.iceberg=0", "-master.volumeSizeLimitMB=64"),
         *("-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", "-volume.minFreeSpace=0"),
         *(f"-{name}={port}" for name, port in ports.items()),

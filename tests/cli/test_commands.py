@@ -5,6 +5,7 @@ import json
 import os
 import pty
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -14,8 +15,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from foresum import LocalCluster, connect
 from foresum.cli.prompt import split
 from foresum.cluster import ports
+from tests.waiting import PATIENCE
 
 FORESUM = [sys.executable, "-m", "foresum"]
 SQL = "SELECT region, count(*) AS n FROM events GROUP BY region ORDER BY region"
@@ -78,17 +81,40 @@ def test_output_goes_to_a_file_in_the_format_of_its_name(run, tmp_path, true_ans
     assert [path.name for path in tmp_path.iterdir()] == ["out.parquet"]
 
 
-def test_ctrl_c_keeps_the_best_answer_with_its_bounds(run, db):
-    slow = "SELECT sum(latency_ms) AS ms FROM events WHERE len(repeat(sha256(ts::TEXT), 300)) > 0"
-    command = [*FORESUM, "query", "--format=csv", "--no-reuse", "--user=impatient", slow]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
-        process.stderr.readline()
-        process.send_signal(signal.SIGINT)
-        header, row = process.communicate()[0].decode().splitlines()
+@pytest.fixture
+def stuck(ad_log, monkeypatch):
+    """A cluster that can estimate but never finish, since one chunk's only holder is down."""
+    with LocalCluster(workers=2, planners=1) as cluster, connect(cluster.url) as db:
+        _, up, down = cluster.nodes
+        shutil.copytree(ad_log, up.folder / "chunks")
+        (down.folder / "chunks").mkdir()
+        shutil.move(max((up.folder / "chunks").iterdir()), down.folder / "chunks")
+        db.add_table("events", "workers:", seed=1).wait()
+        down.kill()
+        monkeypatch.setenv("FORESUM_URL", cluster.url)
+        yield db
+
+
+def test_ctrl_c_keeps_the_best_answer_with_its_bounds(stuck):
+    def heed_ctrl_c():
+        """What a script starts in the background ignores it, and so do that one's children."""
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+    command = [*FORESUM, "query", "--format=csv", "SELECT sum(latency_ms) AS ms FROM events"]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, preexec_fn=heed_ctrl_c, **pipes) as process:
+        try:
+            assert any(line.startswith(("ESTIMATE", "READY")) for line in process.stderr)
+            process.send_signal(signal.SIGINT)
+            header, row = process.communicate(timeout=PATIENCE)[0].splitlines()
+        finally:
+            process.kill()
     assert (process.returncode, header) == (130, '"ms","ms_low","ms_high"')
-    (job,) = db.jobs("impatient")
+    (job,) = stuck.jobs()
     assert job.progress.state == "cancelled"
-    assert float(row.split(",")[0]) == pytest.approx(float(job.snapshot().values[0][0].as_py()))
+    best = job.snapshot()
+    kept = [float(table[0][0].as_py()) for table in (best.values, best.low, best.high)]
+    assert [float(cell) for cell in row.split(",")] == pytest.approx(kept)
 
 
 def test_a_mistake_is_one_message_with_no_traceback(run):

@@ -23,6 +23,7 @@ import msgspec
 import urllib3
 
 from foresum.client.race import race
+from foresum.client.shelter import sheltered
 from foresum.model.api import KEY_HEADER, PATIENCE, USER_HEADER, Failure
 from foresum.model.errors import Denied, Error, Unavailable, rebuild
 from foresum.wire.tls import is_loopback
@@ -133,10 +134,10 @@ class Transport:
                 if is_urgent and following is not None:
                     data = race(ask, self._health(number), self._health(following))
                 else:
-                    data = ask()
+                    data = sheltered(ask)
                 while data is None:
                     failing_since = None
-                    data = ask()
+                    data = sheltered(ask)
                 return Reply(data, number)
             except Unavailable as error:
                 now = time.monotonic()

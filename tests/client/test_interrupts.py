@@ -1,0 +1,33 @@
+import signal
+import threading
+
+import pytest
+import urllib3
+
+import foresum
+
+
+@pytest.fixture
+def press_ctrl_c():
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+    signal.signal(signal.SIGINT, before)
+
+
+def test_ctrl_c_is_not_lost_while_a_call_discards_the_last_response(
+    scripted, monkeypatch, press_ctrl_c
+):
+    class Response:
+        def __del__(self):
+            press_ctrl_c()
+
+    def urlopen(*arguments, **options):
+        Response()
+        return real(*arguments, **options)
+
+    real, server = urllib3.HTTPConnectionPool.urlopen, scripted(lambda _: (200, b"[]"))
+    with foresum.connect(f"http://{server.address}") as db:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(urllib3.HTTPConnectionPool, "urlopen", urlopen)
+            db.tables()
+        assert db.tables() == []

@@ -32,7 +32,11 @@ export const get = async (path, options) => (await request(path, options)).json(
 export const post = async (path, body) =>
   (await request(path, { method: "POST", body: JSON.stringify(body) })).json();
 
-export const getFile = async (path) => (await request(path)).blob();
+/** Not `reply.blob()`: Chromium keeps a large one on disk, and fails unless gigabytes are free. */
+export async function getFile(path) {
+  const reply = await request(path);
+  return new Blob([await reply.arrayBuffer()], { type: reply.headers.get("Content-Type") });
+}
 
 export const getSnapshot = async (path, signal) =>
   parseSnapshot(await (await request(path, { signal })).text());

@@ -32,6 +32,8 @@ QUERIES = {
     "publishers": "SELECT publisher_id, sum(price_micros) AS spend, max(price_micros) AS most "
     "FROM events GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
     "distinct": "SELECT count(DISTINCT user_id) AS users FROM events WHERE price_micros < 60",
+    "repeats": "SELECT user_id % 1000000 AS k, count(*) AS n, sum(price_micros) AS spend "
+    "FROM events GROUP BY 1",
     "wide": "SELECT user_id, count(*) AS n, sum(price_micros) AS spend FROM events GROUP BY 1",
 }
 

@@ -144,10 +144,12 @@ class Checker:
 
 
 def _fate(job: RunningJob, outcome: Gathered) -> str:
-    if (group := job._gathering.open.get(outcome.number)) is None:
+    if (task := job._gathering.open.get(outcome.number)) is None:
         return "came too late"
-    if any(run.id not in job.tally.held for run in group):
+    if any(run.id not in job.tally.held for run in task.held):
         return "outlived a part"
+    if task.span < job._dispatcher.partitions:
+        return "was of some partitions"
     return "was held" if outcome.held else "was sent"
 
 

@@ -109,14 +109,17 @@ class Counting:
         return Run(ChunkSet(), State((), 0))
 
     def merge(self, _: object, plan: Plan, runs: list[Run]) -> Run:
-        cuts = {len(run.state.partitions) for run in runs} - {0}
-        require(not cuts or cuts == {self._partitions}, "only part of a run was merged")
+        places = {run.state.partitions for run in runs}
+        require(len(places) == 1, "different partitions were merged: {}", places)
         rows = min(sum(len(run.state) for run in runs), self.query(plan).groups)
         counted = tuple(chain.from_iterable(run.state.counted for run in runs))
-        return Run(ChunkSet.union(ChunkSet(), *(run.chunks for run in runs)), State(counted, rows))
+        cut = places.pop()
+        state = State(counted, rows, cut if cut and len(cut) < self._partitions else ())
+        return Run(ChunkSet.union(ChunkSet(), *(run.chunks for run in runs)), state)
 
     def split(self, _: object, __: Plan, run: Run, count: int) -> list[Run]:
-        counted, rows, self._partitions = run.state.counted, len(run.state) // count, count
+        counted, rows, self._partitions = run.state.counted, len(run.state), count
+        rows //= len(run.state.partitions) or count
         return [Run(run.chunks, State(counted, rows, (part,))) for part in range(count)]
 
     def join(self, states: list[State]) -> State:

@@ -43,8 +43,11 @@ PLANTS = {
     "a gathered run counts beside its parts": Plant(
         Tally, "swap", "self.held.pop(part.id)", "self.held[part.id]"
     ),
-    "a gatherer merges a run twice": Plant(
-        Gathering, "_begin", "Gather(group,", "Gather(group + group[:1],"
+    "a reducer fetches a merged run and its parts": Plant(
+        Gathering, "sources", "del runs[part.id]", "pass"
+    ),
+    "a merged run is fetched for partitions that it lacks": Plant(
+        Gathering, "sources", "has_partition and ", ""
     ),
     "a lost worker keeps its grants": Plant(Scans, "lose", "grant.machine is machine", "False"),
     "a missing run is asked for again": Plant(

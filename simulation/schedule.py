@@ -30,6 +30,8 @@ FETCH_ROWS = (0, 2_000, 1_000_000)
 """Taken in turn, so that partitions are reduced both alone and together."""
 FEW_HOLDERS = (0, 0, 0, 64, 64, 64)
 """Likewise, so that half the schedules gather their held runs."""
+GATHER_BYTES = (64 << 20, 64 << 20, 4 << 20, 500)
+"""So that a group is merged by one of its members, or by several."""
 DURATIONS = (0.05, 0.05, 0.3, 0.3, 1.0, 1.0, 1.0, 2.5, 2.5, 13.0)
 PATIENCE = 120.0
 """The seconds after the last fault within which every job must end."""
@@ -50,12 +52,14 @@ def play(seed: int, *, traced: bool = False) -> Outcome:
     kinds = chance.choices(list(CLASSES.values()), k=chance.randint(1, 5))
     machines = [Machine(f"w{n}", kind) for n, kind in enumerate(kinds)]
     load, queries = _workload(seed, chance, [machine.name for machine in machines])
+    lap, turn = divmod(seed, len(FEW_HOLDERS))
     try:
         with (
             load.installed(),
             patched(job, partitions_for=lambda _: PARTITIONS),
             patched(reduction, FETCH_ROWS=FETCH_ROWS[seed % len(FETCH_ROWS)]),
-            patched(gathering, FEW_HOLDERS=FEW_HOLDERS[seed % len(FEW_HOLDERS)], LEAST_GAIN=1),
+            patched(gathering, FEW_HOLDERS=FEW_HOLDERS[turn], FEW_LARGE_HOLDERS=0),
+            patched(gathering, GATHER_BYTES=GATHER_BYTES[lap % len(GATHER_BYTES)]),
         ):
             cluster = Cluster(
                 world, load, machines, *chance.choice([(1, 1), (1, 2), (2, 1), (3, 1)])

@@ -62,7 +62,7 @@ class Worker(Node):
     def __init__(self, world: World, machine: Machine, load: Workload, planners: list[str]) -> None:
         super().__init__(world, machine.name)
         self.machine, self.core = machine, Core(machine.kind)
-        self.held: dict[str, tuple[Job, list[Run]]] = {}
+        self.held: dict[str, tuple[Job, dict[int, Run]]] = {}
         self.is_draining = False
         self._load = load
         self._lines: dict[End, Line] = {}
@@ -166,7 +166,10 @@ class Worker(Node):
         if len(run.state) <= min(task.inline_rows, load.most_inline):
             return run
         id = f"run-{next(self.world.numbers)}"
-        self.held[id] = work.job, fold.split(load.engine, brief.plan, run, brief.partitions)
+        parts = list(enumerate(fold.split(load.engine, brief.plan, run, brief.partitions)))
+        if isinstance(task, Gather):
+            parts = parts[task.partition : task.partition + task.span]
+        self.held[id] = work.job, dict(parts)
         return Held(id, self.name, run.chunks, len(run.state), run.state.nbytes)
 
     def _prepare(self, work: Work) -> Routine:
@@ -186,9 +189,8 @@ class Worker(Node):
                 while peer.is_alive and world.now < give_up and not self._reaches(peer):
                     yield 0.25
                 if run.worker in work.peers and self._reaches(peer) and run.id in peer.held:
-                    parts = peer.held[run.id][1]
-                    if isinstance(task, Reduce):
-                        parts = parts[task.partition : task.partition + task.span]
+                    places = range(task.partition, task.partition + task.span)
+                    parts = [peer.held[run.id][1][place] for place in places]
                     runs.append(Run(parts[0].chunks, fold.join([part.state for part in parts])))
                 else:
                     lacking.append(run.id)

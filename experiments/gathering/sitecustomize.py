@@ -35,8 +35,9 @@ def pull_from_each(self, machines, _, now):
 def pull_next(self, now):
     if self.unpulled:
         name, runs = self.unpulled.pop()
-        machine, task = self._dispatcher.pool.machines[name], gathering.Gather(runs, 10**9)
-        self.open[self._dispatcher.assign(machine, "sweep", task, now)] = runs
+        machine = self._dispatcher.pool.machines[name]
+        task = gathering.Gather(runs, 0, self.span, 10**9)
+        self.open[self._dispatcher.assign(machine, "sweep", task, now)] = task
 
 
 def hear_and_pull(self, outcome, now):

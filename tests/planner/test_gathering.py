@@ -1,4 +1,4 @@
-"""Jobs on a simulated pool of a hundred workers, each of which holds a run."""
+"""Jobs on a simulated pool in which every worker holds runs."""
 
 import pytest
 
@@ -7,7 +7,7 @@ from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.tasks import Gather, Held, Reduce
 from foresum.planner.dispatch import Dispatcher
-from foresum.planner.gathering import GROUP_BYTES, groups_of
+from foresum.planner.gathering import groups_of, holders_of
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Counting, Query
 from simulation.workers import Machine
@@ -15,34 +15,19 @@ from simulation.world import World
 
 SHARED = Query(share=0.0, needs=None, rows=30_000, groups=30_000)
 DISTINCT = Query(share=0.0, needs=None, rows=30_000, groups=10**7)
-
-
-def held(sizes: list[int]) -> list[Held]:
-    return [Held(f"r{n}", f"w{n:04}", ChunkSet([n]), 1, size) for n, size in enumerate(sizes)]
+WIDE = Query(share=0.0, needs=None, rows=10**6, groups=10**6)
 
 
 def test_a_thousand_holders_make_groups_of_neighbours_whatever_order_they_reported_in():
-    runs = held([1] * 1000)
+    runs = [Held(f"r{n}", f"w{n:04}", ChunkSet([n]), 1) for n in range(1000)]
     assert groups_of(reversed(runs)) == [runs[n : n + 32] for n in range(0, 1000, 32)]
-
-
-def test_a_group_fits_in_memory_and_a_holder_that_does_not_is_left_out():
-    runs = held([GROUP_BYTES // 8] * 500 + [GROUP_BYTES + 1] + [1] * 499)
-    groups = groups_of(runs)
-    assert max(sum(run.size for run in group) for group in groups) == GROUP_BYTES
-    assert [run for group in groups for run in group] == runs[:500] + runs[501:]
-
-
-@pytest.mark.parametrize("sizes", [[1] * 64, [GROUP_BYTES // 3] * 1000])
-def test_few_holders_and_large_runs_are_not_gathered(sizes):
-    assert groups_of(held(sizes)) == []
 
 
 @pytest.fixture
 def play(monkeypatch):
-    """Gives the job's gathers, how many holders its reduces call on, and its seconds."""
+    """Gives the job's gathers, the most holders that a reduce calls on, and its seconds."""
 
-    def play(query: Query, meddle=lambda nodes, gatherer, others: None):
+    def play(query: Query, meddle=lambda nodes, gatherer, others: None, workers=100):
         def assign_and_note(self, machine, lane, task, *rest):
             if isinstance(task, Gather) and not any(isinstance(t, Gather) for t in tasks):
                 others = sorted({run.worker for run in task.held} - {machine.name})
@@ -52,16 +37,17 @@ def play(monkeypatch):
 
         tasks, assign = [], Dispatcher.assign
         monkeypatch.setattr(Dispatcher, "assign", assign_and_note)
-        load = Counting(table_of([64_000_000] * 400), None, {"q": query})
+        load = Counting(table_of([64_000_000] * 4 * workers), None, {"q": query})
         with load.installed():
-            machines = [Machine(f"w{n:02}", CLASSES["standard"]) for n in range(100)]
+            machines = [Machine(f"w{n:03}", CLASSES["standard"]) for n in range(workers)]
             cluster = Cluster(World(1), load, machines)
             history = cluster.submit(Request("q"), after=0.1)
             cluster.settle(120)
         last = history.snapshots[history.progress.version]
         assert last.exact
-        holders = {run.worker for task in tasks if isinstance(task, Reduce) for run in task.held}
-        return sum(isinstance(task, Gather) for task in tasks), len(holders), last.elapsed
+        holders = [len(holders_of(task.held)) for task in tasks if isinstance(task, Reduce)]
+        gathers = sum(isinstance(task, Gather) for task in tasks)
+        return gathers, max(holders, default=0), last.elapsed
 
     return play
 
@@ -72,6 +58,15 @@ def test_groups_that_all_workers_share_need_no_reduce(play):
 
 def test_values_that_do_not_merge_are_reduced_from_the_gatherers(play):
     assert play(DISTINCT)[:2] == (10, 10)
+
+
+def test_large_runs_are_merged_by_several_of_a_group_and_a_reducer_calls_on_one_of_each(play):
+    assert play(WIDE, workers=144)[:2] == (12 * 8, 12)  # a member has two runs of 16 MB
+
+
+@pytest.mark.parametrize(("query", "workers"), [(DISTINCT, 64), (WIDE, 128)])
+def test_fewer_holders_go_straight_to_the_reduce(play, query, workers):
+    assert play(query, workers=workers)[:2] == (0, workers)
 
 
 def test_a_gather_that_fails_is_not_tried_again_and_leaves_its_runs_to_the_reduce(play):

@@ -16,6 +16,7 @@ RARE = [
     "a commit applied after its timeout",
     "a gather lacked a run",
     "a gathered run was held",
+    "a gathered run was of some partitions",
     "a gathered run was sent",
     "a job changed owner",
     "a job ended failed",

@@ -255,7 +255,7 @@ def test_only_three_partitions_are_in_memory_at_once():
 def test_a_gather_that_runs_out_of_memory_does_not_condemn_its_query():
     rig = Rig()
     rig.fault = lambda _: OutOfMemory()
-    rig.assign("j", "sweep", Gather([], 1000))
+    rig.assign("j", "sweep", Gather([], 0, 2))
     rig.run()
     assert [outcome.kind for outcome in rig.outcomes("j")] == ["transient"]
 

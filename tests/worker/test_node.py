@@ -155,14 +155,20 @@ async def test_held_runs_are_gathered_into_one_that_is_sent_or_held(boss):
     await boss.hire("a", "b")
     chunks = boss.table.chunks
     held = await boss.hold("a", chunks[:3]) + await boss.hold("b", chunks[3:])
-    plan = boss.assign("a", BY_USER, Gather(held, 3000))
+    plan = boss.assign("a", BY_USER, Gather(held, 0, 2, 3000))
     sent = (await boss.outcomes.get()).run
     assert boss.is_right(BY_USER, fold.finish(boss.engine, plan, sent, Request(BY_USER)).cells)
 
-    boss.assign("a", BY_USER, Gather(held, 100))
-    whole = (await boss.outcomes.get()).held
-    assert (whole.worker, whole.chunks, whole.rows) == ("a", sent.chunks, len(sent.state))
-    assert whole.rows < whole.size < sum(run.size for run in held)
+    parts = []
+    for partition, (gatherer, reducer) in enumerate(["ab", "ba"]):
+        boss.assign(gatherer, BY_USER, Gather(held, partition, 1))
+        merged = (await boss.outcomes.get()).held
+        assert merged.rows < merged.size < sum(run.size for run in held)
+        boss.assign(reducer, BY_USER, Reduce(partition, [merged], None))
+        parts.append(await boss.outcomes.get())
+    answer = fold.finish_digests(boss.engine, plan, parts, Request(BY_USER))
+    pages = [table_from_bytes(boss.blobs[page.blob]) for page in answer.pages]
+    assert boss.is_right(BY_USER, pa.concat_tables([answer.cells, *pages]))
 
 
 async def test_a_corrupt_file_is_named_and_the_others_are_counted(boss):

@@ -4,6 +4,7 @@ raw scan → `runs` (state, as `limbs`) → `rollup` (totals) → `values` (grou
 """
 
 from foresum.fold.answer import answer_sql, finish, headline, order_sql, select_sql, typed_groups
+from foresum.fold.cutting import has_quantile, merge_partition
 from foresum.fold.partition import finish_digests, finish_partition, join, scan_split, split
 from foresum.fold.runs import empty, merge, run_of
 from foresum.fold.values import groups
@@ -15,9 +16,11 @@ __all__ = [
     "finish_digests",
     "finish_partition",
     "groups",
+    "has_quantile",
     "headline",
     "join",
     "merge",
+    "merge_partition",
     "order_sql",
     "run_of",
     "scan_split",

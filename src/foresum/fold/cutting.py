@@ -134,10 +134,10 @@ def _spreads_values(plan: Plan) -> bool:
     and each too large for one partition, unless a key looks like an identifier.
     """
     has_identifier = any(key.type in _IDENTIFIER_TYPES and "(" not in key.sql for key in plan.keys)
-    return bool(value_types(plan)) and not has_identifier and not _has_quantile(plan)
+    return bool(value_types(plan)) and not has_identifier and not has_quantile(plan)
 
 
-def _has_quantile(plan: Plan) -> bool:
+def has_quantile(plan: Plan) -> bool:
     return any(aggregate.function in QUANTILES for aggregate in plan.aggregates)
 
 
@@ -152,7 +152,7 @@ def _hashed_columns(plan: Plan) -> list[str]:
     # A group's copies of a value must meet, so only keys that every grouping set has can count.
     sets = plan.grouping_sets or ()
     shared = [f"k{i}" for i in range(len(plan.keys)) if all(i in keys for keys in sets)]
-    is_spread = groups_span_partitions(plan) and not _has_quantile(plan)
+    is_spread = groups_span_partitions(plan) and not has_quantile(plan)
     return shared + values if is_spread else shared
 
 

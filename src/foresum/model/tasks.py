@@ -90,11 +90,13 @@ class Held(Struct, frozen=True, array_like=True):
 
 
 class Gather(Struct, frozen=True, tag=True):
-    """Merge these runs, which are disjoint, into one."""
+    """Merge `span` key partitions of some disjoint runs, from `partition` on, into one run."""
 
     held: list[Held]
-    inline_rows: int
-    """If that has more rows than this, it is held on the worker."""
+    partition: int
+    span: int
+    inline_rows: int = -1
+    """With more rows than this, it is held. Only a run with every partition may be sent."""
 
 
 class Reduce(Struct, frozen=True, tag=True):

@@ -1,99 +1,135 @@
-"""Before the reduce, where a great many workers hold a little each: neighbours merge their runs.
+"""Before the reduce, where a great many workers hold runs: neighbours merge theirs.
 
 A reducer must call on every holder. So the holders are cut into about as many groups as each has
 members, and one member of each merges its group's runs into one, which is sent if it is small.
-Groups go by name, so that a worker calls on the same few peers in every job.
+If they are too large for one, several members each merge some of the partitions. Groups go by
+name, so that a worker calls on the same few peers in every job.
 
-It is only a short cut. Each group has one try, and its runs stay counted until theirs is in, so
-whatever goes wrong leaves them to the reduce.
+It is only a short cut, with one try. A merged run that is held is not counted: reducers fetch it
+in place of its parts for as long as those are. So whatever goes wrong leaves them the parts.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
-from math import ceil, sqrt
+from collections.abc import Collection, Iterable
+from math import ceil, inf, sqrt
 from statistics import median
 
+from msgspec.structs import replace
+
+from foresum import fold
+from foresum.model.plan import Plan
 from foresum.model.tasks import Failed, Gather, Gathered, Held
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.placement import deal
 from foresum.planner.pool import Machine
-from foresum.planner.reduction import PATIENCE, ROW_SECONDS
 from foresum.planner.tally import Tally
 
+ROW_SECONDS = 100e-9
+PATIENCE = 1.0
 FEW_HOLDERS = 64
 """A reducer calls on so many in less time than another stage would take."""
-GROUP_BYTES = 64 << 20
-"""The most that one worker merges."""
-LEAST_GAIN = 4
-"""Runs so large that their groups would have fewer members are not gathered."""
+FEW_LARGE_HOLDERS = 128
+"""Large runs are worth moving twice only if there are more holders than reducers."""
+GATHER_BYTES = 64 << 20
+"""About the most that one task merges."""
 
 
 def groups_of(held: Iterable[Held]) -> list[list[Held]]:
-    """Nothing, if gathering would not pay."""
     by_worker: dict[str, list[Held]] = defaultdict(list)
     for run in held:
         by_worker[run.worker].append(run)
-    groups: list[list[Held]] = []
-    members, room = ceil(sqrt(len(by_worker))), 0
-    for place, name in enumerate(sorted(by_worker)):
-        size = sum(run.size for run in by_worker[name])
-        if place % members == 0 or size > room:
-            groups.append([])
-            room = GROUP_BYTES
-        groups[-1] += by_worker[name]
-        room -= size
-    if len(by_worker) <= FEW_HOLDERS or len(by_worker) < LEAST_GAIN * len(groups):
-        return []
-    return [group for group in groups if sum(run.size for run in group) <= GROUP_BYTES]
+    names, members = sorted(by_worker), ceil(sqrt(len(by_worker)))
+    return [
+        [run for name in names[first : first + members] for run in by_worker[name]]
+        for first in range(0, len(names), members)
+    ]
+
+
+def holders_of(held: Iterable[Held]) -> set[str]:
+    return {run.worker for run in held}
 
 
 class Gathering:
-    def __init__(self, dispatcher: Dispatcher, tally: Tally) -> None:
-        self._dispatcher, self._tally = dispatcher, tally
+    def __init__(self, dispatcher: Dispatcher, tally: Tally, plan: Plan) -> None:
+        self._dispatcher, self._tally, self._plan = dispatcher, tally, plan
         self._began: float | None = None
         self._durations: list[float] = []
-        self.open: dict[int, list[Held]] = {}
+        self._merged: list[tuple[Gather, Held]] = []
+        self.open: dict[int, Gather] = {}
+        self.span = dispatcher.partitions
+        """The partitions in each task."""
 
     def advance(self, machines: dict[str, Machine], sent_rows: int, now: float) -> None:
         """Call it once every chunk is counted. The reduce may begin when none is left `open`."""
         if self._began is None:
             self._began = now
             self._begin(machines, sent_rows, now)
-        # Each group that is given up costs the reducers about as long as a gather takes.
-        is_late = self._durations and now - self._began > (
-            (1 + len(self.open)) * (median(self._durations) + PATIENCE)
-        )
-        for number in list(self.open):
-            if is_late or self._dispatcher.open[number].is_silent(now):
+        # Each one that is given up costs the reducers about as long as one takes.
+        usual = median(self._durations) + PATIENCE if self.open and self._durations else inf
+        if now - self._began > (1 + len(self.open)) * usual:
+            for number in list(self.open):
                 self._abandon(number)
 
     def hear(self, outcome: Gathered | Failed, now: float) -> None:
-        group = self.open.pop(outcome.number)
+        task = self.open.pop(outcome.number)
         self._dispatcher.close(outcome.number)
-        if isinstance(outcome, Gathered):
-            run = outcome.run or outcome.held
-            assert run is not None and self._began is not None
-            self._tally.swap(group, run)
-            self._durations.append(now - self._began)
+        if isinstance(outcome, Failed):
+            return
+        assert self._began is not None
+        self._durations.append(now - self._began)
+        if outcome.run is not None:
+            self._tally.swap(task.held, outcome.run)
+        elif outcome.held is not None:
+            rows = outcome.held.rows * self._dispatcher.partitions // task.span  # as if whole
+            self._merged.append((task, replace(outcome.held, rows=rows)))
 
     def lose(self, machine: Machine) -> None:
         for number in [n for n in self.open if self._dispatcher.open[n] is machine]:
             self._abandon(number)
 
+    def forget(self, missing: Collection[str]) -> None:
+        self._merged = [(task, run) for task, run in self._merged if run.id not in missing]
+
+    def sources(self, partition: int) -> list[Held]:
+        """The runs to fetch this partition from, and any other in the same `span`."""
+        runs = dict(self._tally.held)
+        for task, merged in self._merged:
+            has_partition = task.partition <= partition < task.partition + task.span
+            if has_partition and all(part.id in runs for part in task.held):
+                for part in task.held:
+                    del runs[part.id]
+                runs[merged.id] = merged
+        return list(runs.values())
+
     def _begin(self, machines: dict[str, Machine], sent_rows: int, now: float) -> None:
-        groups = groups_of(self._tally.held.values())
+        count, tasks = self._dispatcher.partitions, self._tasks(sent_rows)
 
-        def cost(group: list[Held]) -> float:
-            return ROW_SECONDS * sum(run.rows for run in group)
+        def cost(task: Gather) -> float:
+            return ROW_SECONDS * sum(run.rows for run in task.held) * task.span / count
 
-        def members(group: list[Held]) -> set[str]:
-            return {run.worker for run in group}
+        dealt = deal(
+            tasks, cost, machines, lambda m: m.wait("sweep", now), lambda t: holders_of(t.held)
+        )
+        for name, hand in dealt.hands.items():
+            for task in hand:
+                machine, peers = machines[name], holders_of(task.held)
+                machine.book("sweep", cost(task) / machine.speed, now)
+                self.open[self._dispatcher.assign(machine, "sweep", task, now, peers)] = task
 
-        dealt = deal(groups, cost, machines, lambda m: m.wait("sweep", now), members)
-        for name, [group] in dealt.hands.items():
-            machine, task = machines[name], Gather(group, sent_rows // len(groups))
-            machine.book("sweep", cost(group) / machine.speed, now)
-            self.open[self._dispatcher.assign(machine, "sweep", task, now, members(group))] = group
+    def _tasks(self, sent_rows: int) -> list[Gather]:
+        count, held = self._dispatcher.partitions, self._tally.held.values()
+        if (holders := len(holders_of(held))) <= FEW_HOLDERS:
+            return []
+        groups = groups_of(held)
+        largest = max(sum(run.size for run in group) for group in groups)
+        if largest <= GATHER_BYTES:
+            return [Gather(group, 0, count, sent_rows // len(groups)) for group in groups]
+        if holders <= FEW_LARGE_HOLDERS or fold.has_quantile(self._plan):
+            return []  # a quantile's values may all be in one partition
+        while self.span > 1 and largest * self.span > GATHER_BYTES * count:
+            self.span //= 2
+        firsts = range(0, count, self.span)
+        return [Gather(group, first, self.span) for group in groups for first in firsts]
 
     def _abandon(self, number: int) -> None:
         del self.open[number]

@@ -84,8 +84,8 @@ class RunningJob:
         self.scans = Scans(self._dispatcher, self.tally, table, self.estimator.pruned)
         self.publisher = Publisher(shared.outlet, inputs.epoch, last)
         self._readings = Readings(self._dispatcher, self.estimator)
-        self._gathering = Gathering(self._dispatcher, self.tally)
-        self._reduction = Reduction(self._dispatcher)
+        self._gathering = Gathering(self._dispatcher, self.tally, plan)
+        self._reduction = Reduction(self._dispatcher, self._gathering)
         self._wanted = table.everything - self.estimator.pruned
         self._budget = Budget(job.request, self.born, last.cost if last else 0.0, self.scans)
         self._sprint = Sprint(self.scans, self._budget, job.user, len(table.chunks))
@@ -122,6 +122,7 @@ class RunningJob:
             self.scans.hear(machine, outcome, now)
             return
         if isinstance(outcome, Failed):
+            self._gathering.forget(outcome.missing)
             self.scans.requeue(self.tally.drop(lambda run: run.id in outcome.missing))
 
     def lose(self, machine: Machine) -> None:
@@ -307,10 +308,8 @@ class RunningJob:
                 engine, self.plan, parts, self._request, self.inputs.lookups
             )
         else:
-            held, self.phase = list(self.tally.held.values()), "sweeping"
-            self._reduction.advance(
-                held, self._inline_partitions(run), self.scans.machines(now), now
-            )
+            self.phase = "sweeping"
+            self._reduction.advance(self._inline_partitions(run), self.scans.machines(now), now)
             return
         self.publisher.offer(self._manifest(answer, self._wanted, None), urgent=True)
         self.release()

@@ -3,7 +3,7 @@
 A partition is only ever reduced from runs that cover the whole table. So one that is finished
 stays good when a held run is lost, and only the others wait for the rescan.
 
-Every reducer fetches from every worker, so where the workers hold few rows each, neighbouring
+Every reducer fetches from every holder, so where those have few rows each, neighbouring
 partitions are reduced together.
 """
 
@@ -12,13 +12,12 @@ from statistics import median
 
 from foresum import fold
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Failed, Held, Reduce, Reduced
+from foresum.model.tasks import Failed, Reduce, Reduced
 from foresum.planner.dispatch import Dispatcher
+from foresum.planner.gathering import PATIENCE, ROW_SECONDS, Gathering, holders_of
 from foresum.planner.placement import deal
 from foresum.planner.pool import NEARLY_IDLE, Machine
 
-ROW_SECONDS = 100e-9
-PATIENCE = 1.0
 FETCH_ROWS = 2_000
 """A fetch costs about as much as folding so many rows."""
 
@@ -43,8 +42,8 @@ class Attempt:
 
 
 class Reduction:
-    def __init__(self, dispatcher: Dispatcher) -> None:
-        self._dispatcher = dispatcher
+    def __init__(self, dispatcher: Dispatcher, gathering: Gathering) -> None:
+        self._dispatcher, self._gathering = dispatcher, gathering
         self._durations: list[float] = []
         self._retry_at = 0.0
         self._span = 0
@@ -55,15 +54,13 @@ class Reduction:
     def is_done(self) -> bool:
         return len(self.done) * self._span == self._dispatcher.partitions
 
-    def advance(
-        self, held: list[Held], inline: list[Run], machines: dict[str, Machine], now: float
-    ) -> None:
+    def advance(self, inline: list[Run], machines: dict[str, Machine], now: float) -> None:
         """Send out each partition that lacks a timely attempt. Any `inline` is by partition."""
         if now < self._retry_at or not machines:
             return
-        rows, peers = sum(run.rows for run in held), {run.worker for run in held}
-        count = self._dispatcher.partitions
-        span = self._span = self._span or _span_for(rows, len(peers), count)
+        held, count = self._gathering.sources(0), self._dispatcher.partitions
+        rows, most = sum(run.rows for run in held), self._gathering.span
+        span = self._span = self._span or min(_span_for(rows, len(holders_of(held)), count), most)
         late = self._late(machines, now)
         running = {a.partition for a in self.open.values() if not a.is_covered}
         todo = sorted(set(range(0, count, span)) - running - self.done.keys())
@@ -73,13 +70,15 @@ class Reduction:
         others = {name: m for name, m in machines.items() if name not in late} or machines
         dealt = deal(todo, lambda _: cost, others, lambda m: m.wait("sweep", now))
         for name, partitions in dealt.hands.items():
+            machine = machines[name]
             for partition in partitions:
+                held = self._gathering.sources(partition)
                 own = [run.state for run in inline[partition : partition + span]]
                 task = Reduce(
                     partition, held, Run(inline[0].chunks, fold.join(own)) if own else None, span
                 )
-                machines[name].book("sweep", cost / machines[name].speed, now)
-                number = self._dispatcher.assign(machines[name], "sweep", task, now, peers)
+                machine.book("sweep", cost / machine.speed, now)
+                number = self._dispatcher.assign(machine, "sweep", task, now, holders_of(held))
                 self.open[number] = Attempt(partition, now)
 
     def hear(self, outcome: Reduced | Failed, now: float) -> None:

@@ -46,7 +46,7 @@ class Tally:
             self.run()
         return True
 
-    def swap(self, parts: list[Held], whole: Run | Held) -> None:
+    def swap(self, parts: list[Held], whole: Run) -> None:
         """Count the merge of some held runs in their place, unless any has been dropped."""
         if all(part.id in self.held for part in parts):
             for part in parts:

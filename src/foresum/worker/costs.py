@@ -29,9 +29,7 @@ def predict(machine: MachineClass, work: Work) -> float:
             stored = sum(chunk.size for chunk in chunks) / stride
             cpu = (stored + len(chunks) * OPENING_BYTES) * work.job.cpu_rate
             size = stored * SHARE_READ
-        case Gather(held=held):
-            cpu, size = sum(run.rows for run in held) * STATE_ROW_CPU, 0.0
-        case Reduce(held=held, span=span):
+        case Gather(held=held, span=span) | Reduce(held=held, span=span):
             rows = sum(run.rows for run in held) * span / work.job.brief.partitions
             cpu, size = rows * STATE_ROW_CPU, 0.0
     return machine_seconds(machine, QUERY_CPU + cpu, size)

@@ -41,7 +41,7 @@ class Steps:
             case Probe():
                 return self._probe(engine, work, work.task)
             case Gather():
-                run = fold.merge(engine, work.job.brief.plan, work.inputs.runs)
+                run = fold.merge_partition(engine, work.job.brief.plan, work.inputs.runs)
                 return [self._combine(engine, work, run)], 0
             case Reduce():
                 return [_reduce(engine, work, work.task)], 0

@@ -52,10 +52,8 @@ class Transfers:
 
     async def prepare(self, work: Work) -> Inputs:
         task = work.task
-        if isinstance(task, Reduce):
-            return await self._fetch_runs(task.held, (task.partition, task.span), work.peers)
-        if isinstance(task, Gather):
-            return await self._fetch_runs(task.held, (0, work.job.brief.partitions), work.peers)
+        if isinstance(task, Gather | Reduce):
+            return Inputs({}, await self._fetch_runs(task, work.peers))
         if isinstance(task, Read):
             lacking = await sampling.ensure_packs(self._host, task.packs, work.peers)
             if lacking:
@@ -77,17 +75,14 @@ class Transfers:
         async with self._servings:
             return await asyncio.to_thread(self._held.fetch, request)
 
-    async def _fetch_runs(
-        self, held: list[Held], wanted: tuple[int, int], peers: dict[str, str]
-    ) -> Inputs:
-        """`wanted` is the first partition, and how many."""
+    async def _fetch_runs(self, task: Gather | Reduce, peers: dict[str, str]) -> list[Run]:
         by_worker: dict[str, list[Held]] = defaultdict(list)
-        for run in held:
+        for run in task.held:
             by_worker[run.worker].append(run)
         # In one order, every reducer would call on the same peer at the same time.
         workers = random.sample(list(by_worker), len(by_worker))
         parts: dict[str, pa.Table] = {}
-        room = GATHERED_BYTES
+        wanted, room = (task.partition, task.span), GATHERED_BYTES
 
         async def fetch(worker: str) -> None:
             nonlocal room
@@ -103,9 +98,9 @@ class Transfers:
                     )
 
         await asyncio.gather(*map(fetch, workers))
-        if lacking := [run.id for run in held if run.id not in parts]:
+        if lacking := [run.id for run in task.held if run.id not in parts]:
             raise Missing("some held runs cannot be had", lacking)
-        return Inputs({}, [Run(run.chunks, parts[run.id]) for run in held])
+        return [Run(run.chunks, parts[run.id]) for run in task.held]
 
     async def _fetch(
         self, worker: str, request: FetchRuns, peers: dict[str, str]

@@ -25,4 +25,4 @@ async def prepare_at_gate(self, work):
 
 
 Transfers.prepare = prepare_at_gate
-gathering.FEW_HOLDERS, gathering.LEAST_GAIN, job.SENT_ROWS = 0, 1, 0
+gathering.FEW_HOLDERS = job.SENT_ROWS = 0

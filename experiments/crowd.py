@@ -6,7 +6,7 @@
 
 The workers mime their sweeps, so no answer is checked. They are kept to half the cores, and the
 coordinators and clients have the rest. The table has a three-hundredth of the real one's rows, so
-jobs ask for 30%. What is still running after SECONDS is cancelled.
+jobs ask for 25%. What is still running after SECONDS is cancelled.
 """
 
 import os
@@ -28,7 +28,7 @@ from foresum.cluster import certificates
 from foresum.coordinator import tokens
 from foresum.model.machine import CLASSES
 
-ERROR = 0.3
+ERROR = 0.25
 
 
 def secure(folder):

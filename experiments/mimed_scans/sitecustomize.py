@@ -3,7 +3,8 @@
 On nodes that have this folder on their PYTHONPATH, every chunk counts as 64 MB. A scan is billed
 what it would cost at that size, and the throttle holds its result back for as long. But in the
 sweep nothing is read, and the run is empty. Answers are therefore wrong: this is for measuring
-planners, coordinators and messages. Sample reads and early scans are real.
+planners, coordinators and messages. Early scans are real. So are the samples, whose packs are
+made small so as to be many, and whose rows each count for a hundred.
 """
 
 import os
@@ -12,17 +13,29 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 from dataclasses import replace
 
+from msgspec.structs import force_setattr
+
 from foresum import fold
 from foresum.engine import Engine
 from foresum.model import table
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Run
+from foresum.model.tasks import Read
+from foresum.planner import readings
+from foresum.samples import crew, holders
+from foresum.worker import costs
 from foresum.worker.threads import SlotThread
 from foresum.worker.work import Result
 
 CHUNK_BYTES, CPU, SHARE_READ = 64_000_000, 0.025, 0.15
 FUSED_CPU, FUSED_CPU_EACH = 0.09, 0.0011
 table.OPENING_BYTES = CHUNK_BYTES
+SCALE = 100
+for size in ("shallowest_rows", "pack_rows"):
+    force_setattr(crew.DEFAULT_SIZES, size, getattr(crew.DEFAULT_SIZES, size) // SCALE)
+holders.LAYER_ROWS_EACH //= SCALE
+readings.ROW_SECONDS *= SCALE
+costs.SAMPLE_ROW_CPU *= SCALE
 run, empty = SlotThread._run, {}
 
 
@@ -34,7 +47,9 @@ def state(plan):
 
 def mime(self, step):
     if not step.chunks:
-        return run(self, step)
+        result, reads = run(self, step), [w.task for w in step.works if isinstance(w.task, Read)]
+        rows = sum(pack.rows for read in reads for pack in read.packs)
+        return replace(result, cpu=result.cpu + rows * costs.SAMPLE_ROW_CPU)
     jobs, count = len(step.works), len(step.chunks)
     cpu = count * min(CPU * jobs, FUSED_CPU + FUSED_CPU_EACH * jobs)
     size = int(count * CHUNK_BYTES * min(SHARE_READ * jobs, 0.6))

@@ -15,20 +15,17 @@ import signal
 import sys
 import threading
 import time
-from collections import defaultdict
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import drive
 import layout
-import numpy as np
 import psutil
 import usage
 
 import foresum
 from foresum.model.machine import CLASSES
 
-WINDOW = 5
 WORKERS_A_PLANNER = 200
 OUTAGE = 20.0
 
@@ -52,32 +49,28 @@ def processes_of(cluster):
 
 @contextmanager
 def metered(cluster, stage):
-    """Says each kind's CPU seconds, and its busiest process's share of a core in WINDOW seconds."""
-    (kinds, processes), done = zip(*processes_of(cluster), strict=True), threading.Event()
-    used, readings = [0.0] * len(kinds), []
+    """Says what each kind of process used meanwhile."""
+    logs, done = [(*pair, [], []) for pair in processes_of(cluster)], threading.Event()
 
     def read():
-        for place, process in enumerate(processes):
+        for _, process, times, readings in logs:
             with suppress(psutil.Error):
-                used[place] = sum(process.cpu_times()[:2])
-        readings.append([time.monotonic(), *used])
+                readings.append(sum(process.cpu_times()[:2]))
+                times.append(time.monotonic())
 
     def watch():
-        while not done.wait(WINDOW):
+        while not done.wait(usage.WINDOW):
             read()
 
     read()
+    began = time.monotonic()
     (watcher := threading.Thread(target=watch, daemon=True)).start()
     yield
     done.set()
     watcher.join()
     read()
-    spans = np.diff(readings, axis=0)
-    peaks = (spans[:, 1:] / np.maximum(spans[:, :1], WINDOW)).max(axis=0)
-    cpu, peak = defaultdict(float), defaultdict(float)
-    for kind, seconds, share in zip(kinds, spans[:, 1:].sum(axis=0), peaks, strict=True):
-        cpu[kind], peak[kind] = round(cpu[kind] + seconds, 2), round(max(peak[kind], share), 2)
-    drive.say(stage, seconds=spans[:, 0].sum(), cpu=cpu, peak=peak, load=os.getloadavg()[0])
+    processes = [(kind, times, readings) for kind, _, times, readings in logs if times]
+    drive.say(stage, **usage.summary(processes, began, time.monotonic()), load=os.getloadavg()[0])
 
 
 def inject(cluster, chosen):

@@ -47,23 +47,24 @@ def fetch(source):
     return [(name, *np.transpose(readings)) for (name, _), readings in processes.items()]
 
 
-def report(path, *sources):
+def summary(processes, begin, end):
     """Each kind's CPU seconds, and its busiest process's share of a core in WINDOW seconds."""
+    edges, cpu, peak = [*np.arange(begin, end, WINDOW), end], defaultdict(float), defaultdict(float)
+    for kind, times, readings in processes:
+        used = np.diff(np.interp(edges, times, readings))
+        cpu[kind] = round(cpu[kind] + float(used.sum()), 1)
+        peak[kind] = round(max(peak[kind], float(used.max()) / WINDOW), 2)
+    return {"seconds": round(end - begin, 1), "cpu": cpu, "peak": peak}
+
+
+def report(path, *sources):
     with ThreadPoolExecutor(32) as threads:
         processes = [process for node in threads.map(fetch, sources) for process in node]
     said = [json.loads(line) for line in Path(path).read_text().splitlines() if line[:1] == "{"]
     for first, last in pairwise(line for line in said if "event" in line):
         if first["event"] == "begin":
-            edges = [*np.arange(first["clock"], last["clock"], WINDOW), last["clock"]]
-            cpu, peak = defaultdict(float), defaultdict(float)
-            for kind, times, readings in processes:
-                used = np.diff(np.interp(edges, times, readings))
-                cpu[kind] = round(cpu[kind] + float(used.sum()), 1)
-                peak[kind] = round(max(peak[kind], float(used.max()) / WINDOW), 2)
-            seconds = round(edges[-1] - edges[0], 1)
-            print(
-                json.dumps({"stage": first["stage"], "seconds": seconds, "cpu": cpu, "peak": peak})
-            )
+            used = summary(processes, first["clock"], last["clock"])
+            print(json.dumps({"stage": first["stage"]} | used))
 
 
 if __name__ == "__main__":

@@ -17,6 +17,9 @@ from foresum.model.job import Job, Progress
 
 COMMIT_SECONDS = 1.0
 """A commit in flight when etcd's leader dies is never answered, so it is soon tried again."""
+COMMITS_AT_ONCE = 64
+"""A commit's time starts with its turn. Else a crowd's would all run out together, and each retry
+would need a new connection."""
 
 
 class Status(NamedTuple):
@@ -32,6 +35,7 @@ class Book:
         self.listeners: list[Callable[[str], None]] = []
         """Each is told the id of every job that changes."""
         self._ledger = ledger
+        self._turns = asyncio.Semaphore(COMMITS_AT_ONCE)
         self._changed: dict[str, asyncio.Event] = {}
         mirror.listeners.append(self._follow)
 
@@ -58,7 +62,7 @@ class Book:
         while change := rule(self.mirror.records):
             unanswered += 1
             with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(COMMIT_SECONDS):
+                async with self._turns, asyncio.timeout(COMMIT_SECONDS):
                     if (revision := await self._ledger.commit(*change)) is not None:
                         return await self.mirror.reach(revision)
                     unanswered = 0

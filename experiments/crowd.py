@@ -6,7 +6,7 @@
 
 The workers mime their sweeps, so no answer is checked. They are kept to half the cores, and the
 coordinators and clients have the rest. The table has a three-hundredth of the real one's rows, so
-jobs ask for 25%. What is still running after SECONDS is cancelled.
+jobs ask for 25%. What is still running after SECONDS is cancelled; 0 only adds the table.
 """
 
 import os
@@ -14,7 +14,8 @@ import sys
 import threading
 import time
 from collections import Counter
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from math import inf
 from pathlib import Path
 
 import drive
@@ -29,6 +30,7 @@ from foresum.coordinator import tokens
 from foresum.model.machine import CLASSES
 
 ERROR = 0.25
+WINDOW = 5
 
 
 def secure(folder):
@@ -39,7 +41,7 @@ def secure(folder):
 
 
 def traffic(cluster):
-    """Each kind of control process's CPU seconds, socket writes and reads, and their MB."""
+    """Each kind of control process's CPU seconds, writes and reads."""
     sums = Counter()
     for kind, process in local.processes_of(cluster):
         if kind in ("main", "planner"):
@@ -47,24 +49,33 @@ def traffic(cluster):
             sums[kind, "cpu"] += sum(process.cpu_times()[:2])
             sums[kind, "writes"] += io.write_count
             sums[kind, "reads"] += io.read_count
-            sums[kind, "MB out"] += io.write_chars / 1e6
-            sums[kind, "MB in"] += io.read_chars / 1e6
     return sums
 
 
-def watch(cluster, db, seconds, done):
+def watch(cluster, db, seconds, peaks, done):
     began, before = time.monotonic(), traffic(cluster)
-    while not done.wait(10):
+    while not done.wait(WINDOW):
         now = traffic(cluster)
-        rates = {" ".join(key): round((now[key] - before[key]) / 10, 1) for key in now}
-        drive.say("a second", at=round(time.monotonic() - began), **rates)
+        peaks |= now - before
         before = now
         if time.monotonic() - began > seconds:
             running = [job for job in db.jobs(limit=1000) if job.progress.state == "running"]
-            drive.say("cancelled", jobs=len(running))
-            for job in running:
-                with suppress(foresum.Error):
-                    job.cancel()
+            with ThreadPoolExecutor(64) as threads:
+                for job in running:
+                    threads.submit(job.cancel)
+
+
+def show(jobs):
+    """A job that never got there counts as the slowest."""
+    for kind in sorted({job["kind"] for job in jobs}):
+        line = kind
+        for grade in ("ready", "exact"):
+            times = sorted(job[grade] or inf for job in jobs if job["kind"] == kind)
+            p50, p95 = (times[int(share * len(times))] for share in (0.5, 0.95))
+            line += f"; {grade} p50 {p50:.1f}, p95 {p95:.1f}, never {times.count(inf)}"
+        print(line)
+    errors = [job["error"] for job in jobs if job["error"]]
+    print(f"the clients lagged {max(job['lag'] for job in jobs):.1f} s; {len(errors)} errors")
 
 
 def main(folder, data, workers, planners, seconds):
@@ -79,21 +90,19 @@ def main(folder, data, workers, planners, seconds):
         with foresum.connect(cluster.url) as db:
             if not db.tables():
                 drive.add_table(db, samples=True)
+            if not float(seconds):
+                return
             warming = drive.crowd("burst")[:90]
             spaced = [arrival._replace(at=n / 6) for n, arrival in enumerate(warming)]
             load.run_load(cluster.url, spaced, 2, error=ERROR, stop_when_ready=True, deadline=3.0)
             drive.say("burst", event="begin", pids=cluster.nodes[0].pids)
-            done, before = threading.Event(), traffic(cluster)
-            threading.Thread(target=watch, args=(cluster, db, float(seconds), done)).start()
+            done, peaks, before = threading.Event(), Counter(), traffic(cluster)
+            threading.Thread(target=watch, args=(cluster, db, float(seconds), peaks, done)).start()
             jobs = load.run_load(cluster.url, drive.crowd("burst"), 8, error=ERROR)
             done.set()
-            used = traffic(cluster) - before
-            drive.say("in all", **{" ".join(key): round(used[key]) for key in used})
-            drive.say("moved", jobs=sum(job.progress.epoch > 3 for job in db.jobs(limit=600)))
-    for record in load.summarise(jobs):
-        drive.say(
-            "burst", **{k: round(v, 1) if isinstance(v, float) else v for k, v in record.items()}
-        )
+            for key, used in (traffic(cluster) - before).items():
+                print(*key, f"{used:.0f}, at most {peaks[key] / WINDOW:.1f} a second")
+    show(jobs)
 
 
 if __name__ == "__main__":

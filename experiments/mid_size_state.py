@@ -2,7 +2,8 @@
 
     python experiments/mid_size_state.py FOLDER WORKERS [QUERY...]
 
-If FOLDER does not exist, a table of 25 million rows is written there. Links use TLS, and answers
+If FOLDER does not exist, a table of 25 million rows is written there; the last three queries
+are for one from `foresum generate`. Links use TLS, and answers
 are checked against DuckDB's. See gathering/sitecustomize.py for the options. Beside each time is
 the CPU time of the planner and of the busiest worker: on a host with fewer cores than workers,
 those say more about a real pool than the clock does.
@@ -34,6 +35,7 @@ QUERIES = {
     "distinct": "SELECT count(DISTINCT user_id) AS users FROM events WHERE price_micros < 60",
     "repeats": "SELECT user_id % 1000000 AS k, count(*) AS n, sum(price_micros) AS spend "
     "FROM events GROUP BY 1",
+    "unique": "SELECT auction_id, count(*) AS n FROM events GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
     "wide": "SELECT user_id, count(*) AS n, sum(price_micros) AS spend FROM events GROUP BY 1",
 }
 

@@ -58,7 +58,7 @@ def play(seed: int, *, traced: bool = False) -> Outcome:
             load.installed(),
             patched(job, partitions_for=lambda _: PARTITIONS),
             patched(reduction, FETCH_ROWS=FETCH_ROWS[seed % len(FETCH_ROWS)]),
-            patched(gathering, FEW_HOLDERS=FEW_HOLDERS[turn], FEW_LARGE_HOLDERS=0),
+            patched(gathering, FEW_HOLDERS=FEW_HOLDERS[turn]),
             patched(gathering, GATHER_BYTES=GATHER_BYTES[lap % len(GATHER_BYTES)]),
         ):
             cluster = Cluster(

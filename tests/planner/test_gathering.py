@@ -64,9 +64,8 @@ def test_large_runs_are_merged_by_several_of_a_group_and_a_reducer_calls_on_one_
     assert play(WIDE, workers=144)[:2] == (12 * 8, 12)  # a member has two runs of 16 MB
 
 
-@pytest.mark.parametrize(("query", "workers"), [(DISTINCT, 64), (WIDE, 128)])
-def test_fewer_holders_go_straight_to_the_reduce(play, query, workers):
-    assert play(query, workers=workers)[:2] == (0, workers)
+def test_fewer_holders_go_straight_to_the_reduce(play):
+    assert play(DISTINCT, workers=64)[:2] == (0, 64)
 
 
 def test_a_gather_that_fails_is_not_tried_again_and_leaves_its_runs_to_the_reduce(play):

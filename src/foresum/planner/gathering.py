@@ -28,8 +28,6 @@ ROW_SECONDS = 100e-9
 PATIENCE = 1.0
 FEW_HOLDERS = 64
 """A reducer calls on so many in less time than another stage would take."""
-FEW_LARGE_HOLDERS = 128
-"""Large runs are worth moving twice only if there are more holders than reducers."""
 GATHER_BYTES = 64 << 20
 """About the most that one task merges."""
 
@@ -118,13 +116,13 @@ class Gathering:
 
     def _tasks(self, sent_rows: int) -> list[Gather]:
         count, held = self._dispatcher.partitions, self._tally.held.values()
-        if (holders := len(holders_of(held))) <= FEW_HOLDERS:
+        if len(holders_of(held)) <= FEW_HOLDERS:
             return []
         groups = groups_of(held)
         largest = max(sum(run.size for run in group) for group in groups)
         if largest <= GATHER_BYTES:
             return [Gather(group, 0, count, sent_rows // len(groups)) for group in groups]
-        if holders <= FEW_LARGE_HOLDERS or fold.has_quantile(self._plan):
+        if fold.has_quantile(self._plan):
             return []  # a quantile's values may all be in one partition
         while self.span > 1 and largest * self.span > GATHER_BYTES * count:
             self.span //= 2

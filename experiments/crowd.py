@@ -6,7 +6,7 @@
 
 The workers mime their sweeps, so no answer is checked. They are kept to half the cores, and the
 coordinators and clients have the rest. The table has a three-hundredth of the real one's rows, so
-jobs ask for 25%. What is still running after SECONDS is cancelled; 0 only adds the table.
+jobs ask for 50%. What is still running after SECONDS is cancelled; 0 only adds the table.
 """
 
 import os
@@ -29,7 +29,7 @@ from foresum.cluster import certificates
 from foresum.coordinator import tokens
 from foresum.model.machine import CLASSES
 
-ERROR = 0.25
+ERROR = 0.5
 WINDOW = 5
 
 
@@ -41,12 +41,12 @@ def secure(folder):
 
 
 def traffic(cluster):
-    """Each kind of control process's CPU seconds, writes and reads."""
+    """Each kind of process's CPU seconds, and the control plane's writes and reads."""
     sums = Counter()
     for kind, process in local.processes_of(cluster):
+        sums["worker" if kind in CLASSES else kind, "cpu"] += sum(process.cpu_times()[:2])
         if kind in ("main", "planner"):
             io = process.io_counters()
-            sums[kind, "cpu"] += sum(process.cpu_times()[:2])
             sums[kind, "writes"] += io.write_count
             sums[kind, "reads"] += io.read_count
     return sums

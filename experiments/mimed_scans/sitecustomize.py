@@ -4,7 +4,7 @@ On nodes that have this folder on their PYTHONPATH, every chunk counts as 64 MB.
 what it would cost at that size, and the throttle holds its result back for as long. But in the
 sweep nothing is read, and the run is empty. Answers are therefore wrong: this is for measuring
 planners, coordinators and messages. Early scans are real. So are the samples, whose packs are
-made small so as to be many, and whose rows each count for a hundred.
+made small so as to be many, and whose rows each count for ten.
 """
 
 import os
@@ -30,7 +30,7 @@ from foresum.worker.work import Result
 CHUNK_BYTES, CPU, SHARE_READ = 64_000_000, 0.025, 0.15
 FUSED_CPU, FUSED_CPU_EACH = 0.09, 0.0011
 table.OPENING_BYTES = CHUNK_BYTES
-SCALE = 100
+SCALE = 10
 for size in ("shallowest_rows", "pack_rows"):
     force_setattr(crew.DEFAULT_SIZES, size, getattr(crew.DEFAULT_SIZES, size) // SCALE)
 holders.LAYER_ROWS_EACH //= SCALE

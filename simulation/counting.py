@@ -212,6 +212,9 @@ class Guesser:
         self._settle(task)
         self._is_whole = False
 
+    def regain(self) -> None:
+        require(not self._awaited, "lost packs were regained during a look")
+
     def estimate(self, run: Run) -> Estimate:
         require(run.chunks == self._for and not self._awaited, "an estimate lacks its samples")
         spans = [span - run.chunks - self.pruned for span in self._spans]

@@ -98,6 +98,23 @@ def test_a_lost_deep_pack_leaves_only_its_chunks_shallower(shop):
     assert row["lo0"] < shop.truth(CAMPAIGN)[0][0] < row["hi0"]
 
 
+@pytest.mark.parametrize("most_cells", [0, depth.MOST_CELLS])
+@pytest.mark.parametrize("place", [0, -1])
+def test_a_regained_pack_counts_as_if_never_lost(shop, monkeypatch, most_cells, place):
+    def settled(estimator):
+        while (estimate := job.look(estimator, job.run([2]))).deepen:
+            pass
+        return estimate
+
+    monkeypatch.setattr(depth, "MOST_CELLS", most_cells)
+    (job, whole), (_, short) = (deepened(shop, CAMPAIGN, 0.01) for _ in range(2))
+    read = short.wants(NONE)[0]
+    short.lose(replace(read, packs=[read.packs[place]]))
+    assert not same(settled(short), settled(whole))
+    short.regain()
+    assert same(settled(short), settled(whole))
+
+
 def test_the_chunks_of_a_lost_pack_rank_first(shop):
     job, estimator = deepened(shop, TOTAL, 0.008)
     read = estimator.wants(NONE)[0]

@@ -111,6 +111,10 @@ class Estimator:
         else:
             self._reads_of(task).lose(task)
 
+    def regain(self) -> None:
+        """Want the estimating sample's lost packs again. Call it only between looks."""
+        self._reads.regain()
+
     @np.errstate(all="ignore")
     def estimate(self, run: Run) -> Estimate:
         """The answer for this run. Call it only when nothing is wanted for the run's chunks."""

@@ -46,10 +46,15 @@ class Reads:
         self.depth = 0
         self.usable: list[ChunkSet] = []
         """By depth, the chunks that can be read so deep."""
+        self._parts: list[Part] = []
+        self.regain()
+
+    def regain(self) -> None:
+        """Count on every pack, lost ones too."""
+        self.usable = []
         for layer in range(len(self.rates)):
             stored = _span([pack for pack in self._packs if pack.layer == layer])
             self.usable.append(stored & self.usable[-1] if self.usable else stored)
-        self._parts: list[Part] = []
 
     @property
     def stored(self) -> ChunkSet:

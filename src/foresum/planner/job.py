@@ -190,6 +190,7 @@ class RunningJob:
             if not self._is_look_due(now):
                 return
             run = self._looks.begin(now)
+            self._readings.regain(now)
         while not self._readings.open:
             if tasks := self.estimator.wants(run.chunks):
                 if not self._shared.pool.usable(now):

@@ -64,10 +64,18 @@ class Readings:
     def __init__(self, dispatcher: Dispatcher, estimator: Estimator) -> None:
         self._dispatcher, self._estimator = dispatcher, estimator
         self.open: dict[int, Piece] = {}
+        self._missed: set[str] = set()
+        """The holders of lost packs that were not there to be asked."""
+
+    def regain(self, now: float) -> None:
+        """Have lost packs asked for again, if one of their holders is back."""
+        if self._missed and self._dispatcher.pool.usable(now).keys() & self._missed:
+            self._missed.clear()
+            self._estimator.regain()
 
     def start(self, task: Read | Probe, now: float) -> None:
         for piece in self._send(task, self._deal(task, frozenset(), now), None, now):
-            self._settle(piece)
+            self._settle(piece, now)
 
     def hear(self, outcome: Measured | Failed, now: float) -> None:
         piece = self.open[outcome.number]
@@ -107,7 +115,7 @@ class Readings:
             piece.cover = self._send(
                 piece.task, self._deal(piece.task, piece.tried, now), piece, now
             )
-        self._settle(piece)
+        self._settle(piece, now)
 
     def _stop(self, piece: Piece, *, is_running: bool) -> None:
         if piece.number is not None:
@@ -115,17 +123,23 @@ class Readings:
             (self._dispatcher.abandon if is_running else self._dispatcher.close)(piece.number)
             piece.number = None
 
-    def _settle(self, piece: Piece) -> None:
+    def _settle(self, piece: Piece, now: float) -> None:
         while piece.parent is not None:
             piece = piece.parent
         if piece.is_settled():
             for part in piece.results():
                 if part.moments is None:
-                    self._estimator.lose(part.task)
+                    self._give_up(part.task, now)
                 else:
                     self._estimator.receive(part.task, part.moments)
             for part in piece.family():
                 self._stop(part, is_running=True)
+
+    def _give_up(self, task: Read | Probe, now: float) -> None:
+        self._estimator.lose(task)
+        if isinstance(task, Read) and task.predict is None:
+            usable = self._dispatcher.pool.usable(now)
+            self._missed.update(n for pack in task.packs for n in pack.holders if n not in usable)
 
     def _deal(self, task: Read | Probe, tried: frozenset[str], now: float) -> Deal[Item]:
         machines = dict(self._dispatcher.pool.usable(now) if len(tried) < MOST_TRIES else {})

@@ -69,8 +69,12 @@ class Rig:
         answer = fold.finish_digests(self.engine, plan, parts, Request(""), self.lookups)
         return answer, pa.concat_tables([answer.cells, *pages])
 
+    def gather(self, plan, pieces):
+        runs = [Run(parts[0].chunks, fold.join([p.state for p in parts])) for parts in pieces]
+        return decode(encode(fold.merge_partition(self.engine, plan, runs)), Run)
+
     def check(self, sql, **options):
-        """Both the small and the large path give DuckDB's types and rows."""
+        """The small, the large and the gathered path all give DuckDB's types and rows."""
         plan = self.plan(sql, **options)
         self.oracle.use_time_zone(plan.time_zone)
         want = self.oracle.query(sql, **self.lookups)
@@ -82,6 +86,8 @@ class Rig:
             self.scan_split(plan, rest),
         ]
         assert_same(self.reduce_pieces(plan, pieces)[1], want, is_ordered)
+        for held in pieces, [self.scan_split(plan, self.table.chunks)]:
+            assert_same(self.finish(plan, [self.gather(plan, held)]).cells, want, is_ordered)
 
 
 def assert_same(got, want, is_ordered=True):

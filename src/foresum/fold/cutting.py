@@ -75,7 +75,8 @@ class Heap:
             for alike in self._morsels.values()
         )
         states = [pa.Table.from_batches([batch]) for batch in batches]
-        return _narrow(self._plan, combined(self._engine, self._plan, states))
+        state = _narrow(self._plan, combined(self._engine, self._plan, states))
+        return state[: sum(map(len, states))]  # without keys, even no rows would make a group
 
 
 def morsels(table: pa.Table) -> Iterator[pa.Table]:

@@ -64,6 +64,10 @@ Faults now multiply p95 by at most 1.8. Calm broad p95 and cost are each a littl
 3% on the mean. Two jobs in 100 still wait out the outage, 17 to 21 s: their filters are so narrow
 that they need a chunk whose holders are both dead.
 
+Bounds still hold. Four of the calibration's hard cases ran on 400 seeds each, with a random deep pack
+lost, three chunks out of reach, and all regained a few looks later. First ready snapshots covered
+93.8% to 96.8%. The lowest is "chunks all alike", which covers 93.6% with no faults.
+
 If 5% of a large pool die at random, a pack is lost with chance 1 in 8,000, where it was 1 in 400.
 Samples that are already stored get their third copies at their next refresh or repair.
 

@@ -43,3 +43,8 @@ with those that only they can read.
 - **All value counts in one query** ran out of 1 GB on 200 text columns of 60,000 rows. DuckDB's
   `histogram` needed between 128 and 256 MB for 40 columns of seven values each. They now go 16 at a
   time.
+- **A claim stood still while its synopsis was committed,** and could be taken over. Scaling its
+  patience by the table's size hid that. Renewing the one key would have fenced the builder's own
+  commit, so a second key now beats.
+- **A shallow pack asked each worker for all its rows in one call.** With 1,700 chunks a worker on an
+  overloaded host, that passed the 15 s timeout, and every chunk was drawn again. A call now names 64.

@@ -131,6 +131,12 @@ async def test_a_pool_builds_what_one_process_does_and_every_holder_is_warm(pool
         assert all(pack.id in pool.hosts[name].packs.met() for name in pack.holders)
 
 
+async def test_rows_are_taken_a_few_chunks_at_a_time(pool, monkeypatch):
+    monkeypatch.setattr(sampling, "CHUNKS_AT_ONCE", 2)
+    pool.assert_sound(await pool.build())
+    assert max(len(call.chunks) for call in pool.served(calls.TakeRows)) == 2
+
+
 @pytest.mark.parametrize(
     "step", [calls.Summarise, calls.Draw, calls.TakeRows, calls.WritePack, calls.TakeStock]
 )

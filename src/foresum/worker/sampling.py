@@ -12,6 +12,7 @@ from time import monotonic
 from weakref import WeakValueDictionary
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import Error, NotFound, Unavailable
@@ -25,7 +26,8 @@ from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 from foresum.worker.retrying import insist
 
-PEERS_AT_ONCE = 32
+PEERS_AT_ONCE, CHUNKS_AT_ONCE = 32, 64
+"""A peer opens a file for each chunk, and may have thousands: too many for one timeout."""
 ROWS_TIMEOUT, PACK_TIMEOUT = 15.0, 5.0
 ROWS_TRIES, ROWS_PATIENCE = 8, 40.0
 """A shallow pack needs rows from every worker, and one that gives none must draw them again."""
@@ -118,18 +120,20 @@ class _Sampler:
         turns = asyncio.Semaphore(PEERS_AT_ONCE)
         failed, parts = [], []
 
-        async def take_from(address: str) -> pa.Table:
+        async def take_from(address: str, take: calls.TakeRows) -> pa.Table:
             peer = await self._host.peer(address)
-            return await peer.call(call.sources[address], pa.Table, ROWS_TIMEOUT)
+            return await peer.call(take, pa.Table, ROWS_TIMEOUT)
 
         async def gather(address: str) -> None:
-            ask, what = partial(take_from, address), f"take rows from {address}"
+            whole, what = call.sources[address], f"take rows from {address}"
             async with turns:
-                rows = await insist(ask, what, ROWS_TRIES, ROWS_PATIENCE)
-            if rows is None:
-                failed.append(address)
-            else:
-                parts.append(rows)
+                for start in range(0, len(whole.chunks), CHUNKS_AT_ONCE):
+                    take = replace(whole, chunks=whole.chunks[start : start + CHUNKS_AT_ONCE])
+                    ask = partial(take_from, address, take)
+                    if (rows := await insist(ask, what, ROWS_TRIES, ROWS_PATIENCE)) is None:
+                        failed.append(address)
+                        break
+                    parts.append(rows)
 
         written = self._join(link, call.build)
         await asyncio.gather(*map(gather, call.sources))

@@ -32,10 +32,15 @@ export const get = async (path, options) => (await request(path, options)).json(
 export const post = async (path, body) =>
   (await request(path, { method: "POST", body: JSON.stringify(body) })).json();
 
-/** Not `reply.blob()`: Chromium keeps a large one on disk, and fails unless gigabytes are free. */
+/**
+ * In pieces, as one buffer stops at 2 GB. Not `reply.blob()`: Chromium keeps a large one on disk,
+ * and fails unless gigabytes are free.
+ */
 export async function getFile(path) {
   const reply = await request(path);
-  return new Blob([await reply.arrayBuffer()], { type: reply.headers.get("Content-Type") });
+  const pieces = [];
+  await reply.body.pipeTo(new WritableStream({ write: (piece) => void pieces.push(piece) }));
+  return new Blob(pieces, { type: reply.headers.get("Content-Type") });
 }
 
 export const getSnapshot = async (path, signal) =>

@@ -2,11 +2,14 @@
 
     foresum generate tiny --chunks 20000 --rows 5000
     export PYTHONPATH=experiments/mimed_scans:benchmarks/scale:$PYTHONPATH
-    python experiments/crowd.py FOLDER tiny WORKERS PLANNERS SECONDS
+    python experiments/crowd.py FOLDER tiny WORKERS PLANNERS SECONDS [shallow]
 
 The workers mime their sweeps, so no answer is checked. They are kept to half the cores, and the
 coordinators and clients have the rest. The table has a three-hundredth of the real one's rows, so
 jobs ask for 50%. What is still running after SECONDS is cancelled; 0 only adds the table.
+
+The reads of the benchmark's traffic alone fill sixteen cores for a quarter of a minute. With
+`shallow`, every job is a broad one that a few packs make ready, so the control plane sets the time.
 """
 
 import os
@@ -31,6 +34,7 @@ from foresum.model.machine import CLASSES
 
 ERROR = 0.5
 WINDOW = 5
+SHALLOW = "SELECT count(*) + {} FROM events WHERE won AND device = 'desktop'"
 
 
 def secure(folder):
@@ -78,7 +82,14 @@ def show(jobs):
     print(f"the clients lagged {max(job['lag'] for job in jobs):.1f} s; {len(errors)} errors")
 
 
-def main(folder, data, workers, planners, seconds):
+def arrivals(mix):
+    crowd = drive.crowd("burst")
+    if mix == "shallow":
+        return [a._replace(kind="broad", sql=SHALLOW.format(n)) for n, a in enumerate(crowd)]
+    return crowd
+
+
+def main(folder, data, workers, planners, seconds, mix="benchmark"):
     folder, workers, cores = Path(folder).absolute(), int(workers), sorted(os.sched_getaffinity(0))
     local.link_chunks(folder, sorted(Path(data).absolute().glob("*.parquet")), workers)
     options = {"planners": int(planners), "certificates": secure(folder / "certificates")}
@@ -92,13 +103,13 @@ def main(folder, data, workers, planners, seconds):
                 drive.add_table(db, samples=True)
             if not float(seconds):
                 return
-            warming = drive.crowd("burst")[:90]
+            warming = arrivals(mix)[:90]
             spaced = [arrival._replace(at=n / 6) for n, arrival in enumerate(warming)]
             load.run_load(cluster.url, spaced, 2, error=ERROR, stop_when_ready=True, deadline=3.0)
             drive.say("burst", event="begin", pids=cluster.nodes[0].pids)
             done, peaks, before = threading.Event(), Counter(), traffic(cluster)
             threading.Thread(target=watch, args=(cluster, db, float(seconds), peaks, done)).start()
-            jobs = load.run_load(cluster.url, drive.crowd("burst"), 8, error=ERROR)
+            jobs = load.run_load(cluster.url, arrivals(mix), 8, error=ERROR)
             done.set()
             for key, used in (traffic(cluster) - before).items():
                 print(*key, f"{used:.0f}, at most {peaks[key] / WINDOW:.1f} a second")

@@ -12,6 +12,7 @@ import os
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 from dataclasses import replace
+from functools import cache
 
 from msgspec.structs import force_setattr
 
@@ -36,12 +37,12 @@ for size in ("shallowest_rows", "pack_rows"):
 holders.LAYER_ROWS_EACH //= SCALE
 readings.ROW_SECONDS *= SCALE
 costs.SAMPLE_ROW_CPU *= SCALE
-run, empty = SlotThread._run, {}
+run, empty, engine = SlotThread._run, {}, cache(Engine)
 
 
 def state(plan):
     if (shape := (plan.keys, plan.aggregates)) not in empty:
-        empty[shape] = fold.empty(Engine(), plan).state
+        empty[shape] = fold.empty(engine(), plan).state
     return empty[shape]
 
 

@@ -6,7 +6,7 @@ import pytest
 import foresum
 from foresum.client import race, transport
 from foresum.cluster import ports
-from foresum.model.api import Failure, JobInfo
+from foresum.model.api import Failure, Health, JobInfo
 from foresum.model.job import Progress, Request
 
 JOB = 200, msgspec.json.encode(JobInfo("j", "ann", 0.0, Request("SELECT 1"), Progress("c")))
@@ -67,6 +67,31 @@ def test_a_silent_coordinator_is_kept_while_the_other_is_unwell(scripted):
     with connect(*servers) as db:
         db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True)
     assert [len(server.calls) for server in servers] == [1, 0]
+
+
+def test_a_silent_coordinator_is_kept_while_the_other_is_in_a_crowd(scripted):
+    def own(_):
+        return checked.wait() and JOB
+
+    def crowded(_):
+        threading.Timer(10 * race.LATE, checked.set).start()
+        return 200, msgspec.json.encode(Health("c", True, 1, crowded=True))
+
+    checked = threading.Event()
+    servers = scripted(own), scripted(crowded)
+    with connect(*servers) as db:
+        db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True)
+    assert [len(server.calls) for server in servers] == [1, 0]
+
+
+def test_a_coordinator_that_is_stuck_in_a_crowd_is_left_in_the_end(scripted, monkeypatch):
+    def crowded(path):
+        health = msgspec.json.encode(Health("c", True, 1, crowded=True))
+        return (200, health) if path == "/health" else JOB
+
+    monkeypatch.setattr(transport, "SILENCE", 0.2)
+    with connect(scripted(lambda _: None), scripted(crowded)) as db:
+        assert db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True).coordinator == 1
 
 
 def test_submits_are_spread_over_the_coordinators(scripted, monkeypatch):

@@ -2,7 +2,8 @@
 
 A call that is late is not sent again, which would double the work of an overloaded cluster. Its
 coordinator is asked for its health instead and, if that is late too, so is another. It is given
-up only if the other answers in a fraction of the time. A far or busy cluster is slow everywhere.
+up only if the other answers in a fraction of the time. A far cluster is slow everywhere, and
+one in a crowd says so.
 """
 
 from collections.abc import Callable

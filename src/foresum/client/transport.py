@@ -32,6 +32,9 @@ K = TypeVar("K")
 T = TypeVar("T")
 
 SILENCE, LONGEST_SILENCE = PATIENCE + 0.75, 16.0
+RACED = 3
+"""An urgent call has a quicker way to find a stuck coordinator, so it allows this many times the
+silence. In a crowd, to repeat a submit elsewhere only adds to what made it slow."""
 SHUNNED = 10.0
 """The seconds for which a coordinator that failed is tried last."""
 WRONG_ADDRESS = 8.0
@@ -127,12 +130,12 @@ class Transport:
         headers = {**self._headers, KEY_HEADER: uuid.uuid4().hex}
         if body is not None and not isinstance(body, bytes):
             body, headers["Content-Type"] = msgspec.json.encode(body), "application/json"
-        silence, failing_since = SILENCE, None
+        silence, failing_since = SILENCE * (RACED if is_urgent else 1), None
         for number, following in self._rounds(near):
             ask = partial(self._ask, number, method, path, body, headers, silence)
             try:
                 if is_urgent and following is not None:
-                    data = race(ask, self._health(number), self._health(following))
+                    data = race(ask, partial(self._health, number), partial(self._rival, following))
                 else:
                     data = sheltered(ask)
                 while data is None:
@@ -167,8 +170,12 @@ class Transport:
             order.sort(key=lambda number: max(self._shunned_until[number], now))
             yield from zip_longest(order, order[1:])
 
-    def _health(self, number: int) -> Callable[[], object]:
-        return partial(self._ask, number, "GET", "/health", None, {}, SILENCE)
+    def _health(self, number: int) -> Reply:
+        return Reply(self._ask(number, "GET", "/health", None, {}, RACED * SILENCE) or b"", number)
+
+    def _rival(self, number: int) -> None:
+        if self._health(number).json(dict[str, object]).get("crowded"):
+            raise Unavailable("in a crowd, one quick answer proves nothing")
 
     def _ask(
         self,

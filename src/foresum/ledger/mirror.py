@@ -24,6 +24,8 @@ class Mirror:
         self.revision = -1
         self.listeners: list[Callable[[Mapping[str, Record | None]], None]] = []
         """Each is told of every change, after `records` has it."""
+        self.reached = float("-inf")
+        """When one of this coordinator's own reads or commits was last seen to succeed."""
         self._ledger = ledger
         self._synced = float("-inf")
         self._moved = asyncio.Event()
@@ -44,6 +46,7 @@ class Mirror:
     async def reach(self, revision: int) -> None:
         while self.revision < revision:
             await self._moved.wait()
+        self.reached = time.monotonic()
 
     async def sync(self, within: float = 0.0) -> None:
         """Catch up with every commit acknowledged before this call, or `within` seconds of it."""

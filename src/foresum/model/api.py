@@ -102,3 +102,5 @@ class Health(Struct, frozen=True):
     ok: bool
     """Whether it has recovered and reaches a quorum."""
     workers: int
+    crowded: bool = False
+    """Whether submits are coming so fast that any coordinator may be slow to answer."""

@@ -74,17 +74,22 @@ def as_operator(request: web.Request, action: str) -> None:
 
 
 class Quorum:
-    """Whether the ledger answers now. All who ask at about one time share one read."""
+    """Whether the ledger answers now. All who ask at about one time share one read.
+
+    In a crowd that read may be late, and then the other calls to the ledger are the proof.
+    """
 
     def __init__(self, node: "Coordinator") -> None:
         self._node, self._asked = node, float("-inf")
         self._probe: asyncio.Task[bool] | None = None
 
     async def is_reached(self) -> bool:
-        now = time.monotonic()
+        now, mirror = time.monotonic(), self._node.mirror
+        if now - mirror.reached < QUORUM_FRESH:
+            return True
         if self._probe is None or (self._probe.done() and now - self._asked > QUORUM_FRESH):
             self._probe, self._asked = asyncio.create_task(self._read()), now
-        return await asyncio.shield(self._probe)
+        return await asyncio.shield(self._probe) or mirror.reached > now
 
     async def _read(self) -> bool:
         try:

@@ -18,7 +18,8 @@ routes = web.RouteTableDef()
 async def health(request: web.Request) -> web.Response:
     node = request.app[NODE]
     ok = node.is_ready and await request.app[QUORUM].is_reached()
-    return reply(Health(node.member.name, ok, len(node.workers.live)), 200 if ok else 503)
+    facts = Health(node.member.name, ok, len(node.workers.live), node.jobs.is_crowded)
+    return reply(facts, 200 if ok else 503)
 
 
 @routes.get("/v1/pool")

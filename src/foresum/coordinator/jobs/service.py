@@ -7,8 +7,10 @@ began, anywhere. A coordinator that cannot catch up refuses with `Unavailable`.
 import asyncio
 import re
 import time
+from collections import deque
 from contextlib import suppress
 from functools import partial
+from math import inf
 
 from foresum.blobs import Blobs
 from foresum.coordinator.catalog.entries import key_of
@@ -30,6 +32,8 @@ __all__ = ["Jobs", "Status"]
 
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 SUBMIT_TRIES = 3
+CROWD, CROWD_SECONDS = 16, 2.0
+"""So many submits here, within so long, are a crowd."""
 CHECK_SECONDS = 1.0
 """How often a waiting client's coordinator makes sure that no news means no news."""
 
@@ -49,10 +53,16 @@ class Jobs:
         self._reuse = Reuse(book, blobs, ownership)
         self._pages: dict[str, dict[str, int]] = {}
         """For each running job, the sizes of the pages that were stored through here."""
+        self._arrivals = deque([-inf] * CROWD, CROWD)
         book.listeners.append(self._forget_pages)
+
+    @property
+    def is_crowded(self) -> bool:
+        return time.monotonic() - self._arrivals[0] < CROWD_SECONDS
 
     async def submit(self, id: str, user: str, request: Request) -> Status:
         """Returns once the job is durable. If the id is taken, that job is returned."""
+        self._arrivals.append(time.monotonic())
         if not JOB_ID.fullmatch(id):
             raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
         if len(request.sql.encode()) > self._limits.query_bytes:

@@ -49,9 +49,9 @@ class Priced(Counting):
         self.bill += self.prices.finish
         return super().finish(_, __, run)
 
-    def _charge(self, price: float, method: Callable[[Run], object], run: Run) -> object:
+    def _charge(self, price: float, method: Callable[..., object], *arguments: object) -> object:
         self.bill += price
-        return method(run)
+        return method(*arguments)
 
 
 class Lenient(Checker):

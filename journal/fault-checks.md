@@ -317,3 +317,107 @@ snapshots.
 
 `failover` took 1.66 to 2.85 s with a fault. `straggler`, on the two queries above, was within its
 limit in every median. The closest single run took 1.31 s against a limit of 1.31.
+
+## A fifth check, at 2268430
+
+A fifth checker, a model that had written none of the code, ran the harness unchanged on new seeds,
+up to six at once, at a load average of up to about 150. No run was repeated or left out.
+
+| Seed | N | `--users` | Asked | Faults | Under 20 jobs or more | Jobs | Snapshots | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 401 | 3 | 1,000,000 | 55 | 57 | 57 | 222 | 957 | clean |
+| 402 | 5 | 1,000,000 | 55 | 57 | 55 | 424 | 1,652 | clean |
+| 403 | 3 | 60,000 | 115 | 115 | 115 | 1,276 | 5,751 | clean |
+| 404 | 5 | 60,000 | 115 | 117 | 117 | 1,157 | 5,293 | clean |
+| 405 | 3 | 60,000 | 115 | 117 | 113 | 1,172 | 5,320 | clean |
+| 406 | 5 | 60,000 | 115 | 115 | 114 | 1,093 | 5,008 | clean |
+| 407 | 3 | 1,000,000 | 55 | 55 | 48 | 438 | 1,565 | clean |
+| 408 | 5 | 1,000,000 | 55 | 55 | 55 | 320 | 1,202 | clean |
+| 409 | 3 | 60,000 | 115 | 117 | 116 | 1,054 | 4,567 | clean |
+| 410 | 5 | 60,000 | 115 | 116 | 115 | 1,482 | 6,450 | clean |
+| 411 | 3 | 60,000 | 115 | 115 | 115 | 1,178 | 5,017 | clean |
+| 412 | 5 | 60,000 | 115 | 116 | 112 | 1,158 | 4,839 | clean |
+
+In all, 1,152 faults, 10,974 jobs and 47,621 snapshots. Each of the 20 kinds struck at least 21 times,
+and each query had the same bits in every run on the same files.
+
+### Eighty workers, and crowds
+
+`experiments/large_pool_faults.py` puts the harness's load and checks on a `LocalCluster` with three
+coordinators and 80 throttled workers. It kills or pauses, for 0.5 to 14 s, one worker, 30% or 60% of
+them, every holder of the packs, a gatherer or its source just as the gather is sent, and one or two
+coordinators. The planners note what they meet, so that the new paths are known to have run.
+
+| Seed | Chunks, `--users` | Faults (under 20 jobs or more) | Jobs | Snapshots | Met | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 421 | 320, 1,000,000 | 42 (7) | 2,320 | 6,303 | 2,695 gathers, 26 of them failed or given up; no lost pack | clean |
+| 422, crowds | 96, 1,000,000 | 4 (1) | 2,056 | 5,058 | 1,600 submits in four bursts | clean |
+| 423 | 320, 60,000 | 36 (28) | 8,700 | 23,704 | 201 lost reads, packs asked for again 99 times; no gather | clean |
+| 424 | 320, 1,000,000 | 48 (30) | 4,910 | 13,440 | 12,956 gathers, 10,404 of them shared among members, 163 failed or given up; 232 lost reads | clean |
+
+Seed 421 had 24 analysts and no fault on the packs' holders. The script then got that fault, and 32
+analysts. Seed 424 lowered `GATHER_BYTES` to 2 MB and `LAYER_ROWS_EACH` to 1, so that gathers were
+shared and packs had only three holders. Its answers had the same bits as seed 421's. In all three
+the planners excused workers that fell quiet together.
+
+Each of the 1,600 submits made one job, which ended exact within 20 s of the fault. The slowest
+submit of a burst took 5.4 to 10.0 s, on the overloaded machine. While two coordinators were lost,
+the third answered no read and no submit. On a small cluster that was busy with reads, its `/health`
+was last 200 at 0.24 s after the other two were paused, and 503 by 0.76 s, three times of three.
+
+### In a crowd, a submit waits 5.3 s for a paused coordinator
+
+docs/python.md says that a connection leaves a paused coordinator within two seconds, and a submit
+after about 0.12 s if another answers. Since cf7ac0c neither holds in a crowd. With one coordinator
+paused, new connections that tried it first took:
+
+| Submits a second to each of the others | `crowded` | Seconds to submit |
+| --- | --- | --- |
+| 2 | no | 0.13, seven times |
+| 12 | yes | 5.26 to 5.27, four times |
+
+The other two answered submits in 0.01 s throughout. A crowded rival proves nothing to the client, so
+it waits out `RACED * SILENCE`, 5.25 s. A crowd is 16 submits in 2 s, however quickly they are
+answered. The wait is also over the 5 s allowed for a failover, and `failover` makes no crowd, so it
+cannot see this. No answer was wrong. It was not fixed in this check.
+
+### Timings
+
+At a load average of 0.7 to 2.3, with up to three of these at once:
+
+| Command | Result |
+| --- | --- |
+| `failover`, 60,000-user table | 1.77 to 2.65 s with a fault, and 1.21 to 1.41 s without |
+| `failover`, 48 chunks of 64 MB | No figure. Its two cheap workers had not begun a job after 300 s, presumably still sampling. A second try was stopped sooner. |
+| `straggler --query fraud`, and `straggler --error 0.008` | No figure: both are now ready with no chunk scanned, and the command asks for a lower error. |
+| `straggler --query fraud --error 0.008` | Limit 1.20 s. Medians 0.81 to 1.06 s, and 1.15 s at most. |
+| `straggler --error 0.004` | Limits 1.26 and 1.39 s. Medians 0.38 to 0.97 s, and 1.01 s at most. |
+
+### The tests that changed
+
+**The Ctrl-C test of 5b729b7 is at least as strict as the old one.** Both pass with no plant.
+
+| Plant | Old | New |
+| --- | --- | --- |
+| No cancel; exit status 0; no answer; the interrupt not caught; no bounds; the answer twice; waiting for the job's end | caught | caught |
+| Bounds swapped | missed | caught |
+| The snapshot is not fetched again after the cancel | 0 of 6 runs | 1 of 6 |
+| The first snapshot in place of the newest | 0 of 6 | 0 of 6 |
+
+So neither shows that the answer kept is the *best* one.
+
+**The two crowd tests of `tests/client/test_failover.py` fail when their code is broken.** Each plant
+ran twice. The first test caught six: `crowded` ignored, inverted, or asked of the wrong coordinator,
+a plain health check of the rival, and the rival's failure ignored or fatal. The second caught a submit
+that waits for an hour, but only by hanging. Both pass with `RACED` at 1 or 30. They also pass if a
+coordinator never says `crowded`, and the only other test of that field asks just that it be a boolean.
+
+### Not checked
+
+- In the manual, but not in the harness: the client's times to leave a coordinator, the 1.5 s to a sign
+  of life, the 6 s to `Unavailable`, faults during a sample build, damaged blobs or packs, and the
+  messages of a waiting job. Nor is anything that docs/promises.md lists as unchecked.
+- On the large pool: partitions, lost disks, clocks, five coordinators, TLS, quantiles, and more than
+  80 workers. Nothing showed that a planner's writes were in fact held back by their pacing.
+- Whether bounds cover the truth as often as they say while packs are lost. Only the check for a miss
+  of four targets applied.

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from foresum.coordinator.jobs import ownership, rules
+from foresum.coordinator.jobs import ownership, rules, service
 from foresum.ledger import mirror
 from foresum.model.control import PutPage, Stop
 from foresum.model.errors import Fenced, NotFound, QueryError, Refused, Unavailable
@@ -27,6 +27,17 @@ async def test_racing_and_repeated_submits_make_one_job(node):
     tries = await asyncio.gather(*(node.jobs.submit("a", "ann", COUNT) for _ in range(3)))
     tries.append(await node.jobs.submit("a", "ann", COUNT))
     assert [status.job for status in tries] == [start.job for start in node.planner.starts] * 4
+
+
+async def test_submits_are_a_crowd_only_when_they_pile_up(node, monkeypatch):
+    monkeypatch.setattr(service, "CROWD_SECONDS", 3600)
+    for number in range(2 * service.CROWD):
+        await node.jobs.submit(f"calm-{number}", "ann", ALONE)
+    assert not node.jobs.is_crowded
+    await asyncio.gather(*(node.jobs.submit(f"j{n}", "ann", ALONE) for n in range(service.CROWD)))
+    assert node.jobs.is_crowded
+    monkeypatch.setattr(service, "CROWD_SECONDS", 0)
+    assert not node.jobs.is_crowded
 
 
 async def test_a_submit_that_commits_after_its_coordinator_died_is_run(start, ledger):

@@ -32,7 +32,7 @@ K = TypeVar("K")
 T = TypeVar("T")
 
 SILENCE, LONGEST_SILENCE = PATIENCE + 0.75, 16.0
-RACED = 3
+RACED = 2
 """An urgent call has a quicker way to find a stuck coordinator, so it allows this many times the
 silence. In a crowd, to repeat a submit elsewhere only adds to what made it slow."""
 SHUNNED = 10.0

@@ -7,8 +7,8 @@ began, anywhere. A coordinator that cannot catch up refuses with `Unavailable`.
 import asyncio
 import re
 import time
-from collections import deque
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from math import inf
 
@@ -33,7 +33,7 @@ __all__ = ["Jobs", "Status"]
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 SUBMIT_TRIES = 3
 CROWD, CROWD_SECONDS = 16, 2.0
-"""So many submits here, within so long, are a crowd."""
+"""So many submits under way here at once are a crowd, which is taken to last for so long."""
 CHECK_SECONDS = 1.0
 """How often a waiting client's coordinator makes sure that no news means no news."""
 
@@ -53,28 +53,28 @@ class Jobs:
         self._reuse = Reuse(book, blobs, ownership)
         self._pages: dict[str, dict[str, int]] = {}
         """For each running job, the sizes of the pages that were stored through here."""
-        self._arrivals = deque([-inf] * CROWD, CROWD)
+        self._submitting, self._crowded_at = 0, -inf
         book.listeners.append(self._forget_pages)
 
     @property
     def is_crowded(self) -> bool:
-        return time.monotonic() - self._arrivals[0] < CROWD_SECONDS
+        return self._submitting >= CROWD or time.monotonic() - self._crowded_at < CROWD_SECONDS
 
     async def submit(self, id: str, user: str, request: Request) -> Status:
         """Returns once the job is durable. If the id is taken, that job is returned."""
-        self._arrivals.append(time.monotonic())
         if not JOB_ID.fullmatch(id):
             raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
         if len(request.sql.encode()) > self._limits.query_bytes:
             raise Refused(f"a query may take {self._limits.query_bytes} bytes at most")
         names = table_names(request.sql)
-        for _ in range(SUBMIT_TRIES):
-            await self._book.mirror.sync()
-            if id not in self._book.jobs:
-                with suppress(Fenced):
-                    await self._create(id, user, request, names)
-            if id in self._book.jobs:
-                return self._book.jobs[id]
+        with self._in_line():
+            for _ in range(SUBMIT_TRIES):
+                await self._book.mirror.sync()
+                if id not in self._book.jobs:
+                    with suppress(Fenced):
+                        await self._create(id, user, request, names)
+                if id in self._book.jobs:
+                    return self._book.jobs[id]
         raise Unavailable(f"job {id} could not be started here")
 
     async def status(self, id: str) -> Status:
@@ -137,6 +137,16 @@ class Jobs:
             if time.monotonic() > deadline:
                 raise Unavailable(f"job {id} is not recorded")
             await asyncio.sleep(0.005)
+
+    @contextmanager
+    def _in_line(self) -> Iterator[None]:
+        self._submitting += 1
+        try:
+            yield
+        finally:
+            if self._submitting >= CROWD:
+                self._crowded_at = time.monotonic()
+            self._submitting -= 1
 
     async def _create(self, id: str, user: str, request: Request, names: list[str]) -> None:
         fence = rules.revision(self._book.mirror.records, FENCE)

@@ -131,9 +131,9 @@ async def download(request: web.Request) -> web.StreamResponse:
     manifest = decode(await _stored(request), Manifest)
     exporter, response = Exporter(format), web.StreamResponse()
     response.content_type = MEDIA_TYPES[format]
-    await response.prepare(request)
     piece: bytes | memoryview = b""
     try:
+        await response.prepare(request)
         async for prepared in _prepared(request.app[NODE].blobs, manifest, exporter):
             encoding = asyncio.to_thread(exporter.add, prepared)
             piece, _ = await asyncio.gather(encoding, response.write(piece))
@@ -153,8 +153,8 @@ async def stream(request: web.Request) -> web.StreamResponse:
         raise QueryError("bad request: Last-Event-ID must be a version")
     await node.jobs.status(id)
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
-    await response.prepare(request)
     with suppress(ConnectionError):
+        await response.prepare(request)
         try:
             async for event in _events(request, max(window.after, int(resumed)), window):
                 await response.write(event)

@@ -10,6 +10,8 @@ import urllib3
 
 import foresum
 
+PORT = 7400
+
 
 class Failure(Exception):
     """`error` is the API's name for it, or `Silence` if no answer came."""
@@ -32,7 +34,8 @@ class Access:
 
     def coordinators(self) -> list["Coordinator"]:
         scheme, hosts = self.url.split("://")
-        return [Coordinator(f"{scheme}://{host}", self) for host in hosts.split(",")]
+        addresses = [host if ":" in host else f"{host}:{PORT}" for host in hosts.split(",")]
+        return [Coordinator(f"{scheme}://{address}", self) for address in addresses]
 
 
 class Coordinator:

@@ -69,6 +69,32 @@ def test_a_silent_coordinator_is_kept_while_the_other_is_unwell(scripted):
     assert [len(server.calls) for server in servers] == [1, 0]
 
 
+def test_a_silent_coordinator_is_left_once_the_other_is_well_again(scripted, monkeypatch):
+    monkeypatch.setattr(transport, "SILENCE", 30)
+    healths = iter([NO_QUORUM, NO_QUORUM])
+
+    def electing(path):
+        return next(healths, JOB) if path == "/health" else JOB
+
+    with connect(scripted(lambda _: None), scripted(electing)) as db:
+        assert db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True).coordinator == 1
+    assert next(healths, None) is None
+
+
+@pytest.mark.parametrize("second", [None, NO_QUORUM])
+def test_a_silent_coordinator_is_left_for_any_that_is_well(scripted, monkeypatch, second):
+    def well(path):
+        paths.append(path)
+        return JOB
+
+    monkeypatch.setattr(transport, "SILENCE", 30)
+    paths = []
+    with connect(scripted(lambda _: None), scripted(lambda _: second), scripted(well)) as db:
+        assert db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True).coordinator == 2
+    assert paths[0] == "/health"
+    assert second or paths[:2] == ["/health", "/health"]
+
+
 def test_a_silent_coordinator_is_kept_while_the_other_is_in_a_crowd(scripted):
     def own(_):
         return checked.wait() and JOB

@@ -33,6 +33,10 @@ async def test_submits_are_a_crowd_only_when_they_pile_up(node, monkeypatch):
     monkeypatch.setattr(service, "CROWD_SECONDS", 3600)
     for number in range(2 * service.CROWD):
         await node.jobs.submit(f"calm-{number}", "ann", ALONE)
+        with pytest.raises(QueryError):
+            await node.jobs.submit("bad", "ann", Request("SELECT sum(nonsense) FROM events"))
+    few = range(service.CROWD - 1)
+    await asyncio.gather(*(node.jobs.submit(f"few-{n}", "ann", ALONE) for n in few))
     assert not node.jobs.is_crowded
     await asyncio.gather(*(node.jobs.submit(f"j{n}", "ann", ALONE) for n in range(service.CROWD)))
     assert node.jobs.is_crowded

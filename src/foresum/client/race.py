@@ -1,44 +1,59 @@
 """Telling a stuck coordinator from a slow one without waiting out its silence.
 
 A call that is late is not sent again, which would double the work of an overloaded cluster. Its
-coordinator is asked for its health instead and, if that is late too, so is another. It is given
-up only if the other answers in a fraction of the time. A far cluster is slow everywhere, and
-one in a crowd says so.
+coordinator is asked for its health instead and, if that is late too, so are the others, until one
+is well. It is given up only if that one answered in a fraction of the time. A far cluster is slow
+everywhere, and one in a crowd says so.
 """
 
-from collections.abc import Callable
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from collections import deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Executor, Future, ThreadPoolExecutor, wait
 from time import monotonic
 from typing import Any, TypeVar
 
 from foresum.model.errors import Unavailable
 
 T = TypeVar("T")
+Check = Callable[[], bool]
+"""Asks for a coordinator's health. It says whether that one is crowded, and raises if unwell."""
 
 LATE = 0.04
 LEAD = 3
 """A coordinator is given up once it has had this many times as long as the other took."""
+TURN = 0.6
+"""How long one of the others has before the next is asked too."""
 
 
-def race(call: Callable[[], T], own: Callable[[], object], other: Callable[[], object]) -> T:
-    """`own` and `other` ask for health, and raise if it is bad."""
-    threads = ThreadPoolExecutor(3)
+def race(call: Callable[[], T], own: Check, others: Sequence[Check]) -> T:
+    threads = ThreadPoolExecutor(2 + len(others))
     try:
         answer = threads.submit(call)
-        signs: list[Future[Any]] = [answer]
-        for check in (own, other):
-            if _is_any_done(signs, LATE):
-                return answer.result()
-            began = monotonic()
-            signs.append(threads.submit(check))
-        _is_any_done(signs, None)
-        rival = signs.pop()
-        rest = max(LATE, (LEAD - 1) * (monotonic() - began))
-        if _is_any_done(signs, rest) or rival.exception():
-            return answer.result()
-        raise Unavailable("a coordinator is silent while another answers")
+        if not _is_any_done([answer], LATE):
+            signs: list[Future[Any]] = [answer, threads.submit(own)]
+            if _is_outrun(signs, others, threads):
+                raise Unavailable("a coordinator is silent while another answers")
+        return answer.result()
     finally:
         threads.shutdown(wait=False)
+
+
+def _is_outrun(signs: list[Future[Any]], others: Sequence[Check], threads: Executor) -> bool:
+    """One that is unwell is asked again, since all are while their ledger elects a leader."""
+    unasked = deque(others)
+    asked: dict[Future[bool], tuple[Check, float]] = {}
+    while not _is_any_done(signs, LATE):
+        if unasked:
+            check = unasked.popleft()
+            asked[threads.submit(check)] = check, monotonic()
+        _is_any_done([*signs, *asked], TURN if unasked else None)
+        for rival in [rival for rival in asked if rival.done()]:
+            check, began = asked.pop(rival)
+            if not rival.exception():
+                rest = max(LATE, (LEAD - 1) * (monotonic() - began))
+                return not rival.result() and not _is_any_done(signs, rest)
+            unasked.append(check)
+    return False
 
 
 def _is_any_done(futures: list[Future[Any]], seconds: float | None) -> bool:

@@ -135,7 +135,9 @@ class Transport:
             ask = partial(self._ask, number, method, path, body, headers, silence)
             try:
                 if is_urgent and following is not None:
-                    data = race(ask, partial(self._health, number), partial(self._rival, following))
+                    others = [following, *(set(range(len(self._pools))) - {number, following})]
+                    own, *rivals = (partial(self._is_crowded, n) for n in (number, *others))
+                    data = race(ask, own, rivals)
                 else:
                     data = sheltered(ask)
                 while data is None:
@@ -170,12 +172,9 @@ class Transport:
             order.sort(key=lambda number: max(self._shunned_until[number], now))
             yield from zip_longest(order, order[1:])
 
-    def _health(self, number: int) -> Reply:
-        return Reply(self._ask(number, "GET", "/health", None, {}, RACED * SILENCE) or b"", number)
-
-    def _rival(self, number: int) -> None:
-        if self._health(number).json(dict[str, object]).get("crowded"):
-            raise Unavailable("in a crowd, one quick answer proves nothing")
+    def _is_crowded(self, number: int) -> bool:
+        health = self._ask(number, "GET", "/health", None, {}, RACED * SILENCE) or b""
+        return bool(Reply(health, number).json(dict[str, object]).get("crowded"))
 
     def _ask(
         self,

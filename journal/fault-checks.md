@@ -421,3 +421,109 @@ coordinator never says `crowded`, and the only other test of that field asks jus
   80 workers. Nothing showed that a planner's writes were in fact held back by their pacing.
 - Whether bounds cover the truth as often as they say while packs are lost. Only the check for a miss
   of four targets applied.
+
+## A sixth check, at 4052ceb
+
+The sixth checker was a model that had written none of the code. The seventh wrote this from its
+report and its verdicts. It ran the harness unchanged at a load average of 30 to 70. No run was
+repeated or left out, and all were clean. Each of the 20 kinds struck at least 21 times.
+
+| Seeds | N | `--users` | Faults | Under 20 jobs or more | Jobs | Snapshots |
+| --- | --- | --- | --- | --- | --- | --- |
+| 503 to 506, 509 to 512 | 3 if odd, else 5 | 60,000 | 925 | 922 | 6,352 | 30,545 |
+| 501, 502, 507, 508 | the same | 1,000,000 | 226 | 224 | 815 | 3,755 |
+| 522, crowds on 80 workers | 3 | 1,000,000 | 4 | 0 | 1,900 | 4,736 |
+
+The 1,600 submits of the crowds made 1,600 jobs. `failover` took 1.70 to 2.77 s.
+
+- **c229b41 fixed the fifth check's finding.** A submit left a paused coordinator in 0.13 to 0.18 s at
+  12 submits a second, and in 3.59 to 4.15 s in bursts of 300. At 30 a second it took 3.52 s for the
+  first 3 s after a pause, since the stall itself makes a crowd.
+- **With no crowd, a submit could wait 3.5 s for a paused coordinator.** It did so if the one rival that
+  it asked was electing a leader (46 of 72 submits within 0.5 s of a pause) or, with five
+  coordinators, was dead or paused too. 20dc3b5 is the fix.
+- 500 early hang-ups logged no error, against 295 before. uvloop logged "Fatal error on SSL protocol
+  ... the handler is closed" 7 times in the 12 runs.
+- With the default port of 4052ceb the harness is as strict as before: given a URL with no port,
+  `watch` caught a planted stale read. It still misreads `http://[::1]`, a trailing slash, spaces and
+  repeated schemes.
+- `test_submits_are_a_crowd_only_when_they_pile_up` caught 9 of 12 plants. 20dc3b5 tightened it.
+
+Not checked: `straggler`, submit times under a partition, the 1.5 s to a sign of life, and the 6 s to
+`Unavailable`.
+
+## A seventh check, at 20dc3b5
+
+A seventh checker, a model that had written none of the code, ran the harness unchanged on new seeds,
+all eleven at once, at a load average of up to 190. No run was repeated or left out.
+
+| Seed | N | `--users` | Asked | Faults | Under 20 jobs or more | Jobs | Snapshots | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 601 | 3 | 1,000,000 | 50 | 50 | 50 | 197 | 832 | clean |
+| 602 | 5 | 1,000,000 | 50 | 50 | 50 | 161 | 760 | clean |
+| 603 | 3 | 60,000 | 115 | 115 | 115 | 451 | 2,404 | clean |
+| 604 | 5 | 60,000 | 115 | 118 | 118 | 517 | 2,712 | clean |
+| 605 | 3 | 60,000 | 115 | 116 | 116 | 425 | 2,411 | clean |
+| 606 | 5 | 60,000 | 115 | 117 | 117 | 510 | 2,667 | clean |
+| 607 | 3 | 60,000 | 115 | 116 | 115 | 554 | 2,942 | clean |
+| 608 | 5 | 60,000 | 115 | 117 | 117 | 525 | 2,826 | clean |
+| 609 | 3 | 60,000 | 115 | 115 | 113 | 417 | 2,111 | clean |
+| 610 | 5 | 60,000 | 115 | 115 | 115 | 516 | 2,800 | clean |
+| 611 | 3 | 1,000,000 | 50 | 51 | 51 | 161 | 761 | clean |
+
+In all, 1,080 faults, 4,434 jobs and 23,226 snapshots. Each of the 20 kinds struck at least 17 times,
+and each query had the same bits in every run on the same files. One run of crowds on 80 workers, seed
+622, was clean too: 4 faults among 1,600 submits, 1,829 jobs and 5,084 snapshots.
+
+The nodes logged one kind of error, 108 times: uvloop's "Fatal error on SSL protocol", on a write to a
+closed connection. Why there were more than in the sixth check was not looked into.
+
+### Timings
+
+Up to four of these ran at once, on a machine that was 73 to 96% idle.
+
+| Command | Result |
+| --- | --- |
+| `failover`, 60,000-user table | Limit 5 s. 1.96 to 3.23 s with a fault, and 1.58 to 2.70 s without. |
+| `straggler --query fraud --error 0.008 --repeats 3` | Limits 1.32 and 1.29 s. Medians 0.85 to 1.17 s, and 1.24 and 1.25 s at most. |
+| `straggler --error 0.004 --repeats 3` | Limits 1.32 and 1.43 s. Medians 0.42 to 1.04 s, and 1.00 and 1.04 s at most. |
+
+All are within their limits, but slower than in the fifth check, with no fault too: there `failover`
+took 1.21 to 1.41 s, and in the sixth 1.86 to 2.32 s. The cause was not looked for.
+
+### How soon a submit leaves a silent coordinator
+
+The sixth check's finding is fixed: of the same 72 submits, none took over 1.58 s. In the table, new
+connections tried the faulty coordinator first, from 0 to 2.5 s after the fault.
+
+| Fault | N | Submits | Seconds, quiet | Beside the eleven runs |
+| --- | --- | --- | --- | --- |
+| Paused | 3, 5 | 55 | 0.15 to 1.42 | 0.19 to 1.33 |
+| Cut off | 3 | 15 | 0.15 to 1.55 | 0.18 to 1.47 |
+| Cut off from the nodes only, so that it refuses | 3 | 15 | 1.03 to 1.09 | 0.37 to 1.24 |
+| Paused, and the next one dead | 5 | 15 | 0.20 to 1.31 | 0.29 to 1.07 |
+| It and the next one paused, or cut off | 5 | 30 | 0.92 to 1.00 | 0.96 to 1.62 |
+
+With no quorum a submit moved on after 3.51 s, and made one job. In a crowd it took 3.52 to 4.26 s,
+and two bursts of 300 made 600 jobs. A read left a paused coordinator in 1.76 s.
+
+docs/python.md is too hopeful in two places. Neither was fixed in this check.
+
+- **"About 0.15 s after another is able to serve" can be 0.9 s, if the leader was lost.** A rival's
+  `/health` may wait out the election and then answer 200. The client takes that wait for slowness, and
+  allows twice as long again. In one case the rival was asked at 0.10 s and answered at 0.53 s, and the
+  submit moved at 1.41 s.
+- **"0.6 s later for each further silent one" is 0.78 s,** since that one is then tried and left in its
+  turn.
+
+### The tests that changed
+
+`test_submits_are_a_crowd_only_when_they_pile_up` now catches 11 of the sixth check's 12 plants. It
+misses a crowd that is declared only once a submit ends. The tests of silent coordinators in
+`tests/client/test_failover.py` caught five of six plants: a rival not asked again, only one rival, no
+turns, `crowded` ignored, and an unwell rival taken for well. They pass with `TURN` at 3 s.
+
+### Not checked
+
+The `pool` mode of `experiments/large_pool_faults.py`, `failover` with five coordinators, and separate
+machines. Nor was anything that the fifth check left unchecked, but for the client's times.

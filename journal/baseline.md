@@ -185,4 +185,41 @@ runs, broad jobs at `a7d852e` are no better at p95: ready in 802 ms against 786,
 against 12.2. The 70 jobs' time and cost are level too (21.5 s against 22.0, and 0.782 against
 0.794). So the 21% loss at `127539c` is gone, but a gain in throughput is not certain.
 
+## Against `20dc3b5`
+
+The same machine type, table and two commands, in three alternating runs. All 612 answers matched
+DuckDB's. The baseline's runs waited 101, 2 and 68 s for the host's CPUs, and the others 12, 47 and 9.
+
+| Milliseconds | `ea04947` | `20dc3b5` |
+| --- | --- | --- |
+| Alone: broad ready | 129, 130, 143 | 88, 86, 90 |
+| concentrated ready | 165, 142, 150 | 117, 115, 118 |
+| sparse ready | 95, 83, 85 | 71, 69, 74 |
+| broad exact | 745, 725, 739 | 734, 711, 716 |
+| concentrated exact | 320, 311, 307 | 318, 313, 314 |
+| sparse exact | 315, 301, 313 | 292, 272, 309 |
+| census exact | 1,234, 1,111, 1,110 | 1,265, 1,412, 1,306 |
+| wide exact | 9,318, 7,449, 7,619 | 5,067, 4,942, 4,802 |
+| Building samples | 24,400, 20,000, 20,100 | 21,600, 20,800, 22,200 |
+| Busy pool, p95: broad ready | 825, 913, 779 | 682, 739, 638 |
+| concentrated ready | 2,094, 2,191, 1,955 | 788, 658, 667 |
+| sparse ready | 7,001, 5,800, 6,412 | 760, 825, 718 |
+| broad exact | 15,211, 12,812, 13,414 | 12,106, 11,009, 8,450 |
+| The last of 70 jobs ends | 22,754, 22,199, 22,698 | 21,500, 21,774, 21,190 |
+
+The same comparison ran just before at two commits that differ only in how a client leaves a coordinator:
+
+| Milliseconds | Baseline | `2268430` | Baseline | `4052ceb` |
+| --- | --- | --- | --- | --- |
+| Alone: broad ready | 169, 136, 111 | 89, 77, 89 | 158, 111, 149 | 85, 104, 79 |
+| census exact | 1,315, 1,210, 1,058 | 1,573, 1,390, 1,232 | 1,290, 1,158, 1,121 | 1,619, 1,406, 1,244 |
+| Busy pool, p95: broad ready | 809, 818, 785 | 839, 653, 772 | 880, 833, 751 | 732, 641, 745 |
+| concentrated ready | 1,878, 2,549, 2,095 | 752, 788, 794 | 2,325, 1,760, 2,062 | 703, 864, 740 |
+
+- **Better.** On the busy pool, p95 to ready is 3.1 times sooner for concentrated jobs. For broad ones it
+  is 17% sooner, but only 5% in the first comparison, where the ranges overlap. Alone, broad queries are
+  ready 32% sooner, and wide ones are exact 35% sooner.
+- **Worse.** The census is exact about 18% later, and was later in all nine pairs. I have not found why.
+  At `a7d852e` the two were level. Samples take about 7% longer to build.
+
 `docs/benchmarks.md` has today's figures.

@@ -51,3 +51,23 @@ next coordinator in turn, and met the frozen one there. It now goes where the sn
 
 Every call must be safe to repeat on another coordinator. So the client picks the job's id, adding a
 table again as it is refreshes it, and deleting what is already gone succeeds.
+
+## In a crowd
+
+Once coordinators accepted connections quickly (see [crowd.md](crowd.md)), 600 clients sent 1,400 to
+1,850 submits. I blamed the race, wrongly. Most repeats came from the 1.75 s read timeout, and the rest
+from 503s when only a coordinator's own check of its quorum was late. Any recent call to the ledger now
+counts as that check. The timeout took three more tries, and independent checks failed the first two.
+
+These are submits sent for 690 jobs, and p95 seconds to ready, in `experiments/crowd.py` with 200
+workers and `shallow`. The first three rows ran in turn, and the last later.
+
+| Design | Submits | p95 | A paused coordinator is left after |
+| --- | --- | --- | --- |
+| 16 submits in 2 s are a crowd, and silence may last 5.25 s | 718, 756, 690 | 6.6, 6.4, 4.8 | 5.3 s at only 12 submits a second |
+| 16 under way at once are a crowd; 3.5 s | 690, 690, 699 | 6.9, 6.4, 5.3 | 3.5 s, even with no crowd, if the one rival was electing or down |
+| The same, with the usual 1.75 s | 1,743, 1,082, 796 | 13.6, 6.6, 4.6 | Not timed |
+| The second, asking the others in turn (chosen) | 690, 723, 755 | 6.7, 7.7, 7.7 | 0.15 s; up to 1.6 s in an election; 3.5 s in a crowd |
+
+The price is that last case: in a crowd, a submit waits twice as long for a paused coordinator as
+other calls do.

@@ -76,11 +76,25 @@ so that some chunks would lose both copies, and p95 to ready rose fivefold. With
 one it did not move. Deep packs have two holders, both likely to be fast, and a job that loses a pack
 never asks for it again; I take that to be the cause, but did not confirm it.
 
-## What to try next
+## 44 machines again, at 2268430
 
-| Problem | Idea |
+The cause was confirmed on one machine and fixed ([lost-packs.md](lost-packs.md)). With the same two fast
+workers killed, p95 to ready in seconds:
+
+| | Broad | Concentrated | Sparse |
+| --- | --- | --- | --- |
+| Before: no faults, then faults | 1.29, 6.42 | 0.95, 2.65 | 1.61, 1.78 |
+| Now | 0.71, 0.94 | 0.61, 0.72 | 1.42, 2.10 |
+
+Each is one run, on different machines, so only the ratios compare. Right answers were computed
+beforehand on another machine, from the same seed, which made the run fit in eight minutes. Five chunks
+lost both copies. The earlier run saw 31 of 63 jobs say that they were waiting; this one did not record
+their messages.
+
+## What became of the problems
+
+| Problem | Now |
 | --- | --- |
-| Overload costs the quorum, and does not pass | Admit sweeps by the coordinator's own load; back off the workers' redials. |
-| Reports grow with planners × workers | One link from a worker to each coordinator, or a relay for every 32 workers. |
-| Mid-size state is too much to send and too scattered to fetch | Fold it up a tree of fixed neighbours. |
-| In the crowd, half the jobs were ready on their coordinator within 4 s of being recorded, but clients held nothing until 23 s | Submits were slow, and about 860 were sent for 600. Each new connection also fetches a 500 KB chunk list before its first snapshot. |
+| Overload costs the quorum, and does not pass; submits are slow in a crowd | See [crowd.md](crowd.md). Not run at size. |
+| Mid-size state is too much to send and too scattered to fetch | See [mid-size-state.md](mid-size-state.md). Not run at size. |
+| Reports grow with planners × workers | Unchanged. Try one link from a worker to each coordinator, or a relay for every 32 workers. |

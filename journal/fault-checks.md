@@ -533,9 +533,8 @@ machines. Nor was anything that the fifth check left unchecked, but for the clie
 The faults of docs/promises.md ran twice on one cluster, by the product's author.
 
 The first run is void. Its URL named no ports, and the harness's raw clients called 443 where the Python
-client calls 7400. So every raw call failed, and I stopped it during the read-back. Its verdict has
-findings under `recovers` and `durable` only, and those that it prints are all refused connections. The
-harness now has the default port.
+client calls 7400. So every raw call failed, and I stopped it during the read-back. I read only the
+start of its verdict, where every finding is a refused connection. The harness now has the default port.
 
 The second had the ports, and the first's 5,000 jobs as history. It was clean: 3,581 jobs and 10,049
 snapshots. The replaced coordinator lacked 23,689 blobs, copied 8,060 first, and was ready in 31 s.

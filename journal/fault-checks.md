@@ -528,6 +528,10 @@ turns, `crowded` ignored, and an unwell rival taken for well. They pass with `TU
 The `pool` mode of `experiments/large_pool_faults.py`, `failover` with five coordinators, and separate
 machines. Nor was anything that the fifth check left unchecked, but for the client's times.
 
+Afterwards the product's author corrected those two sentences of the manual, and ran `failover` at
+2268430 and 20dc3b5 side by side. The gaps were 1.94 to 2.48 s and 1.64 to 2.71 s with no fault, and at
+most 3.05 and 3.66 s with one. So the older code is as slow now, and the host is the likely cause.
+
 ## Ten machines again, at 2268430
 
 The faults of docs/promises.md ran twice on one cluster, by the product's author.

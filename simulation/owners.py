@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.book import COMMIT_SECONDS
 from foresum.coordinator.jobs.pulse import PATIENCE
+from foresum.coordinator.jobs.store import COMMIT_SECONDS
 from foresum.ledger import MemoryLedger, Record, Update
 from foresum.model.control import Conclude, Publish, Start, Stop
 from foresum.model.errors import Fenced
@@ -200,7 +200,7 @@ class Coordinator(Node):
         yield from self._settle(tenure, lambda v: rules.conclude(v, *facts, self.world.now))
 
     def _settle(self, tenure: Tenure | None, rule: Rule) -> Routine:
-        """Like `Book.settle`, it goes on for a few tries after the tenure is dropped."""
+        """Like `JobStore.settle`, it goes on for a few tries after the tenure is dropped."""
         tries = 0
         while change := rule(self.view):
             if tenure is not None and tries % 4 == 0:

@@ -9,10 +9,10 @@ import pyarrow as pa
 from foresum.blobs import Blobs, Shelf
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.service import Catalog
-from foresum.coordinator.jobs.book import Book
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pulse import Pulse
 from foresum.coordinator.jobs.service import Jobs
+from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.retention import Retention
@@ -93,16 +93,16 @@ class Node:
     def __init__(self, ledger: MemoryLedger, folder: Path, limits: Limits) -> None:
         config = Config((me := Member("only"),), planners=1, limits=limits)
         self.wire, self.blobs, workers = Wire(ledger), Blobs(Shelf(folder), [], None), Workers()
-        self.book = Book(self.wire, mirror := Mirror(self.wire))
-        self.retention = Retention(limits, self.book, self.blobs)
+        self.store = JobStore(self.wire, mirror := Mirror(self.wire))
+        self.retention = Retention(limits, self.store, self.blobs)
         self.planner, self.planners = PlannerLink(), Planners(config, me, folder / "spill")
         self.planners.attach(self.planner, 0)
         pulse = Pulse(config, me, self.wire, mirror, workers)
-        self.ownership = Ownership(config, me, self.book, self.blobs, self.planners, pulse)
+        self.ownership = Ownership(config, me, self.store, self.blobs, self.planners, pulse)
         self.entries = Entries(self.wire, self.blobs)
         catalog = Catalog(self.wire, self.blobs, workers, limits)
-        stories = Stories(config, self.book, self.blobs, self.planners)
-        self.jobs = Jobs(limits, self.book, self.blobs, catalog, self.ownership, stories)
+        stories = Stories(config, self.store, self.blobs, self.planners)
+        self.jobs = Jobs(limits, self.store, self.blobs, catalog, self.ownership, stories)
         self._tasks = [asyncio.create_task(part.run()) for part in (mirror, self.ownership)]
 
     async def set_table(self, content: bytes) -> str:

@@ -49,7 +49,7 @@ async def test_followers_stop_with_their_leader_but_cannot_stop_it(node):
     await node.jobs.cancel("b")
     await node.publish("a", 1, value=5, ready=True)
     await node.ownership.conclude(Conclude("a", 1, "stopped", "ready"))
-    await until(lambda: not node.book.running)
+    await until(lambda: not node.store.running)
     endings = {job.id: (now.state, now.version) for job, now in await node.jobs.list()}
     assert endings == {"a": ("stopped", 1), "b": ("cancelled", 0), "c": ("stopped", 1)}
 

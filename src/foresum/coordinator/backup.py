@@ -3,7 +3,7 @@
 from foresum.blobs import Blobs
 from foresum.coordinator.catalog import entries
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.book import Book
+from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.retention import RESTORING, Retention
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.errors import Refused
@@ -14,8 +14,8 @@ KEPT = (entries.TABLES, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)
 
 
 class Backups:
-    def __init__(self, book: Book, blobs: Blobs, retention: Retention) -> None:
-        self._book, self._retention = book, retention
+    def __init__(self, store: JobStore, blobs: Blobs, retention: Retention) -> None:
+        self._store, self._retention = store, retention
         self.handlers: Handlers = {
             Dump: lambda _, __: self._dump(),
             BeginRestore: lambda _, order: self._begin(order.backup),
@@ -25,8 +25,8 @@ class Backups:
         }
 
     async def _dump(self) -> Dumped:
-        await self._book.mirror.sync()
-        view = self._book.mirror.records
+        await self._store.mirror.sync()
+        view = self._store.mirror.records
         records = {k: view[k].value for prefix in KEPT for k in view if k.startswith(prefix)}
         return Dumped(records, list(self._retention.named))
 
@@ -38,8 +38,8 @@ class Backups:
                 raise Refused("a backup can be restored only into a cluster with no tables or jobs")
             return rules.Change({RESTORING: 0}, {RESTORING: backup.encode()})
 
-        await self._book.mirror.sync()
-        await self._book.settle(rule)
+        await self._store.mirror.sync()
+        await self._store.settle(rule)
 
     async def _load(self, records: dict[str, bytes]) -> None:
         """What an interrupted restore has loaded may have moved on since, and is left alone."""
@@ -48,8 +48,8 @@ class Backups:
             absent = {key: value for key, value in records.items() if key not in view}
             return rules.Change(dict.fromkeys(absent, 0), absent) if absent else None
 
-        await self._book.settle(rule)
+        await self._store.settle(rule)
 
     async def _end(self) -> None:
-        up_to = self._book.mirror.revision
-        await self._book.settle(lambda view: rules.forget(view, RESTORING, up_to))
+        up_to = self._store.mirror.revision
+        await self._store.settle(lambda view: rules.forget(view, RESTORING, up_to))

@@ -20,10 +20,10 @@ from foresum.coordinator.catalog.entries import TABLES
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.folder import claim
 from foresum.coordinator.http.server import serve
-from foresum.coordinator.jobs.book import Book
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pulse import Pulse
 from foresum.coordinator.jobs.service import Jobs
+from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.retention import Retention
@@ -58,19 +58,19 @@ class Coordinator:
         else:
             self.ledger = SqliteLedger(folder / "ledger.sqlite")
         self.mirror = Mirror(self.ledger)
-        self.book = Book(self.ledger, self.mirror)
-        self.retention = Retention(config.limits, self.book, self.blobs)
+        self.store = JobStore(self.ledger, self.mirror)
+        self.retention = Retention(config.limits, self.store, self.blobs)
         self.workers = Workers()
         self.catalog = Catalog(self.ledger, self.blobs, self.workers, config.limits)
         self.planners = Planners(config, self.member, folder / "spill")
         self.mirror.listeners.append(self._preload_tables)
         self.pulse = Pulse(config, self.member, self.ledger, self.mirror, self.workers)
         self.ownership = Ownership(
-            config, self.member, self.book, self.blobs, self.planners, self.pulse
+            config, self.member, self.store, self.blobs, self.planners, self.pulse
         )
-        self._stories = Stories(config, self.book, self.blobs, self.planners)
+        self._stories = Stories(config, self.store, self.blobs, self.planners)
         self.jobs = Jobs(
-            config.limits, self.book, self.blobs, self.catalog, self.ownership, self._stories
+            config.limits, self.store, self.blobs, self.catalog, self.ownership, self._stories
         )
 
     async def run(self) -> None:
@@ -103,7 +103,7 @@ class Coordinator:
 
     async def _pinned_synopses(self) -> set[str]:
         await self.mirror.sync()
-        return {job.synopsis for job, _ in self.book.running.values() if job.synopsis}
+        return {job.synopsis for job, _ in self.store.running.values() if job.synopsis}
 
     def _preload_tables(self, changes: Mapping[str, object]) -> None:
         if any(key.startswith(TABLES) for key in changes):
@@ -117,7 +117,7 @@ class Coordinator:
         return {
             **self.blobs.handlers,
             **(self._etcd.handlers if self._etcd else {}),
-            **Backups(self.book, self.blobs, self.retention).handlers,
+            **Backups(self.store, self.blobs, self.retention).handlers,
             Hello: self._greet,
             control.Attach: lambda link, attach: self.planners.attach(link, attach.number),
             control.Publish: lambda _, order: self.ownership.publish(order),

@@ -23,7 +23,7 @@ from functools import partial
 from foresum.blobs import FEW_BLOBS, Blobs, owner_of
 from foresum.coordinator.catalog import entries
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.book import Book
+from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import Record
 from foresum.model.codec import decode
 from foresum.model.config import Limits
@@ -54,10 +54,10 @@ def blobs_named(key: str, value: bytes) -> list[str]:
 
 
 class Retention:
-    def __init__(self, limits: Limits, book: Book, blobs: Blobs) -> None:
+    def __init__(self, limits: Limits, store: JobStore, blobs: Blobs) -> None:
         self.named = Counter[str]()
-        self._limits, self._book, self._blobs = limits, book, blobs
-        self._view = book.mirror.records
+        self._limits, self._store, self._blobs = limits, store, blobs
+        self._view = store.mirror.records
         self._by_key: dict[str, list[str]] = {}
         self._newly_named: set[str] = set()
         self._released: set[str] = set()
@@ -65,7 +65,7 @@ class Retention:
         self._unnamed_since: dict[str, float] = {}
         self._history: deque[tuple[float, int]] = deque()
         """When this process saw some of the ledger's revisions."""
-        book.mirror.listeners.append(self._follow)
+        store.mirror.listeners.append(self._follow)
 
     async def run(self) -> None:
         swept = float("-inf")
@@ -90,7 +90,7 @@ class Retention:
         failed = await self._blobs.restore(wanted)
         self._newly_named.update(failed)
         if nowhere := await asyncio.to_thread(self._blobs.shelf.lacks, wanted - failed.keys()):
-            await self._book.mirror.sync()  # the others may have swept a deleted job's blobs
+            await self._store.mirror.sync()  # the others may have swept a deleted job's blobs
             for id in self.named.keys() & nowhere:
                 log.error("blob %s is lost: the ledger names it, and no coordinator has it", id)
         if len(wanted) > FEW_BLOBS and not failed:
@@ -98,7 +98,7 @@ class Retention:
 
     async def sweep(self) -> None:
         held = await asyncio.to_thread(self._blobs.shelf.condemn)
-        await self._book.mirror.sync()
+        await self._store.mirror.sync()
         self._newly_named |= self.named.keys() - held
         released, self._released = self._released, set()
         now = time.monotonic()
@@ -117,16 +117,16 @@ class Retention:
 
     async def expire(self) -> None:
         """Delete the oldest ended jobs beyond the limits, and old records of deletions."""
-        await self._book.mirror.sync()
+        await self._store.mirror.sync()
         horizon = self._horizon()
         sizes = await asyncio.to_thread(self._blobs.shelf.sizes)
         is_over = sum(sizes.values()) > self._limits.kept_mb << 20
-        if is_over or len(self._book.jobs) > self._limits.kept_jobs:
+        if is_over or len(self._store.jobs) > self._limits.kept_jobs:
             for id in self._excess(sizes, horizon):
-                await self._book.settle(partial(rules.delete, job=id))
+                await self._store.settle(partial(rules.delete, job=id))
                 log.info("the job has expired", extra={"job": id})
         for key in [key for key in self._view if key.startswith(rules.DELETED)]:
-            await self._book.settle(partial(rules.forget, key=key, up_to=horizon))
+            await self._store.settle(partial(rules.forget, key=key, up_to=horizon))
 
     def _excess(self, sizes: dict[str, int], horizon: int) -> list[str]:
         """A blob that several jobs name is charged to the newest."""
@@ -136,7 +136,7 @@ class Retention:
                 by_job.setdefault(key.split("/")[1], []).extend(names)
         ended = {
             id: self._view[rules.PROGRESS + id].revision
-            for id in self._book.jobs.keys() - self._book.running.keys()
+            for id in self._store.jobs.keys() - self._store.running.keys()
         }
         size, excess = 0, []
         for count, id in enumerate(sorted(ended, key=ended.__getitem__, reverse=True), 1):
@@ -149,7 +149,7 @@ class Retention:
     def _horizon(self) -> int:
         """A revision that this process saw at least `kept_seconds` ago."""
         now, history = time.monotonic(), self._history
-        history.append((now, self._book.mirror.revision))
+        history.append((now, self._store.mirror.revision))
         while len(history) > 1 and history[1][0] <= now - self._limits.kept_seconds:
             history.popleft()
         return history[0][1] if history[0][0] <= now - self._limits.kept_seconds else 0
@@ -157,13 +157,13 @@ class Retention:
     def _garbage(self, ids: set[str]) -> set[str]:
         if RESTORING in self._view:
             return set()
-        return {id for id in ids - self.named.keys() if owner_of(id) not in self._book.running}
+        return {id for id in ids - self.named.keys() if owner_of(id) not in self._store.running}
 
     async def _raise_fence(self) -> None:
         """Another coordinator's will do, as it too comes after the blobs were condemned."""
-        await self._book.mirror.sync()
+        await self._store.mirror.sync()
         before = rules.revision(self._view, FENCE)
-        await self._book.settle(partial(rules.raise_fence, past=before))
+        await self._store.settle(partial(rules.raise_fence, past=before))
 
     def _follow(self, changes: Mapping[str, Record | None]) -> None:
         for key, record in changes.items():

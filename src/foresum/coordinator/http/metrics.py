@@ -49,7 +49,7 @@ class Metrics:
         self._workers = Gauge("workers", "Connected workers", ["class"], **ours)
         self._backlog = Gauge("backlog_seconds", "Queued work, over all workers", ["lane"], **ours)
         self._price = Gauge("busy_price", "The price an hour of the workers with work", **ours)
-        node.book.listeners.append(self._follow)
+        node.store.listeners.append(self._follow)
 
     async def serve(self, request: web.Request) -> web.Response:
         self._healthy.set(self._node.is_ready and await request.app[QUORUM].is_reached())
@@ -70,7 +70,7 @@ class Metrics:
         self._price.set(pool.busy_price)
 
     def _follow(self, id: str) -> None:
-        before, status = self._watched.pop(id, None), self._node.book.jobs.get(id)
+        before, status = self._watched.pop(id, None), self._node.store.jobs.get(id)
         if status is None or status.progress.owner != self._node.member.name:
             return
         progress, age = status.progress, time.time() - status.job.submitted

@@ -46,7 +46,7 @@ async def pool_info(request: web.Request) -> PoolInfo:
         for load in [loads.get(name, Load())]
     ]
     busy = [worker for worker in workers if worker.early_backlog or worker.sweep_backlog]
-    running = [status.progress for status in node.book.running.values()]
+    running = [status.progress for status in node.store.running.values()]
     return PoolInfo(
         coordinators={m.name: m.name in node.pulse.fit for m in node.config.coordinators},
         workers=workers,

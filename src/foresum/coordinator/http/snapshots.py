@@ -105,7 +105,7 @@ async def get_chunks(request: web.Request) -> web.Response:
 async def get_story(request: web.Request) -> web.Response:
     node, id = request.app[NODE], request.match_info["id"]
     story = await node.jobs.story(id)
-    chunks = await _chunk_list(node.blobs, node.book.status(id).job.table)
+    chunks = await _chunk_list(node.blobs, node.store.status(id).job.table)
     paths = dict(zip(chunks.ids, chunks.paths, strict=True))
     columns = {name: to_python(story.chunks[name]) for name in story.chunks.column_names}
     return reply(columns | {"path": [paths[chunk] for chunk in columns["id"]]})

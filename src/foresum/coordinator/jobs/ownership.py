@@ -16,8 +16,8 @@ from typing import TypeVar
 
 from foresum.blobs import Blobs
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.book import Book, Status
 from foresum.coordinator.jobs.pulse import PATIENCE, Pulse
+from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
@@ -58,17 +58,23 @@ def patience(progress: Progress) -> float:
 
 class Ownership:
     def __init__(
-        self, config: Config, me: Member, book: Book, blobs: Blobs, planners: Planners, pulse: Pulse
+        self,
+        config: Config,
+        me: Member,
+        store: JobStore,
+        blobs: Blobs,
+        planners: Planners,
+        pulse: Pulse,
     ) -> None:
         self.tenures: dict[str, Tenure] = {}
-        self._me, self._book, self._blobs = me.name, book, blobs
+        self._me, self._store, self._blobs = me.name, store, blobs
         self._planners, self._pulse = planners, pulse
         names = sorted(member.name for member in config.coordinators)
         self._seat = names.index(me.name), len(names)
         self._spent = 0
         """The highest epoch that a planner was given and the ledger may not know of."""
         self._background = Background()
-        book.listeners.append(self._check)
+        store.listeners.append(self._check)
 
     async def begin(self, job: Job, fence: int, stand_in: StandIn | None) -> None:
         """Start a new job and record it, while its planner works. Bad SQL leaves no record.
@@ -81,7 +87,7 @@ class Ownership:
             async with tenure.turn:
                 if stand_in is None:
                     await self._start(tenure, None)
-                await self._book.settle(
+                await self._store.settle(
                     lambda view: rules.create(view, job, self._me, epoch, fence)
                 )
         except BaseException as error:
@@ -123,7 +129,7 @@ class Ownership:
                 await asyncio.sleep(TICK)
                 self._leave_lost_planners()
                 if self._planners.answering and (fit := self._pulse.fit):
-                    for id, status in self._book.running.items():
+                    for id, status in self._store.running.items():
                         if id not in self.tenures and self._falls_to_me(status, fit):
                             tenure = self._open(status.job, status.progress.epoch)
                             self._background.start(self._adopt(tenure, status.progress))
@@ -165,11 +171,11 @@ class Ownership:
         """Run a recorded job from its last snapshot."""
         id = tenure.job.id
         try:
-            last, progress = None, self._book.status(id).progress
+            last, progress = None, self._store.status(id).progress
             if progress.restarts > MOST_RESTARTS:
                 raise Error(f"it lost its planner {MOST_RESTARTS} times without a new snapshot")
             if progress.version:
-                blob = self._book.stored(id, progress.version).manifest
+                blob = self._store.stored(id, progress.version).manifest
                 last = decode(await self._persist(tenure, lambda: self._blobs.get(blob)), Manifest)
             await self._start(tenure, last)
         except (Unavailable, Fenced):
@@ -192,7 +198,7 @@ class Ownership:
     async def _commit(
         self, tenure: Tenure, rule: Callable[[rules.View], rules.Change | None]
     ) -> None:
-        await self._persist(tenure, lambda: self._book.settle(rule))
+        await self._persist(tenure, lambda: self._store.settle(rule))
 
     async def _persist(self, tenure: Tenure, step: Callable[[], Awaitable[T]]) -> T:
         """Try until the step succeeds, or raise `Fenced` once the tenure is over."""
@@ -229,7 +235,7 @@ class Ownership:
     def _check(self, id: str) -> None:
         """Drop a tenure that the ledger no longer shows."""
         if (tenure := self.tenures.get(id)) and tenure.is_recorded:
-            job, progress = self._book.jobs.get(id, (None, None))
+            job, progress = self._store.jobs.get(id, (None, None))
             if progress is None or (job, progress.epoch) != (tenure.job, tenure.epoch):
                 self._drop(tenure)
             elif progress.state != "running":

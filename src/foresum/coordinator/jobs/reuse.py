@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from foresum.blobs import Blobs
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.book import Book
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
+from foresum.coordinator.jobs.store import JobStore
 from foresum.model.codec import decode, encode
 from foresum.model.control import Conclude, Publish
 from foresum.model.errors import Error
@@ -34,18 +34,18 @@ def question(job: Job) -> bytes | None:
 
 
 class Reuse:
-    def __init__(self, book: Book, blobs: Blobs, ownership: Ownership) -> None:
-        self._book, self._blobs, self._ownership = book, blobs, ownership
+    def __init__(self, store: JobStore, blobs: Blobs, ownership: Ownership) -> None:
+        self._store, self._blobs, self._ownership = store, blobs, ownership
         self._questions: dict[str, bytes | None] = {}
         self._askers: dict[bytes | None, list[str]] = {}
         """In the order of their arrival."""
-        book.listeners.append(self._follow)
+        store.listeners.append(self._follow)
 
     def leader(self, job: Job) -> str | None:
         """The job whose results this one may take."""
         if not job.request.reuse or (asked := question(job)) is None:
             return None
-        states = {id: self._book.jobs[id].progress.state for id in self._askers.get(asked, ())}
+        states = {id: self._store.jobs[id].progress.state for id in self._askers.get(asked, ())}
         useful = [id for id, state in states.items() if state in PREFERENCE]
         return min(useful, key=lambda id: PREFERENCE[states[id]], default=None)
 
@@ -54,14 +54,14 @@ class Reuse:
         job, seen, version = tenure.job, 0, 0
         with suppress(Error):
             while not tenure.dropped.done():
-                progress = self._book.status(leader).progress
+                progress = self._store.status(leader).progress
                 if progress.version > seen:
                     is_over = progress.state != "running"
                     seen = progress.version if is_over else rules.next_version(progress, seen)
                     version += 1
                     await self._copy_snapshot(tenure, version, leader, seen)
                 elif progress.state == "running":
-                    await self._book.change(leader)
+                    await self._store.change(leader)
                 elif progress.state == "stopped":
                     ending = Conclude(job.id, tenure.epoch, "stopped", progress.message)
                     return await self._ownership.conclude(ending)
@@ -70,7 +70,7 @@ class Reuse:
         return None
 
     async def _copy_snapshot(self, tenure: Tenure, version: int, leader: str, of: int) -> None:
-        data = await self._blobs.get(self._book.stored(leader, of).manifest)
+        data = await self._blobs.get(self._store.stored(leader, of).manifest)
         elapsed = max(time.time() - tenure.job.submitted, 0.0)
         manifest = replace(
             decode(data, Manifest), job=tenure.job.id, version=version, cost=0.0, elapsed=elapsed
@@ -80,11 +80,11 @@ class Reuse:
         )
 
     def _follow(self, id: str) -> None:
-        if id in self._questions and id not in self._book.jobs:
+        if id in self._questions and id not in self._store.jobs:
             asked = self._questions.pop(id)
             self._askers[asked].remove(id)
             if not self._askers[asked]:
                 del self._askers[asked]
-        elif id in self._book.jobs and id not in self._questions:
-            asked = self._questions[id] = question(self._book.jobs[id].job)
+        elif id in self._store.jobs and id not in self._questions:
+            asked = self._questions[id] = question(self._store.jobs[id].job)
             self._askers.setdefault(asked, []).append(id)

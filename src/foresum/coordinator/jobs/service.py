@@ -16,9 +16,9 @@ from foresum.blobs import Blobs
 from foresum.coordinator.catalog.entries import key_of
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.book import Book, Status
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.reuse import Reuse
+from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.stories import Stories
 from foresum.model.codec import decode
 from foresum.model.config import Limits
@@ -42,19 +42,19 @@ class Jobs:
     def __init__(
         self,
         limits: Limits,
-        book: Book,
+        store: JobStore,
         blobs: Blobs,
         catalog: Catalog,
         ownership: Ownership,
         stories: Stories,
     ) -> None:
-        self._limits, self._book, self._blobs = limits, book, blobs
+        self._limits, self._store, self._blobs = limits, store, blobs
         self._catalog, self._ownership, self._stories = catalog, ownership, stories
-        self._reuse = Reuse(book, blobs, ownership)
+        self._reuse = Reuse(store, blobs, ownership)
         self._pages: dict[str, dict[str, int]] = {}
         """For each running job, the sizes of the pages that were stored through here."""
         self._submitting, self._crowded_at = 0, -inf
-        book.listeners.append(self._forget_pages)
+        store.listeners.append(self._forget_pages)
 
     @property
     def is_crowded(self) -> bool:
@@ -69,25 +69,25 @@ class Jobs:
         names = table_names(request.sql)
         with self._in_line():
             for _ in range(SUBMIT_TRIES):
-                await self._book.mirror.sync()
-                if id not in self._book.jobs:
+                await self._store.mirror.sync()
+                if id not in self._store.jobs:
                     with suppress(Fenced):
                         await self._create(id, user, request, names)
-                if id in self._book.jobs:
-                    return self._book.jobs[id]
+                if id in self._store.jobs:
+                    return self._store.jobs[id]
         raise Unavailable(f"job {id} could not be started here")
 
     async def status(self, id: str) -> Status:
-        await self._book.mirror.sync()
-        return self._book.status(id)
+        await self._store.mirror.sync()
+        return self._store.status(id)
 
     async def cancel(self, id: str) -> None:
         await self.status(id)
-        await self._book.settle(lambda view: rules.cancel(view, id, time.time()))
+        await self._store.settle(lambda view: rules.cancel(view, id, time.time()))
 
     async def delete(self, id: str) -> None:
         await self.status(id)
-        await self._book.settle(lambda view: rules.delete(view, id))
+        await self._store.settle(lambda view: rules.delete(view, id))
 
     async def snapshot(self, id: str, version: int | None = None) -> bytes:
         """That encoded `Manifest`, or the newest."""
@@ -106,10 +106,10 @@ class Jobs:
                 break
             try:
                 async with asyncio.timeout(min(left, CHECK_SECONDS)):
-                    await self._book.change(id)
+                    await self._store.change(id)
             except TimeoutError:
-                await self._book.mirror.sync(within=CHECK_SECONDS)
-            progress = self._book.status(id).progress
+                await self._store.mirror.sync(within=CHECK_SECONDS)
+            progress = self._store.status(id).progress
         if progress.version <= after:
             return None, progress
         return await self._manifest(id, rules.next_version(progress, after)), progress
@@ -119,9 +119,9 @@ class Jobs:
 
     async def put_page(self, page: PutPage) -> str:
         """Only a recorded, running job may store one, which is what keeps it from the sweep."""
-        if page.job not in self._book.jobs:
+        if page.job not in self._store.jobs:
             await self._await_record(page.job)
-        if page.job not in self._book.running:
+        if page.job not in self._store.running:
             raise Fenced(f"job {page.job} has ended")
         sizes = self._pages.setdefault(page.job, {})
         if sum(sizes.values()) + len(page.data) > self._limits.result_mb << 20:
@@ -133,7 +133,7 @@ class Jobs:
     async def _await_record(self, id: str) -> None:
         """Work begins before the job is recorded, and may outrun the record."""
         deadline = time.monotonic() + 5
-        while id not in self._book.jobs and rules.DELETED + id not in self._book.mirror.records:
+        while id not in self._store.jobs and rules.DELETED + id not in self._store.mirror.records:
             if time.monotonic() > deadline:
                 raise Unavailable(f"job {id} is not recorded")
             await asyncio.sleep(0.005)
@@ -149,7 +149,7 @@ class Jobs:
             self._submitting -= 1
 
     async def _create(self, id: str, user: str, request: Request, names: list[str]) -> None:
-        fence = rules.revision(self._book.mirror.records, FENCE)
+        fence = rules.revision(self._store.mirror.records, FENCE)
         entries = {name: await self._entry(name) for name in names}
         if earlier := self._ownership.tenures.get(id):  # another try at the same submit
             async with earlier.turn:
@@ -161,12 +161,12 @@ class Jobs:
         await self._ownership.begin(job, fence, stand_in)
 
     async def _entry(self, name: str) -> Entry:
-        record = self._book.mirror.records.get(key_of(name))
+        record = self._store.mirror.records.get(key_of(name))
         return decode(record.value, Entry) if record else await self._catalog.get(name)
 
     def _admit(self, user: str) -> None:
         """Submits that race on other coordinators are not counted."""
-        users = {id: status.job.user for id, status in self._book.running.items()}
+        users = {id: status.job.user for id, status in self._store.running.items()}
         users |= {id: tenure.job.user for id, tenure in self._ownership.tenures.items()}
         if len(users) >= (most := self._limits.running_jobs):
             raise Refused(f"the cluster is running its limit of {most} jobs. Try again later")
@@ -174,15 +174,15 @@ class Jobs:
             raise Refused(f"{user} is running the limit of {most} jobs. Wait for one, or cancel it")
 
     async def _manifest(self, id: str, version: int) -> bytes:
-        return await self._blobs.get(self._book.stored(id, version).manifest)
+        return await self._blobs.get(self._store.stored(id, version).manifest)
 
     def _forget_pages(self, id: str) -> None:
-        if id not in self._book.running:
+        if id not in self._store.running:
             self._pages.pop(id, None)
 
     async def list(self, user: str | None = None) -> list[Status]:  # last: it hides the built-in
-        await self._book.mirror.sync()
-        return [status for status in self._book.jobs.values() if user in (None, status.job.user)]
+        await self._store.mirror.sync()
+        return [status for status in self._store.jobs.values() if user in (None, status.job.user)]
 
 
 def _pin(id: str, user: str, request: Request, entries: dict[str, Entry]) -> Job:

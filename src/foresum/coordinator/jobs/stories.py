@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.blobs import Blobs
-from foresum.coordinator.jobs.book import Book, Status
+from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.codec import decode
 from foresum.model.config import Config
@@ -21,8 +21,8 @@ SECONDS = 2.0
 
 
 class Stories:
-    def __init__(self, config: Config, book: Book, blobs: Blobs, planners: Planners) -> None:
-        self._book, self._blobs, self._planners = book, blobs, planners
+    def __init__(self, config: Config, store: JobStore, blobs: Blobs, planners: Planners) -> None:
+        self._store, self._blobs, self._planners = store, blobs, planners
         tls = node_context(config.certificates, server=False)
         self._owners = {m.name: Channel(m.address, tls) for m in config.coordinators}
 
@@ -43,7 +43,7 @@ class Stories:
         ids = decode(await self._blobs.get(status.job.table), Table).ids
         states = np.full(len(ids), "waiting")
         if version := status.progress.version:
-            stored = self._book.stored(status.job.id, version)
+            stored = self._store.stored(status.job.id, version)
             last = decode(await self._blobs.get(stored.manifest), Manifest)
             states[np.isin(ids, last.scanned.to_array())] = "scanned"
             states[np.isin(ids, last.pruned.to_array())] = "pruned"

@@ -1,6 +1,6 @@
 """The jobs in the ledger, decoded, and the one way to change them.
 
-The book follows the mirror, so reading it costs nothing, and whoever waits on a job wakes as
+The store follows the mirror, so reading it costs nothing, and whoever waits on a job wakes as
 its commit reaches this coordinator.
 """
 
@@ -27,7 +27,7 @@ class Status(NamedTuple):
     progress: Progress
 
 
-class Book:
+class JobStore:
     def __init__(self, ledger: Ledger, mirror: Mirror) -> None:
         self.mirror = mirror
         self.jobs: dict[str, Status] = {}
@@ -54,7 +54,7 @@ class Book:
         await self._changed.setdefault(id, asyncio.Event()).wait()
 
     async def settle(self, rule: Callable[[rules.View], rules.Change | None]) -> None:
-        """Apply a rule until its work is done and this book shows it.
+        """Apply a rule until its work is done and this store shows it.
 
         Raises `Unavailable` if there is no quorum, and then the change may yet take effect.
         """

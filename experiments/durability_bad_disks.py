@@ -80,7 +80,7 @@ async def main(members, rounds, seed, is_plain):
                 reader = await one_round(everyone, chance, is_plain)
                 expected = dict(acknowledged)
                 records = await insist(lambda: reader.ledger.list("ack/"))  # noqa: B023
-                copies = [replica.blobs.shelf.ids() for replica in everyone]
+                copies = [replica.blobs.local.ids() for replica in everyone]
                 for replica, held in zip(everyone, copies, strict=True):
                     await replica.blobs.restore(set(expected.values()) - held)  # as repair does
                 blobs = set(expected.values()).difference(*copies)

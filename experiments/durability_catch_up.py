@@ -16,24 +16,24 @@ from pathlib import Path
 
 import uvloop
 
-from foresum.blobs import Blobs, Shelf
-from foresum.blobs.shelf import blob_id
+from foresum.blobs import Blobs, LocalBlobStore
+from foresum.blobs.local import blob_id
 from foresum.wire import listen
 
 
 def serve(folder: Path, count: int, size: int, parent: Connection) -> None:
     async def answer() -> None:
-        server = await listen("127.0.0.1:0", Blobs(shelf, [], None).handlers, None)
+        server = await listen("127.0.0.1:0", Blobs(local, [], None).handlers, None)
         parent.send(f"127.0.0.1:{server.sockets[0].getsockname()[1]}")
         await server.serve_forever()
 
-    shelf = Shelf(folder)
+    local = LocalBlobStore(folder)
     for _ in range(count):
-        shelf.write(blob_id(data := os.urandom(size), "job"), data)
+        local.write(blob_id(data := os.urandom(size), "job"), data)
     uvloop.run(answer())
 
 
-async def measure(empty: Shelf, full: Shelf, address: str) -> None:
+async def measure(empty: LocalBlobStore, full: LocalBlobStore, address: str) -> None:
     blobs, history = Blobs(empty, [address, address], None), full.ids()
     began = time.monotonic()
     await blobs.catch_up()
@@ -50,7 +50,9 @@ def main(parent: str, count: int, size: int) -> None:
         server.start()
         try:
             address = ours.recv()
-            uvloop.run(measure(Shelf(Path(folder, "empty")), Shelf(full), address))
+            uvloop.run(
+                measure(LocalBlobStore(Path(folder, "empty")), LocalBlobStore(full), address)
+            )
         finally:
             server.kill()
 

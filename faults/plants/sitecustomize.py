@@ -43,9 +43,14 @@ def stale_read():
 
 def early_ack():
     """A blob is acknowledged from memory, and reaches the disk four seconds later."""
-    from foresum.blobs.shelf import Shelf
+    from foresum.blobs.local import LocalBlobStore
 
-    write, read, lacks, unwritten = Shelf.write, Shelf.read, Shelf.lacks, {}
+    write, read, lacks, unwritten = (
+        LocalBlobStore.write,
+        LocalBlobStore.read,
+        LocalBlobStore.lacks,
+        {},
+    )
 
     def write_later(self, id, data):
         unwritten[id] = bytes(data)
@@ -53,9 +58,9 @@ def early_ack():
         timer.daemon = True
         timer.start()
 
-    Shelf.write = write_later
-    Shelf.read = lambda self, id: unwritten.get(id) or read(self, id)
-    Shelf.lacks = lambda self, ids: [id for id in lacks(self, ids) if id not in unwritten]
+    LocalBlobStore.write = write_later
+    LocalBlobStore.read = lambda self, id: unwritten.get(id) or read(self, id)
+    LocalBlobStore.lacks = lambda self, ids: [id for id in lacks(self, ids) if id not in unwritten]
 
 
 if name := os.environ.get("FORESUM_PLANT"):

@@ -1,4 +1,4 @@
-"""Three shelves behind real links."""
+"""Three blob stores behind real links."""
 
 import asyncio
 import errno
@@ -6,8 +6,8 @@ import os
 
 import pytest
 
-from foresum.blobs import FEW_BLOBS, Blobs, Shelf
-from foresum.blobs.shelf import blob_id
+from foresum.blobs import FEW_BLOBS, Blobs, LocalBlobStore
+from foresum.blobs.local import blob_id
 from foresum.model.errors import NotFound, Unavailable
 from foresum.wire import listen
 
@@ -22,7 +22,9 @@ async def three(tmp_path):
     addresses = [f"127.0.0.1:{server.sockets[0].getsockname()[1]}" for server in servers]
     everyone = []
     for n, served in enumerate(handlers):
-        everyone.append(Blobs(Shelf(tmp_path / str(n)), addresses[:n] + addresses[n + 1 :], None))
+        everyone.append(
+            Blobs(LocalBlobStore(tmp_path / str(n)), addresses[:n] + addresses[n + 1 :], None)
+        )
         served.update(everyone[n].handlers)
     yield everyone
     for blobs, server in zip(everyone, servers, strict=True):
@@ -34,14 +36,14 @@ def fill_disk(blobs):
     def write(id, data):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    blobs.shelf.write = write
+    blobs.local.write = write
 
 
 def store(contents, *holders):
     copies = {blob_id(data, "job"): data for data in contents}
     for blobs in holders:
         for id, data in copies.items():
-            blobs.shelf.write(id, data)
+            blobs.local.write(id, data)
     return copies
 
 
@@ -49,7 +51,7 @@ async def test_a_put_needs_a_majority_of_disks_but_not_its_own(three):
     first, second, third = three
     fill_disk(first)
     id = await first.put(LARGE, "job")
-    assert second.shelf.read(id) == third.shelf.read(id) == await first.get(id) == LARGE
+    assert second.local.read(id) == third.local.read(id) == await first.get(id) == LARGE
     fill_disk(second)
     with pytest.raises(Unavailable, match="No space left"):
         await first.put(b"more", "job")
@@ -59,9 +61,9 @@ async def test_a_peer_that_never_answers_holds_up_neither_a_put_nor_a_get(three)
     first, second, third = three
     second._keep = second._read = lambda *_: asyncio.Event().wait()
     id = await first.put(LARGE, "job")
-    first.shelf.remove(first.shelf.condemn())
+    first.local.remove(first.local.condemn())
     assert await first.get(id) == LARGE
-    assert third.shelf.ids() == {id}
+    assert third.local.ids() == {id}
 
 
 async def test_a_damaged_copy_is_never_served_and_can_be_restored(three, tmp_path):
@@ -71,7 +73,7 @@ async def test_a_damaged_copy_is_never_served_and_can_be_restored(three, tmp_pat
     (path,) = tmp_path.glob(f"0/*/{id}")
     path.write_bytes(b"x" + LARGE[1:])
     assert await first.get(id) == LARGE
-    assert first.shelf.lacks([id]) == [id]
+    assert first.local.lacks([id]) == [id]
     assert await first.restore([id]) == {}
     assert path.read_bytes() == LARGE
 
@@ -81,15 +83,15 @@ async def test_an_empty_disk_waits_only_for_blobs_that_lack_a_majority(three):
     store(HISTORY, second, third)
     scarce = store([b"a"], second) | store([b"b"], third)
     await empty.catch_up()
-    assert empty.shelf.ids() == scarce.keys()
+    assert empty.local.ids() == scarce.keys()
 
 
 async def test_disks_emptied_one_after_another_lose_none_of_a_long_history(three):
     history = store(HISTORY, *three)
     for blobs in three * 2:
-        blobs.shelf.remove(blobs.shelf.condemn())
+        blobs.local.remove(blobs.local.condemn())
         await blobs.catch_up()
-        disks = [other.shelf.ids() for other in three]
+        disks = [other.local.ids() for other in three]
         assert all(sum(id in disk for disk in disks) >= 2 for id in history)
     assert {id: await three[0].get(id) for id in history} == history
 
@@ -98,7 +100,7 @@ async def test_restoring_gathers_small_and_large_blobs_from_wherever_they_are(th
     empty, second, third = three
     copies = store([*HISTORY[::2], LARGE, LARGE + b"1"], second) | store(HISTORY[1::2], third)
     assert await empty.restore(["job." + "0" * 64, *sorted(copies)]) == {}
-    assert {id: empty.shelf.read(id) for id in empty.shelf.ids()} == copies
+    assert {id: empty.local.read(id) for id in empty.local.ids()} == copies
 
 
 async def test_a_full_disk_fails_the_whole_restore(three):
@@ -111,17 +113,17 @@ async def test_a_full_disk_fails_the_whole_restore(three):
 async def test_a_blob_that_is_swept_after_it_was_listed_is_no_loss(three, caplog):
     empty, second, _ = three
     kept, swept = store([b"kept"], second), store([b"never committed"], second)
-    list_ids = second.shelf.ids
+    list_ids = second.local.ids
 
     def list_and_sweep():
-        second.shelf.ids = list_ids
-        listed = second.shelf.condemn()
-        second.shelf.remove(swept)
+        second.local.ids = list_ids
+        listed = second.local.condemn()
+        second.local.remove(swept)
         return listed
 
-    second.shelf.ids = list_and_sweep
+    second.local.ids = list_and_sweep
     await empty.catch_up()
-    assert empty.shelf.ids() == kept.keys()
+    assert empty.local.ids() == kept.keys()
     assert caplog.messages == []
 
 
@@ -134,17 +136,17 @@ async def test_an_id_names_no_other_file(three):
 
 
 def test_a_blob_is_synced_before_it_is_named_and_its_name_before_returning(tmp_path, monkeypatch):
-    shelf, id, synced = Shelf(tmp_path), "job." + "0" * 64, []
-    monkeypatch.setattr(os, "fsync", lambda _: synced.append(shelf.ids()))
-    shelf.write(id, b"data")
+    local, id, synced = LocalBlobStore(tmp_path), "job." + "0" * 64, []
+    monkeypatch.setattr(os, "fsync", lambda _: synced.append(local.ids()))
+    local.write(id, b"data")
     assert synced == [set(), {id}]
 
 
 def test_writing_a_condemned_blob_again_spares_it(tmp_path):
-    shelf, (spared, lost) = Shelf(tmp_path), (f"job.{digit * 64}" for digit in "01")
-    shelf.write(spared, b"")
-    shelf.write(lost, b"")
-    condemned = shelf.condemn()
-    shelf.write(spared, b"")
-    shelf.remove(condemned)
-    assert shelf.ids() == {spared}
+    local, (spared, lost) = LocalBlobStore(tmp_path), (f"job.{digit * 64}" for digit in "01")
+    local.write(spared, b"")
+    local.write(lost, b"")
+    condemned = local.condemn()
+    local.write(spared, b"")
+    local.remove(condemned)
+    assert local.ids() == {spared}

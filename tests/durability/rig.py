@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from foresum.blobs import Blobs, Shelf
+from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.ownership import Ownership
@@ -92,7 +92,11 @@ class Node:
 
     def __init__(self, ledger: MemoryLedger, folder: Path, limits: Limits) -> None:
         config = Config((me := Member("only"),), planners=1, limits=limits)
-        self.wire, self.blobs, workers = Wire(ledger), Blobs(Shelf(folder), [], None), Workers()
+        self.wire, self.blobs, workers = (
+            Wire(ledger),
+            Blobs(LocalBlobStore(folder), [], None),
+            Workers(),
+        )
         self.store = JobStore(self.wire, mirror := Mirror(self.wire))
         self.retention = Retention(limits, self.store, self.blobs)
         self.planner, self.planners = PlannerLink(), Planners(config, me, folder / "spill")

@@ -110,7 +110,7 @@ async def test_a_crash_while_publishing_leaves_one_history(start, ledger, commit
     history = [value_of(await second.jobs.snapshot("a", v + 1)) for v in range(last.version + 1)]
     assert history == ([10, 20, 30] if commit == "before adoption" else [10, 30])
     await second.retention.sweep()
-    assert sum(id.startswith("a.") for id in second.blobs.shelf.ids()) == len(history)
+    assert sum(id.startswith("a.") for id in second.blobs.local.ids()) == len(history)
 
 
 @pytest.mark.parametrize("fault", ["ends", "stalls"])

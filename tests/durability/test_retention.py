@@ -14,10 +14,10 @@ async def test_pages_stay_while_their_job_runs_and_then_only_if_named(node):
     await node.jobs.submit("a", "ann", COUNT)
     used, spare = [await node.jobs.put_page(PutPage("a", memoryview(p))) for p in (b"1", b"2")]
     await node.retention.sweep()
-    assert node.blobs.shelf.lacks([used, spare]) == []
+    assert node.blobs.local.lacks([used, spare]) == []
     await node.publish("a", 1, exact=True, pages=[used])
     await node.retention.sweep()
-    assert node.blobs.shelf.lacks([used, spare]) == [spare]
+    assert node.blobs.local.lacks([used, spare]) == [spare]
     with pytest.raises(Fenced):
         await node.jobs.put_page(PutPage("a", memoryview(b"late")))
 
@@ -31,7 +31,7 @@ async def test_deleting_a_job_removes_all_it_stored_and_frees_its_table_version(
 
     await node.jobs.delete("a")
     await node.retention.sweep()
-    assert node.blobs.shelf.ids() == {current}
+    assert node.blobs.local.ids() == {current}
     assert not [key for key in ledger.records if key.startswith(("job", "progress", "snapshot"))]
     with pytest.raises(NotFound, match="deleted"):
         await node.jobs.submit("a", "ann", COUNT)
@@ -44,7 +44,7 @@ async def test_a_slow_submit_cannot_pin_a_version_that_was_swept(start, ledger):
     await until(lambda: slow.wire.held)
     current = await other.set_table(b"version 2")
     await other.retention.sweep()
-    assert other.blobs.shelf.ids() == {current}
+    assert other.blobs.local.ids() == {current}
     assert await ledger.commit(*slow.wire.held[0]) is None
     other.crash()
     slow.wire.is_holding = False
@@ -60,7 +60,7 @@ async def test_a_slow_commit_cannot_name_a_table_that_was_swept(start, ledger, m
     slow.spawn(slow.entries.write(Entry(name="new", table=blob), 0))
     await until(lambda: slow.wire.held)
     await other.retention.sweep()
-    assert other.blobs.shelf.lacks([blob]) == [blob]
+    assert other.blobs.local.lacks([blob]) == [blob]
     assert await ledger.commit(*slow.wire.held[0]) is None
 
 
@@ -87,7 +87,7 @@ async def test_only_a_blob_that_the_ledger_names_is_reported_lost(node, caplog):
     await node.jobs.submit("a", "ann", COUNT)
     used, spare = [await node.jobs.put_page(PutPage("a", memoryview(p))) for p in (b"1", b"2")]
     await node.publish("a", 1, exact=True, pages=[used])
-    node.blobs.shelf.remove(node.blobs.shelf.condemn() & {used, spare})
+    node.blobs.local.remove(node.blobs.local.condemn() & {used, spare})
     await node.retention.repair({used, spare})
     assert caplog.messages == [
         f"blob {used} is lost: the ledger names it, and no coordinator has it"

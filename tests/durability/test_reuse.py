@@ -26,10 +26,10 @@ async def test_an_answer_is_shared_and_outlives_the_job_that_made_it(node):
 
     await node.jobs.delete("a")
     await node.retention.sweep()
-    assert node.blobs.shelf.read(page) == b"rows"
+    assert node.blobs.local.read(page) == b"rows"
     await node.jobs.delete("b")
     await node.retention.sweep()
-    assert node.blobs.shelf.lacks([page]) == [page]
+    assert node.blobs.local.lacks([page]) == [page]
 
 
 @pytest.mark.parametrize("ending", ["cancel", "delete"])

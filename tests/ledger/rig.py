@@ -7,7 +7,7 @@ from contextlib import ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
-from foresum.blobs import Blobs, Shelf
+from foresum.blobs import Blobs, LocalBlobStore
 from foresum.cluster import ports
 from foresum.ledger import EtcdMember, Ledger
 from foresum.model.config import Config, Member
@@ -35,7 +35,7 @@ class Replica:
         self.folder.mkdir(exist_ok=True)
         peers = [other.address for other in self.config.coordinators if other != self.member]
         tls = node_context(self.config.certificates, server=False)
-        self.blobs = Blobs(Shelf(self.folder / "blobs"), peers, tls)
+        self.blobs = Blobs(LocalBlobStore(self.folder / "blobs"), peers, tls)
         self.etcd = EtcdMember(self.config, self.member, self.folder / "etcd", self.blobs.catch_up)
         self._life = asyncio.create_task(self._live())
 

@@ -24,7 +24,7 @@ async def acknowledge(replica, name):
 async def held(replica):
     """What it has in its ledger and on its own disk."""
     records = await insist(lambda: replica.ledger.list("ack/"))
-    return [replica.blobs.shelf.read(r.value.decode()).decode() for r in records.values()]
+    return [replica.blobs.local.read(r.value.decode()).decode() for r in records.values()]
 
 
 async def stays_out(*replicas):

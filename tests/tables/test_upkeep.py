@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from foresum.blobs import Blobs, Shelf
+from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog import upkeep
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.workers import Workers
@@ -18,7 +18,7 @@ from tests.tables.rig import add, write
 
 class Scene:
     def __init__(self, folder):
-        self.entries = Entries(MemoryLedger(), Blobs(Shelf(folder / "blobs"), [], None))
+        self.entries = Entries(MemoryLedger(), Blobs(LocalBlobStore(folder / "blobs"), [], None))
         workers = Workers()
         workers.live["w"] = None
         self.first, self.second = (upkeep.Upkeep(self.entries, workers) for _ in range(2))

@@ -21,7 +21,7 @@ from typing import Any, TypeVar
 
 from msgspec import Struct
 
-from foresum.blobs.shelf import SMALL, Shelf, blob_id, owner_of
+from foresum.blobs.local import SMALL, LocalBlobStore, blob_id, owner_of
 from foresum.model.errors import NotFound, Unavailable
 from foresum.system import Background
 from foresum.wire import Channel, Handlers
@@ -70,8 +70,10 @@ class Peer:
 
 
 class Blobs:
-    def __init__(self, shelf: Shelf, peers: Sequence[str], tls: ssl.SSLContext | None) -> None:
-        self.shelf = shelf
+    def __init__(
+        self, local: LocalBlobStore, peers: Sequence[str], tls: ssl.SSLContext | None
+    ) -> None:
+        self.local = local
         self._peers = [Peer(address, tls) for address in peers]
         self._majority = (len(peers) + 1) // 2 + 1
         self.handlers: Handlers = {
@@ -112,7 +114,7 @@ class Blobs:
 
     async def ids(self) -> set[str]:
         """The blobs on this coordinator's disk."""
-        return await self._on_thread(0, self.shelf.ids)
+        return await self._on_thread(0, self.local.ids)
 
     async def restore(self, ids: Iterable[str]) -> dict[str, str]:
         """Copy blobs from the others to this disk. Returns why any could not be had now.
@@ -163,10 +165,10 @@ class Blobs:
             raise Unavailable(f"cannot copy every blob: {min(failed.values())}")
 
     async def remove(self, ids: set[str]) -> None:
-        """Remove this coordinator's copies of blobs that `shelf.condemn` listed."""
+        """Remove this coordinator's copies of blobs that `local.condemn` listed."""
         for id in ids & self._recent.keys():
             del self._recent[id]
-        await asyncio.to_thread(self.shelf.remove, ids)
+        await asyncio.to_thread(self.local.remove, ids)
 
     def close(self) -> None:
         self._background.cancel()
@@ -175,18 +177,18 @@ class Blobs:
             peer.bulk.close()
 
     async def _read(self, ids: list[str]) -> dict[str, bytes]:
-        return await self._on_thread(0, self.shelf.read_some, ids, BATCH_BYTES)
+        return await self._on_thread(0, self.local.read_some, ids, BATCH_BYTES)
 
     def _write(self, copies: Mapping[str, bytes]) -> None:
         for id, data in copies.items():
-            self.shelf.write(id, data)
+            self.local.write(id, data)
 
     async def _keep(self, id: str, data: bytes | memoryview) -> None:
         if len(data) <= SMALL:
             self._recent[id] = bytes(data)
             if len(self._recent) > RECENT_BLOBS:
                 self._recent.popitem(last=False)
-        await self._on_thread(len(data), self.shelf.write, id, data)
+        await self._on_thread(len(data), self.local.write, id, data)
 
     async def _accept(self, copy: StoreCopy) -> None:
         await self._check({copy.id: copy.data})

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import uvloop
 
-from foresum.blobs import Blobs, Shelf
+from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.backup import Backups
 from foresum.coordinator.catalog.entries import TABLES
 from foresum.coordinator.catalog.service import Catalog
@@ -49,7 +49,7 @@ class Coordinator:
         self.is_ready = False
         peers = [member.address for member in config.coordinators if member.name != name]
         tls = node_context(config.certificates, server=False)
-        self.blobs = Blobs(Shelf(folder / "blobs"), peers, tls)
+        self.blobs = Blobs(LocalBlobStore(folder / "blobs"), peers, tls)
         self._etcd: EtcdMember | None = None
         self.ledger: Ledger
         if peers:

@@ -84,12 +84,12 @@ class Retention:
                 log.debug("the sweep will be tried again: %s", error)
 
     async def repair(self, ids: set[str]) -> None:
-        lacking = await asyncio.to_thread(self._blobs.shelf.lacks, ids) if ids else []
+        lacking = await asyncio.to_thread(self._blobs.local.lacks, ids) if ids else []
         if not (wanted := {id for id in lacking if id in self.named}):
             return
         failed = await self._blobs.restore(wanted)
         self._newly_named.update(failed)
-        if nowhere := await asyncio.to_thread(self._blobs.shelf.lacks, wanted - failed.keys()):
+        if nowhere := await asyncio.to_thread(self._blobs.local.lacks, wanted - failed.keys()):
             await self._store.mirror.sync()  # the others may have swept a deleted job's blobs
             for id in self.named.keys() & nowhere:
                 log.error("blob %s is lost: the ledger names it, and no coordinator has it", id)
@@ -97,7 +97,7 @@ class Retention:
             log.info("copied the %d blobs that this disk lacked", len(wanted) - len(nowhere))
 
     async def sweep(self) -> None:
-        held = await asyncio.to_thread(self._blobs.shelf.condemn)
+        held = await asyncio.to_thread(self._blobs.local.condemn)
         await self._store.mirror.sync()
         self._newly_named |= self.named.keys() - held
         released, self._released = self._released, set()
@@ -119,7 +119,7 @@ class Retention:
         """Delete the oldest ended jobs beyond the limits, and old records of deletions."""
         await self._store.mirror.sync()
         horizon = self._horizon()
-        sizes = await asyncio.to_thread(self._blobs.shelf.sizes)
+        sizes = await asyncio.to_thread(self._blobs.local.sizes)
         is_over = sum(sizes.values()) > self._limits.kept_mb << 20
         if is_over or len(self._store.jobs) > self._limits.kept_jobs:
             for id in self._excess(sizes, horizon):

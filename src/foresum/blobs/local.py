@@ -37,7 +37,7 @@ def owner_of(id: str) -> str:
     return id.partition(".")[0]
 
 
-class Shelf:
+class LocalBlobStore:
     def __init__(self, folder: Path) -> None:
         self._folder = folder / FORMAT
         self._folder.mkdir(parents=True, exist_ok=True)

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.pulse import PATIENCE
+from foresum.coordinator.jobs.detector import FAILOVER_SECONDS
 from foresum.coordinator.jobs.store import COMMIT_SECONDS
 from foresum.ledger import MemoryLedger, Record, Update
 from foresum.model.control import Conclude, Publish, Start, Stop
@@ -143,18 +143,18 @@ class Coordinator(Node):
             if world.answers(self.name, name) and world.connects(name, LEDGER):
                 self._heard[name] = now
         for end in self.ends:
-            if now - self._heard[end.far.node.name] >= PATIENCE:
+            if now - self._heard[end.far.node.name] >= FAILOVER_SECONDS:
                 self._leave(end)
         fit = [name for name in self._quorum.members if self._heard[name] == now]
         for id, progress in self.running.items() if self.name in fit and self._answering() else ():
-            is_orphan = now - self._heard[progress.owner] >= PATIENCE
+            is_orphan = now - self._heard[progress.owner] >= FAILOVER_SECONDS
             if progress.owner == self.name or (is_orphan and rules.heir(id, fit) == self.name):
                 self.adopt(id)
         self.later(TICK, self._tick)
 
     def _answering(self) -> list[End]:
         now = self.world.now
-        return [end for end in self.ends if now - self._heard[end.far.node.name] < PATIENCE]
+        return [end for end in self.ends if now - self._heard[end.far.node.name] < FAILOVER_SECONDS]
 
     def _leave(self, planner: End) -> None:
         for tenure in [t for t in self.tenures.values() if t.planner is planner]:

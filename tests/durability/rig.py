@@ -9,8 +9,8 @@ import pyarrow as pa
 from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.jobs.detector import FailureDetector
 from foresum.coordinator.jobs.ownership import Ownership
-from foresum.coordinator.jobs.pulse import Pulse
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
@@ -101,8 +101,8 @@ class Node:
         self.retention = Retention(limits, self.store, self.blobs)
         self.planner, self.planners = PlannerLink(), Planners(config, me, folder / "spill")
         self.planners.attach(self.planner, 0)
-        pulse = Pulse(config, me, self.wire, mirror, workers)
-        self.ownership = Ownership(config, me, self.store, self.blobs, self.planners, pulse)
+        detector = FailureDetector(config, me, self.wire, mirror, workers)
+        self.ownership = Ownership(config, me, self.store, self.blobs, self.planners, detector)
         self.entries = Entries(self.wire, self.blobs)
         catalog = Catalog(self.wire, self.blobs, workers, limits)
         stories = Stories(config, self.store, self.blobs, self.planners)

@@ -20,8 +20,8 @@ from foresum.coordinator.catalog.entries import TABLES
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.folder import claim
 from foresum.coordinator.http.server import serve
+from foresum.coordinator.jobs.detector import FailureDetector
 from foresum.coordinator.jobs.ownership import Ownership
-from foresum.coordinator.jobs.pulse import Pulse
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
@@ -64,9 +64,9 @@ class Coordinator:
         self.catalog = Catalog(self.ledger, self.blobs, self.workers, config.limits)
         self.planners = Planners(config, self.member, folder / "spill")
         self.mirror.listeners.append(self._preload_tables)
-        self.pulse = Pulse(config, self.member, self.ledger, self.mirror, self.workers)
+        self.detector = FailureDetector(config, self.member, self.ledger, self.mirror, self.workers)
         self.ownership = Ownership(
-            config, self.member, self.store, self.blobs, self.planners, self.pulse
+            config, self.member, self.store, self.blobs, self.planners, self.detector
         )
         self._stories = Stories(config, self.store, self.blobs, self.planners)
         self.jobs = Jobs(
@@ -93,7 +93,7 @@ class Coordinator:
                     await self._etcd.recovered.wait()
                 parts.create_task(self.mirror.run())
                 await self.mirror.reach(0)
-                parts.create_task(self.pulse.run(lambda: bool(self.planners.answering)))
+                parts.create_task(self.detector.run(lambda: bool(self.planners.answering)))
                 parts.create_task(self.catalog.run(self._pinned_synopses))
                 parts.create_task(self.retention.run())
                 await self.planners.all_attached.wait()

@@ -48,7 +48,7 @@ async def pool_info(request: web.Request) -> PoolInfo:
     busy = [worker for worker in workers if worker.early_backlog or worker.sweep_backlog]
     running = [status.progress for status in node.store.running.values()]
     return PoolInfo(
-        coordinators={m.name: m.name in node.pulse.fit for m in node.config.coordinators},
+        coordinators={m.name: m.name in node.detector.fit for m in node.config.coordinators},
         workers=workers,
         busy_workers=len(busy),
         price=sum(worker.machine.price for worker in workers),

@@ -16,7 +16,7 @@ from typing import TypeVar
 
 from foresum.blobs import Blobs
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.pulse import PATIENCE, Pulse
+from foresum.coordinator.jobs.detector import FAILOVER_SECONDS, FailureDetector
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.model.codec import decode, encode
@@ -53,7 +53,7 @@ StandIn = Callable[[Tenure], Awaitable[None]]
 
 def patience(progress: Progress) -> float:
     """It grows while a job is moved without publishing, in case overload is what moves it."""
-    return PATIENCE * float(2 ** min(max(progress.restarts - 2, 0), 5))
+    return FAILOVER_SECONDS * float(2 ** min(max(progress.restarts - 2, 0), 5))
 
 
 class Ownership:
@@ -64,11 +64,11 @@ class Ownership:
         store: JobStore,
         blobs: Blobs,
         planners: Planners,
-        pulse: Pulse,
+        detector: FailureDetector,
     ) -> None:
         self.tenures: dict[str, Tenure] = {}
         self._me, self._store, self._blobs = me.name, store, blobs
-        self._planners, self._pulse = planners, pulse
+        self._planners, self._detector = planners, detector
         names = sorted(member.name for member in config.coordinators)
         self._seat = names.index(me.name), len(names)
         self._spent = 0
@@ -128,7 +128,7 @@ class Ownership:
             while True:
                 await asyncio.sleep(TICK)
                 self._leave_lost_planners()
-                if self._planners.answering and (fit := self._pulse.fit):
+                if self._planners.answering and (fit := self._detector.fit):
                     for id, status in self._store.running.items():
                         if id not in self.tenures and self._falls_to_me(status, fit):
                             tenure = self._open(status.job, status.progress.epoch)
@@ -138,13 +138,13 @@ class Ownership:
 
     def _falls_to_me(self, status: Status, fit: list[str]) -> bool:
         owner = status.progress.owner
-        is_orphan = self._pulse.verdicts.unfit_for(owner) >= patience(status.progress)
+        is_orphan = self._detector.verdicts.unfit_for(owner) >= patience(status.progress)
         return owner == self._me or (is_orphan and rules.heir(status.job.id, fit) == self._me)
 
     def _leave_lost_planners(self) -> None:
         for tenure in list(self.tenures.values()):
             planner = tenure.planner
-            if planner and (planner.link.closed.done() or planner.silence >= PATIENCE):
+            if planner and (planner.link.closed.done() or planner.silence >= FAILOVER_SECONDS):
                 if not tenure.is_recorded:  # a retried submit must not get the same epoch
                     self._spent = max(self._spent, tenure.epoch)
                 self._drop(tenure)
@@ -152,7 +152,7 @@ class Ownership:
     async def _adopt(self, tenure: Tenure, before: Progress) -> None:
         id, epoch = tenure.job.id, tenure.epoch
         if before.owner == self._me:  # if one job ends planners, part it from the innocent ones
-            await asyncio.sleep(random.uniform(0, patience(before) - PATIENCE))
+            await asyncio.sleep(random.uniform(0, patience(before) - FAILOVER_SECONDS))
         try:
             await self._commit(tenure, lambda v: rules.adopt(v, id, before.epoch, self._me, epoch))
             self._confirm(tenure)

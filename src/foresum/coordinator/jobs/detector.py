@@ -26,7 +26,7 @@ from foresum.wire.tls import node_context
 
 BEAT = "cluster/beat/"
 BEAT_SECONDS = 0.5
-PATIENCE = 4 * BEAT_SECONDS
+FAILOVER_SECONDS = 4 * BEAT_SECONDS
 
 
 class Beat(Struct, frozen=True):
@@ -48,7 +48,7 @@ class Verdicts:
         if name == self._me:
             self._now += BEAT_SECONDS
         self._last_with_workers[name] = self._now if beat.is_able and beat.has_workers else -inf
-        anyone_has_workers = self._now - max(self._last_with_workers.values()) < PATIENCE
+        anyone_has_workers = self._now - max(self._last_with_workers.values()) < FAILOVER_SECONDS
         if beat.is_able and (beat.has_workers or not anyone_has_workers):
             self._last_fit[name] = self._now
 
@@ -58,10 +58,10 @@ class Verdicts:
 
     @property
     def fit(self) -> list[str]:
-        return [name for name in self._last_fit if self.unfit_for(name) < PATIENCE]
+        return [name for name in self._last_fit if self.unfit_for(name) < FAILOVER_SECONDS]
 
 
-class Pulse:
+class FailureDetector:
     def __init__(
         self, config: Config, me: Member, ledger: Ledger, mirror: Mirror, workers: Workers
     ) -> None:
@@ -76,7 +76,7 @@ class Pulse:
     @property
     def fit(self) -> list[str]:
         """Empty while this coordinator is out of touch with the ledger."""
-        is_in_touch = not self._peers or time.monotonic() - self._own_beat < PATIENCE
+        is_in_touch = not self._peers or time.monotonic() - self._own_beat < FAILOVER_SECONDS
         return self.verdicts.fit if is_in_touch else []
 
     async def run(self, has_planner: Callable[[], bool]) -> None:

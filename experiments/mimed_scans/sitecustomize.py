@@ -23,7 +23,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Read
 from foresum.planner import readings
-from foresum.samples import crew, holders
+from foresum.samples import executor, holders
 from foresum.worker import costs
 from foresum.worker.threads import SlotThread
 from foresum.worker.work import Result
@@ -33,7 +33,7 @@ FUSED_CPU, FUSED_CPU_EACH = 0.09, 0.0011
 table.OPENING_BYTES = CHUNK_BYTES
 SCALE = 10
 for size in ("shallowest_rows", "pack_rows"):
-    force_setattr(crew.DEFAULT_SIZES, size, getattr(crew.DEFAULT_SIZES, size) // SCALE)
+    force_setattr(executor.DEFAULT_SIZES, size, getattr(executor.DEFAULT_SIZES, size) // SCALE)
 holders.LAYER_ROWS_EACH //= SCALE
 readings.ROW_SECONDS *= SCALE
 costs.SAMPLE_ROW_CPU *= SCALE

@@ -1,6 +1,6 @@
 """Summaries and stored samples: building them, and reading them back."""
 
-from foresum.samples.crew import Sizes
+from foresum.samples.executor import Sizes
 from foresum.samples.local import build_here
 from foresum.samples.store import PackStore
 

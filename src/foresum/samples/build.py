@@ -1,4 +1,4 @@
-"""The steps of building a synopsis. A `Crew` does the work, in this process or on workers.
+"""The steps of building a synopsis. A `BuildExecutor` does the work, in this process or on workers.
 
 1. Summarise every chunk. If there are samples already and they can be updated, that is all.
    Otherwise choose weights from the summaries.
@@ -22,7 +22,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.synopsis import Pack, Recipe, Sample, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.samples import layers
-from foresum.samples.crew import Crew, Sizes
+from foresum.samples.executor import BuildExecutor, Sizes
 from foresum.samples.summary import complete
 from foresum.samples.update import update
 from foresum.samples.weights import Floats, choose_weights, loads
@@ -37,9 +37,11 @@ MOST_GROWTH = 6
 TRIAL_CHUNKS, TRIAL_ROWS = 8, 40_000
 
 
-def build(crew: Crew, table: Table, seed: int, sizes: Sizes, previous: Synopsis | None) -> Synopsis:
+def build(
+    executor: BuildExecutor, table: Table, seed: int, sizes: Sizes, previous: Synopsis | None
+) -> Synopsis:
     """`previous` must be of a table with the same columns."""
-    summaries = _summaries(crew, table, previous)
+    summaries = _summaries(executor, table, previous)
     known = summaries.filter(summaries["id"].is_valid())
     if not len(known) or not known["rows"].to_numpy().any():
         return Synopsis(summaries)
@@ -52,11 +54,11 @@ def build(crew: Crew, table: Table, seed: int, sizes: Sizes, previous: Synopsis 
         and _can_draw(table, known, recipe, sizes)
     ):
         packs = update(
-            crew, table, ChunkSet(known["id"].to_pylist()), recipe, previous.packs, sizes
+            executor, table, ChunkSet(known["id"].to_pylist()), recipe, previous.packs, sizes
         )
         if _still_suits(table, packs, sizes):
             return Synopsis(summaries, recipe, packs)
-    return Synopsis(summaries, *_sample(crew, table, known, seed, sizes))
+    return Synopsis(summaries, *_sample(executor, table, known, seed, sizes))
 
 
 def _can_draw(table: Table, known: pa.Table, recipe: Recipe, sizes: Sizes) -> bool:
@@ -86,24 +88,26 @@ def _budget(table: Table, chunks: Iterable[int], sizes: Sizes) -> float:
     return sizes.budget * sum(table.by_id[chunk].size for chunk in chunks)
 
 
-def _summaries(crew: Crew, table: Table, previous: Synopsis | None) -> pa.Table:
+def _summaries(executor: BuildExecutor, table: Table, previous: Synopsis | None) -> pa.Table:
     parts, done = [], set()
     if previous and "id" in previous.summaries.column_names:
         parts = [previous.summaries.filter(previous.summaries["id"].is_valid())]
         done = set(parts[0]["id"].to_pylist())
-    parts += crew.summarise([chunk for chunk in table.chunks if chunk.id not in done])
+    parts += executor.summarise([chunk for chunk in table.chunks if chunk.id not in done])
     parts = [part for part in parts if len(part)]
     found = pa.concat_tables(p.select(parts[-1].column_names) for p in parts) if parts else None
     return complete(found, pa.array(table.ids), table.summaries)
 
 
 def _sample(
-    crew: Crew, table: Table, known: pa.Table, seed: int, sizes: Sizes
+    executor: BuildExecutor, table: Table, known: pa.Table, seed: int, sizes: Sizes
 ) -> tuple[Recipe | None, list[Pack]]:
     chunks = [table.by_id[chunk] for chunk in known["id"].to_pylist()]
     budget = _budget(table, (chunk.id for chunk in chunks), sizes)
     recipe = choose_weights(table.layout, known, seed)
-    guess, rows, overhead = _try(crew, chunks, loads(table.layout, known, recipe), recipe, budget)
+    guess, rows, overhead = _try(
+        executor, chunks, loads(table.layout, known, recipe), recipe, budget
+    )
     if rows < sizes.least_rows:
         return None, []
     generous = min(layers.rate_for(guess, SLACK * rows), _most_rate(table, known, recipe, sizes))
@@ -111,7 +115,7 @@ def _sample(
     recipe = replace(
         recipe, rates={"rank": [generous * RANK_SHARE], "estimate": [generous * (1 - RANK_SHARE)]}
     )
-    drawn = crew.draw(chunks, recipe)
+    drawn = executor.draw(chunks, recipe)
     if not drawn:
         return None, []
     budget = _budget(table, drawn, sizes)
@@ -124,7 +128,7 @@ def _sample(
         recipe = replace(
             recipe, rates={**recipe.rates, sample: layers.nest(profile, deepest, shallowest)}
         )
-        return crew.pack(layers.orders(table, recipe, sample, drawn, sizes.pack_rows), recipe)
+        return executor.pack(layers.orders(table, recipe, sample, drawn, sizes.pack_rows), recipe)
 
     ranking = pack("rank", rows * RANK_SHARE)
     spent, counted = sum(p.size for p in ranking), sum(p.rows for p in ranking)
@@ -141,14 +145,14 @@ def _sample(
 
 
 def _try(
-    crew: Crew, chunks: list[Chunk], load: Floats, recipe: Recipe, budget: float
+    executor: BuildExecutor, chunks: list[Chunk], load: Floats, recipe: Recipe, budget: float
 ) -> tuple[Floats, float, int]:
     """Rough figures: the table's profile, the rows that the budget buys, and a pack's overhead."""
     marks = (np.arange(TRIAL_CHUNKS) + 0.5) / TRIAL_CHUNKS * load.sum()
     places = np.searchsorted(np.cumsum(load), marks)
     rate = min(1.0, TRIAL_ROWS / float(np.median(load[places])))
     recipe = replace(recipe, rates={"rank": [rate], "estimate": [0.0]})
-    by_id = crew.trial([chunks[place] for place in np.unique(places)], recipe)
+    by_id = executor.trial([chunks[place] for place in np.unique(places)], recipe)
     trials = [(by_id[chunks[p].id], load[p]) for p in places if chunks[p].id in by_id]
     if not trials:
         return np.zeros(0), 0, 0

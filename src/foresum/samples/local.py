@@ -7,8 +7,8 @@ from foresum.engine import Engine
 from foresum.model.synopsis import Pack, Recipe, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.samples.build import build
-from foresum.samples.crew import DEFAULT_SIZES, Sizes
 from foresum.samples.draw import Trial, between, draw, profile, try_out
+from foresum.samples.executor import DEFAULT_SIZES, Sizes
 from foresum.samples.layers import rates_of
 from foresum.samples.packfile import rows_of, write_pack
 from foresum.samples.store import PackStore
@@ -26,9 +26,9 @@ def build_here(
     previous: Synopsis | None = None,
 ) -> Synopsis:
     """A `previous` synopsis of the table, even under another seed, saves summarising it again."""
-    crew = _Alone(engine, source, table, store)
-    synopsis = build(crew, table, seed, sizes, previous)
-    for unused in crew.written - {pack.id for pack in synopsis.packs}:
+    executor = _Alone(engine, source, table, store)
+    synopsis = build(executor, table, seed, sizes, previous)
+    for unused in executor.written - {pack.id for pack in synopsis.packs}:
         store.remove(unused)
     return synopsis
 

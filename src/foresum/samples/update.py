@@ -11,21 +11,26 @@ from foresum.model.codec import ChunkSet
 from foresum.model.synopsis import Pack, Recipe
 from foresum.model.table import Table
 from foresum.samples import layers
-from foresum.samples.crew import Crew, Sizes
 from foresum.samples.draw import SAMPLES
+from foresum.samples.executor import BuildExecutor, Sizes
 
 
 def update(
-    crew: Crew, table: Table, chunks: ChunkSet, recipe: Recipe, packs: list[Pack], sizes: Sizes
+    executor: BuildExecutor,
+    table: Table,
+    chunks: ChunkSet,
+    recipe: Recipe,
+    packs: list[Pack],
+    sizes: Sizes,
 ) -> list[Pack]:
     """Packs for those of `chunks` that have them or can be read."""
     packs = [pack for pack in packs if pack.chunks.intersect(chunks)]
-    found = crew.find(packs)
+    found = executor.find(packs)
     found_ids = {pack.id for pack in found}
     lost = [pack for pack in packs if pack.id not in found_ids]
     new = chunks - layers.chunks_of(packs)
     needed = new | (layers.chunks_of(lost) & chunks)
-    profiles = crew.draw([table.by_id[chunk] for chunk in needed], recipe)
+    profiles = executor.draw([table.by_id[chunk] for chunk in needed], recipe)
     chunks -= needed - ChunkSet(profiles)
     orders = [
         layers.order(table, recipe, pack.sample, pack.layer, pack.chunks & chunks)
@@ -35,7 +40,7 @@ def update(
     added = {chunk: profiles[chunk] for chunk in new & chunks}
     for sample in SAMPLES if added else ():
         orders += layers.orders(table, recipe, sample, added, sizes.pack_rows)
-    current = [p for p in found if p.chunks.intersect(chunks)] + crew.pack(orders, recipe)
+    current = [p for p in found if p.chunks.intersect(chunks)] + executor.pack(orders, recipe)
     kept, merges = [], []
     for group in _groups(current, sizes.pack_rows):
         first, covered = group[0], layers.chunks_of(group) & chunks
@@ -43,7 +48,7 @@ def update(
             kept.append(first)
         else:
             merges.append((layers.order(table, recipe, first.sample, first.layer, covered), group))
-    return sorted(kept + crew.merge(merges), key=lambda p: (p.sample, p.layer, p.chunks.min()))
+    return sorted(kept + executor.merge(merges), key=lambda p: (p.sample, p.layer, p.chunks.min()))
 
 
 def _groups(packs: list[Pack], most_rows: int) -> Iterator[list[Pack]]:

@@ -27,8 +27,8 @@ from foresum.model.synopsis import Pack, Recipe, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.samples import calls, holders
 from foresum.samples.build import build
-from foresum.samples.crew import DEFAULT_SIZES, Sizes
 from foresum.samples.draw import Trial
+from foresum.samples.executor import DEFAULT_SIZES, Sizes
 from foresum.samples.layers import chunks_of, rates_of
 
 T = TypeVar("T")
@@ -49,18 +49,18 @@ async def build_synopsis(
 ) -> Synopsis:
     """Chunks that cannot be read now are left without samples. Raises `Unavailable`."""
     await _await_holders(workers, previous.packs if previous else [])
-    crew = _Pool(workers, table)
+    executor = _Pool(workers, table)
     packs: list[Pack] = []
     try:
-        synopsis = await crew.build(seed, sizes, previous)
+        synopsis = await executor.build(seed, sizes, previous)
         for _ in range(ROUNDS):  # a worker may have died with the packs that it wrote
             if not unstored(await take_stock(workers), synopsis.packs):
                 break
-            synopsis = await crew.build(seed, sizes, synopsis)
+            synopsis = await executor.build(seed, sizes, synopsis)
         packs = holders.spread(synopsis.packs, speeds(workers.live))
         await warm(workers, [(name, pack) for pack in packs for name in pack.holders])
     finally:
-        await crew.disband(packs)
+        await executor.disband(packs)
     return replace(synopsis, packs=packs)
 
 
@@ -72,7 +72,7 @@ async def _await_holders(workers: Workers, packs: list[Pack]) -> None:
 
 
 class _Pool:
-    """The workers as a `Crew`. The methods of that protocol are for the build's thread."""
+    """The workers as a `BuildExecutor`. The methods of that protocol are for the build's thread."""
 
     def __init__(self, workers: Workers, table: Table) -> None:
         self._workers, self._table = workers, table

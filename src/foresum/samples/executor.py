@@ -26,7 +26,7 @@ class Sizes(Struct, frozen=True):
 DEFAULT_SIZES = Sizes()
 
 
-class Crew(Protocol):
+class BuildExecutor(Protocol):
     """Methods that take chunks leave out those that cannot be read.
 
     An order is a pack yet to be written. It comes back with its rows, size and first holder.

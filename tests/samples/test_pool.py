@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog import dealing, holding
+from foresum.coordinator.catalog import assigning, holding
 from foresum.coordinator.catalog import sampling as coordinator
 from foresum.coordinator.workers import Workers
 from foresum.engine import Engine
@@ -110,7 +110,7 @@ class Pool:
 
 @pytest.fixture
 async def pool(lab, tmp_path, monkeypatch):
-    for module in (dealing, coordinator):
+    for module in (assigning, coordinator):
         monkeypatch.setattr(module, "PATIENCE", 0.3)
     monkeypatch.setattr(sampling, "FRESH_SECONDS", 0)
     lab.fill(8)

@@ -1,7 +1,7 @@
 """HTTP calls that find a working coordinator by themselves.
 
 Every call is safe to repeat, so the one policy is to repeat it elsewhere until it is answered.
-A healthy coordinator shows a sign of life each `PATIENCE` seconds: it answers 202 while work is
+A healthy coordinator shows a sign of life each `KEEPALIVE_SECONDS` seconds: it answers 202 while work is
 under way, and the same call, under the same key, picks that work up again. Silence for a little
 longer therefore means a paused or cut-off coordinator. After a full round of failures the silence
 allowed grows, so that an overloaded cluster is not buried in retries.
@@ -24,14 +24,14 @@ import urllib3
 
 from foresum.client.race import race
 from foresum.client.shelter import sheltered
-from foresum.model.api import KEY_HEADER, PATIENCE, USER_HEADER, Failure
+from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, USER_HEADER, Failure
 from foresum.model.errors import Denied, Error, Unavailable, rebuild
 from foresum.wire.tls import is_loopback
 
 K = TypeVar("K")
 T = TypeVar("T")
 
-SILENCE, LONGEST_SILENCE = PATIENCE + 0.75, 16.0
+SILENCE, LONGEST_SILENCE = KEEPALIVE_SECONDS + 0.75, 16.0
 RACED = 2
 """An urgent call has a quicker way to find a stuck coordinator, so it allows this many times the
 silence. In a crowd, to repeat a submit elsewhere only adds to what made it slow."""

@@ -28,7 +28,7 @@ QUANTILE_CELLS = 300
 """About how many bins a group's quantile takes."""
 
 
-class Step(NamedTuple):
+class Deepening(NamedTuple):
     depth: int
     groups: float
     """How many are expected there."""
@@ -43,7 +43,9 @@ def few_groups(terms: Terms, chunks: int) -> int:
     return MOST_CELLS // ((QUANTILE_CELLS if terms.quantiles else 1) * max(chunks, 1))
 
 
-def next_step(tally: Tally, rates: list[float], now: int, shortfall: float, listed: int) -> Step:
+def next_step(
+    tally: Tally, rates: list[float], now: int, shortfall: float, listed: int
+) -> Deepening:
     """`listed` is the number of groups that further reads are kept to, or 0."""
     wanted = rates[now] * shortfall**2 * MARGIN
     depth = min(max(int(np.searchsorted(rates, wanted)), now + 1), len(rates) - 1)
@@ -57,7 +59,7 @@ def next_step(tally: Tally, rates: list[float], now: int, shortfall: float, list
     if shortfall > ROUGH and depth - now > LONG_JUMP:
         depth -= 2
     depth = min(depth, affordable)
-    return Step(depth, expected[depth], (wanted / rates[depth]) ** 0.5, is_wide)
+    return Deepening(depth, expected[depth], (wanted / rates[depth]) ** 0.5, is_wide)
 
 
 def met_once(tally: Tally) -> float:

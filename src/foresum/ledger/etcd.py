@@ -17,7 +17,7 @@ from msgspec import json
 from foresum.ledger.base import Record, Update
 from foresum.model.errors import Unavailable
 
-PATIENCE = aiohttp.ClientTimeout(total=5)
+CALL_TIMEOUT = aiohttp.ClientTimeout(total=5)
 FOR_EVER = aiohttp.ClientTimeout(total=None, connect=5)
 KEYS_A_PAGE = 2000
 HOST = "ledger.foresum.invalid"
@@ -95,7 +95,7 @@ class EtcdLedger:
 
     async def request(self, method: str, body: Mapping[str, object]) -> Any:
         """Any call of etcd's v3 API."""
-        async with self._post(method, body, PATIENCE) as response:
+        async with self._post(method, body, CALL_TIMEOUT) as response:
             return json.decode(await response.read())
 
     async def _read(self, prefix: str) -> tuple[int, dict[str, Record]]:

@@ -9,7 +9,7 @@ from foresum.model.machine import MachineClass
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest
 
-PATIENCE = 1.0
+KEEPALIVE_SECONDS = 1.0
 """The seconds that a coordinator may keep a client that prefers it waiting for a sign of life."""
 USER_HEADER = "Foresum-User"
 KEY_HEADER = "Idempotency-Key"

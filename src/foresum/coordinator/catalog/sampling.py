@@ -18,7 +18,7 @@ from uuid import uuid4
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.dealing import PATIENCE, TICK, Errand, deal, speeds
+from foresum.coordinator.catalog.assigning import NO_WORKER_SECONDS, TICK, Errand, assign, speeds
 from foresum.coordinator.catalog.holding import ask_all, peers_of, take_stock, unstored, warm
 from foresum.coordinator.workers import Worker, Workers
 from foresum.model.codec import ChunkSet
@@ -66,7 +66,7 @@ async def build_synopsis(
 
 async def _await_holders(workers: Workers, packs: list[Pack]) -> None:
     """Absent workers get a moment to come back, as after a restart, before they are replaced."""
-    names, patience = {pack.holders[0] for pack in packs}, monotonic() + PATIENCE
+    names, patience = {pack.holders[0] for pack in packs}, monotonic() + NO_WORKER_SECONDS
     while names - workers.live.keys() and monotonic() < patience:
         await asyncio.sleep(TICK)
 
@@ -165,7 +165,7 @@ class _Pool:
                 collect(chunk, worker, result)
 
         errands = [Errand(partial(run, chunk), chunk.holders) for chunk in chunks]
-        await deal(errands, lambda: dict(self._workers.live))
+        await assign(errands, lambda: dict(self._workers.live))
         for chunk, errand in zip(chunks, errands, strict=True):
             if isinstance(errand.error, Unavailable) and not chunk.holders:
                 raise errand.error
@@ -206,9 +206,9 @@ class _Pool:
             live = self._workers.live
             return {name: live[name] for name in holders.eligible(speeds(live))}
 
-        await deal(errands, eligible)
+        await assign(errands, eligible)
         errands = [Errand(errand.run) for errand in errands if errand.error]
-        await deal(errands, lambda: dict(self._workers.live))
+        await assign(errands, lambda: dict(self._workers.live))
         if error := next((errand.error for errand in errands if errand.error), None):
             raise Unavailable(f"a pack of samples cannot be stored: {error}")
 

@@ -15,7 +15,7 @@ from typing import TypeVar
 
 import pyarrow as pa
 
-from foresum.coordinator.catalog.dealing import Errand, deal
+from foresum.coordinator.catalog.assigning import Errand, assign
 from foresum.coordinator.workers import Worker, Workers
 from foresum.engine import Engine
 from foresum.model.errors import TableError, Unavailable
@@ -119,7 +119,7 @@ async def _ask(
         replies.setdefault(number, await worker.link.call(message, reply, seconds))
 
     errands = [Errand(partial(run, number), only) for number, (_, only, _) in enumerate(orders)]
-    await deal(errands, lambda: dict(workers.live))
+    await assign(errands, lambda: dict(workers.live))
     for errand in errands:
         if isinstance(errand.error, Unavailable):
             who = " or ".join(errand.only) or "any worker"

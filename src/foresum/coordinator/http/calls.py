@@ -1,7 +1,7 @@
 """What every route shares: reading a call, writing its reply, and keeping a slow one alive.
 
 A client cannot tell a slow coordinator from a paused one. So one that sends `Prefer:
-respond-async` and an idempotency key hears within `PATIENCE` seconds: either the reply, or 202
+respond-async` and an idempotency key hears within `KEEPALIVE_SECONDS` seconds: either the reply, or 202
 while the work goes on, and it then repeats the call to wait some more. Only a coordinator that
 reaches a quorum says 202. One that is cut off says 503, and the client goes elsewhere.
 """
@@ -16,7 +16,7 @@ from aiohttp import web
 
 from foresum.coordinator.tokens import Caller
 from foresum.model import errors
-from foresum.model.api import KEY_HEADER, PATIENCE, Failure
+from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, Failure
 from foresum.model.export import to_json
 
 if TYPE_CHECKING:
@@ -128,7 +128,7 @@ class SlowCalls:
         if timer := self._timers.pop(key, None):
             timer.cancel()
         self._timers[key] = asyncio.get_running_loop().call_later(ABANDONED, self._forget, key)
-        await asyncio.wait([work], timeout=PATIENCE)
+        await asyncio.wait([work], timeout=KEEPALIVE_SECONDS)
         if not work.done():
             await require_quorum(request)
             return web.Response(status=202)

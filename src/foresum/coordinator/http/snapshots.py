@@ -29,7 +29,7 @@ from foresum.coordinator.http.calls import (
     require_quorum,
 )
 from foresum.coordinator.http.jobs import JOB
-from foresum.model.api import PATIENCE, ChunkList
+from foresum.model.api import KEEPALIVE_SECONDS, ChunkList
 from foresum.model.codec import decode, encode, table_from_bytes
 from foresum.model.errors import Error, QueryError
 from foresum.model.export import (
@@ -166,7 +166,7 @@ async def stream(request: web.Request) -> web.StreamResponse:
 async def _events(request: web.Request, after: int, window: Window) -> AsyncIterator[bytes]:
     node = request.app[NODE]
     while True:
-        stored, progress = await node.jobs.next(request.match_info["id"], after, PATIENCE)
+        stored, progress = await node.jobs.next(request.match_info["id"], after, KEEPALIVE_SECONDS)
         if stored is not None:
             manifest = decode(stored, Manifest)
             after, body = manifest.version, await _render(node.blobs, manifest, window)

@@ -1,4 +1,4 @@
-"""Dealing a batch of repeatable calls out to workers, so that all finish at about the same time.
+"""Assigning a batch of repeatable calls to workers, so that all finish at about the same time.
 
 A worker gets one call at a time, so it does a share in proportion to its real speed. Where only
 some workers can do a call, each starts with the calls that it is hardest to find other help for.
@@ -18,7 +18,7 @@ from foresum.wire import Link
 
 ANYONE = ""
 TICK = 0.1
-PATIENCE = 10.0
+NO_WORKER_SECONDS = 10.0
 """The seconds for which a call may have no worker that can do it."""
 MOST_COPIES, MOST_REFUSALS = 3, 2
 log = logging.getLogger(__name__)
@@ -39,9 +39,9 @@ class Errand:
     """When each worker that is on it began."""
 
 
-async def deal(errands: list[Errand], pool: Callable[[], Mapping[str, Worker]]) -> None:
+async def assign(errands: list[Errand], pool: Callable[[], Mapping[str, Worker]]) -> None:
     """Return once every errand is done or given up. `pool` gives the workers that may be used."""
-    await _Dealer(errands, pool).run()
+    await _Assigner(errands, pool).run()
 
 
 def speed(worker: Worker) -> float:
@@ -52,7 +52,7 @@ def speeds(workers: Mapping[str, Worker]) -> dict[str, float]:
     return {name: speed(worker) for name, worker in workers.items()}
 
 
-class _Dealer:
+class _Assigner:
     def __init__(self, errands: list[Errand], pool: Callable[[], Mapping[str, Worker]]) -> None:
         self._pool, self._live = pool, pool()
         self._open = dict.fromkeys(errands)
@@ -93,7 +93,7 @@ class _Dealer:
                 self._start(errand, helper)
         if any(errand.running for errand in self._open):
             self._stuck_since = monotonic()
-        elif monotonic() - self._stuck_since > PATIENCE:
+        elif monotonic() - self._stuck_since > NO_WORKER_SECONDS:
             for errand in list(self._open):
                 self._close(errand, errand.error or Unavailable("no live worker can do it"))
 

@@ -111,7 +111,7 @@ class Pool:
 @pytest.fixture
 async def pool(lab, tmp_path, monkeypatch):
     for module in (assigning, coordinator):
-        monkeypatch.setattr(module, "PATIENCE", 0.3)
+        monkeypatch.setattr(module, "NO_WORKER_SECONDS", 0.3)
     monkeypatch.setattr(sampling, "FRESH_SECONDS", 0)
     lab.fill(8)
     pool = Pool(lab, tmp_path / "pool")

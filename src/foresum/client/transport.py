@@ -1,7 +1,7 @@
 """HTTP calls that find a working coordinator by themselves.
 
 Every call is safe to repeat, so the one policy is to repeat it elsewhere until it is answered.
-A healthy coordinator shows a sign of life each `KEEPALIVE_SECONDS` seconds: it answers 202 while work is
+A healthy coordinator shows a sign of life each `KEEPALIVE_SECONDS`: it answers 202 while work is
 under way, and the same call, under the same key, picks that work up again. Silence for a little
 longer therefore means a paused or cut-off coordinator. After a full round of failures the silence
 allowed grows, so that an overloaded cluster is not buried in retries.

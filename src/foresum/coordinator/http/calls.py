@@ -1,7 +1,7 @@
 """What every route shares: reading a call, writing its reply, and keeping a slow one alive.
 
 A client cannot tell a slow coordinator from a paused one. So one that sends `Prefer:
-respond-async` and an idempotency key hears within `KEEPALIVE_SECONDS` seconds: either the reply, or 202
+respond-async` and an idempotency key hears within `KEEPALIVE_SECONDS`: either the reply, or 202
 while the work goes on, and it then repeats the call to wait some more. Only a coordinator that
 reaches a quorum says 202. One that is cut off says 503, and the client goes elsewhere.
 """

@@ -6,7 +6,7 @@ import pytest
 
 from foresum.model.errors import TableError
 from foresum.model.synopsis import Synopsis
-from foresum.tables import Survey, carry_over, hash_whole, inspect, list_files, storage
+from foresum.tables import Inspect, Survey, carry_over, hash_whole, inspect, list_files, storage
 from tests.tables.rig import PLAIN, add, contents, flip, summary, types, write
 
 
@@ -19,7 +19,7 @@ def survey(engine, folder, workers, previous=None):
     found = Survey("t", {w: list_files("workers:", folder / w) for w in workers}, previous)
     asked = {worker: [file.path for file in files] for worker, files in found.wanted.items()}
     for worker, paths in asked.items():
-        found.receive(worker, inspect(engine, paths, folder / worker))
+        found.receive(worker, inspect(engine, Inspect(paths), folder / worker))
     for worker, chunk in found.to_compare():
         found.receive_hash(worker, hash_whole(chunk.path, folder / worker))
     return found.table(engine), asked

@@ -21,6 +21,16 @@ def tables() -> None:
 @click.option("--refresh-every", type=POSITIVE, metavar="SECONDS", help="Look for changed files.")
 @click.option("--forget-absent", is_flag=True, help="Do without the files of absent workers.")
 @click.option("--wait", is_flag=True, help="Return only once the samples are stored.")
+@click.option("--format", metavar="parquet|csv|jsonl", help="Of files whose names do not tell.")
+@click.option("--type", "types", multiple=True, metavar="COLUMN=TYPE", help="State a type.")
+@click.option("--date-format", metavar="FORMAT", help="Of dates with a --type, such as %d/%m/%Y.")
+@click.option("--header/--no-header", default=None, help="CSV: whether a line names the columns.")
+@click.option("--columns", metavar="NAME,...", help="CSV: the names of the fields, in order.")
+@click.option("--skip", default=0, metavar="LINES", help="CSV: leave out each file's first lines.")
+@click.option("--separator", metavar="CHARACTER", help="CSV: what stands between fields.")
+@click.option("--quoting", metavar="double|backslash|none", help="CSV: how a quote is escaped.")
+@click.option("--decimal", metavar=".|,", help="CSV: the decimal mark.")
+@click.option("--encoding", metavar="utf-8|utf-16|latin-1", help="CSV: the text's encoding.")
 @with_address
 def add(address: Address, name: str, source: str, wait: bool, **options: Any) -> None:
     """Make a table of a file, folder, glob or s3:// URL.
@@ -29,6 +39,10 @@ def add(address: Address, name: str, source: str, wait: bool, **options: Any) ->
     """
     from foresum.cli import listings
 
+    if unpaired := [pair for pair in options["types"] if "=" not in pair]:
+        raise click.BadParameter(f"{unpaired[0]} is not COLUMN=TYPE", param_hint="--type")
+    options["types"] = dict(pair.rsplit("=", 1) for pair in options["types"])
+    options["columns"] = [c.strip() for c in (options["columns"] or "").split(",") if c.strip()]
     table = address.connect().add_table(name, source, **options)
     listings.tables([table.wait() if wait else table])
 

@@ -105,8 +105,13 @@ class Connection:
         *,
         refresh_every: float | None = None,
         forget_absent: bool = False,
+        **reader: Any,
     ) -> Table:
-        """Make a table of a file, folder, glob or URL. It can be queried when this returns."""
+        """Make a table of a file, folder, glob or URL. It can be queried when this returns.
+
+        `reader` states what the files leave in doubt: `format`, `types`, `date_format` and, for
+        CSV, `header`, `columns`, `skip`, `separator`, `quoting`, `decimal` and `encoding`.
+        """
         if not (isinstance(name, str) and name):
             raise TableError(f"a table needs a name, not {name!r}")
         if not (isinstance(source, str | os.PathLike) and source):
@@ -122,6 +127,7 @@ class Connection:
             replace=replace,
             refresh_every=refresh_every,
             forget_absent=forget_absent,
+            reader=reader,
         )
         return _warned(self._table("PUT", route("tables", name), table))
 

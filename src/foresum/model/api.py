@@ -8,6 +8,7 @@ from foresum.model.job import Job, Positive, Progress, Request, Seed
 from foresum.model.machine import MachineClass
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest
+from foresum.model.table import ReaderOptions
 
 KEEPALIVE_SECONDS = 1.0
 """The seconds that a coordinator may keep a client that prefers it waiting for a sign of life."""
@@ -57,6 +58,7 @@ class NewTable(Struct, frozen=True, forbid_unknown_fields=True):
     """Seconds."""
     forget_absent: bool = False
     """Whether files on workers' own disks may be listed while some workers are down."""
+    reader: ReaderOptions = ReaderOptions()
 
 
 class TableInfo(Struct, frozen=True):

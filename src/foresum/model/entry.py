@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from foresum.model.table import ReaderOptions
+
 FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
 
@@ -10,6 +12,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     name: str
     source: str = ""
     """Empty for uploaded rows."""
+    reader: ReaderOptions = ReaderOptions()
     samples: bool = False
     """Whether samples are wanted."""
     seed: int = 0

@@ -3,16 +3,18 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import cached_property
-from typing import Literal
+from typing import Annotated, Literal
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from foresum.model.codec import ChunkSet
 
 FileFormat = Literal["parquet", "csv", "jsonl"]
+Quoting = Literal["double", "backslash", "none"]
+"""How a quote is written inside a quoted field of CSV, or that quotes are only text."""
 
 OPENING_BYTES = 2_000_000
 """Opening a chunk takes about as long as scanning this many of its bytes."""
@@ -45,6 +47,28 @@ class Chunk(Struct, frozen=True, array_like=True):
 def bulk(chunk: Chunk) -> int:
     """What a scan's time is taken to be proportional to."""
     return chunk.size + OPENING_BYTES
+
+
+class ReaderOptions(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """What the user states about a source's files. Whatever is left unset is found from them."""
+
+    format: FileFormat | None = None
+    """Of the files whose names do not tell."""
+    types: dict[str, str] = {}
+    """By column, as DuckDB spells them."""
+    date_format: str | None = None
+    """How the columns that `types` makes dates or timestamps are written, as for `strptime`."""
+    header: bool | None = None
+    """This and the rest are for CSV."""
+    columns: tuple[str, ...] = ()
+    """The names of the fields, in order."""
+    skip: Annotated[int, Meta(ge=0)] = 0
+    """The lines at the top of each file that are neither header nor rows."""
+    separator: Annotated[str, Meta(min_length=1, max_length=1)] | None = None
+    quoting: Quoting | None = None
+    decimal: Literal[".", ","] | None = None
+    """The decimal mark. The other one may then part thousands."""
+    encoding: Literal["utf-8", "utf-16", "latin-1"] | None = None
 
 
 class Dialect(Struct, frozen=True, array_like=True):
@@ -101,6 +125,8 @@ class Table(Struct, frozen=True, dict=True):
     format: int = 1
     next_id: int = 0
     """The id that the next new file will get."""
+    reader: ReaderOptions = ReaderOptions()
+    """What was stated about its files, which a refresh applies to new ones."""
 
     @cached_property
     def ids(self) -> npt.NDArray[np.uint32]:

@@ -22,9 +22,9 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
-from foresum.model.table import Chunk, FileFormat, Layout, Shape, Table
+from foresum.model.table import Chunk, FileFormat, Layout, ReaderOptions, Shape, Table
 from foresum.tables import summaries
-from foresum.tables.inspection import Findings, Hashed, inspect
+from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.listing import Listed, kind_of, list_files, settle
 from foresum.tables.schema import unify
 from foresum.tables.storage import is_conclusive
@@ -43,9 +43,15 @@ class _Copy(NamedTuple):
 
 class Survey:
     def __init__(
-        self, name: str, listings: Mapping[str, list[Listed]], previous: Table | None = None
+        self,
+        name: str,
+        listings: Mapping[str, list[Listed]],
+        previous: Table | None = None,
+        source: str = "",
+        reader: ReaderOptions = ReaderOptions(),
     ) -> None:
-        self._name, self._previous = name, previous
+        self._name, self._previous, self._source = name, previous, source
+        self._reader = previous.reader if previous else reader
         self._old = {chunk.path: chunk for chunk in previous.chunks} if previous else {}
         self._shapes = {s: i for i, s in enumerate(previous.layout.shapes if previous else ())}
         self._summaries: dict[int, list[pa.Table]] = defaultdict(list)
@@ -75,6 +81,10 @@ class Survey:
         self.format = _one_format(
             {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
         )
+
+    def order(self, files: list[Listed]) -> Inspect:
+        """What to ask a worker about some of the `wanted` copies."""
+        return Inspect([file.path for file in files], self._source, self._reader)
 
     def receive(self, holder: str, findings: Findings) -> None:
         for path, problem in findings.problems.items():
@@ -187,7 +197,8 @@ class Survey:
         chunks = [replace(chunk, shape=numbers[chunk.shape]) for chunk in chunks]
         shares = summaries.shares(whole, len(columns)) if self.format == "parquet" else ()
         layout = Layout(self.format, columns, tuple(used), shares)
-        return Table(self._name, layout, chunks, whole.combine_chunks(), next_id=next_id)
+        whole = whole.combine_chunks()
+        return Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
 
 
 def _one_format(paths: set[str]) -> FileFormat:
@@ -201,9 +212,14 @@ def _one_format(paths: set[str]) -> FileFormat:
 
 
 def survey_here(
-    engine: Engine, name: str, source: str | Path, previous: Table | None = None
+    engine: Engine,
+    name: str,
+    source: str | Path,
+    previous: Table | None = None,
+    reader: ReaderOptions = ReaderOptions(),
 ) -> Table:
     """The table of a source on shared storage, with all the work done in this process."""
-    survey = Survey(name, {SHARED: list_files(settle(str(source)), Path())}, previous)
-    survey.receive(SHARED, inspect(engine, [file.path for file in survey.wanted[SHARED]], Path()))
+    source = settle(str(source))
+    survey = Survey(name, {SHARED: list_files(source, Path())}, previous, source, reader)
+    survey.receive(SHARED, inspect(engine, survey.order(survey.wanted[SHARED]), Path()))
     return survey.table(engine)

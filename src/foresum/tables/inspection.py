@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, QueryError
-from foresum.model.table import Chunk, Column, Layout, Shape
+from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Shape
 from foresum.tables import parquet, s3, storage, text
 from foresum.tables.listing import Listed, kind_of
 from foresum.tables.relation import ROW_NUMBER, hides, reader
@@ -31,6 +31,8 @@ class Inspect(Struct, frozen=True):
     """Asks a worker about files. The reply is `Findings`."""
 
     paths: list[str]
+    source: str = ""
+    reader: ReaderOptions = ReaderOptions()
 
 
 class HashWhole(Struct, frozen=True):
@@ -67,12 +69,12 @@ class Findings(Struct, frozen=True):
     """Why a file could not be read, by path."""
 
 
-def inspect(engine: Engine, paths: list[str], folder: Path) -> Findings:
+def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     engine.use_time_zone("UTC")
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
     problems = {}
-    for path in paths:
+    for path in order.paths:
         try:
             with storage.blame(path), _held_still(path, folder) as (local, file, fingerprint):
                 form, compression = kind_of(path)

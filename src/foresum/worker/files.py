@@ -18,7 +18,7 @@ def handlers(host: WorkerHost) -> Handlers:
 
     return {
         ListFiles: lambda _, order: asyncio.to_thread(list_files, order.source, host.data),
-        Inspect: lambda _, order: host.background(lambda e: inspect(e, order.paths, host.data)),
+        Inspect: lambda _, order: host.background(lambda e: inspect(e, order, host.data)),
         HashWhole: lambda _, order: asyncio.to_thread(hash_whole, order.path, host.data),
         ReadWhole: lambda _, order: host.background(lambda e: read_whole(e, order)),
     }

@@ -38,7 +38,7 @@ from foresum.model.errors import (
     Unavailable,
 )
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import Table
+from foresum.model.table import ReaderOptions, Table
 from foresum.tables import ON_WORKERS, doubts, settle
 
 ROSTER = "catalog/workers"
@@ -70,6 +70,7 @@ class Catalog:
         replace: bool = False,
         refresh_every: float | None = None,
         forget_absent: bool = False,
+        reader: ReaderOptions = ReaderOptions(),
     ) -> Entry:
         """The table can be queried when this returns. Adding it again as it is refreshes it.
 
@@ -80,6 +81,7 @@ class Catalog:
         entry = Entry(
             name=name,
             source=settle(source),
+            reader=reader,
             samples=samples,
             seed=secrets.randbits(63) if seed is None else seed,
             refresh_every=refresh_every,
@@ -89,12 +91,12 @@ class Catalog:
             old, revision = await self._entries.read(name)
             if old and not replace:
                 was = old.source, old.samples, old.refresh_every, None if seed is None else old.seed
-                if was != (entry.source, samples, refresh_every, seed):
+                if was != (entry.source, samples, refresh_every, seed) or old.reader != reader:
                     raise _taken(old)
                 return await self.refresh(name)
             if entry.table is None:
                 await self._muster(entry.source, forget_absent)
-                table = await surveying.survey(self._workers, name, entry.source, None)
+                table = await surveying.survey(self._workers, name, entry.source, None, reader)
                 entry = await self._with_table(entry, table)
             entry = changed(entry, version=old.version + 1 if old else 1)
             if await self._write(entry, revision):

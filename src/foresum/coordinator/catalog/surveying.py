@@ -19,14 +19,13 @@ from foresum.coordinator.catalog.assigning import Errand, assign
 from foresum.coordinator.workers import Worker, Workers
 from foresum.engine import Engine
 from foresum.model.errors import TableError, Unavailable
-from foresum.model.table import Chunk, Table
+from foresum.model.table import Chunk, ReaderOptions, Table
 from foresum.tables import (
     ON_WORKERS,
     SHARED,
     Findings,
     Hashed,
     HashWhole,
-    Inspect,
     Listed,
     ListFiles,
     ReadWhole,
@@ -41,8 +40,17 @@ CALL_SECONDS = 60.0
 SLOWEST_BYTES_S = 1e5
 
 
-async def survey(workers: Workers, name: str, source: str, previous: Table | None) -> Table:
-    """The table as its source now stands. Raises `Unavailable` if a needed worker is lost."""
+async def survey(
+    workers: Workers,
+    name: str,
+    source: str,
+    previous: Table | None,
+    reader: ReaderOptions = ReaderOptions(),
+) -> Table:
+    """The table as its source now stands. Raises `Unavailable` if a needed worker is lost.
+
+    `reader` is for a first version. Later ones are read as the `previous` was.
+    """
     holders = list(workers.live) if source.startswith(ON_WORKERS) else [SHARED]
     only = {holder: [] if holder == SHARED else [holder] for holder in holders}
     listings = await _ask(
@@ -51,13 +59,13 @@ async def survey(workers: Workers, name: str, source: str, previous: Table | Non
     if previous is None and not any(listings):
         raise TableError(f"there are no files at {source}")
     by_holder = dict(zip(holders, listings, strict=True))
-    found = await asyncio.to_thread(Survey, name, by_holder, previous)
+    found = await asyncio.to_thread(Survey, name, by_holder, previous, source, reader)
     is_text, orders = found.format != "parquet", []
     for holder, files in found.wanted.items():
         sharers = max(1, len(only[holder] or workers.live))
         for batch in _batches(files, math.ceil(len(files) / sharers), is_text):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_text else 0
-            orders.append((Inspect([f.path for f in batch]), only[holder], CALL_SECONDS + reading))
+            orders.append((found.order(batch), only[holder], CALL_SECONDS + reading))
     findings = await _ask(workers, orders, Findings)
 
     for (_, sender, _), reply in zip(orders, findings, strict=True):

@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from functools import partial
 
-from foresum.coordinator.catalog.dealing import Errand, deal, speed
+from foresum.coordinator.catalog.assigning import Errand, assign, speed
 from foresum.coordinator.workers import Worker
 from foresum.model.machine import STANDARD_POOL, Hello
 
@@ -40,6 +40,6 @@ for name, holders in {
     )
     fixed = max(count * SECONDS / speed(pool[worker]) for worker, count in shares.items())
     start, cpu = time.monotonic(), time.process_time()
-    asyncio.run(deal([Errand(work, only) for only in holders], partial(dict, pool)))
+    asyncio.run(assign([Errand(work, only) for only in holders], partial(dict, pool)))
     took, cpu = time.monotonic() - start, time.process_time() - cpu
     print(f"{name}: fixed shares {fixed:.1f} s; dealt {took:.1f} s, on {cpu:.1f} s of CPU")

@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+EDITION = 1
+"""Raised by a release that changes any query's answer, so that older results are not reused."""
 SEEDS = 2**63
 Seed = Annotated[int, Meta(ge=0, le=SEEDS - 1)]
 Share = Annotated[float, Meta(gt=0, lt=1)]
@@ -54,6 +56,8 @@ class Job(Struct, frozen=True):
     """The blob id of the pinned `Synopsis`."""
     lookups: dict[str, str] = {}
     """For each lookup table that the query names, the id of its Arrow blob."""
+    edition: int = 0
+    """The `EDITION` of the program that took it."""
     format: int = 1
 
 

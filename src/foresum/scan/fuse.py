@@ -16,6 +16,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.plan import Key, Plan
+from foresum.model.shortcuts import FUSING
 from foresum.model.table import Chunk, Layout
 from foresum.scan.columns import is_inexact, value_numbers
 from foresum.scan.conditions import always_true, read_conditions, time_columns
@@ -38,7 +39,7 @@ _LONE_COLUMN, _CUBE_COLUMN, _KEY, _BIT = 6, 5, 9, 3
 
 def fuse_key(plan: Plan) -> Hashable | None:
     """Plans with equal keys may be scanned together. One with None goes alone."""
-    return None if plan.lookups else plan.time_zone
+    return plan.time_zone if FUSING.applies_to(plan) else None
 
 
 def scan(
@@ -64,6 +65,8 @@ def scan_many(
     A cube evaluates one plan's expressions on another's rows. So a `QueryError` here need not be
     any one plan's, and each should be tried alone.
     """
+    if (keys := set(map(fuse_key, plans))) != {plans[0].time_zone}:
+        raise ValueError(f"plans with the fusion keys {keys} cannot share a scan")
     engine.use_time_zone(plans[0].time_zone)
     conditions = read_conditions(engine, plans)
     idle = set()

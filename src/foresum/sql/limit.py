@@ -8,9 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.plan import Plan
+from foresum.model.shortcuts import PRUNING
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Layout
 from foresum.model.types import is_numeric
@@ -50,14 +52,15 @@ class Limits(NamedTuple):
 
 def prune(engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table) -> Flags:
     """By chunk, whether it is proved to hold no matching row."""
-    filter_only = Plan(plan.table, plan.columns, plan.filter, (), (), (), time_zone=plan.time_zone)
-    return limits(engine, filter_only, layout, summaries, None).pruned
+    return limits(engine, replace(plan, aggregates=()), layout, summaries, None).pruned
 
 
 @np.errstate(all="ignore")
 def limits(
     engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table, recipe: Recipe | None
 ) -> Limits:
+    if not PRUNING.applies_to(plan):
+        return _no_limits(plan, len(summaries))
     texts = [text for a in plan.aggregates for text in (a.filter or "true", a.argument)]
     where, *rest = map(simplify, read_expressions(engine, [plan.filter or "true", *texts]))
     filters, arguments = rest[::2], rest[1::2]
@@ -76,6 +79,13 @@ def limits(
         elif not is_numeric(aggregate.argument_type):
             x = span.unknown(x.weight)
         _append(result, x, plan.fanout)
+    return result
+
+
+def _no_limits(plan: Plan, chunks: int) -> Limits:
+    result = Limits(np.zeros(chunks, bool), np.ones(chunks), [], [], [], [], [], [])
+    for _ in plan.aggregates:
+        _append(result, span.unknown(result.row_weight), plan.fanout)
     return result
 
 

@@ -19,6 +19,7 @@ from foresum.model.codec import decode, encode
 from foresum.model.control import Conclude, Publish
 from foresum.model.errors import Error
 from foresum.model.job import Job
+from foresum.model.shortcuts import REUSE
 from foresum.model.snapshot import Manifest
 from foresum.sql import may_read_clock
 
@@ -26,11 +27,11 @@ PREFERENCE = {"exact": 0, "stopped": 1, "running": 2}
 
 
 def question(job: Job) -> bytes | None:
-    """Equal for jobs that have the same answer. None where it depends on time or on a budget."""
-    request = job.request
-    if request.deadline or request.max_cost or may_read_clock(request.sql):
+    """Equal for jobs that have the same answer. None where that cannot be known."""
+    if not REUSE.applies_to(job) or may_read_clock(job.request.sql):
         return None
-    return encode((job.table, job.synopsis, job.lookups, replace(request, reuse=True)))
+    request = replace(job.request, reuse=True)
+    return encode(replace(job, id="", user="", submitted=0.0, request=request))
 
 
 class Reuse:

@@ -25,7 +25,7 @@ from foresum.model.config import Limits
 from foresum.model.control import PutPage, Story
 from foresum.model.entry import FENCE, Entry
 from foresum.model.errors import Fenced, QueryError, Refused, Unavailable
-from foresum.model.job import Job, Progress, Request
+from foresum.model.job import EDITION, Job, Progress, Request
 from foresum.sql import table_names
 
 __all__ = ["Jobs", "Status"]
@@ -197,4 +197,4 @@ def _pin(id: str, user: str, request: Request, entries: dict[str, Entry]) -> Job
             if entry.lookup is None:
                 raise QueryError(f"cannot join {main.name} to {name}: both are large tables")
             lookups[name] = entry.lookup
-    return Job(id, user, time.time(), request, main.table, main.synopsis, lookups)
+    return Job(id, user, time.time(), request, main.table, main.synopsis, lookups, EDITION)

@@ -1,0 +1,119 @@
+"""Which features of a plan or a job each way of skipping work is known to be right for.
+
+A feature is a field that does not have its default, as `Plan.joins`, or one value of a field that
+is a choice of words, as `Aggregate.function=sum`. Fields of nested structs count too. A shortcut
+applies only where it lists every feature in use as safe, so one that is added later turns the
+shortcut off for the queries that use it. A test fails until each shortcut calls it safe or unsafe.
+"""
+
+from collections.abc import Iterator
+from functools import cache
+from typing import Any, Literal, NamedTuple, get_args, get_origin
+
+from msgspec import NODEFAULT, Struct, structs
+
+from foresum.model.job import Job
+from foresum.model.plan import Plan
+
+
+class Shortcut(NamedTuple):
+    subject: type[Struct]
+    safe: frozenset[str]
+    unsafe: frozenset[str] = frozenset()
+    """Known to rule it out. Only `unclassified` reads this."""
+
+    def applies_to(self, value: Struct) -> bool:
+        return self.safe.issuperset(features_of(value))
+
+    def unclassified(self) -> set[str]:
+        """The features that the subject may have, and that are in neither list."""
+        return set(possible_features(self.subject)) - self.safe - self.unsafe
+
+
+def features(prefix: str, names: str) -> frozenset[str]:
+    """`features("Key.", "sql type")` is `Key.sql` and `Key.type`."""
+    return frozenset(prefix + name for name in names.split())
+
+
+def features_of(value: object) -> Iterator[str]:
+    if isinstance(value, Struct):
+        for field in _fields(type(value)):
+            content = getattr(value, field.name)
+            if field.is_choice:
+                yield f"{field.feature}={content}"
+            elif content != field.default:
+                yield field.feature
+                yield from features_of(content)
+    elif isinstance(value, tuple | list | dict):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from features_of(item)
+
+
+def possible_features(kind: Any) -> Iterator[str]:
+    if isinstance(kind, type) and issubclass(kind, Struct):
+        for field in _fields(kind):
+            if field.is_choice:
+                yield from (f"{field.feature}={word}" for word in get_args(field.type))
+            else:
+                yield field.feature
+                yield from possible_features(field.type)
+    else:
+        for part in get_args(kind):
+            yield from possible_features(part)
+
+
+class _Field(NamedTuple):
+    name: str
+    feature: str
+    type: Any
+    default: object
+    is_choice: bool
+
+
+@cache
+def _fields(kind: type[Struct]) -> list[_Field]:
+    return [
+        _Field(
+            field.name,
+            f"{kind.__name__}.{field.name}",
+            field.type,
+            field.default if field.default_factory is NODEFAULT else field.default_factory(),
+            get_origin(field.type) is Literal,
+        )
+        for field in structs.fields(kind)
+    ]
+
+
+ABOVE_THE_CUT = (
+    features("Plan.", "outputs having qualify order limit offset grouping_sets has_windows outer")
+    | features("Output.", "name sql is_measure subtotal")
+    | features("Order.", "sql descending nulls_first")
+)
+"""These act on finished groups, so they cannot change what a chunk adds to them."""
+
+_AGGREGATION = (
+    features("Plan.", "table columns filter keys aggregates time_zone")
+    | features("Key.", "sql type")
+    | features("Aggregate.", "argument argument_type type filter quantile")
+    | features("Aggregate.function=", "count sum avg min max var_pop var_samp")
+    | features("Aggregate.function=", "count_distinct quantile_cont quantile_disc")
+)
+_JOINS = features("Plan.", "joins lookups fanout lookup_ranges")
+
+FUSING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT, unsafe=_JOINS)
+"""One query scans a chunk for many plans. It has one FROM clause, which must suit them all."""
+
+PRUNING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT | _JOINS)
+"""Summaries prove what a chunk's rows can be. Each joined row comes from one row of the table."""
+
+REUSE = Shortcut(
+    Job,
+    safe=features("Job.", "id user submitted request table synopsis lookups edition format")
+    | features("Request.", "sql params time_zone seed reuse stop_when_ready")
+    | features("Request.", "error confidence targets headline simultaneous")
+    | features("Request.order=", "significance random")
+    | features("Tolerance.", "relative absolute"),
+    unsafe=features("Request.", "deadline max_cost"),
+)
+"""A job copies another's snapshots. A safe field must be equal in both, but for those that
+`jobs.reuse.question` blanks. A budget is spent by one job, and cannot be shared."""

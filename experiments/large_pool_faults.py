@@ -56,7 +56,8 @@ trace(Gathering, "hear", outcome)
 trace(Gathering, "_abandon", lambda *_: "gather given up")
 trace(Estimator, "lose", lambda *_: "read lost")
 trace(Estimator, "regain", lambda _: "packs asked for again")
-trace(Pool, "_excuse_hush", lambda p, _: any(m.excused for m in p.machines.values()) and "hush")
+excused = lambda p, _: any(m.excused for m in p.machines.values()) and "correlated silence"
+trace(Pool, "_excuse_correlated_silence", excused)
 """
 
 

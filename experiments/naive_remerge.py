@@ -16,7 +16,7 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Aggregate, Key, Output, Plan
 from foresum.model.snapshot import Run
-from foresum.planner.tally import Tally
+from foresum.planner.accumulator import Accumulator
 
 NEW_KEYS, SHARED_KEYS, PARTITIONS = 25_000, 15_000, 64
 SUM = Aggregate("sum", "t.x", "BIGINT", "HUGEINT")
@@ -40,10 +40,10 @@ def naive(runs: list[Run]) -> int:
 
 def tiered(runs: list[Run]) -> int:
     """The planner's chain, for small state."""
-    tally = Tally(ENGINE, PLAN, None)
+    accumulator = Accumulator(ENGINE, PLAN, None)
     for run in runs:
-        tally.take(run)
-    return len(tally.run().state)
+        accumulator.take(run)
+    return len(accumulator.run().state)
 
 
 def partitioned(runs: list[Run]) -> int:

@@ -2,7 +2,7 @@
 
     python experiments/placement.py DATA FOLDER ours blind static ours ...
 
-`blind` deals as if all machines were alike, but still moves and duplicates late work. `static`
+`blind` assigns as if all machines were alike, but still moves and duplicates late work. `static`
 does neither. Both place the stored samples blindly too, so they need a FOLDER of their own.
 
 `ideal` is the time that the job would take with every machine busy to the end: the pool's price a

@@ -22,7 +22,7 @@ from simulation.world import Violation, World
 
 SEEDS, START, TROUBLE = 40, 1.0, 8.0
 DESIGNS = {
-    "wait for every task": lambda: patched(Scans, patrol=lambda *_: None),
+    "wait for every task": lambda: patched(Scans, check_stragglers=lambda *_: None),
     "duplicate, add what arrives": PLANTS["a duplicate is counted"].planted,
     "ours": nullcontext,
 }

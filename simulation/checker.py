@@ -60,7 +60,7 @@ class Checker:
         for outcome in report.outcomes:
             job = planner.jobs.get(outcome.job)
             if job and isinstance(outcome, Scanned) and (run := outcome.run or outcome.held):
-                if run.chunks.intersect(job.tally.counted):
+                if run.chunks.intersect(job.accumulator.counted):
                     self._world.note("a chunk was reported twice")
             elif job and isinstance(outcome, Gathered):
                 self._world.note(f"a gathered run {_fate(job, outcome)}")
@@ -146,7 +146,7 @@ class Checker:
 def _fate(job: RunningJob, outcome: Gathered) -> str:
     if (task := job._gathering.open.get(outcome.number)) is None:
         return "came too late"
-    if any(run.id not in job.tally.held for run in task.held):
+    if any(run.id not in job.accumulator.held for run in task.held):
         return "outlived a part"
     if task.span < job._dispatcher.partitions:
         return "was of some partitions"
@@ -154,12 +154,12 @@ def _fate(job: RunningJob, outcome: Gathered) -> str:
 
 
 def _inspect_job(job: RunningJob) -> None:
-    tally, scans, key = job.tally, job.scans, job.inputs.key
-    runs = BitMap(tally.inline)
-    for run in tally.held.values():
+    accumulator, scans, key = job.accumulator, job.scans, job.inputs.key
+    runs = BitMap(accumulator.inline)
+    for run in accumulator.held.values():
         require(not runs.intersect(run.chunks), "two runs of {} overlap", key)
         runs |= run.chunks
-    require(runs == tally.counted, "{} counts chunks that are in no run", key)
+    require(runs == accumulator.counted, "{} counts chunks that are in no run", key)
     require(not runs.intersect(scans.waiting), "counted chunks of {} are waiting", key)
     runs |= scans.waiting
     for grant in scans.grants.values():

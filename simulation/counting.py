@@ -50,7 +50,7 @@ class Query:
     pruned: int = 0
     """So many of the first chunks are."""
     rereads: bool = True
-    """Whether each look reads the samples again."""
+    """Whether each round reads the samples again."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -187,7 +187,9 @@ class Guesser:
     def wants(self, scanned: ChunkSet) -> list[Read | Probe]:
         if self._awaited:
             is_untouched = len(self._awaited) == sum(len(_names(task)) for task in self._tasks)
-            require(is_untouched and scanned == self._for, "a look went on without all its samples")
+            require(
+                is_untouched and scanned == self._for, "a round went on without all its samples"
+            )
             return self._tasks
         if scanned != self._for and (self._query.rereads or not self._is_whole):
             self._layers, self._spans, self._is_whole = 0, [], True
@@ -213,7 +215,7 @@ class Guesser:
         self._is_whole = False
 
     def regain(self) -> None:
-        require(not self._awaited, "lost packs were regained during a look")
+        require(not self._awaited, "lost packs were regained during a round")
 
     def estimate(self, run: Run) -> Estimate:
         require(run.chunks == self._for and not self._awaited, "an estimate lacks its samples")

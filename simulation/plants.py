@@ -10,13 +10,13 @@ from contextlib import AbstractContextManager
 from typing import NamedTuple
 
 from foresum.coordinator.jobs import rules
+from foresum.planner.accumulator import Accumulator
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.gathering import Gathering
 from foresum.planner.job import RunningJob
 from foresum.planner.publisher import Publisher
 from foresum.planner.readings import Piece
 from foresum.planner.scans import Scans
-from foresum.planner.tally import Tally
 from foresum.worker.core import Core
 from simulation.patching import patched
 
@@ -38,10 +38,12 @@ class Plant(NamedTuple):
 
 
 PLANTS = {
-    "a duplicate is counted": Plant(Tally, "take", "self.counted.intersect(run.chunks)", "False"),
-    "a lost run stays counted": Plant(Tally, "drop", "self.counted -= chunks", "pass"),
+    "a duplicate is counted": Plant(
+        Accumulator, "take", "self.counted.intersect(run.chunks)", "False"
+    ),
+    "a lost run stays counted": Plant(Accumulator, "drop", "self.counted -= chunks", "pass"),
     "a gathered run counts beside its parts": Plant(
-        Tally, "swap", "self.held.pop(part.id)", "self.held[part.id]"
+        Accumulator, "swap", "self.held.pop(part.id)", "self.held[part.id]"
     ),
     "a reducer fetches a merged run and its parts": Plant(
         Gathering, "sources", "del runs[part.id]", "pass"
@@ -53,7 +55,9 @@ PLANTS = {
     "a missing run is asked for again": Plant(
         RunningJob, "hear", "run.id in outcome.missing", "False"
     ),
-    "a late read and its cover both count": Plant(Piece, "results", "else:", "if self.cover:"),
+    "a late read and its duplicate both count": Plant(
+        Piece, "results", "else:", "if self.duplicates:"
+    ),
     "a new owner publishes fewer chunks": Plant(
         Publisher, "offer", "not self.floor <= manifest.scanned", "False"
     ),

@@ -33,7 +33,7 @@ FEW_HOLDERS = (0, 0, 0, 64, 64, 64)
 GATHER_BYTES = (64 << 20, 64 << 20, 4 << 20, 500)
 """So that a group is merged by one of its members, or by several."""
 DURATIONS = (0.05, 0.05, 0.3, 0.3, 1.0, 1.0, 1.0, 2.5, 2.5, 13.0)
-PATIENCE = 120.0
+SETTLE_SECONDS = 120.0
 """The seconds after the last fault within which every job must end."""
 
 
@@ -67,7 +67,7 @@ def play(seed: int, *, traced: bool = False) -> Outcome:
             for sql in queries:
                 cluster.submit(_request(chance, sql), chance.choice("ab"), chance.uniform(0, 0.3))
             _disturb(cluster)
-            cluster.settle(PATIENCE)
+            cluster.settle(SETTLE_SECONDS)
     except Exception as error:
         problem = f"{type(error).__name__}: {error}"
     return Outcome(seed, problem, world.steps, world.seen, world.trace or [])
@@ -137,4 +137,4 @@ def _is_holding(cluster: Cluster) -> bool:
     """Whether some job has held runs, and none is gathering or reducing."""
     jobs = [j for name in cluster.planners for j in cluster.world.nodes[name].planner.jobs.values()]
     is_folding = any(j._gathering.open or j._reduction.open for j in jobs)
-    return any(j.tally.held for j in jobs) and not is_folding
+    return any(j.accumulator.held for j in jobs) and not is_folding

@@ -25,7 +25,7 @@ def alike(name, address, machine):
 
 
 node.Hello = alike
-Machine.observe = lambda self, form: None
+Machine.observe = lambda self, speed_ratio: None
 Budget.sweepers = lambda self, now: self._scans.machines(now)
 if os.environ.get("FORESUM_BLIND") == "static":
-    Scans.patrol = lambda self, helpers, now: None
+    Scans.check_stragglers = lambda self, helpers, now: None

@@ -25,7 +25,7 @@ async def dial_slowly(self, address):
 def pull_from_each(self, machines, _, now):
     """A gather of one holder's own runs, all of which it may send."""
     own = {}
-    for run in self._tally.held.values():
+    for run in self._accumulator.held.values():
         own.setdefault(run.worker, []).append(run)
     self.unpulled = list(own.items())
     for _ in range(PULLS):
@@ -37,7 +37,7 @@ def pull_next(self, now):
         name, runs = self.unpulled.pop()
         machine = self._dispatcher.pool.machines[name]
         task = gathering.Gather(runs, 0, self.span, 10**9)
-        self.open[self._dispatcher.assign(machine, "sweep", task, now)] = task
+        self.open[self._dispatcher.send(machine, "sweep", task, now)] = task
 
 
 def hear_and_pull(self, outcome, now):
@@ -51,7 +51,7 @@ if way := os.environ.get("FORESUM_WAY"):
     from foresum.planner import gathering
 
     if way == "pull":
-        hear, gathering.PATIENCE = gathering.Gathering.hear, 1e9
+        hear, gathering.FOLD_SLACK = gathering.Gathering.hear, 1e9
         gathering.Gathering._begin, gathering.Gathering.hear = pull_from_each, hear_and_pull
     else:
         gathering.FEW_HOLDERS = 10**9

@@ -12,9 +12,9 @@ def double_count():
     """Every seventh run is folded twice."""
     from foresum.model.codec import ChunkSet
     from foresum.model.snapshot import Run
-    from foresum.planner.tally import Tally
+    from foresum.planner.accumulator import Accumulator
 
-    take = Tally.take
+    take = Accumulator.take
 
     def take_twice(self, run):
         is_taken = take(self, run)
@@ -22,7 +22,7 @@ def double_count():
             take(self, Run(ChunkSet(), run.state))
         return is_taken
 
-    Tally.take = take_twice
+    Accumulator.take = take_twice
 
 
 def stale_read():

@@ -58,7 +58,7 @@ class Rig:
         orders = [order for to, order in self.sent if to == name and isinstance(order, Assign)]
         return [order for order in orders if isinstance(order.task, Scan)]
 
-    def hands(self, name: str) -> list[list[int]]:
+    def assignments(self, name: str) -> list[list[int]]:
         return [[chunk.id for chunk in order.task.chunks] for order in self.scans(name)]
 
     def recalls(self, name: str) -> list[int]:

@@ -28,15 +28,15 @@ def play(monkeypatch):
     """Gives the job's gathers, the most holders that a reduce calls on, and its seconds."""
 
     def play(query: Query, meddle=lambda nodes, gatherer, others: None, workers=100):
-        def assign_and_note(self, machine, lane, task, *rest):
+        def send_and_note(self, machine, lane, task, *rest):
             if isinstance(task, Gather) and not any(isinstance(t, Gather) for t in tasks):
                 others = sorted({run.worker for run in task.held} - {machine.name})
                 cluster.world.after(0.0, None, meddle, cluster.world.nodes, machine.name, others)
             tasks.append(task)
-            return assign(self, machine, lane, task, *rest)
+            return send(self, machine, lane, task, *rest)
 
-        tasks, assign = [], Dispatcher.assign
-        monkeypatch.setattr(Dispatcher, "assign", assign_and_note)
+        tasks, send = [], Dispatcher.send
+        monkeypatch.setattr(Dispatcher, "send", send_and_note)
         load = Counting(table_of([64_000_000] * 4 * workers), None, {"q": query})
         with load.installed():
             machines = [Machine(f"w{n:03}", CLASSES["standard"]) for n in range(workers)]

@@ -122,7 +122,7 @@ def test_a_job_that_cannot_pay_for_probes_scans_instead_and_has_a_snapshot():
     assert len(last(history).scanned) > 5 and last(history).cost <= 1.1 * 3e-4
 
 
-def test_a_planner_rests_between_deals_that_find_no_worker(monkeypatch):
+def test_a_planner_rests_between_placements_that_find_no_worker(monkeypatch):
     def slow_spread(*details):
         spent.append(0.1)
         return spread(*details)
@@ -137,7 +137,7 @@ def test_a_planner_rests_between_deals_that_find_no_worker(monkeypatch):
         for name in list(planner.pool.machines):
             planner.leave(name)
         job._keep_scanning(job._shared.clock())
-        rests.append(job._next_deal - job._shared.clock())
+        rests.append(job._next_placement - job._shared.clock())
         monkeypatch.undo()
         job._shared = planner._shared
         cluster.world.nodes["c0.p0"].kill()

@@ -1,8 +1,8 @@
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tasks import Report
-from foresum.planner.placement import deal
+from foresum.planner.placement import assign
 from foresum.planner.pool import SILENCE, Pool
-from foresum.planner.sweep import Homes
+from foresum.planner.sweep import Affinity
 from simulation.cluster import table_of
 
 
@@ -13,40 +13,40 @@ def pool_of(*kinds: str) -> Pool:
     return pool
 
 
-def counts(hands) -> dict[str, int]:
-    return {name: len(hand) for name, hand in hands.items()}
+def counts(assignments) -> dict[str, int]:
+    return {name: len(assignment) for name, assignment in assignments.items()}
 
 
 def test_shares_follow_speed_and_the_best_go_to_the_fastest():
-    dealt = deal(
+    placement = assign(
         range(38), lambda _: 1.0, pool_of("slow", "standard", "fast").machines, lambda _: 0
     )
-    assert counts(dealt.hands) == {"fast": 20, "standard": 12, "slow": 6}
-    assert dealt.hands["fast"][0] == 0
+    assert counts(placement.assignments) == {"fast": 20, "standard": 12, "slow": 6}
+    assert placement.assignments["fast"][0] == 0
 
 
 def test_a_queue_counts_against_a_fast_machine():
     waits = {"fast": 10.0, "slow": 0.0}
-    dealt = deal(range(3), lambda _: 1.0, pool_of(*waits).machines, lambda m: waits[m.name])
-    assert dealt.hands == {"slow": [0, 1, 2]}
+    placement = assign(range(3), lambda _: 1.0, pool_of(*waits).machines, lambda m: waits[m.name])
+    assert placement.assignments == {"slow": [0, 1, 2]}
 
 
 def test_only_holders_take_a_chunk_and_one_with_none_up_is_stranded():
     holders = {0: ["slow", "gone"], 1: ["gone"], 2: ["slow", "fast"]}
     machines = pool_of("fast", "slow").machines
-    dealt = deal(holders, lambda _: 1.0, machines, lambda _: 0, holders.get)
-    assert (dealt.hands, dealt.stranded) == ({"slow": [0], "fast": [2]}, [1])
+    placement = assign(holders, lambda _: 1.0, machines, lambda _: 0, holders.get)
+    assert (placement.assignments, placement.stranded) == ({"slow": [0], "fast": [2]}, [1])
 
 
 def test_what_cannot_start_within_the_horizon_is_kept_back():
-    dealt = deal(range(9), lambda _: 1.0, pool_of("fast").machines, lambda _: 0, horizon=2.5)
-    assert (dealt.hands, dealt.stranded) == ({"fast": [0, 1, 2]}, [])
+    placement = assign(range(9), lambda _: 1.0, pool_of("fast").machines, lambda _: 0, horizon=2.5)
+    assert (placement.assignments, placement.stranded) == ({"fast": [0, 1, 2]}, [])
 
 
-def test_planners_agree_on_homes_whatever_they_have_measured():
+def test_planners_agree_on_affinity_whatever_they_have_measured():
     table, one, other = table_of([10**7] * 50), pool_of("fast", "slow"), pool_of("slow", "fast")
-    other.machines["fast"].form = 0.1
-    assert Homes().of("t", table, one.machines) == Homes().of("t", table, other.machines)
+    other.machines["fast"].speed_ratio = 0.1
+    assert Affinity().of("t", table, one.machines) == Affinity().of("t", table, other.machines)
 
 
 def test_a_silent_or_draining_machine_is_not_usable_until_it_is_back():

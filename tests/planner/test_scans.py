@@ -8,14 +8,14 @@ from tests.planner.rig import KEY, Rig
 
 def test_an_idle_worker_gets_the_unstarted_half_of_a_late_ones_grant():
     rig = Rig(16, a="fast", b="fast").start()
-    [mine], [theirs] = rig.hands("a"), rig.hands("b")
+    [mine], [theirs] = rig.assignments("a"), rig.assignments("b")
     rig.backlogs["b"] = 5.0
     rig.scanned("a", mine)
     rig.wait(0.2)
-    assert (rig.recalls("b"), rig.hands("a")) == ([4], [mine])
+    assert (rig.recalls("b"), rig.assignments("a")) == ([4], [mine])
     rig.released("b", theirs[4:])
     rig.wait()
-    assert rig.hands("a") == [mine, theirs[4:]]
+    assert rig.assignments("a") == [mine, theirs[4:]]
 
 
 def test_nothing_is_recalled_while_all_are_busy():
@@ -27,10 +27,10 @@ def test_nothing_is_recalled_while_all_are_busy():
 
 def test_a_silent_workers_chunks_are_duplicated_singly_and_each_counts_once():
     rig = Rig(4, a="fast", b="fast").start()
-    [mine], [theirs] = rig.hands("a"), rig.hands("b")
+    [mine], [theirs] = rig.assignments("a"), rig.assignments("b")
     rig.scanned("a", mine)
     rig.wait(1.0, silent=["b"])
-    assert (rig.hands("a")[1:], rig.scans("a")[1].task.report_every) == ([theirs], 0)
+    assert (rig.assignments("a")[1:], rig.scans("a")[1].task.report_every) == ([theirs], 0)
     rig.scanned("a", theirs[:1])
     rig.scanned("b", theirs)  # the original overlaps the duplicate, so all of it is refused
     rig.wait()
@@ -43,18 +43,18 @@ def test_a_silent_workers_chunks_are_duplicated_singly_and_each_counts_once():
 def test_a_begun_chunk_that_is_late_is_duplicated_on_an_idle_worker():
     rig = Rig(2, a="fast", b="fast").start()
     rig.backlogs["b"] = 5.0
-    rig.scanned("a", *rig.hands("a"))
+    rig.scanned("a", *rig.assignments("a"))
     rig.wait(0.2)
     rig.released("b", [])
     rig.wait(0.5)
-    assert rig.hands("a")[1:] == rig.hands("b")
+    assert rig.assignments("a")[1:] == rig.assignments("b")
 
 
-def test_a_worker_that_leaves_has_its_chunks_dealt_again():
+def test_a_worker_that_leaves_has_its_chunks_assigned_again():
     rig = Rig(6, a="fast", b="fast").start()
     rig.planner.leave("b")
     rig.wait()
-    assert rig.hands("a")[1:] == rig.hands("b")
+    assert rig.assignments("a")[1:] == rig.assignments("b")
 
 
 def test_a_job_waits_for_a_holder_and_says_which():
@@ -63,13 +63,17 @@ def test_a_job_waits_for_a_holder_and_says_which():
     rig.planner.join(Hello("away", "", CLASSES["slow"]))
     rig.backlogs["away"] = 0.1
     rig.wait(0.1)
-    assert (rig.hands("away"), rig.hands("a"), rig.told[-1].message) == ([[0, 1]], [], "")
+    assert (rig.assignments("away"), rig.assignments("a"), rig.told[-1].message) == (
+        [[0, 1]],
+        [],
+        "",
+    )
 
 
 def test_an_unreadable_chunk_is_tried_on_its_other_copy_and_then_fails_the_job():
     rig = Rig(1, holders=("a", "b"), a="fast", b="slow", c="fast").start()
     rig.cannot_read("a", 0)
-    assert rig.hands("b") == [[0]]
+    assert rig.assignments("b") == [[0]]
     rig.cannot_read("b", 0)
     assert rig.told[-1] == Conclude("j", 1, "failed", "0.parquet is corrupt")
 
@@ -78,7 +82,7 @@ def test_a_shared_file_is_tried_on_three_workers_at_most():
     rig = Rig(1, a="fast", b="standard", c="slow", d="cheap").start()
     for name in "abc":
         rig.cannot_read(name, 0)
-    assert (rig.told[-1].state, rig.hands("d")) == ("failed", [])
+    assert (rig.told[-1].state, rig.assignments("d")) == ("failed", [])
 
 
 @pytest.mark.parametrize(("kind", "state"), [("internal", "failed"), ("transient", "running")])

@@ -6,7 +6,7 @@ from tests.planner.rig import Rig
 NAMES = [f"w{number}" for number in range(40)]
 
 
-def hushed(quiet, seconds):
+def silenced(quiet, seconds):
     rig = Rig(400, **dict.fromkeys(NAMES, "fast")).start()
     rig.backlogs = dict.fromkeys(NAMES, 60.0)
     rig.wait(0.1)
@@ -16,26 +16,26 @@ def hushed(quiet, seconds):
 
 
 def regranted(rig):
-    return sum(len(hand) for name in NAMES for hand in rig.hands(name))
+    return sum(len(assignment) for name in NAMES for assignment in rig.assignments(name))
 
 
 def test_the_work_of_a_few_quiet_workers_is_duplicated():
-    assert regranted(hushed(NAMES[:3], 1.0)) == 30
+    assert regranted(silenced(NAMES[:3], 1.0)) == 30
 
 
 def test_when_many_fall_quiet_together_nothing_is_duplicated():
-    rig = hushed(NAMES[:30], 5.0)
+    rig = silenced(NAMES[:30], 5.0)
     assert regranted(rig) == 0
     assert len(rig.planner.pool.usable(rig.now)) == 40
     assert rig.planner.pool.lost(rig.now) == []
 
 
-def test_those_that_stay_quiet_after_the_hush_are_blamed():
-    rig = hushed(NAMES[:30], 5.0)
+def test_those_that_stay_quiet_after_the_correlated_silence_are_blamed():
+    rig = silenced(NAMES[:30], 5.0)
     rig.wait(1.0, NAMES[:2])
     assert regranted(rig) == 20
 
 
-def test_a_hush_puts_off_no_closing_of_links():
-    rig = hushed(NAMES[:30], GIVE_UP + 1.0)
+def test_a_correlated_silence_puts_off_no_closing_of_links():
+    rig = silenced(NAMES[:30], GIVE_UP + 1.0)
     assert rig.planner.pool.lost(rig.now) == NAMES[:30]

@@ -63,7 +63,7 @@ class Budget:
             self._review(machines, now)
         return {n: m for n, m in machines.items() if m.hello.machine in self._classes} or machines
 
-    def sprinters(self, now: float) -> dict[str, Machine]:
+    def priority_scanners(self, now: float) -> dict[str, Machine]:
         """A deadline is no reason to be ready later, but a lack of money is."""
         return self._scans.machines(now) if self._most == inf else self.sweepers(now)
 

@@ -27,7 +27,7 @@ class Dispatcher:
         self.open: dict[int, Machine] = {}
         """The machine of each task that is still awaited."""
 
-    def assign(
+    def send(
         self, machine: Machine, lane: Lane, task: Task, now: float, peers: Iterable[str] = ()
     ) -> int:
         number, known = next(self._numbers), self.pool.machines

@@ -19,13 +19,13 @@ from msgspec.structs import replace
 from foresum import fold
 from foresum.model.plan import Plan
 from foresum.model.tasks import Failed, Gather, Gathered, Held
+from foresum.planner.accumulator import Accumulator
 from foresum.planner.dispatch import Dispatcher
-from foresum.planner.placement import deal
+from foresum.planner.placement import assign
 from foresum.planner.pool import Machine
-from foresum.planner.tally import Tally
 
 ROW_SECONDS = 100e-9
-PATIENCE = 1.0
+FOLD_SLACK = 1.0
 FEW_HOLDERS = 64
 """A reducer calls on so many in less time than another stage would take."""
 GATHER_BYTES = 64 << 20
@@ -48,8 +48,8 @@ def holders_of(held: Iterable[Held]) -> set[str]:
 
 
 class Gathering:
-    def __init__(self, dispatcher: Dispatcher, tally: Tally, plan: Plan) -> None:
-        self._dispatcher, self._tally, self._plan = dispatcher, tally, plan
+    def __init__(self, dispatcher: Dispatcher, accumulator: Accumulator, plan: Plan) -> None:
+        self._dispatcher, self._accumulator, self._plan = dispatcher, accumulator, plan
         self._began: float | None = None
         self._durations: list[float] = []
         self._merged: list[tuple[Gather, Held]] = []
@@ -63,7 +63,7 @@ class Gathering:
             self._began = now
             self._begin(machines, sent_rows, now)
         # Each one that is given up costs the reducers about as long as one takes.
-        usual = median(self._durations) + PATIENCE if self.open and self._durations else inf
+        usual = median(self._durations) + FOLD_SLACK if self.open and self._durations else inf
         if now - self._began > (1 + len(self.open)) * usual:
             for number in list(self.open):
                 self._abandon(number)
@@ -76,7 +76,7 @@ class Gathering:
         assert self._began is not None
         self._durations.append(now - self._began)
         if outcome.run is not None:
-            self._tally.swap(task.held, outcome.run)
+            self._accumulator.swap(task.held, outcome.run)
         elif outcome.held is not None:
             rows = outcome.held.rows * self._dispatcher.partitions // task.span  # as if whole
             self._merged.append((task, replace(outcome.held, rows=rows)))
@@ -90,7 +90,7 @@ class Gathering:
 
     def sources(self, partition: int) -> list[Held]:
         """The runs to fetch this partition from, and any other in the same `span`."""
-        runs = dict(self._tally.held)
+        runs = dict(self._accumulator.held)
         for task, merged in self._merged:
             has_partition = task.partition <= partition < task.partition + task.span
             if has_partition and all(part.id in runs for part in task.held):
@@ -105,17 +105,17 @@ class Gathering:
         def cost(task: Gather) -> float:
             return ROW_SECONDS * sum(run.rows for run in task.held) * task.span / count
 
-        dealt = deal(
+        placement = assign(
             tasks, cost, machines, lambda m: m.wait("sweep", now), lambda t: holders_of(t.held)
         )
-        for name, hand in dealt.hands.items():
-            for task in hand:
+        for name, assignment in placement.assignments.items():
+            for task in assignment:
                 machine, peers = machines[name], holders_of(task.held)
                 machine.book("sweep", cost(task) / machine.speed, now)
-                self.open[self._dispatcher.assign(machine, "sweep", task, now, peers)] = task
+                self.open[self._dispatcher.send(machine, "sweep", task, now, peers)] = task
 
     def _tasks(self, sent_rows: int) -> list[Gather]:
-        count, held = self._dispatcher.partitions, self._tally.held.values()
+        count, held = self._dispatcher.partitions, self._accumulator.held.values()
         if len(holders_of(held)) <= FEW_HOLDERS:
             return []
         groups = groups_of(held)

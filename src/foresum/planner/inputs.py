@@ -39,7 +39,7 @@ class Shared:
 
     engine: Engine
     pool: Pool
-    homes: sweep.Homes
+    affinity: sweep.Affinity
     outlet: Outlet
     clock: Callable[[], float]
     crowd: Callable[[], int]

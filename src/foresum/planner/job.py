@@ -1,7 +1,7 @@
 """One job, under one epoch, from its first sample read to its exact answer.
 
 A job first reads samples, going deeper while that pays. If that does not make it ready, its
-top-ranked chunks are scanned in the early lane, and it looks again and re-ranks as they arrive.
+top-ranked chunks are scanned in the early lane, and it estimates again and re-ranks as they arrive.
 Once it is ready, or if the sweep would make it so as soon, the rest goes to the sweep.
 """
 
@@ -30,18 +30,18 @@ from foresum.model.tasks import (
     Scanned,
 )
 from foresum.planner import sweep
+from foresum.planner.accumulator import Accumulator
 from foresum.planner.budget import Budget
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.gathering import Gathering
 from foresum.planner.inputs import Inputs, Shared
-from foresum.planner.looks import Looks
 from foresum.planner.pool import Machine
+from foresum.planner.priority import PriorityScan
 from foresum.planner.publisher import Publisher
 from foresum.planner.readings import Readings
 from foresum.planner.reduction import Reduction, partitions_for
-from foresum.planner.scans import REST, Scans, Terms
-from foresum.planner.sprint import Sprint
-from foresum.planner.tally import Tally
+from foresum.planner.rounds import EstimationRounds
+from foresum.planner.scans import REST, Reporting, Scans
 
 PLANNER_ROWS = 1_000_000
 """The most groups that a planner finishes by itself."""
@@ -51,19 +51,19 @@ They share the coordinator's network with its heartbeats."""
 UNREADY_SENT_ROWS = 50_000
 """Only state that is sent counts towards being ready."""
 RESUME_BYTES = 1 << 20
-DEAL_REST, LONGEST_DEAL_REST = 4, 0.15
-"""A deal weighs every machine. So a job waits between deals, for a few times as long as the last
-took, times the jobs that share the planner."""
+PLACEMENT_REST, LONGEST_PLACEMENT_REST = 4, 0.15
+"""A placement weighs every machine. So a job waits between placements, for a few times as long as
+the last took, times the jobs that share the planner."""
 STRANDED_REST = 10.0
-"""The longest such wait while chunks have no worker. Dealing those again and again would leave the
-planner no time to accept the workers that hold them."""
-PATROL_REST = 50
-"""The least time between patrols, as a multiple of what the last one took."""
+"""The longest such wait while chunks have no worker. Assigning those again and again would leave
+the planner no time to accept the workers that hold them."""
+STRAGGLER_CHECK_REST = 50
+"""The least time between straggler checks, as a multiple of what the last one took."""
 CROWD = 24
 """With more jobs on its planner, a job publishes no estimate that a deeper read will soon replace.
 Each snapshot costs the coordinators as much as a submit."""
 HEAD_START = 0.15
-BUG_PATIENCE = 2 * REST
+BUG_SECONDS = 2 * REST
 
 Phase = Literal["sampling", "ranked", "queued", "sweeping", "over"]
 
@@ -80,17 +80,17 @@ class RunningJob:
         partitions = partitions_for(len(shared.pool.machines))
         brief = Brief(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
         self._dispatcher = Dispatcher(inputs.key, brief, shared.pool, shared.outlet)
-        self.tally = Tally(shared.engine, plan, last.resume if last else None)
-        self.scans = Scans(self._dispatcher, self.tally, table, self.estimator.pruned)
+        self.accumulator = Accumulator(shared.engine, plan, last.resume if last else None)
+        self.scans = Scans(self._dispatcher, self.accumulator, table, self.estimator.pruned)
         self.publisher = Publisher(shared.outlet, inputs.epoch, last)
         self._readings = Readings(self._dispatcher, self.estimator)
-        self._gathering = Gathering(self._dispatcher, self.tally, plan)
+        self._gathering = Gathering(self._dispatcher, self.accumulator, plan)
         self._reduction = Reduction(self._dispatcher, self._gathering)
         self._wanted = table.everything - self.estimator.pruned
         self._budget = Budget(job.request, self.born, last.cost if last else 0.0, self.scans)
-        self._sprint = Sprint(self.scans, self._budget, job.user, len(table.chunks))
-        self._looks = Looks(self.tally, self.born)
-        self._next_patrol = self._next_deal = 0.0
+        self._priority_scan = PriorityScan(self.scans, self._budget, job.user, len(table.chunks))
+        self._rounds = EstimationRounds(self.accumulator, self.born)
+        self._next_check = self._next_placement = 0.0
         self._note = ""
         self._first_bug = inf
         self._splits: dict[ChunkSet, list[Run]] = {}
@@ -123,7 +123,7 @@ class RunningJob:
             return
         if isinstance(outcome, Failed):
             self._gathering.forget(outcome.missing)
-            self.scans.requeue(self.tally.drop(lambda run: run.id in outcome.missing))
+            self.scans.requeue(self.accumulator.drop(lambda run: run.id in outcome.missing))
 
     def lose(self, machine: Machine) -> None:
         self.wake = 0.0
@@ -131,22 +131,22 @@ class RunningJob:
         self._gathering.lose(machine)
         self._reduction.lose(machine)
         self.scans.lose(machine)
-        self.scans.requeue(self.tally.drop(lambda run: run.worker == machine.name))
+        self.scans.requeue(self.accumulator.drop(lambda run: run.worker == machine.name))
 
     def step(self) -> None:
         now = self.stepped = self._shared.clock()
-        if self._reduction.is_done() or len(self.tally.counted) == len(self._wanted):
+        if self._reduction.is_done() or len(self.accumulator.counted) == len(self._wanted):
             self._finish(now)
         else:
-            self._look(now)
+            self._run_round(now)
         if self.phase == "over":
             return
         if self._request.stop_when_ready and self.publisher.is_ready:
             self.end("stopped", "it was asked to stop when ready")
         elif excuse := self._overrun(now):
-            run = self.tally.run()
-            if self._looks.frozen is None and not self.estimator.wants(run.chunks):
-                self._estimate(run)  # a last look, as it needs no reading
+            run = self.accumulator.run()
+            if self._rounds.frozen is None and not self.estimator.wants(run.chunks):
+                self._estimate(run)  # a last round, as it needs no reading
             self.end("stopped", excuse)
         else:
             self._keep_scanning(self._shared.clock())
@@ -157,7 +157,7 @@ class RunningJob:
         is_on_its_way = (is_first and bool(self._readings.open)) or (
             self.publisher.is_ready and not self.publisher.is_idle()
         )
-        is_recent = self._shared.clock() - self._looks.began < HEAD_START
+        is_recent = self._shared.clock() - self._rounds.began < HEAD_START
         return self.phase == "queued" and not (is_on_its_way and is_recent)
 
     def begin_sweep(self) -> None:
@@ -165,8 +165,10 @@ class RunningJob:
         self.scans.recall("early")
         everyone, chosen = self._shared.pool.machines, self._budget.sweepers(now)
         if chosen and not self._budget.is_set and sweep.is_busy(chosen, now):
-            homes = self._shared.homes.of(self.inputs.job.table, self.inputs.table, everyone)
-            sweep.send_home(self.scans, self._order(), homes, self._terms(chosen, now), now)
+            affinity = self._shared.affinity.of(self.inputs.job.table, self.inputs.table, everyone)
+            sweep.grant_by_affinity(
+                self.scans, self._order(), affinity, self._reporting(chosen, now), now
+            )
         self._keep_scanning(now)
 
     def end(self, state: Literal["stopped", "failed"], message: str) -> None:
@@ -181,15 +183,15 @@ class RunningJob:
         """A sample can be done without, but a scan or a fold that keeps meeting a bug cannot."""
         if outcome.number not in self._readings.open:
             self._first_bug = min(self._first_bug, now)
-            if now > self._first_bug + BUG_PATIENCE:
+            if now > self._first_bug + BUG_SECONDS:
                 raise Error(f"internal error on a worker: {outcome.message}")
 
-    def _look(self, now: float) -> None:
-        """Carry the present look forward, or begin one if it is time."""
-        if (run := self._looks.frozen) is None:
-            if not self._is_look_due(now):
+    def _run_round(self, now: float) -> None:
+        """Carry the present round forward, or begin one if it is time."""
+        if (run := self._rounds.frozen) is None:
+            if not self._is_round_due(now):
                 return
-            run = self._looks.begin(now)
+            run = self._rounds.begin(now)
             self._readings.regain(now)
         while not self._readings.open:
             if tasks := self.estimator.wants(run.chunks):
@@ -201,25 +203,25 @@ class RunningJob:
                         continue
                     self._readings.start(task, now)
                     if isinstance(task, Read) and task.predict is None:
-                        self._looks.must_reread = not task.by_chunk
+                        self._rounds.must_reread = not task.by_chunk
                 is_cold = not any(isinstance(task, Read) for task in tasks)
                 if self.phase == "sampling" and (is_cold or self.estimator.is_hopeless):
                     self.phase = "queued"
                 continue
             estimate = self._estimate(run)
             if not estimate.deepen or estimate.answer.ready:
-                self._looks.end(run)
+                self._rounds.end(run)
                 self._steer(run)
                 return
 
-    def _is_look_due(self, now: float) -> bool:
+    def _is_round_due(self, now: float) -> bool:
         is_eager = not (self.publisher.is_ready or self.estimator.is_hopeless)
         is_wanted = is_eager or now - self.born >= self.publisher.due
-        sprint = self._sprint if self.phase == "ranked" else None
-        return self._looks.is_due(now, sprint, is_wanted=is_wanted)
+        priority_scan = self._priority_scan if self.phase == "ranked" else None
+        return self._rounds.is_due(now, priority_scan, is_wanted=is_wanted)
 
     def _steer(self, run: Run) -> None:
-        """After a look: choose the lane, and leave time for other work before the next look."""
+        """After a round: choose the lane, and leave time for other work before the next round."""
         if self.phase in ("sampling", "ranked"):
             if self.publisher.is_ready or self.estimator.is_hopeless:
                 self.phase = "queued"
@@ -227,38 +229,44 @@ class RunningJob:
                 machines = self._shared.pool.usable(self._shared.clock())
                 self.ranking = self.estimator.rank(run, self.inputs.table.beyond(machines))
                 self.first_ranking = self.first_ranking or self.ranking
-                stays = self._sprint.follow(self.ranking, len(run.chunks), self._shared.clock())
+                stays = self._priority_scan.follow(
+                    self.ranking, len(run.chunks), self._shared.clock()
+                )
                 self.phase = "ranked" if stays else "queued"
-        self._looks.rest(self._shared.clock(), is_sprinting=self.phase == "ranked")
+        self._rounds.rest(self._shared.clock(), is_priority_scan=self.phase == "ranked")
 
     def _keep_scanning(self, now: float) -> None:
-        is_patrol_due = now >= self._next_patrol
-        is_unplaced = self.scans.waiting and (is_patrol_due or not self._note)
-        wants_deal = self.phase == "ranked" or (self.phase == "sweeping" and is_unplaced)
-        is_deal_put_off = wants_deal and now < self._next_deal
-        if wants_deal and not is_deal_put_off:
+        is_check_due = now >= self._next_check
+        is_unplaced = self.scans.waiting and (is_check_due or not self._note)
+        wants_placement = self.phase == "ranked" or (self.phase == "sweeping" and is_unplaced)
+        is_put_off = wants_placement and now < self._next_placement
+        if wants_placement and not is_put_off:
             (self._push_ranked if self.phase == "ranked" else self._spread)(now)
-            dealt = self._shared.clock()
-            rest = DEAL_REST * (dealt - now) * self._shared.crowd()
+            placed = self._shared.clock()
+            rest = PLACEMENT_REST * (placed - now) * self._shared.crowd()
             is_stranded = self.phase == "sweeping" and self.scans.waiting
-            self._next_deal = dealt + min(rest, STRANDED_REST if is_stranded else LONGEST_DEAL_REST)
-        if is_patrol_due:
+            self._next_placement = placed + min(
+                rest, STRANDED_REST if is_stranded else LONGEST_PLACEMENT_REST
+            )
+        if is_check_due:
             began = self._shared.clock()
-            self._readings.patrol(now)
-            self.scans.patrol(self._budget.sweepers(now) if self.phase == "sweeping" else {}, now)
+            self._readings.check_stragglers(now)
+            self.scans.check_stragglers(
+                self._budget.sweepers(now) if self.phase == "sweeping" else {}, now
+            )
             gap = min(max(0.005, 0.03 * (now - self.born)), 0.25)
-            self._next_patrol = now + max(
-                gap, min(PATROL_REST * (self._shared.clock() - began), 1.0)
+            self._next_check = now + max(
+                gap, min(STRAGGLER_CHECK_REST * (self._shared.clock() - began), 1.0)
             )
             if not self.scans.waiting:
                 self._say_why(self.scans.waiting)
-        self.wake = self._next_patrol
-        if is_deal_put_off:
-            self.wake = min(self.wake, self._next_deal)
-        if self._looks.next > now and not self._looks.is_current:
-            self.wake = min(self.wake, self._looks.next)
+        self.wake = self._next_check
+        if is_put_off:
+            self.wake = min(self.wake, self._next_placement)
+        if self._rounds.next > now and not self._rounds.is_current:
+            self.wake = min(self.wake, self._rounds.next)
         if (
-            self._looks.frozen is not None
+            self._rounds.frozen is not None
             and not self._readings.open
             and self._shared.pool.usable(now)
         ):
@@ -267,10 +275,10 @@ class RunningJob:
     def _spread(self, now: float) -> None:
         chosen = self._budget.sweepers(now)
         order = self._budget.afford(self._order(), chosen)
-        self._say_why(sweep.spread(self.scans, order, chosen, self._terms(chosen, now), now))
+        self._say_why(sweep.spread(self.scans, order, chosen, self._reporting(chosen, now), now))
 
     def _push_ranked(self, now: float) -> None:
-        if not self._sprint.push(now, is_looked_at=self._looks.is_current):
+        if not self._priority_scan.push(now, is_estimated=self._rounds.is_current):
             self.phase = "queued"
 
     def _order(self) -> list[int]:
@@ -280,7 +288,7 @@ class RunningJob:
         ranked = [chunk for chunk in self.ranking.order.tolist() if chunk in waiting]
         return ranked + list(waiting - ChunkSet(ranked))
 
-    def _terms(self, machines: dict[str, Machine], now: float) -> Terms:
+    def _reporting(self, machines: dict[str, Machine], now: float) -> Reporting:
         """Report often while readiness hangs on it, but the more seldom the more workers do."""
         speed = sum(machine.speed for machine in machines.values()) or 1.0
         seconds = self.scans.work(self.scans.waiting) / speed
@@ -293,15 +301,19 @@ class RunningJob:
         else:
             gap = max(0.05, seconds * min(max(1 / 10, len(machines) / 5000), 1 / 3))
             rows = max(rows, UNREADY_SENT_ROWS)
-        return Terms("sweep", min(gap, self._budget.report_every), rows)
+        return Reporting("sweep", min(gap, self._budget.report_every), rows)
 
     def _finish(self, now: float) -> None:
         self._gathering.advance(self.scans.machines(now), SENT_ROWS, now)
         if self._gathering.open:
             self.phase = "sweeping"
             return
-        engine, run = self._shared.engine, self.tally.run()
-        if not self.tally.held and len(run.state) <= PLANNER_ROWS and not self._reduction.done:
+        engine, run = self._shared.engine, self.accumulator.run()
+        if (
+            not self.accumulator.held
+            and len(run.state) <= PLANNER_ROWS
+            and not self._reduction.done
+        ):
             answer = fold.finish(engine, self.plan, run, self._request, self.inputs.lookups)
         elif self._reduction.is_done():
             parts = [part for _, part in sorted(self._reduction.done.items())]
@@ -356,10 +368,11 @@ class RunningJob:
         )
 
     def _overrun(self, now: float) -> str:
-        is_published = self._looks.frozen is None and self._looks.is_current
+        is_published = self._rounds.frozen is None and self._rounds.is_current
         why = self._budget.excuse(now, is_ready=self.publisher.is_ready, is_published=is_published)
         return (
-            why and f"{why}: {len(self.tally.counted)} of {len(self._wanted)} chunks were scanned"
+            why
+            and f"{why}: {len(self.accumulator.counted)} of {len(self._wanted)} chunks were scanned"
         )
 
     def _say_why(self, stranded: AbstractBitMap) -> None:

@@ -13,8 +13,8 @@ T = TypeVar("T")
 
 
 @dataclass
-class Deal(Generic[T]):
-    hands: dict[str, list[T]] = field(default_factory=lambda: defaultdict(list))
+class Placement(Generic[T]):
+    assignments: dict[str, list[T]] = field(default_factory=lambda: defaultdict(list))
     """By machine, in the order given."""
     finish: dict[str, float] = field(default_factory=dict)
     """By machine, in seconds from now."""
@@ -22,7 +22,7 @@ class Deal(Generic[T]):
     """What none of the machines may take."""
 
 
-def deal(
+def assign(
     items: Iterable[T],
     cost: Callable[[T], float],
     machines: dict[str, Machine],
@@ -31,14 +31,14 @@ def deal(
     *,
     horizon: float = inf,
     speed: Callable[[Machine], float] = lambda machine: machine.speed,
-) -> Deal[T]:
+) -> Placement[T]:
     """Give each item in turn to the machine that would finish it soonest.
 
     So the first items go to fast machines, and predicted finish times come out level. `cost` is
     in seconds at full speed. Without `takers` any machine may take any item. An item is left out
     if it could not start within `horizon`.
     """
-    result: Deal[T] = Deal()
+    result: Placement[T] = Placement()
     free: dict[str, float] = {}
     slowness: dict[str, float] = {}
     heap: list[tuple[float, str]] = []
@@ -61,7 +61,7 @@ def deal(
             result.stranded.append(item)
         elif free[name := choice[1]] <= horizon:
             result.finish[name] = free[name] = free[name] + work * slowness[name]
-            result.hands[name].append(item)
+            result.assignments[name].append(item)
             if heap:
                 heapq.heapreplace(heap, (free[name] + work * slowness[name], name))
     return result

@@ -21,7 +21,7 @@ from foresum.planner.inputs import Inputs, Shared
 from foresum.planner.job import RunningJob
 from foresum.planner.pool import Pool
 from foresum.planner.story import tell
-from foresum.planner.sweep import Homes
+from foresum.planner.sweep import Affinity
 from foresum.sql import compile_query
 
 SLICE = 0.004
@@ -37,7 +37,7 @@ class Planner:
         self.pool = Pool()
         self.jobs: dict[str, RunningJob] = {}
         """By id and epoch."""
-        self._shared = Shared(engine, self.pool, Homes(), outlet, clock, lambda: len(self.jobs))
+        self._shared = Shared(engine, self.pool, Affinity(), outlet, clock, lambda: len(self.jobs))
         self._ended: OrderedDict[str, Story] = OrderedDict()
         self._served: dict[str, float] = {}
         """When each analyst last had a turn."""

@@ -15,7 +15,7 @@ SILENCE = 0.7
 IDLE_SILENCE = 2.0
 GIVE_UP = 10.0
 """The seconds past a worker's due report at which its link is closed."""
-HUSH_LEAST, HUSH_SHARE = 8, 0.25
+CORRELATED_LEAST, CORRELATED_SHARE = 8, 0.25
 """When more machines than both of these fall quiet together, the network is the likely cause."""
 QUICK_POOL, MOST_STRETCH = 250, 4.0
 NEARLY_IDLE = 0.005
@@ -30,7 +30,7 @@ class Machine:
     """When its next report is overdue."""
     excused: float = 0.0
     """How much of that time it was lent, for being one of many that were quiet."""
-    form: float = 1.0
+    speed_ratio: float = 1.0
     """Its measured speed over its class's."""
     early_free: float = 0.0
     sweep_free: float = 0.0
@@ -41,7 +41,7 @@ class Machine:
     owes_report: bool = False
     """Whether it has been given a task since it last reported."""
     draining: bool = False
-    barred: tuple[str, ...] = ()
+    over_quota: tuple[str, ...] = ()
 
     @property
     def name(self) -> str:
@@ -49,7 +49,7 @@ class Machine:
 
     @property
     def speed(self) -> float:
-        return self.hello.machine.cpu * self.form
+        return self.hello.machine.cpu * self.speed_ratio
 
     def is_silent(self, now: float) -> bool:
         return now > self.expected
@@ -75,9 +75,11 @@ class Machine:
         else:
             self.sweep_free = max(self.sweep_free, now) + seconds
 
-    def observe(self, form: float) -> None:
+    def observe(self, speed_ratio: float) -> None:
         """Learn slowly, since chunks differ too, and lean back towards the class's speed."""
-        self.form += 0.1 * (min(max(form, 0.05), 2.0) - self.form) + 0.02 * (1 - self.form)
+        self.speed_ratio += 0.1 * (min(max(speed_ratio, 0.05), 2.0) - self.speed_ratio) + 0.02 * (
+            1 - self.speed_ratio
+        )
 
 
 class Pool:
@@ -107,7 +109,7 @@ class Pool:
         machine.early_free = now + report.early_backlog
         machine.sweep_free = now + report.sweep_backlog
         machine.reads_free = min(machine.reads_free, machine.early_free)
-        machine.draining, machine.barred = report.draining, report.barred
+        machine.draining, machine.over_quota = report.draining, report.barred
         if report.draining == (name in self._usable):
             self._usable_until = -inf
 
@@ -133,17 +135,17 @@ class Pool:
     def usable(self, now: float) -> dict[str, Machine]:
         """Those that answer and are not draining. All jobs share the result: never change it."""
         if now > self._usable_until:
-            self._excuse_hush(now)
+            self._excuse_correlated_silence(now)
             machines = self.machines.items()
             self._usable = {name: m for name, m in machines if now <= m.expected and not m.draining}
             self._usable_until = min([now + SILENCE, *(m.expected for m in self._usable.values())])
         return self._usable
 
-    def _excuse_hush(self, now: float) -> None:
+    def _excuse_correlated_silence(self, now: float) -> None:
         """To duplicate the work of all that a full network keeps quiet would only fill it more."""
         soon = now + SILENCE * self.stretch / 2
         quiet = [machine for machine in self._usable.values() if machine.is_silent(soon)]
-        if len(quiet) > max(HUSH_LEAST, HUSH_SHARE * len(self.machines)):
+        if len(quiet) > max(CORRELATED_LEAST, CORRELATED_SHARE * len(self.machines)):
             for machine in quiet:
                 machine.excused += soon - machine.expected
                 machine.expected = soon

@@ -1,8 +1,8 @@
-"""A job's sample reads and probes: spread over the early lane, and covered when they are late.
+"""A job's sample reads and probes: spread over the early lane, and duplicated when they are late.
 
-Each wanted read is cut into pieces, one a machine. A piece that is late or lost gets cover: the
-same packs, dealt again to other machines. The estimator is given either a piece's own result or
-those of all its cover, never both, so no sample row counts twice.
+Each wanted read is cut into pieces, one a machine. A piece that is late or lost gets duplicates:
+the same packs, assigned again to other machines. The estimator is given either a piece's own result
+or those of all its duplicates, never both, so no sample row counts twice.
 """
 
 from collections.abc import Iterable, Iterator
@@ -16,12 +16,12 @@ from foresum.model.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, Chunk
 from foresum.model.tasks import Failed, Measured, Probe, Read
 from foresum.planner.dispatch import Dispatcher
-from foresum.planner.placement import Deal, deal
+from foresum.planner.placement import Placement, assign
 from foresum.planner.pool import Machine
 
 ROW_SECONDS = 30e-9
 PACK_SECONDS = 0.001
-PATIENCE = 0.2
+STRAGGLER_SLACK = 0.2
 LONGEST_CALM = 1.0
 MOST_TRIES = 4
 
@@ -38,25 +38,27 @@ class Piece:
     """None once it is no longer awaited."""
     due: float = 0.0
     calm_until: float = 0.0
-    """No cover is looked for before this, as the last look found none."""
+    """No duplicate is looked for before this, as the last search found none."""
     moments: pa.Table | None = None
-    cover: "list[Piece]" = field(default_factory=list)
+    duplicates: "list[Piece]" = field(default_factory=list)
 
     def is_settled(self) -> bool:
         if self.moments is not None:
             return True
-        return all(p.is_settled() for p in self.cover) if self.cover else self.number is None
+        return (
+            all(p.is_settled() for p in self.duplicates) if self.duplicates else self.number is None
+        )
 
     def results(self) -> "Iterator[Piece]":
-        if self.moments is not None or not self.cover:
+        if self.moments is not None or not self.duplicates:
             yield self
         else:
-            for piece in self.cover:
+            for piece in self.duplicates:
                 yield from piece.results()
 
     def family(self) -> "Iterator[Piece]":
         yield self
-        for piece in self.cover:
+        for piece in self.duplicates:
             yield from piece.family()
 
 
@@ -74,7 +76,7 @@ class Readings:
             self._estimator.regain()
 
     def start(self, task: Read | Probe, now: float) -> None:
-        for piece in self._send(task, self._deal(task, frozenset(), now), None, now):
+        for piece in self._send(task, self._assign(task, frozenset(), now), None, now):
             self._settle(piece, now)
 
     def hear(self, outcome: Measured | Failed, now: float) -> None:
@@ -88,32 +90,37 @@ class Readings:
             if self._dispatcher.open.get(number) is machine:
                 self._end(piece, now)
 
-    def patrol(self, now: float) -> None:
+    def check_stragglers(self, now: float) -> None:
         for number, piece in list(self.open.items()):
             if piece.number is None:
                 continue
             machine = self._dispatcher.open[number]
             if machine.is_silent(now):
                 self._end(piece, now)
-            elif self._dispatcher.user in machine.barred:  # it would be held back anywhere
-                piece.due = now + PATIENCE
-            elif now > max(piece.due, piece.calm_until) and not piece.cover:
+            elif self._dispatcher.user in machine.over_quota:  # it would be held back anywhere
+                piece.due = now + STRAGGLER_SLACK
+            elif now > max(piece.due, piece.calm_until) and not piece.duplicates:
                 piece.calm_until = now + min((now - piece.due) / 2, LONGEST_CALM)
-                cover = self._deal(piece.task, piece.tried, now)
-                if not cover.stranded and self._is_prompt(cover, now - piece.due + PATIENCE, now):
-                    piece.cover = self._send(piece.task, cover, piece, now)
+                placement = self._assign(piece.task, piece.tried, now)
+                if not placement.stranded and self._is_prompt(
+                    placement, now - piece.due + STRAGGLER_SLACK, now
+                ):
+                    piece.duplicates = self._send(piece.task, placement, piece, now)
 
-    def _is_prompt(self, cover: Deal[Item], seconds: float, now: float) -> bool:
+    def _is_prompt(self, placement: Placement[Item], seconds: float, now: float) -> bool:
         """Where every machine has a queue, a duplicate only makes them longer."""
         machines = self._dispatcher.pool.machines
-        is_queued = any(machines[name].wait("early", now) > 2 * PATIENCE for name in cover.hands)
-        return not is_queued and max(cover.finish.values()) < seconds
+        is_queued = any(
+            machines[name].wait("early", now) > 2 * STRAGGLER_SLACK
+            for name in placement.assignments
+        )
+        return not is_queued and max(placement.finish.values()) < seconds
 
     def _end(self, piece: Piece, now: float) -> None:
         self._stop(piece, is_running=piece.moments is None)
-        if piece.moments is None and not piece.cover:
-            piece.cover = self._send(
-                piece.task, self._deal(piece.task, piece.tried, now), piece, now
+        if piece.moments is None and not piece.duplicates:
+            piece.duplicates = self._send(
+                piece.task, self._assign(piece.task, piece.tried, now), piece, now
             )
         self._settle(piece, now)
 
@@ -141,7 +148,7 @@ class Readings:
             usable = self._dispatcher.pool.usable(now)
             self._missed.update(n for pack in task.packs for n in pack.holders if n not in usable)
 
-    def _deal(self, task: Read | Probe, tried: frozenset[str], now: float) -> Deal[Item]:
+    def _assign(self, task: Read | Probe, tried: frozenset[str], now: float) -> Placement[Item]:
         machines = dict(self._dispatcher.pool.usable(now) if len(tried) < MOST_TRIES else {})
         for name in tried:
             machines.pop(name, None)
@@ -158,20 +165,22 @@ class Readings:
 
         takers = holders if any(item.holders for item in items) else None
         items.sort(key=cost, reverse=True)
-        return deal(items, cost, machines, lambda machine: machine.read_wait(now), takers)
+        return assign(items, cost, machines, lambda machine: machine.read_wait(now), takers)
 
     def _send(
-        self, task: Read | Probe, dealt: Deal[Item], parent: Piece | None, now: float
+        self, task: Read | Probe, placement: Placement[Item], parent: Piece | None, now: float
     ) -> list[Piece]:
         tried = parent.tried if parent else frozenset[str]()
-        pieces = [Piece(_part(task, dealt.stranded), parent, tried)] if dealt.stranded else []
-        for name, items in dealt.hands.items():
-            machine, finish = self._dispatcher.pool.machines[name], dealt.finish[name]
+        pieces = (
+            [Piece(_part(task, placement.stranded), parent, tried)] if placement.stranded else []
+        )
+        for name, items in placement.assignments.items():
+            machine, finish = self._dispatcher.pool.machines[name], placement.finish[name]
             machine.reads_free = max(machine.reads_free, now) + finish - machine.read_wait(now)
             piece = Piece(_part(task, items), parent, tried | {name})
             keepers = {item.holders[0] for item in items if isinstance(item, Pack)}
-            piece.number = self._dispatcher.assign(machine, "early", piece.task, now, keepers)
-            piece.due = now + 2 * finish + PATIENCE
+            piece.number = self._dispatcher.send(machine, "early", piece.task, now, keepers)
+            piece.due = now + 2 * finish + STRAGGLER_SLACK
             self.open[piece.number] = piece
             pieces.append(piece)
         return pieces

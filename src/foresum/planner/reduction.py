@@ -14,8 +14,8 @@ from foresum import fold
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Failed, Reduce, Reduced
 from foresum.planner.dispatch import Dispatcher
-from foresum.planner.gathering import PATIENCE, ROW_SECONDS, Gathering, holders_of
-from foresum.planner.placement import deal
+from foresum.planner.gathering import FOLD_SLACK, ROW_SECONDS, Gathering, holders_of
+from foresum.planner.placement import assign
 from foresum.planner.pool import NEARLY_IDLE, Machine
 
 FETCH_ROWS = 2_000
@@ -38,7 +38,7 @@ def _span_for(rows: int, holders: int, partitions: int) -> int:
 class Attempt:
     partition: int
     began: float
-    is_covered: bool = False
+    is_duplicated: bool = False
 
 
 class Reduction:
@@ -62,14 +62,14 @@ class Reduction:
         rows, most = sum(run.rows for run in held), self._gathering.span
         span = self._span = self._span or min(_span_for(rows, len(holders_of(held)), count), most)
         late = self._late(machines, now)
-        running = {a.partition for a in self.open.values() if not a.is_covered}
+        running = {a.partition for a in self.open.values() if not a.is_duplicated}
         todo = sorted(set(range(0, count, span)) - running - self.done.keys())
         if not todo:
             return
         cost = ROW_SECONDS * (1 + rows) * span / count
         others = {name: m for name, m in machines.items() if name not in late} or machines
-        dealt = deal(todo, lambda _: cost, others, lambda m: m.wait("sweep", now))
-        for name, partitions in dealt.hands.items():
+        placement = assign(todo, lambda _: cost, others, lambda m: m.wait("sweep", now))
+        for name, partitions in placement.assignments.items():
             machine = machines[name]
             for partition in partitions:
                 held = self._gathering.sources(partition)
@@ -78,14 +78,14 @@ class Reduction:
                     partition, held, Run(inline[0].chunks, fold.join(own)) if own else None, span
                 )
                 machine.book("sweep", cost / machine.speed, now)
-                number = self._dispatcher.assign(machine, "sweep", task, now, holders_of(held))
+                number = self._dispatcher.send(machine, "sweep", task, now, holders_of(held))
                 self.open[number] = Attempt(partition, now)
 
     def hear(self, outcome: Reduced | Failed, now: float) -> None:
         attempt = self.open.pop(outcome.number)
         self._dispatcher.close(outcome.number)
         if isinstance(outcome, Failed):
-            self._retry_at = now + PATIENCE / 4
+            self._retry_at = now + FOLD_SLACK / 4
             return
         self.done[attempt.partition] = outcome
         self._durations.append(now - attempt.began)
@@ -101,17 +101,17 @@ class Reduction:
         self._dispatcher.abandon(number)
 
     def _late(self, machines: dict[str, Machine], now: float) -> set[str]:
-        """Mark the attempts that need cover, and return their machines."""
+        """Mark the attempts that need a duplicate, and return their machines."""
         is_nearly_done = 2 * len(self.done) * self._span > self._dispatcher.partitions
-        limit = 2 * median(self._durations) + PATIENCE if is_nearly_done else None
+        limit = 2 * median(self._durations) + FOLD_SLACK if is_nearly_done else None
         spare = sum(m.wait("sweep", now) <= NEARLY_IDLE for m in machines.values())
         late = set()
         for number, attempt in self.open.items():
             machine = self._dispatcher.open[number]
             is_slow = limit is not None and spare > 0 and now - attempt.began > limit
-            if not attempt.is_covered and (is_slow or machine.is_silent(now)):
-                attempt.is_covered = True
+            if not attempt.is_duplicated and (is_slow or machine.is_silent(now)):
+                attempt.is_duplicated = True
                 spare -= 1
-            if attempt.is_covered:
+            if attempt.is_duplicated:
                 late.add(machine.name)
         return late

@@ -3,7 +3,8 @@
 A chunk that is not yet counted is either `waiting` or in a trusted grant. Work moves in two steps,
 a recall and then a new grant, so the runs of trusted grants never overlap. A grant that is silent
 or overdue loses that trust: its chunks are duplicated, each as a run of its own. If the original
-then reports an overlapping run, the tally refuses it, and the duplicates still cover the rest.
+then reports an overlapping run, the accumulator refuses it, and the duplicates still cover the
+rest.
 """
 
 import heapq
@@ -17,24 +18,25 @@ from pyroaring import AbstractBitMap, BitMap
 from foresum.model.errors import ChunkError
 from foresum.model.table import BYTE_SECONDS, Table, bulk
 from foresum.model.tasks import Failed, Lane, Released, Scan, Scanned
+from foresum.planner.accumulator import Accumulator
 from foresum.planner.dispatch import Dispatcher
-from foresum.planner.placement import Deal, deal
+from foresum.planner.placement import Placement, assign
 from foresum.planner.pool import NEARLY_IDLE, Machine
-from foresum.planner.tally import Tally
 
 MEASURED = 4
 """The reports after which a job's pace is taken as known."""
 MOST_TRIES = 3
 """The workers that must fail to read a shared file before the job fails."""
-PATIENCE = 0.2
+STRAGGLER_SLACK = 0.2
 REST = 1.0
 """The seconds that a machine is left alone after a failure of its own."""
 SHORTLIST = 64
-"""A patrol weighs at most so many grants to relieve, and machines to take a duplicate."""
+"""A straggler check weighs at most so many grants to steal from, and machines to take a
+duplicate."""
 
 
 @dataclass(frozen=True)
-class Terms:
+class Reporting:
     """How workers are to report a grant."""
 
     lane: Lane
@@ -46,7 +48,7 @@ class Terms:
 @dataclass(slots=True)
 class Grant:
     machine: Machine
-    terms: Terms
+    reporting: Reporting
     left: BitMap
     """Neither reported nor released."""
     due: float
@@ -60,8 +62,10 @@ class Grant:
 
 
 class Scans:
-    def __init__(self, dispatcher: Dispatcher, tally: Tally, table: Table, skip: AbstractBitMap):
-        self._dispatcher, self._tally, self._chunks = dispatcher, tally, table.by_id
+    def __init__(
+        self, dispatcher: Dispatcher, accumulator: Accumulator, table: Table, skip: AbstractBitMap
+    ):
+        self._dispatcher, self._accumulator, self._chunks = dispatcher, accumulator, table.by_id
         self._is_local = table.is_local
         self._pace, self._paces = BYTE_SECONDS, 0
         """Seconds a byte at full speed, and how many reports it rests on."""
@@ -84,7 +88,7 @@ class Scans:
 
     @property
     def uncounted(self) -> BitMap:
-        return self._wanted - self._tally.counted
+        return self._wanted - self._accumulator.counted
 
     @property
     def is_measured(self) -> bool:
@@ -105,14 +109,14 @@ class Scans:
             return {name: m for name, m in usable.items() if name not in self._resting}
         return usable
 
-    def deal(
+    def assign(
         self,
         chunks: list[int],
         machines: dict[str, Machine],
         lane: Lane,
         now: float,
         horizon: float = inf,
-    ) -> Deal[int]:
+    ) -> Placement[int]:
         def takers(chunk: int) -> Iterable[str]:
             failed = self._unreadable.get(chunk, ())
             return (name for name in self._chunks[chunk].holders or machines if name not in failed)
@@ -122,23 +126,25 @@ class Scans:
 
         is_choosy = self._is_local or not self._unreadable.keys().isdisjoint(chunks)
         choose = takers if is_choosy else None
-        return deal(chunks, self.cost, machines, wait, choose, horizon=horizon)
+        return assign(chunks, self.cost, machines, wait, choose, horizon=horizon)
 
-    def may_go_home(self, chunk: int) -> bool:
+    def has_never_failed(self, chunk: int) -> bool:
         return chunk not in self._unreadable
 
-    def grant(self, hands: dict[str, list[int]], terms: Terms, now: float) -> None:
-        for name, hand in hands.items():
-            machine, left = self._dispatcher.pool.machines[name], BitMap(hand)
-            chunks = [self._chunks[c] for c in hand]
-            task = Scan(chunks, terms.report_every, terms.inline_rows, terms.need)
-            seconds = sum(map(self.cost, hand)) / machine.speed
-            machine.book(terms.lane, seconds, now)
-            finish = machine.wait(terms.lane, now)
-            grant = Grant(machine, terms, left, now + 2 * finish + PATIENCE, now + seconds / 4)
-            number = self._dispatcher.assign(machine, terms.lane, task, now)
+    def grant(self, assignments: dict[str, list[int]], reporting: Reporting, now: float) -> None:
+        for name, assignment in assignments.items():
+            machine, left = self._dispatcher.pool.machines[name], BitMap(assignment)
+            chunks = [self._chunks[c] for c in assignment]
+            task = Scan(chunks, reporting.report_every, reporting.inline_rows, reporting.need)
+            seconds = sum(map(self.cost, assignment)) / machine.speed
+            machine.book(reporting.lane, seconds, now)
+            finish = machine.wait(reporting.lane, now)
+            grant = Grant(
+                machine, reporting, left, now + 2 * finish + STRAGGLER_SLACK, now + seconds / 4
+            )
+            number = self._dispatcher.send(machine, reporting.lane, task, now)
             self.grants[number] = grant
-            if terms.lane == "early" or left.intersect(self._doubled):
+            if reporting.lane == "early" or left.intersect(self._doubled):
                 self._watched[number] = grant
             self.waiting -= left
 
@@ -150,7 +156,7 @@ class Scans:
             assert run is not None
             self.setback = inf, ""
             done: AbstractBitMap = run.chunks
-            if self._tally.take(run):
+            if self._accumulator.take(run):
                 self.waiting -= done
                 self.scanners[machine.hello.machine.name] |= done
             self._learn(machine, done, outcome.seconds)
@@ -162,7 +168,7 @@ class Scans:
             if len(done) < grant.asked:
                 grant.is_begun, self._watched[outcome.number] = True, grant
                 usual = self.work(grant.left - done) / machine.hello.machine.cpu
-                grant.due = now + 1.5 * usual + PATIENCE
+                grant.due = now + 1.5 * usual + STRAGGLER_SLACK
             grant.asked = 0
         elif outcome.chunk is not None:
             done = BitMap([outcome.chunk])
@@ -181,7 +187,7 @@ class Scans:
                 self._strike(number, BitMap(grant.left))
 
     def requeue(self, chunks: AbstractBitMap) -> None:
-        missing = BitMap(chunks) - self._tally.counted
+        missing = BitMap(chunks) - self._accumulator.counted
         if missing.intersect(self._doubled):
             for grant in self._watched.values():
                 if grant.is_trusted:
@@ -191,54 +197,54 @@ class Scans:
     def recall(self, lane: Lane) -> None:
         """Take back from a lane all that has not begun."""
         for number, grant in self.grants.items():
-            if grant.terms.lane == lane and not (grant.asked or grant.is_begun):
+            if grant.reporting.lane == lane and not (grant.asked or grant.is_begun):
                 self._recall(number, len(grant.left))
 
-    def patrol(self, helpers: dict[str, Machine], now: float) -> None:
-        """Cover late grants, and move unstarted work to those of `helpers` that are idle."""
+    def check_stragglers(self, helpers: dict[str, Machine], now: float) -> None:
+        """Speculate on late grants, and move unstarted work to those of `helpers` that are idle."""
         pool = self._dispatcher.pool
         idle = {m.name: m for m in pool.idle(now) if helpers.get(m.name) is m} if helpers else {}
-        for number in [n for n, g in self._watched.items() if g.left <= self._tally.counted]:
+        for number in [n for n, g in self._watched.items() if g.left <= self._accumulator.counted]:
             del self._watched[number]
             self._dispatcher.abandon(number, len(self.grants.pop(number).left))
-        silent: dict[Terms, list[int]] = defaultdict(list)
+        silent: dict[Reporting, list[int]] = defaultdict(list)
         late: dict[Lane, list[int]] = defaultdict(list)
         do_all_answer = len(pool.usable(now)) == len(pool.machines)
         for number, grant in (self._watched if do_all_answer else self.grants).items():
             if not grant.is_trusted:
                 continue
             if now > grant.machine.expected:
-                silent[grant.terms].append(number)
-            elif now > grant.due and (grant.is_begun or grant.terms.lane == "early"):
-                late[grant.terms.lane].append(number)
-        for terms, numbers in silent.items():
+                silent[grant.reporting].append(number)
+            elif now > grant.due and (grant.is_begun or grant.reporting.lane == "early"):
+                late[grant.reporting.lane].append(number)
+        for reporting, numbers in silent.items():
             chunks = [chunk for number in numbers for chunk in self._distrust(number, now)]
-            cover = self.deal(list(BitMap(chunks)), self.machines(now), terms.lane, now)
-            self.grant(cover.hands, replace(terms, report_every=0.0), now)
+            placement = self.assign(list(BitMap(chunks)), self.machines(now), reporting.lane, now)
+            self.grant(placement.assignments, replace(reporting, report_every=0.0), now)
         for lane, numbers in late.items():
-            self._duplicate(numbers, self.machines(now) if lane == "early" else idle, lane, now)
+            self._speculate(numbers, self.machines(now) if lane == "early" else idle, lane, now)
         if idle:
-            self._relieve_latest(idle, now)
+            self._steal_from_latest(idle, now)
 
-    def _relieve_latest(self, idle: dict[str, Machine], now: float) -> None:
+    def _steal_from_latest(self, idle: dict[str, Machine], now: float) -> None:
         """The job ends with its last grant, so one that is well ahead of that is left alone."""
-        sweeps = [n for n, g in self.grants.items() if g.is_trusted and g.terms.lane == "sweep"]
+        sweeps = [n for n, g in self.grants.items() if g.is_trusted and g.reporting.lane == "sweep"]
         latest = sorted(sweeps, key=lambda number: -self.grants[number].machine.sweep_free)
         if not latest:
             return
         speeds = [machine.speed for machine in idle.values()]
         share = max(sum(speeds) / len(self.grants), *speeds)
-        longest, relieved = self.grants[latest[0]].machine.wait("sweep", now), 0
+        longest, stolen = self.grants[latest[0]].machine.wait("sweep", now), 0
         for number in latest[:SHORTLIST]:
             grant = self.grants[number]
             is_critical = now > grant.due or 2 * grant.machine.wait("sweep", now) >= longest
-            if is_critical and relieved < len(idle):
-                relieved += self._relieve(number, idle, share, now)
-        if relieved:  # keep other jobs from counting on the same machines
+            if is_critical and stolen < len(idle):
+                stolen += self._steal(number, idle, share, now)
+        if stolen:  # keep other jobs from counting on the same machines
             for machine in idle.values():
                 machine.book("sweep", 2 * NEARLY_IDLE, now)
 
-    def _relieve(self, number: int, idle: dict[str, Machine], help_: float, now: float) -> bool:
+    def _steal(self, number: int, idle: dict[str, Machine], help_: float, now: float) -> bool:
         grant = self.grants[number]
         if grant.asked or grant.is_begun or now < grant.calm_until:
             return False
@@ -246,9 +252,9 @@ class Scans:
             help_ = sum(machine.speed for machine in self._holders(grant.left, idle).values())
         wait = grant.machine.wait("sweep", now)
         if not help_ or (now < grant.due and wait * help_ < 1.5 * self.cost(grant.left.max())):
-            grant.due = min(grant.due, now + 2 * wait + PATIENCE)
+            grant.due = min(grant.due, now + 2 * wait + STRAGGLER_SLACK)
             return False
-        grant.calm_until = now + min(wait / 4, PATIENCE)
+        grant.calm_until = now + min(wait / 4, STRAGGLER_SLACK)
         self._recall(number, ceil(len(grant.left) * help_ / (help_ + grant.machine.speed)))
         return True
 
@@ -259,10 +265,10 @@ class Scans:
         self.grants[number].asked = count
         self._dispatcher.recall(number, count)
 
-    def _duplicate(
+    def _speculate(
         self, numbers: list[int], machines: dict[str, Machine], lane: Lane, now: float
     ) -> None:
-        """Cover those of the late grants that others can start on soon enough."""
+        """Speculate on those of the late grants that others can start on soon enough."""
         if not self._is_local:
             cost = self.cost(self.grants[numbers[0]].left.min())
             best = heapq.nsmallest(
@@ -272,20 +278,22 @@ class Scans:
             numbers = heapq.nsmallest(SHORTLIST, numbers, key=lambda n: self.grants[n].due)
         for number in numbers if machines else ():
             grant = self.grants[number]
-            if lane == "early" and self._dispatcher.user in grant.machine.barred:
+            if lane == "early" and self._dispatcher.user in grant.machine.over_quota:
                 continue  # it would be held back anywhere
-            chunks = grant.left - self._tally.counted
+            chunks = grant.left - self._accumulator.counted
             able = self._holders(chunks, machines) if self._is_local else machines
             others = {name: m for name, m in able.items() if m is not grant.machine}
-            cover = self.deal(list(chunks), others, lane, now, now - grant.due + PATIENCE)
-            if sum(map(len, cover.hands.values())) == len(chunks):
+            placement = self.assign(
+                list(chunks), others, lane, now, now - grant.due + STRAGGLER_SLACK
+            )
+            if sum(map(len, placement.assignments.values())) == len(chunks):
                 self._distrust(number, now)
-                self.grant(cover.hands, replace(grant.terms, report_every=0.0), now)
+                self.grant(placement.assignments, replace(grant.reporting, report_every=0.0), now)
 
     def _distrust(self, number: int, now: float) -> BitMap:
         """Stop counting on a grant. Returns its chunks, which are waiting again."""
         grant = self.grants[number]
-        chunks = grant.left - self._tally.counted
+        chunks = grant.left - self._accumulator.counted
         grant.is_trusted, self._watched[number] = False, grant
         self._note_lag(grant, now)
         self._doubled |= chunks
@@ -297,7 +305,7 @@ class Scans:
     def _note_lag(self, grant: Grant, now: float) -> None:
         """A machine that has slowed still reports a short queue, and would win its chunks back."""
         if now > grant.due:
-            self._lags[grant.machine] = now - grant.due + PATIENCE
+            self._lags[grant.machine] = now - grant.due + STRAGGLER_SLACK
 
     def _strike(self, number: int, chunks: AbstractBitMap) -> None:
         grant = self.grants[number]
@@ -313,7 +321,7 @@ class Scans:
             slowdown = seconds * machine.speed / self.work(chunks)
             self._paces += 1
             if self._paces > MEASURED:
-                machine.observe(machine.form / slowdown)
+                machine.observe(machine.speed_ratio / slowdown)
                 slowdown = min(slowdown, 2.0)  # or a straggler would excuse the next one
             self._pace *= 1 + (slowdown - 1) / min(self._paces, 8)
 
@@ -322,6 +330,6 @@ class Scans:
         failed.add(machine.name)
         everyone = holders or self._dispatcher.pool.machines
         is_spent = failed.issuperset(everyone) or (not holders and len(failed) >= MOST_TRIES)
-        if is_spent and chunk not in self._tally.counted:
+        if is_spent and chunk not in self._accumulator.counted:
             raise ChunkError(message)
         self.obstacle = message

@@ -24,7 +24,7 @@ def tell(job: RunningJob) -> Story:
         state[at], machine[at] = "running", grant.machine.hello.machine.name
     for kind, chunks in job.scans.scanners.items():
         machine[places(chunks)] = kind
-    state[places(job.tally.counted)] = "scanned"
+    state[places(job.accumulator.counted)] = "scanned"
     state[places(job.estimator.pruned)] = "pruned"
     columns = {
         "id": ids,

@@ -1,8 +1,8 @@
 """Where the long tail of a job is scanned.
 
-On an idle pool, chunks are dealt so that all machines finish together. On a busy one each chunk
-goes to its home, which is the same for every job and planner, so that a worker finds many jobs
-waiting on the same chunks and can scan for them all at once.
+On an idle pool, chunks are assigned so that all machines finish together. On a busy one each chunk
+goes to its usual machine, which is the same for every job and planner, so that a worker finds many
+jobs waiting on the same chunks and can scan for them all at once.
 """
 
 from collections import defaultdict
@@ -11,23 +11,23 @@ from statistics import median
 from pyroaring import BitMap
 
 from foresum.model.table import Chunk, Table, bulk
-from foresum.planner.placement import deal
+from foresum.planner.placement import assign
 from foresum.planner.pool import NEARLY_IDLE, Machine
-from foresum.planner.scans import Scans, Terms
+from foresum.planner.scans import Reporting, Scans
 
 CACHED_TABLES = 8
 
 
-class Homes:
+class Affinity:
     """Each chunk's usual machine, in proportion to the classes' speeds."""
 
     def __init__(self) -> None:
         self._cache: dict[str, tuple[frozenset[str], dict[int, str]]] = {}
 
     def of(self, version: str, table: Table, machines: dict[str, Machine]) -> dict[int, str]:
-        names, homes = self._cache.get(version, (frozenset(), {}))
+        names, affinity = self._cache.get(version, (frozenset(), {}))
         if names != machines.keys():
-            dealt = deal(
+            placement = assign(
                 table.chunks,
                 bulk,
                 machines,
@@ -35,11 +35,15 @@ class Homes:
                 _holders if table.is_local else None,
                 speed=lambda machine: machine.hello.machine.cpu,
             )
-            homes = {chunk.id: name for name, hand in dealt.hands.items() for chunk in hand}
+            affinity = {
+                chunk.id: name
+                for name, assignment in placement.assignments.items()
+                for chunk in assignment
+            }
             if len(self._cache) >= CACHED_TABLES:
                 self._cache.clear()
-            self._cache[version] = frozenset(machines), homes
-        return homes
+            self._cache[version] = frozenset(machines), affinity
+        return affinity
 
 
 def _holders(chunk: Chunk) -> tuple[str, ...]:
@@ -54,25 +58,25 @@ def is_busy(machines: dict[str, Machine], now: float) -> bool:
     return usual_wait(machines, now) > NEARLY_IDLE
 
 
-def send_home(
-    scans: Scans, order: list[int], homes: dict[int, str], terms: Terms, now: float
+def grant_by_affinity(
+    scans: Scans, order: list[int], affinity: dict[int, str], reporting: Reporting, now: float
 ) -> None:
-    """Grant those of `order` whose home can take them. The others keep waiting."""
-    hands: dict[str, list[int]] = defaultdict(list)
+    """Grant those of `order` whose usual machine can take them. The others keep waiting."""
+    assignments: dict[str, list[int]] = defaultdict(list)
     machines = scans.machines(now)
     for chunk in order:
-        if (name := homes.get(chunk)) in machines and scans.may_go_home(chunk):
-            hands[name].append(chunk)
-    scans.grant(hands, terms, now)
+        if (name := affinity.get(chunk)) in machines and scans.has_never_failed(chunk):
+            assignments[name].append(chunk)
+    scans.grant(assignments, reporting, now)
 
 
 def spread(
-    scans: Scans, order: list[int], chosen: dict[str, Machine], terms: Terms, now: float
+    scans: Scans, order: list[int], chosen: dict[str, Machine], reporting: Reporting, now: float
 ) -> BitMap:
     """Grant `order` to `chosen` or, where they hold no copy, to others. Returns what is left."""
     for machines in (chosen, scans.machines(now)):
-        dealt = scans.deal(order, machines, "sweep", now)
-        scans.grant(dealt.hands, terms, now)
-        if not (order := dealt.stranded):
+        placement = scans.assign(order, machines, "sweep", now)
+        scans.grant(placement.assignments, reporting, now)
+        if not (order := placement.stranded):
             break
     return BitMap(order)

@@ -20,7 +20,7 @@ FOLD_RUNS = 256
 FOLD_ROWS = 100_000
 
 
-class Tally:
+class Accumulator:
     def __init__(self, engine: Engine, plan: Plan, resume: Run | None) -> None:
         self._engine, self._plan = engine, plan
         self._folded = resume or fold.empty(engine, plan)

@@ -25,7 +25,7 @@ class Acknowledged(NamedTuple):
 class PlannerNode(Node):
     def __init__(self, world: World, name: str, load: Workload, checker: Checker) -> None:
         super().__init__(world, name)
-        self.planner = Planner(load.engine, self, self.clock)
+        self.planner = Planner(load.engine, self, self.clock, world.tuning)
         self.coordinator: End | None = None
         self._load, self._checker = load, checker
         self._links: dict[str, End] = {}

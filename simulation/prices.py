@@ -24,6 +24,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Forget, Report, Scanned
+from foresum.model.tuning import PlannerTuning
 from foresum.planner.pool import Pool
 from foresum.wire import Link, dial, listen
 from foresum.wire.tls import node_context
@@ -66,7 +67,7 @@ def measure_prices(chunks: int) -> Prices:
 
 async def _listen(folder: str, outcomes: list[Scanned]) -> tuple[float, float]:
     """The cost of taking in such a report, and of sending a small message."""
-    pool, links, times = Pool(), dict[Link, None](), list[float]()
+    pool, links, times = Pool(PlannerTuning()), dict[Link, None](), list[float]()
     pool.join(Hello("w", "", UNTHROTTLED), 0.0)
 
     def hear(link: Link, report: Report) -> None:

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from itertools import count
 from typing import Any
 
+from foresum.model.tuning import Tuning
 from foresum.wire.link import DEAD_AFTER
 
 Routine = Iterator[float]
@@ -33,7 +34,8 @@ def require(condition: object, complaint: str, *details: object) -> None:
 
 
 class World:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, tuning: Tuning | None = None) -> None:
+        self.tuning = tuning or Tuning()
         self.now = 0.0
         self.random = random.Random(seed)
         self.nodes: dict[str, Any] = {}

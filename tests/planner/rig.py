@@ -6,6 +6,7 @@ from foresum.model.job import Job, Request
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.snapshot import Manifest
 from foresum.model.tasks import Assign, Failed, Recall, Released, Report, Scan, Scanned
+from foresum.model.tuning import Tuning
 from foresum.planner import Inputs, Planner
 from simulation.cluster import table_of
 from simulation.counting import Counting, Query
@@ -22,7 +23,7 @@ class Rig:
         self.now, self.backlogs = 0.0, dict.fromkeys(workers, 0.0)
         self.sent: list[tuple[str, object]] = []
         self.told: list[Publish | Conclude] = []
-        self.planner = Planner(self.load.engine, self, lambda: self.now)
+        self.planner = Planner(self.load.engine, self, lambda: self.now, Tuning())
         for name, kind in workers.items():
             self.planner.join(Hello(name, name, CLASSES[kind]))
 

@@ -1,13 +1,16 @@
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tasks import Report
+from foresum.model.tuning import PlannerTuning
 from foresum.planner.placement import assign
-from foresum.planner.pool import SILENCE, Pool
+from foresum.planner.pool import Pool
 from foresum.planner.sweep import Affinity
 from simulation.cluster import table_of
 
+SILENCE = PlannerTuning().silence
+
 
 def pool_of(*kinds: str) -> Pool:
-    pool = Pool()
+    pool = Pool(PlannerTuning())
     for kind in kinds:
         pool.join(Hello(kind, "", CLASSES[kind]), 0.0)
     return pool
@@ -64,7 +67,7 @@ def test_a_silent_or_draining_machine_is_not_usable_until_it_is_back():
 
 def test_workers_of_a_large_pool_may_be_silent_for_longer():
     def is_silent_after_a_second(workers):
-        pool = Pool()
+        pool = Pool(PlannerTuning())
         for number in range(workers):
             pool.join(Hello(f"w{number}", "", CLASSES["fast"]), 0.0)
         pool.machines["w0"].take_task(0.0, pool.stretch)

@@ -6,14 +6,15 @@ from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.model.synopsis import Pack
 from foresum.model.tasks import Failed, Read
+from foresum.model.tuning import Tuning
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.pool import Pool
 from foresum.planner.readings import Readings
 
 
 def test_a_lost_pack_is_regained_once_and_only_when_an_absent_holder_returns():
-    pool, estimator = Pool(), Mock()
-    readings = Readings(Dispatcher("j/1", Mock(), pool, Mock()), estimator)
+    pool, estimator = Pool(Tuning().planner), Mock()
+    readings = Readings(Dispatcher("j/1", Mock(), pool, Mock(), Tuning()), estimator)
 
     def regains_after_joining(name):
         pool.join(Hello(name, name, UNTHROTTLED), 0.0)

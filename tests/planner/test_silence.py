@@ -1,6 +1,6 @@
 """Whether quiet workers are blamed, on a pool of 40."""
 
-from foresum.planner.pool import GIVE_UP
+from foresum.model.tuning import PlannerTuning
 from tests.planner.rig import Rig
 
 NAMES = [f"w{number}" for number in range(40)]
@@ -37,5 +37,5 @@ def test_those_that_stay_quiet_after_the_correlated_silence_are_blamed():
 
 
 def test_a_correlated_silence_puts_off_no_closing_of_links():
-    rig = silenced(NAMES[:30], GIVE_UP + 1.0)
+    rig = silenced(NAMES[:30], PlannerTuning().give_up + 1.0)
     assert rig.planner.pool.lost(rig.now) == NAMES[:30]

@@ -23,6 +23,7 @@ from foresum.model.api import Health
 from foresum.model.config import Config, Limits, Member
 from foresum.model.errors import Error, Unavailable
 from foresum.model.machine import STANDARD_POOL, UNTHROTTLED, MachineClass
+from foresum.model.tuning import Tuning
 from foresum.wire.tls import node_context
 
 CONFIG = "foresum.toml"
@@ -94,6 +95,7 @@ class LocalCluster:
         planners: int = 2,
         limits: Limits | None = None,
         certificates: str | os.PathLike[str] | None = None,
+        tuning: Tuning | None = None,
     ) -> None:
         workers = _cores() if workers is None else workers
         if workers < 0 or planners > ports.BLOCK - 4:
@@ -102,7 +104,13 @@ class LocalCluster:
             self.folder = _claim(folder, stack)
             members = _members(self.folder / CONFIG, coordinators, port, stack)
             secrets = str(Path(certificates).absolute()) if certificates else None
-            config = Config(members, planners, secrets, limits or _default_limits(workers))
+            config = Config(
+                members,
+                planners,
+                secrets,
+                limits or _default_limits(workers),
+                tuning=tuning or Tuning(),
+            )
             self.config = settings.checked(config)
             settings.save(config, self.folder / CONFIG)
             self.url = settings.url_of(config)

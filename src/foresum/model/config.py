@@ -2,6 +2,8 @@
 
 from msgspec import Struct, field
 
+from foresum.model.tuning import Tuning
+
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 """A node's environment. It sizes the pools of BLAS and Arrow, if set before they are imported."""
 
@@ -53,3 +55,4 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True):
     certificates: str | None = None
     """A folder. It is required once any node listens beyond loopback."""
     limits: Limits = field(default_factory=Limits)
+    tuning: Tuning = field(default_factory=Tuning)

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from foresum.model.control import Conclude, Publish
 from foresum.model.tasks import Assign, Brief, Forget, Lane, Recall, Task
+from foresum.model.tuning import Tuning
 from foresum.planner.pool import Machine, Pool
 
 
@@ -18,8 +19,8 @@ class Outlet(Protocol):
 
 
 class Dispatcher:
-    def __init__(self, key: str, brief: Brief, pool: Pool, outlet: Outlet) -> None:
-        self.pool = pool
+    def __init__(self, key: str, brief: Brief, pool: Pool, outlet: Outlet, tuning: Tuning) -> None:
+        self.pool, self.tuning = pool, tuning
         self.partitions, self.user = brief.partitions, brief.user
         self._key, self._brief, self._outlet = key, brief, outlet
         self._numbers = count()
@@ -36,7 +37,7 @@ class Dispatcher:
         self._outlet.to_worker(
             machine.name, Assign(self._key, number, lane, task, brief, addresses, self.pool.stretch)
         )
-        machine.take_task(now, self.pool.stretch)
+        machine.take_task(now, self.pool.silence)
         self._briefed.add(machine)
         self.open[number] = machine
         return number

@@ -10,6 +10,7 @@ from foresum.model.job import Job
 from foresum.model.snapshot import Manifest
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
+from foresum.model.tuning import Tuning
 from foresum.planner import sweep
 from foresum.planner.dispatch import Outlet
 from foresum.planner.pool import Pool
@@ -37,6 +38,7 @@ class Inputs:
 class Shared:
     """What the jobs of one planner have in common."""
 
+    tuning: Tuning
     engine: Engine
     pool: Pool
     affinity: sweep.Affinity

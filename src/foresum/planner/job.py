@@ -79,7 +79,7 @@ class RunningJob:
         )
         partitions = partitions_for(len(shared.pool.machines))
         brief = Brief(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
-        self._dispatcher = Dispatcher(inputs.key, brief, shared.pool, shared.outlet)
+        self._dispatcher = Dispatcher(inputs.key, brief, shared.pool, shared.outlet, shared.tuning)
         self.accumulator = Accumulator(shared.engine, plan, last.resume if last else None)
         self.scans = Scans(self._dispatcher, self.accumulator, table, self.estimator.pruned)
         self.publisher = Publisher(shared.outlet, inputs.epoch, last)

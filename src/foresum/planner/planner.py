@@ -16,6 +16,7 @@ from foresum.model.control import Story
 from foresum.model.errors import Error, NotFound
 from foresum.model.machine import Hello
 from foresum.model.tasks import Report
+from foresum.model.tuning import Tuning
 from foresum.planner.dispatch import Outlet
 from foresum.planner.inputs import Inputs, Shared
 from foresum.planner.job import RunningJob
@@ -33,11 +34,15 @@ log = logging.getLogger(__name__)
 
 
 class Planner:
-    def __init__(self, engine: Engine, outlet: Outlet, clock: Callable[[], float]) -> None:
-        self.pool = Pool()
+    def __init__(
+        self, engine: Engine, outlet: Outlet, clock: Callable[[], float], tuning: Tuning
+    ) -> None:
+        self.pool = Pool(tuning.planner)
         self.jobs: dict[str, RunningJob] = {}
         """By id and epoch."""
-        self._shared = Shared(engine, self.pool, Affinity(), outlet, clock, lambda: len(self.jobs))
+        self._shared = Shared(
+            tuning, engine, self.pool, Affinity(), outlet, clock, lambda: len(self.jobs)
+        )
         self._ended: OrderedDict[str, Story] = OrderedDict()
         self._served: dict[str, float] = {}
         """When each analyst last had a turn."""

@@ -9,15 +9,8 @@ from math import inf
 
 from foresum.model.machine import Hello
 from foresum.model.tasks import Lane, Report
+from foresum.model.tuning import PlannerTuning
 
-SILENCE = 0.7
-"""Seconds without a report, from a worker that has work, before that work is done elsewhere."""
-IDLE_SILENCE = 2.0
-GIVE_UP = 10.0
-"""The seconds past a worker's due report at which its link is closed."""
-CORRELATED_LEAST, CORRELATED_SHARE = 8, 0.25
-"""When more machines than both of these fall quiet together, the network is the likely cause."""
-QUICK_POOL, MOST_STRETCH = 250, 4.0
 NEARLY_IDLE = 0.005
 SURVEY_GAP_EACH = 3e-5
 """The seconds between searches for idle machines, for each machine in the pool."""
@@ -54,10 +47,10 @@ class Machine:
     def is_silent(self, now: float) -> bool:
         return now > self.expected
 
-    def take_task(self, now: float, stretch: float) -> None:
+    def take_task(self, now: float, silence: float) -> None:
         """Only a report earns more time: giving up on one task and sending another does not."""
         if not (self.tasks or self.owes_report):
-            self.expected = now + SILENCE * stretch
+            self.expected = now + silence
         self.tasks, self.owes_report = self.tasks + 1, True
 
     def wait(self, lane: Lane, now: float) -> float:
@@ -83,7 +76,8 @@ class Machine:
 
 
 class Pool:
-    def __init__(self) -> None:
+    def __init__(self, tuning: PlannerTuning) -> None:
+        self._tuning = tuning
         self.machines: dict[str, Machine] = {}
         self._usable: dict[str, Machine] = {}
         self._idle: list[Machine] = []
@@ -92,10 +86,17 @@ class Pool:
     @property
     def stretch(self) -> float:
         """Every planner hears every worker, so in a large pool they report less often."""
-        return min(max(len(self.machines) / QUICK_POOL, 1.0), MOST_STRETCH)
+        return min(
+            max(len(self.machines) / self._tuning.quick_pool, 1.0), self._tuning.most_stretch
+        )
+
+    @property
+    def silence(self) -> float:
+        """After which a worker that has work is no longer counted on."""
+        return self._tuning.silence * self.stretch
 
     def join(self, hello: Hello, now: float) -> None:
-        self.machines[hello.name] = Machine(hello, now + IDLE_SILENCE)
+        self.machines[hello.name] = Machine(hello, now + self._tuning.idle_silence)
         self._usable_until = -inf
 
     def leave(self, name: str) -> Machine | None:
@@ -104,7 +105,8 @@ class Pool:
 
     def hear(self, name: str, report: Report, now: float) -> None:
         machine = self.machines[name]
-        machine.expected = now + (SILENCE if machine.tasks else IDLE_SILENCE) * self.stretch
+        silence = self._tuning.silence if machine.tasks else self._tuning.idle_silence
+        machine.expected = now + silence * self.stretch
         machine.owes_report, machine.excused = False, 0.0
         machine.early_free = now + report.early_backlog
         machine.sweep_free = now + report.sweep_backlog
@@ -121,7 +123,8 @@ class Pool:
 
     def lost(self, now: float) -> list[str]:
         """Those whose links should be closed."""
-        return [n for n, m in self.machines.items() if m.is_silent(now + m.excused - GIVE_UP)]
+        then = now - self._tuning.give_up
+        return [n for n, m in self.machines.items() if m.is_silent(then + m.excused)]
 
     def idle(self, now: float) -> list[Machine]:
         """In a large pool, one that has only just run dry may be missed."""
@@ -138,14 +141,16 @@ class Pool:
             self._excuse_correlated_silence(now)
             machines = self.machines.items()
             self._usable = {name: m for name, m in machines if now <= m.expected and not m.draining}
-            self._usable_until = min([now + SILENCE, *(m.expected for m in self._usable.values())])
+            expected = (machine.expected for machine in self._usable.values())
+            self._usable_until = min([now + self._tuning.silence, *expected])
         return self._usable
 
     def _excuse_correlated_silence(self, now: float) -> None:
         """To duplicate the work of all that a full network keeps quiet would only fill it more."""
-        soon = now + SILENCE * self.stretch / 2
+        soon = now + self.silence / 2
         quiet = [machine for machine in self._usable.values() if machine.is_silent(soon)]
-        if len(quiet) > max(CORRELATED_LEAST, CORRELATED_SHARE * len(self.machines)):
+        many = self._tuning.correlated_share * len(self.machines)
+        if len(quiet) > max(self._tuning.correlated_least, many):
             for machine in quiet:
                 machine.excused += soon - machine.expected
                 machine.expected = soon

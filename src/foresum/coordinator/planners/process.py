@@ -39,6 +39,7 @@ from foresum.model.machine import Hello
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import Assign, Forget, Probe, Read, Recall, Report
+from foresum.model.tuning import Tuning
 from foresum.planner import Inputs, Planner, warm
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
@@ -49,12 +50,12 @@ PULSE = 0.1
 
 
 class PlannerProcess:
-    def __init__(self, outbox: Outbox, spill: Path) -> None:
+    def __init__(self, outbox: Outbox, spill: Path, tuning: Tuning) -> None:
         self._loop = asyncio.get_running_loop()
         shutil.rmtree(spill, ignore_errors=True)
         engine = Engine(spill=spill)
         warm(engine)
-        self._planner = Planner(engine, self, time.monotonic)
+        self._planner = Planner(engine, self, time.monotonic, tuning)
         self._outbox = outbox
         self._links: dict[str, Link] = {}
         self._names: dict[Link, str] = {}
@@ -183,4 +184,4 @@ class PlannerProcess:
 
 
 async def run_planner(config: Config, member: Member, number: int, spill: Path) -> None:
-    await PlannerProcess(Outbox(config.planners), spill).run(config, member, number)
+    await PlannerProcess(Outbox(config.planners), spill, config.tuning).run(config, member, number)

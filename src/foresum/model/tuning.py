@@ -1,0 +1,93 @@
+"""The values that steer scheduling, in one place.
+
+No answer depends on them, only its time and cost. Nodes get them as `Config.tuning`, and the pure
+cores as an argument, so a test or an experiment sets one without patching a module. Times are in
+seconds. A value that follows from others is a property, which says how.
+"""
+
+from msgspec import Struct
+
+
+class Section(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Defaults are left out when it is saved, so that a later release may change them."""
+
+
+class PlannerTuning(Section, frozen=True):
+    # Silent workers
+    silence: float = 0.7
+    """Without a report from a worker that has work, before that work is done elsewhere. It must
+    be over twice the time between a busy worker's reports."""
+    idle_silence: float = 2.0
+    """The same, for one that has no work."""
+    give_up: float = 10.0
+    """Past a worker's due report, before its link is closed."""
+    quick_pool: int = 250
+    most_stretch: float = 4.0
+    """In a pool of over `quick_pool` workers, reports and silences stretch in proportion."""
+    correlated_least: int = 8
+    correlated_share: float = 0.25
+    """When more workers than both of these fall quiet together, the network is the likely cause."""
+
+    # Stragglers and failures
+    straggler_factor: float = 2.0
+    straggler_slack: float = 0.2
+    """A task is late after so many times its predicted time, and this much more."""
+    tries: int = 3
+    """Of a chunk on shared storage, a call that ends its executor, or the commit of a snapshot."""
+    failure_rest: float = 1.0
+    """A worker gets no scans of a job for so long after failing one for a reason of its own."""
+
+    # Priority scans
+    priority_share: float = 0.3
+    """A job that needs more of the table than this to be ready is swept, which shares scans."""
+    horizon: float = 0.3
+    """Ranked chunks are queued only so far ahead, so that re-ranking has something to change."""
+
+    # The planner's own time
+    step: float = 0.004
+    """Of planning, between two looks at the network."""
+    planning_share: float = 0.2
+    """Of the planner's time, that its jobs together may spend on placing and checking work."""
+    round_gap: float = 0.05
+    """The least time between two estimation rounds, as a share of the job's age."""
+    longest_pause: float = 1.0
+    """The most that either of those two may put a job's planning off."""
+    head_start: float = 0.15
+    """The most that a sweep waits for a first or ready answer, which may need the same cores."""
+    crowd: int = 24
+    """With more jobs on its planner, a job publishes no estimate that a deeper read will soon
+    replace. Each snapshot costs the coordinators as much as a submit."""
+
+    # Snapshots
+    snapshot_gap: float = 0.4
+    least_snapshot_gap: float = 0.25
+    longest_snapshot_gap: float = 60.0
+    """The time between ordinary snapshots is this share of the job's age, within these limits."""
+    resume_bytes: int = 1 << 20
+    """A snapshot carries a run of up to this size, for the job's next owner."""
+
+    # Small state
+    planner_rows: int = 1_000_000
+    """The most groups that are finished on the coordinator."""
+    sent_rows: int = 2_000_000
+    """About the most rows that all workers together send in a round of reports. They share the
+    coordinator's network with its heartbeats."""
+
+    @property
+    def bug_seconds(self) -> float:
+        """For which a job's tasks may meet nothing but bugs: time for a worker's third try."""
+        return (self.tries - 1) * self.failure_rest
+
+    @property
+    def short_need(self) -> float:
+        """A job that needs under a third of the horizon would be over before it re-ranked."""
+        return self.horizon / 3
+
+    @property
+    def longest_placement_pause(self) -> float:
+        """Half the horizon, so that a priority scan's queues are topped up before they run dry."""
+        return self.horizon / 2
+
+
+class Tuning(Section, frozen=True):
+    planner: PlannerTuning = PlannerTuning()

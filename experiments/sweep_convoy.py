@@ -24,7 +24,7 @@ LOADS = (
 
 def more_riders(machine, shares, leader, able):
     """Each user may also bring a job for every user in the scan beyond the second."""
-    fair = set(fairness.fair_riders(machine, shares, leader, able))
+    fair = set(fairness.fair_sharers(machine, shares, leader, able))
     quota, brought, riders = len(set(map(fairness.user_of, [leader, *able]))) - 2, Counter(), []
     for work in able:
         brought[fairness.user_of(work)] += 1
@@ -38,10 +38,10 @@ def convoy(leader, queued):
     if leader.is_scan:
         first = max(islice(leader.queue, 128), key=lambda c: sum(c in w.queue for w in queued))
         leader.queue = {first: leader.queue[first]} | leader.queue
-    return batching.able_riders(leader, queued)
+    return batching.able_sharers(leader, queued)
 
 
-CHANGES = {"riders": {"fair_riders": more_riders}, "convoy": {"able_riders": convoy}}
+CHANGES = {"riders": {"fair_sharers": more_riders}, "convoy": {"able_sharers": convoy}}
 
 if __name__ == "__main__":
     with ExitStack() as stack:

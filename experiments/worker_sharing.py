@@ -21,11 +21,11 @@ from foresum.worker import core as worker_core
 from foresum.worker.core import Core
 from foresum.worker.held import HeldRuns
 from foresum.worker.steps import Steps
-from foresum.worker.work import Result, Send, Step
+from foresum.worker.work import Result, Send, Slice
 
 folder, jobs, most = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
-fair_riders = worker_core.fair_riders
-worker_core.fair_riders = lambda *details: fair_riders(*details)[: most - 1]
+fair_sharers = worker_core.fair_sharers
+worker_core.fair_sharers = lambda *details: fair_sharers(*details)[: most - 1]
 engine, core, todo = Engine(), Core(UNTHROTTLED), []
 table = survey_here(engine, "events", folder)
 for number, arrival in enumerate(Traffic(jobs, rate=None, wide_share=0).arrivals()):
@@ -42,7 +42,7 @@ with tempfile.TemporaryDirectory() as scratch:
     for instruction in todo:
         if isinstance(instruction, Send):
             ended[instruction.outcome.job] = now
-        if isinstance(instruction, Step):
+        if isinstance(instruction, Slice):
             began = time.thread_time()
             products, read = steps.perform(engine, instruction)
             cpu = time.thread_time() - began

@@ -22,7 +22,7 @@ from foresum.worker.work import (
     Product,
     Result,
     Send,
-    Step,
+    Slice,
     Store,
     Work,
 )
@@ -101,7 +101,7 @@ class Worker(Node):
 
     def _report(self, line: Line, due: float) -> None:
         if due == line.due and line.end.is_open:
-            barred = tuple(sorted(self.core.barred))
+            barred = tuple(sorted(self.core.over_quota))
             line.end.send(Report(line.outcomes, *self.core.backlogs(), self.is_draining, barred))
             line.outcomes, line.due = [], inf
             self._hasten(line, line.busy_beat if self.core.has_work(line.origin) else IDLE_BEAT)
@@ -110,7 +110,7 @@ class Worker(Node):
         now = self.world.now
         for instruction in event(*details, now):
             match instruction:
-                case Step():
+                case Slice():
                     cpu, result = self._perform(instruction)
                     self.later(cpu, self._tell, self.core.finished, instruction.slot, result)
                 case Send(origin, outcome):
@@ -131,7 +131,7 @@ class Worker(Node):
             self._wake_at = inf
             self._tell(self.core.tick)
 
-    def _perform(self, step: Step) -> tuple[float, Result]:
+    def _perform(self, step: Slice) -> tuple[float, Result]:
         """How long the step runs for, and its result."""
         work, machine = step.works[0], self.machine
         if isinstance(work.task, Scan):
@@ -149,7 +149,7 @@ class Worker(Node):
         products = [] if error else [self._product(w, step) for w in step.works]
         return cpu, Result(cpu, size, products, error)
 
-    def _product(self, work: Work, step: Step) -> Product:
+    def _product(self, work: Work, step: Slice) -> Product:
         task, brief, load = work.task, work.job.brief, self._load
         if isinstance(task, Read | Probe):
             return load.measure(brief.plan, task)

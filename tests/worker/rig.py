@@ -15,7 +15,7 @@ from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk, Layout
 from foresum.model.tasks import Assign, Brief, Forget, Held, Lane, Outcome, Read, Recall, Scan, Task
 from foresum.worker.core import Core
-from foresum.worker.work import Inputs, Instruction, Prepare, Result, Send, Step, Work
+from foresum.worker.work import Inputs, Instruction, Prepare, Result, Send, Slice, Work
 
 NOTHING = pa.table({})
 PLAN = Plan("events", ("x",), None, (), (), ())
@@ -36,7 +36,7 @@ class Rig:
         self.held_chunks = 0
         """For each chunk. At 0, runs are small."""
         self.held_rows = 1
-        self.fault: Callable[[Step], Exception | None] = lambda _: None
+        self.fault: Callable[[Slice], Exception | None] = lambda _: None
         self.sent: list[tuple[float, Outcome]] = []
         self.given: list[Instruction] = []
         self._events: list[tuple[float, int, Callable, tuple]] = []
@@ -67,7 +67,7 @@ class Rig:
                     self.sent.append((self.now, outcome))
                 case Prepare(work):
                     self._later(0.0, self.core.prepared, work, Inputs({}, []))
-                case Step():
+                case Slice():
                     result = self._result(instruction)
                     self._later(result.cpu, self.core.finished, instruction.slot, result)
 
@@ -86,8 +86,8 @@ class Rig:
                 self.tell(self.core.tick)
 
     @property
-    def steps(self) -> list[Step]:
-        return [step for step in self.given if isinstance(step, Step)]
+    def steps(self) -> list[Slice]:
+        return [step for step in self.given if isinstance(step, Slice)]
 
     def outcomes(self, job: str, kind: type = Outcome) -> list:
         return [o for _, o in self.sent if o.job == job and isinstance(o, kind)]
@@ -98,7 +98,7 @@ class Rig:
     def _later(self, seconds: float, event: Callable, *details: object) -> None:
         heapq.heappush(self._events, (self.now + seconds, next(self._numbers), event, details))
 
-    def _result(self, step: Step) -> Result:
+    def _result(self, step: Slice) -> Result:
         if not step.chunks:
             return Result(self.read_cpu, 0, [NOTHING], self.fault(step))
         products = [_run(work, step) for work in step.works]
@@ -111,7 +111,7 @@ class Rig:
         return Result(cpu, self.chunk_bytes * chunks, products, self.fault(step))
 
 
-def _run(work: Work, step: Step) -> Run:
+def _run(work: Work, step: Slice) -> Run:
     fresh, before = ChunkSet(c.id for c in step.chunks), work.run.chunks if work.run else ChunkSet()
     assert not fresh & before
     return Run(fresh | before, NOTHING)

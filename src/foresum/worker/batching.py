@@ -5,7 +5,7 @@ negligible, so that a recall or another user's turn comes soon. With large state
 ends early if memory fills, since groups that meet in one batch are never sent or folded twice.
 
 The scan whose turn it is leads. Other sweeps that want its first chunk, and whose queries can be
-fused with its query, ride along out of turn. The batch is then of chunks that all of them want.
+fused with its query, share the scan out of turn. The batch is then of chunks that all of them want.
 When a shared step fails, its jobs try again in halves, and so on down to the one at fault.
 """
 
@@ -27,8 +27,8 @@ EARLY_STRETCH = 0.5
 Batch = tuple[list[Work], list[Chunk]]
 
 
-def next_batch(machine: MachineClass, leader: Work, riders: list[Work], is_crowded: bool) -> Batch:
-    works = [leader, *riders][: leader.most_jobs]
+def next_batch(machine: MachineClass, leader: Work, sharers: list[Work], is_crowded: bool) -> Batch:
+    works = [leader, *sharers][: leader.most_jobs]
     job = leader.job
     if job.is_wide:
         stretch = CROWDED_WIDE_STRETCH if is_crowded else WIDE_STRETCH
@@ -53,21 +53,25 @@ def next_batch(machine: MachineClass, leader: Work, riders: list[Work], is_crowd
     return works, chunks
 
 
-def able_riders(leader: Work, queued: Iterable[Work]) -> list[Work]:
+def able_sharers(leader: Work, queued: Iterable[Work]) -> list[Work]:
     if not leader.is_scan:
         return []
     first = next(iter(leader.queue.values()))
-    riders = [work for work in queued if work is not leader and _wants(work, first)]
-    if not (riders and _may_share(leader)):
+    sharers = [work for work in queued if work is not leader and _wants(work, first)]
+    if not (sharers and _may_share(leader)):
         return []
-    alike = (leader.most_jobs, leader.job.kin)
-    return [work for work in riders if _may_share(work) and (work.most_jobs, work.job.kin) == alike]
+    alike = (leader.most_jobs, leader.job.fusion_key)
+    return [
+        work
+        for work in sharers
+        if _may_share(work) and (work.most_jobs, work.job.fusion_key) == alike
+    ]
 
 
 def _may_share(work: Work) -> bool:
     """A scan that reports chunk by chunk is a duplicate that some job is waiting for."""
     is_free = work.most_chunks > 1 and work.most_jobs > 1 and not work.job.is_wide
-    return is_free and work.job.kin is not None
+    return is_free and work.job.fusion_key is not None
 
 
 def _wants(work: Work, chunk: Chunk) -> bool:

@@ -40,12 +40,12 @@ from foresum.model.tasks import (
     Scanned,
 )
 from foresum.worker import costs
-from foresum.worker.batching import able_riders, next_batch
+from foresum.worker.batching import able_sharers, next_batch
 from foresum.worker.fairness import (
     CHORES,
     Allowances,
     Shares,
-    fair_riders,
+    fair_sharers,
     next_early,
     next_sweep,
     user_of,
@@ -66,7 +66,7 @@ from foresum.worker.work import (
     Resolve,
     Result,
     Send,
-    Step,
+    Slice,
     Store,
     Work,
 )
@@ -94,7 +94,7 @@ class Core:
         self._unreported: dict[Work, float] = {}
         """Parts of it, so that no event walks a long sweep. Two give how long, and when due."""
         self._chores: list[Chore] = []
-        self._steps: dict[Slot, Step] = {}
+        self._steps: dict[Slot, Slice] = {}
         self._lengths: dict[Slot, float] = {}
         self._unpaid: dict[Slot, Result] = {}
         self._out: list[Instruction] = []
@@ -170,7 +170,7 @@ class Core:
         """The predicted seconds of work in the early lane and in the sweep."""
         seconds: dict[Lane, float] = {"early": 0.0, "sweep": sum(self._sweep.values())}
         for work in self._early:
-            seconds["sweep" if user_of(work) in self.barred else "early"] += costs.predict(
+            seconds["sweep" if user_of(work) in self.over_quota else "early"] += costs.predict(
                 self._machine, work
             )
         for step in self._steps.values():
@@ -182,8 +182,8 @@ class Core:
         return any(job.works for job in self._jobs.get(origin, {}).values())
 
     @property
-    def barred(self) -> set[str]:
-        return self._allowances.barred
+    def over_quota(self) -> set[str]:
+        return self._allowances.over_quota
 
     @property
     def is_idle(self) -> bool:
@@ -281,19 +281,19 @@ class Core:
         suspects = (work for work in works if 1 < work.most_jobs < MOST_JOBS)
         first = next(suspects, None) or next_sweep(self._machine, shares, queued)
         if isinstance(first, Chore):
-            self._begin(Step("sweep", [], chore=self._chores.pop(0)))
+            self._begin(Slice("sweep", [], chore=self._chores.pop(0)))
         else:
-            able = able_riders(first, works)
-            self._start("sweep", first, fair_riders(self._machine, shares, first, able))
+            able = able_sharers(first, works)
+            self._start("sweep", first, fair_sharers(self._machine, shares, first, able))
 
-    def _start(self, slot: Slot, work: Work, riders: list[Work]) -> None:
+    def _start(self, slot: Slot, work: Work, sharers: list[Work]) -> None:
         if work.is_scan:
             is_crowded = slot != "sweep" or any(w.job is not work.job for w in self._works)
-            self._begin(Step(slot, *next_batch(self._machine, work, riders, is_crowded)))
+            self._begin(Slice(slot, *next_batch(self._machine, work, sharers, is_crowded)))
         else:
-            self._begin(Step(slot, [work]))
+            self._begin(Slice(slot, [work]))
 
-    def _begin(self, step: Step) -> None:
+    def _begin(self, step: Slice) -> None:
         for work in step.works:
             work.state = "running"
             for chunk in step.chunks:
@@ -305,7 +305,7 @@ class Core:
         self._throttle.begin(step.slot)
         self._out.append(step)
 
-    def _settle(self, step: Step, result: Result, now: float) -> None:
+    def _settle(self, step: Slice, result: Result, now: float) -> None:
         seconds = self._throttle.end(step.slot)
         if step.chore is not None:
             self._shares["sweep"].charge(CHORES, seconds)
@@ -348,7 +348,7 @@ class Core:
             self._report(work, Measured, moments=product)
             self._end(work)
 
-    def _recover(self, work: Work, step: Step, error: Exception) -> None:
+    def _recover(self, work: Work, step: Slice, error: Exception) -> None:
         """Narrow a failure down to what caused it, and let the rest go on."""
         chunks = step.chunks
         bad = error.chunk if isinstance(error, ChunkError) else None
@@ -413,6 +413,6 @@ def _keep_unscanned(work: Work, chunks: list[Chunk], product: Product) -> list[C
     return [chunk for chunk in chunks if chunk.id in product.chunks]
 
 
-def _is_abandoned(step: Step) -> bool:
+def _is_abandoned(step: Slice) -> bool:
     """A machine that really was slow would have been interrupted, so such a step owes nothing."""
     return step.chore is None and all(work.state == "over" for work in step.works)

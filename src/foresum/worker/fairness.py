@@ -32,7 +32,7 @@ EARLY_BURST, EARLY_RATE = 2.0, 0.2
 FLOOD = 16
 """A user with more jobs than this in the early lane yields at once, without spending it first."""
 PILE = 4
-"""With more jobs than this, such users count as barred even while nobody else is waiting."""
+"""With more jobs than this, such users count as over quota even while nobody else is waiting."""
 CHORES = "\0chores"
 """All table work counts as one user's."""
 
@@ -63,7 +63,7 @@ class Allowances:
         self._burst = EARLY_BURST / EARLY_RATE
         self._repaid_at: dict[str, float] = {}
         self._heavy: set[str] = set()
-        self.barred: set[str] = set()
+        self.over_quota: set[str] = set()
         """The users whose early work stands behind others' work, and so is no backlog to them."""
 
     def charge(self, user: str, seconds: float, now: float) -> None:
@@ -80,7 +80,7 @@ class Allowances:
         others = (w for w in works if user_of(w) not in heavy and w.state in ("queued", "running"))
         lanes = {work.lane for work in others} if heavy else set()
         is_piled = sum(jobs[user] for user in heavy) > PILE
-        self.barred = heavy if lanes or is_piled else set()
+        self.over_quota = heavy if lanes or is_piled else set()
         waiting = heavy if "early" in lanes else spent if lanes else set()
         return [work for work in early if user_of(work) not in waiting]
 
@@ -108,7 +108,7 @@ def next_sweep(machine: MachineClass, shares: Shares, queued: list[Work | Chore]
     return min(queued, key=lambda item: _place_in_sweep(machine, shares, item))
 
 
-def fair_riders(
+def fair_sharers(
     machine: MachineClass, shares: Shares, leader: Work, able: list[Work]
 ) -> list[Work]:
     """Those that may share the leader's step, which is slower for each of them.

@@ -48,7 +48,7 @@ from foresum.worker.work import (
     Resolve,
     Result,
     Send,
-    Step,
+    Slice,
     Store,
     Work,
 )
@@ -194,7 +194,9 @@ class Worker:
         reporter.hasten(reporter.busy_beat)
 
     def _build_report(self, outcomes: list[Any]) -> Report:
-        return Report(outcomes, *self._core.backlogs(), self._draining, tuple(self._core.barred))
+        return Report(
+            outcomes, *self._core.backlogs(), self._draining, tuple(self._core.over_quota)
+        )
 
     def _tell(self, event: Callable[..., list[Instruction]], *details: object) -> None:
         now = time.monotonic()
@@ -214,7 +216,7 @@ class Worker:
 
     def _obey(self, instruction: Instruction) -> None:
         match instruction:
-            case Step(slot=slot):
+            case Slice(slot=slot):
                 self._threads[slot].start(instruction)
             case Send(origin, outcome):
                 self._reporters[origin].add(outcome)

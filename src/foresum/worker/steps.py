@@ -13,7 +13,7 @@ from foresum.model.table import Chunk
 from foresum.model.tasks import Gather, Held, Probe, Read, Reduce, Scan
 from foresum.worker.held import HeldRuns
 from foresum.worker.host import WorkerHost
-from foresum.worker.work import Missing, Partition, Product, Step, Work
+from foresum.worker.work import Missing, Partition, Product, Slice, Work
 
 PAGE_BYTES = 16 << 20
 THREAD_IO = Path("/proc/thread-self/io")
@@ -23,7 +23,7 @@ class Steps:
     def __init__(self, host: WorkerHost, held: HeldRuns) -> None:
         self._host, self._held = host, held
 
-    def perform(self, engine: Engine, step: Step) -> tuple[list[Product], int]:
+    def perform(self, engine: Engine, step: Slice) -> tuple[list[Product], int]:
         """The step's products, and the bytes that it read."""
         if step.chore is not None:
             engine.use_time_zone("UTC")
@@ -46,7 +46,7 @@ class Steps:
             case Reduce():
                 return [_reduce(engine, work, work.task)], 0
 
-    def _scan(self, engine: Engine, step: Step) -> tuple[list[Product], int]:
+    def _scan(self, engine: Engine, step: Slice) -> tuple[list[Product], int]:
         works, chunks, source = step.works, step.chunks, self._host.source
         plans, layout = [work.job.brief.plan for work in works], works[0].job.brief.layout
         columns = {name for plan in plans for name in plan.columns}

@@ -10,9 +10,9 @@ from queue import SimpleQueue
 
 from foresum.engine import Engine
 from foresum.model.errors import Error, OutOfMemory, QueryError, Unavailable
-from foresum.worker.work import Product, Result, Step
+from foresum.worker.work import Product, Result, Slice
 
-Perform = Callable[[Engine, Step], tuple[list[Product], int]]
+Perform = Callable[[Engine, Slice], tuple[list[Product], int]]
 """Gives a step's products, and the bytes that it read."""
 
 MACHINE_FAULTS = ("IO Error", "FATAL Error")
@@ -27,11 +27,11 @@ class SlotThread:
         """`done` is called on the slot's thread."""
         shutil.rmtree(spill, ignore_errors=True)
         self._memory_mb, self._spill, self._perform, self._done = memory_mb, spill, perform, done
-        self._steps: SimpleQueue[Step | None] = SimpleQueue()
+        self._steps: SimpleQueue[Slice | None] = SimpleQueue()
         self._thread = threading.Thread(target=self._serve, name=spill.name, daemon=True)
         self._engine: Engine | None = None
 
-    def start(self, step: Step) -> None:
+    def start(self, step: Slice) -> None:
         self._steps.put(step)
         if self._thread.ident is None:
             self._thread.start()
@@ -51,7 +51,7 @@ class SlotThread:
             self._done(self._run(step))
             del step  # or its inputs would stay in memory while the slot is idle
 
-    def _run(self, step: Step) -> Result:
+    def _run(self, step: Slice) -> Result:
         began = time.thread_time()
         try:
             if self._engine is None:

@@ -1,6 +1,6 @@
 """The words that the core and its shell share: queued work, steps, and instructions.
 
-`Work` is a task as the worker holds it. A `Step` is one turn of a slot, which does a whole task
+`Work` is a task as the worker holds it. A `Slice` is one turn of a slot, which does a whole task
 or one batch of a scan. The core never looks inside a run, a table or a chore.
 """
 
@@ -55,7 +55,7 @@ class Job:
         return self.held_rows is not None
 
     @cached_property
-    def kin(self) -> Hashable | None:
+    def fusion_key(self) -> Hashable | None:
         """Jobs with the same one gain from scanning together."""
         key = scan.fuse_key(self.brief.plan)
         return None if key is None else (key, self.brief.layout)
@@ -116,7 +116,7 @@ class Chore:
 
 
 @dataclass(frozen=True, eq=False)
-class Step:
+class Slice:
     """Instruction: run this on the slot's thread, then tell `Core.finished`."""
 
     slot: Slot
@@ -192,4 +192,4 @@ class Resolve:
     result: Result
 
 
-Instruction = Step | Prepare | Store | Interrupt | Send | Discard | Resolve
+Instruction = Slice | Prepare | Store | Interrupt | Send | Discard | Resolve

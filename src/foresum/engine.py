@@ -1,8 +1,15 @@
-"""The only door to DuckDB: one connection, for one thread at a time, that downloads nothing."""
+"""The only door to DuckDB: one connection, for one thread at a time, that downloads nothing.
+
+An executor's engine is also confined, in case some text gets past the checks of `sql`: no setting
+but the time zone can change, and it opens files only in the folders of those it has been allowed.
+DuckDB fixes that list at the lock, so the lock waits for the first query, and a file in a further
+folder costs a new connection.
+"""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from itertools import pairwise
 from pathlib import Path
 
 # DuckDB's allocator reads this as it loads. By default it keeps the address space that it frees,
@@ -14,6 +21,9 @@ import pyarrow as pa
 
 from foresum.model.errors import OutOfMemory, QueryError
 from foresum.model.table import Column
+
+MOST_FOLDERS = 8
+"""Past this, neighbours give way to their parent, so a table of many folders reconnects seldom."""
 
 
 def quote(name: str) -> str:
@@ -28,20 +38,64 @@ def literal(text: str) -> str:
 
 class Engine:
     def __init__(self, memory_mb: int = 1024, spill: Path | None = None) -> None:
+        self._memory_mb, self._spill = memory_mb, spill
+        self._is_confined = False
+        self.readable: tuple[str, ...] = ()
+        """The folders in which it may open files, if it is confined."""
+        self._connect()
+
+    def warm(self) -> None:
+        """Load what DuckDB and Arrow leave until their first use."""
+        rows = pa.table({"k": ["a"], "v": [1.0]})
+        self.query("SELECT k, sum(v), max(now()::DATE) FROM rows GROUP BY 1", rows=rows)
+
+    def confine(self, scratch: Path) -> None:
+        """From the next query on. It spills to `scratch`, and may open what is there."""
+        self._is_confined, self._spill = True, scratch.resolve()
+
+    def expect(self, folders: tuple[str, ...]) -> None:
+        """Allow these too, if that is still free."""
+        if not self._is_locked and not self.readable:
+            self.readable = folders
+
+    def allow(self, paths: Iterable[str | Path]) -> None:
+        """Let queries open these local files. Temporary tables and views may be lost."""
+        if not self._is_confined:
+            return
+        allowed = (*self.readable, f"{self._spill}/")
+        files = (os.path.realpath(path) for path in paths)
+        if fresh := {_folder_of(file) for file in files if not file.startswith(allowed)}:
+            self.readable = _fewest_folders({*self.readable, *fresh})
+            if self._is_locked:
+                time_zone = self._time_zone
+                self._db.close()
+                self._connect()
+                self.use_time_zone(time_zone or "UTC")
+
+    def _connect(self) -> None:
+        self._is_locked = False
         self._db = duckdb.connect(
             config={
                 "threads": 1,
                 "async_threads": 0,
-                "memory_limit": f"{memory_mb}MiB",
-                "temp_directory": str(spill or ""),
+                "memory_limit": f"{self._memory_mb}MiB",
+                "temp_directory": str(self._spill or ""),
                 "autoinstall_known_extensions": False,
                 "autoload_known_extensions": False,
                 "python_enable_replacements": False,
             }
         )
-        self.execute("SET enable_progress_bar = false")
-        self._time_zone = ""
-        self.use_time_zone("UTC")
+        self._db.execute("SET enable_progress_bar = false; SET TimeZone = 'UTC'")
+        self._time_zone = "UTC"
+
+    def _lock(self) -> None:
+        folders = ", ".join(map(literal, [*self.readable, str(self._spill)]))
+        self._db.execute(
+            f"SET temp_directory = {literal(str(self._spill))};"
+            f"SET allowed_directories = [{folders}]; SET enable_external_access = false;"
+            "SET allowed_configs = ['TimeZone']; SET lock_configuration = true"
+        )
+        self._is_locked = True
 
     def use_time_zone(self, name: str) -> None:
         if name != self._time_zone:
@@ -72,6 +126,8 @@ class Engine:
     @contextmanager
     def _session(self, tables: dict[str, pa.Table]) -> Iterator[None]:
         try:
+            if self._is_confined and not self._is_locked:
+                self._lock()
             for name, table in tables.items():
                 self._db.register(name, table)
             yield
@@ -89,3 +145,20 @@ class Engine:
             self._db.unregister(name)
         except duckdb.InterruptException:
             self._unregister(name)
+
+
+def _folder_of(path: str) -> str:
+    return path[: path.rfind("/") + 1]
+
+
+def _fewest_folders(folders: set[str]) -> tuple[str, ...]:
+    """At most `MOST_FOLDERS` that hold all of these. Each ends in a slash."""
+    kept: list[str] = []
+    for folder in sorted(folders):
+        if not (kept and folder.startswith(kept[-1])):
+            kept.append(folder)
+    if len(kept) <= MOST_FOLDERS:
+        return tuple(kept)
+    parents = {os.path.commonpath(pair).rstrip("/") + "/" for pair in pairwise(kept)}
+    depth = max(parent.count("/") for parent in parents)
+    return _fewest_folders({*kept, *(p for p in parents if p.count("/") == depth)})

@@ -18,6 +18,7 @@ T = TypeVar("T")
 
 DRAFT = ".tmp"
 PR_SET_PDEATHSIG = 1
+_libc = ctypes.CDLL(None)
 
 
 def sync(path: Path) -> None:
@@ -61,17 +62,22 @@ class Background:
             task.cancel()
 
 
+def die_with(parent: int) -> None:
+    """In a process that was just forked: on Linux, be killed when `parent` ends."""
+    if sys.platform == "linux":
+        _libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
+
+
 @asynccontextmanager
 async def child(*command: str, **options: Any) -> AsyncIterator[asyncio.subprocess.Process]:
     """Run a program until the block ends. On Linux it also dies if this process is killed."""
-    parent, libc = os.getpid(), ctypes.CDLL(None)
+    parent = os.getpid()
 
     def follow_parent() -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is the parent's to act on
-        if sys.platform == "linux":
-            libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent:
-            os._exit(1)
+        die_with(parent)
 
     process = await asyncio.create_subprocess_exec(
         *command, stdin=asyncio.subprocess.DEVNULL, preexec_fn=follow_parent, **options

@@ -13,6 +13,10 @@ class OutOfMemory(QueryError):
     """The query needs more memory than a node may give it."""
 
 
+class Crashed(QueryError):
+    """The process that ran the query died."""
+
+
 class TableError(Error):
     """A table's source cannot be used as asked."""
 

@@ -1,0 +1,99 @@
+"""The program of an executor: take a call, run it, reply, and again until it is killed."""
+
+import pickle
+import resource
+import socket
+import sys
+import tempfile
+import time
+import traceback
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple, NoReturn
+
+from foresum.engine import Engine
+from foresum.executors.confinement import cap_memory
+from foresum.executors.messages import Message, Received
+from foresum.model.errors import Error, OutOfMemory, QueryError, Unavailable
+
+MACHINE_FAULTS = ("IO Error", "FATAL Error")
+"""How DuckDB's message begins when it cannot spill, or has lost its state."""
+
+
+class Preface(NamedTuple):
+    """What comes before a call."""
+
+    remember: dict[int, object]
+    forget: list[int]
+    readable: tuple[str, ...]
+    """The folders that earlier executors were allowed. To begin with them saves a reconnection."""
+
+
+class Reply(NamedTuple):
+    value: Any
+    error: Exception | None
+    cpu: float = 0.0
+    is_spent: bool = True
+    """Whether the process must not be given another call."""
+    readable: tuple[str, ...] = ()
+    peak_mb: int = 0
+
+
+def serve(end: socket.socket, engine: Engine, scratch: Path, memory_mb: int) -> NoReturn:
+    cap_memory(memory_mb)
+    tempfile.tempdir = str(scratch)  # which is removed however the process ends
+    engine.confine(scratch)
+    known: dict[int, object] = {}
+    while True:
+        with suppress(OSError):  # on a full disk, calls that need no scratch still work
+            scratch.mkdir(parents=True, exist_ok=True)
+        _answer(end, engine, known)
+
+
+def _answer(end: socket.socket, engine: Engine, known: dict[int, object]) -> None:
+    message = Received(end, known)
+    began, reply = time.process_time(), Message()
+    try:
+        preface: Preface = message.load()
+        known |= preface.remember
+        function, args = message.load()
+        del message
+        for key in preface.forget:
+            del known[key]
+        engine.expect(preface.readable)
+        reply.add(_reply(engine, began, function(engine, *args), None))
+        reply.send(end)
+    except Exception as error:
+        reply = Message()
+        reply.add(_reply(engine, began, None, _explain(error)))
+        reply.send(end)
+
+
+def _reply(engine: Engine, began: float, value: object, error: Exception | None) -> Reply:
+    peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    peak_mb = peak >> 20 if sys.platform == "darwin" else peak >> 10
+    is_unexpected = error is not None and not isinstance(error, Error | OSError)
+    is_spent = is_unexpected or isinstance(error, OutOfMemory) or _is_machine_fault(error)
+    return Reply(value, error, time.process_time() - began, is_spent, engine.readable, peak_mb)
+
+
+def _is_machine_fault(error: Exception | None) -> bool:
+    return str(error).startswith(MACHINE_FAULTS)
+
+
+def _explain(error: Exception) -> Exception:
+    """The error as the node should raise it."""
+    if isinstance(error, MemoryError | OutOfMemory):
+        detail = str(error).partition("\n")[0] or "an allocation was refused"
+        return OutOfMemory(f"the query needs more memory than it may have ({detail})")
+    if isinstance(error, QueryError) and _is_machine_fault(error):
+        return Unavailable(str(error))
+    if isinstance(error, Error):
+        return error
+    trace = "".join(traceback.format_exception(error))
+    try:
+        pickle.loads(pickle.dumps(error))
+    except Exception:
+        error = RuntimeError(repr(error))
+    error.add_note(f"In the executor:\n{trace}")
+    return error

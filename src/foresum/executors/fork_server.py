@@ -1,0 +1,165 @@
+"""The parent of a node's executors: a copy of the node as it was at the start, with a warm engine.
+
+A fork takes a few milliseconds, where importing and connecting take a second, and executors share
+the pages that they do not change. The server also signals and reaps them, so no pid is used after
+it could have been given to another process. When one dies, the server sends the reply that it
+owed. When the node goes, the server does, and takes every executor with it.
+"""
+
+import faulthandler
+import gc
+import os
+import select
+import shutil
+import signal
+import socket
+import struct
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO
+
+from foresum.engine import Engine
+from foresum.executors.executor import Reply, serve
+from foresum.executors.messages import Message, memory_file
+from foresum.model.errors import Crashed, Unavailable
+from foresum.system import die_with
+
+ORDER = struct.Struct("<QB")
+"""An executor's number, and a signal for it. Signal 0 starts it, and comes with its socket."""
+LAST_WORDS = 4096
+STACK_DUMP = "Fatal Python error"
+
+
+class ForkServer:
+    """The node's end."""
+
+    def __init__(self, folder: Path, memory_mb: int, engine_mb: int) -> None:
+        self.orders, theirs = socket.socketpair()
+        """Readable only once the server has died."""
+        with theirs:
+            self._pid = _fork(theirs, lambda: _Server(theirs, folder, memory_mb, engine_mb).run())
+
+    def start(self, number: int, end: socket.socket) -> None:
+        socket.send_fds(self.orders, [ORDER.pack(number, 0)], [end.fileno()])
+
+    def signal(self, number: int, signum: int) -> None:
+        with suppress(OSError):  # its executors have died with it
+            self.orders.sendall(ORDER.pack(number, signum))
+
+    def close(self) -> None:
+        with suppress(OSError):
+            self.orders.shutdown(socket.SHUT_RDWR)
+        self.orders.close()
+        with suppress(ChildProcessError):
+            os.waitpid(self._pid, 0)
+
+
+@dataclass
+class _Child:
+    pid: int
+    end: socket.socket
+    stderr: IO[bytes]
+    scratch: Path
+
+
+class _Server:
+    def __init__(self, orders: socket.socket, folder: Path, memory_mb: int, engine_mb: int) -> None:
+        self._orders, self._folder, self._memory_mb = orders, folder.absolute(), memory_mb
+        self._children: dict[int, _Child] = {}
+        self._engine = Engine(engine_mb)
+        self._engine.warm()
+
+    def run(self) -> None:
+        shutil.rmtree(self._folder, ignore_errors=True)
+        gc.freeze()
+        deaths, notices = socket.socketpair()
+        notices.setblocking(False)
+        signal.set_wakeup_fd(notices.fileno(), warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        try:
+            while True:
+                if deaths in select.select([self._orders, deaths], [], [])[0]:
+                    deaths.recv(4096)
+                    self._reap()
+                    continue
+                order, files, *_ = socket.recv_fds(self._orders, ORDER.size, 1)
+                if not order:
+                    return
+                number, signum = ORDER.unpack(order)
+                if files:
+                    self._start(number, socket.socket(fileno=files[0]))
+                elif child := self._children.get(number):
+                    os.kill(child.pid, signum)
+        finally:
+            for child in self._children.values():
+                os.kill(child.pid, signal.SIGKILL)
+
+    def _start(self, number: int, end: socket.socket) -> None:
+        scratch, parent = self._folder / str(number), os.getpid()
+
+        def become() -> None:
+            die_with(parent)
+            faulthandler.enable(2, all_threads=False)
+            serve(end, self._engine, scratch, self._memory_mb)
+
+        try:
+            stderr = memory_file()
+            pid = _fork(end, become, stderr.fileno())
+        except OSError as error:
+            _send_failure(end, Unavailable(f"cannot start an executor: {error}"))
+        else:
+            self._children[number] = _Child(pid, end, stderr, scratch)
+
+    def _reap(self) -> None:
+        for number, child in list(self._children.items()):
+            pid, status = os.waitpid(child.pid, os.WNOHANG)
+            if not pid:
+                continue
+            del self._children[number]
+            with child.stderr as stderr:
+                stderr.seek(max(0, stderr.seek(0, os.SEEK_END) - 4 * LAST_WORDS))
+                said = stderr.read().decode(errors="replace")
+            _send_failure(child.end, _crash(os.waitstatus_to_exitcode(status), said))
+            shutil.rmtree(child.scratch, ignore_errors=True)
+
+
+def _crash(code: int, said: str) -> Crashed:
+    cause = signal.strsignal(-code) if code < 0 else f"exit code {code}"
+    lines = said.partition(STACK_DUMP)[0].strip().splitlines()
+    error = Crashed(f"the process that ran it died ({cause}{': ' + lines[-1] if lines else ''})")
+    error.add_note(said[-LAST_WORDS:])
+    return error
+
+
+def _send_failure(end: socket.socket, error: Exception) -> None:
+    with end, suppress(OSError):  # the node has closed its end if it ordered the death
+        end.setblocking(False)
+        reply = Message()
+        reply.add(Reply(None, error))
+        reply.send(end)
+
+
+def _fork(end: socket.socket, main: Callable[[], object], stderr: int = 2) -> int:
+    """Run `main` in a child that keeps no file but `end`, and none of the signal handlers."""
+    if pid := os.fork():
+        return pid
+    try:
+        gc.freeze()  # or the collector would copy shared pages, and close descriptors twice
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        for signum in (signal.SIGINT, signal.SIGTERM):  # these are the node's to act on
+            signal.signal(signum, signal.SIG_IGN)
+        for number in (1, 2):
+            os.dup2(stderr, number)
+        for name in os.listdir("/dev/fd"):  # noqa: PTH208
+            if int(name) not in (0, 1, 2, end.fileno()):
+                with suppress(OSError):
+                    os.close(int(name))
+        main()
+    except BaseException:
+        os.write(2, traceback.format_exc().encode())
+    finally:
+        os._exit(1)

@@ -1,0 +1,126 @@
+"""Python values between a node and its executor, one datagram each.
+
+A value is pickled, but for its Arrow tables and memoryviews, which follow the pickle as they are.
+A small message is the datagram itself. A large one is written once to a file in memory, whose
+descriptor the datagram carries, and the receiver's tables are views of that file. So no send waits
+for its reader, which may be paused, and a sender that is killed leaves no half message.
+"""
+
+import io
+import os
+import pickle
+import socket
+import struct
+import tempfile
+from collections.abc import Callable, Container, Mapping
+from typing import IO, Any
+
+import pyarrow as pa
+
+INLINE_BYTES = 96 << 10
+ALIGNMENT = 64
+FOOTER = struct.Struct("<Q")
+"""Where the list of a message's parts begins."""
+
+
+def channel() -> tuple[socket.socket, socket.socket]:
+    ends = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
+    for end in ends:
+        for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+            end.setsockopt(socket.SOL_SOCKET, option, 2 * INLINE_BYTES)
+    return ends
+
+
+def memory_file() -> IO[bytes]:
+    """It has no name, and goes with its last descriptor or mapping."""
+    if hasattr(os, "memfd_create"):
+        return os.fdopen(os.memfd_create("foresum"), "r+b")
+    return tempfile.TemporaryFile()
+
+
+class Message(pickle.Pickler):
+    """Some values, which are pickled as they are added. Bulk data is not copied until `send`."""
+
+    def __init__(self) -> None:
+        self._pickle = io.BytesIO()
+        super().__init__(self._pickle, pickle.HIGHEST_PROTOCOL)
+        self._bulk: list[pa.Table | memoryview] = []
+        self._known: Container[int] = ()
+        self.size = 0
+        """About how many bytes it will be."""
+
+    def add(self, value: object, known: Container[int] = ()) -> None:
+        """`known` has the `id` of each object that the receiver remembers under that number."""
+        self._known, before = known, self._pickle.tell()
+        self.dump(value)
+        self.size += self._pickle.tell() - before
+
+    def reducer_override(self, value: Any) -> Any:
+        if id(value) in self._known:
+            return _known, (id(value),)
+        if not isinstance(value, pa.Table | memoryview):
+            return NotImplemented
+        self._bulk.append(value)
+        self.size += value.nbytes
+        return _table if isinstance(value, pa.Table) else _bytes, (len(self._bulk) - 1,)
+
+    def send(self, end: socket.socket) -> None:
+        if self.size <= INLINE_BYTES:
+            self._write(sink := pa.BufferOutputStream())
+            if sink.tell() <= INLINE_BYTES:
+                end.send(sink.getvalue())
+                return
+        with memory_file() as file:
+            with pa.OSFile(f"/dev/fd/{file.fileno()}", "w") as sink:
+                self._write(sink)
+            socket.send_fds(end, [b"."], [file.fileno()])
+
+    def _write(self, sink: pa.NativeFile) -> None:
+        spans = []
+        for part in [*self._bulk, self._pickle.getbuffer()]:
+            sink.write(bytes(-sink.tell() % ALIGNMENT))
+            start = sink.tell()
+            if isinstance(part, pa.Table):
+                with pa.ipc.new_stream(sink, part.schema) as writer:
+                    writer.write_table(part)
+            else:
+                sink.write(part)
+            spans.append((start, sink.tell() - start))
+        sink.write(pickle.dumps(spans) + FOOTER.pack(sink.tell()))
+
+
+class Received(pickle.Unpickler):
+    """The next message. Each `load` gives one of its values."""
+
+    def __init__(self, end: socket.socket, known: Mapping[int, object] = {}) -> None:
+        datagram, files, flags, _ = socket.recv_fds(end, INLINE_BYTES, 1)
+        if flags & socket.MSG_CTRUNC:
+            raise OSError("this process has too many open files")
+        if files:
+            with os.fdopen(files[0]), pa.memory_map(f"/dev/fd/{files[0]}") as mapped:
+                data = mapped.read_buffer()
+        else:
+            data = pa.allocate_buffer(len(datagram))  # which is aligned, as Arrow's readers expect
+            memoryview(data).cast("B")[:] = datagram
+        view = memoryview(data).cast("B")
+        spans = pickle.loads(view[FOOTER.unpack(view[-FOOTER.size :])[0] :])
+        *bulk, pickled = (data.slice(*span) for span in spans)
+        super().__init__(io.BytesIO(pickled))
+        self._sources: dict[str, Callable[[int], object]] = {
+            "_known": known.__getitem__,
+            "_table": lambda place: pa.ipc.open_stream(bulk[place]).read_all(),
+            "_bytes": lambda place: memoryview(bulk[place]).cast("B"),
+        }
+
+    def find_class(self, module: str, name: str, /) -> Any:
+        return self._sources[name] if module == __name__ else super().find_class(module, name)
+
+
+def _known(key: int) -> None:
+    """This and the next two only give a pickle names, which `Received` resolves."""
+
+
+def _table(place: int) -> None: ...
+
+
+def _bytes(place: int) -> None: ...

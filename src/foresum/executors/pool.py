@@ -1,0 +1,265 @@
+"""A node's executors, as its event loop uses them.
+
+A call goes to the idle executor that was used last, whose caches are warmest, or else to a new
+one. An executor is replaced when it crashes, runs out of memory or is cancelled, and is let go
+when it has been idle for a while, so that an idle node stays small.
+"""
+
+import asyncio
+import logging
+import signal
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+from foresum.executors.executor import Preface, Reply
+from foresum.executors.fork_server import ForkServer
+from foresum.executors.messages import Message, Received, channel
+from foresum.model.errors import Crashed, Error, Unavailable
+
+T = TypeVar("T")
+
+IDLE_SECONDS = 10.0
+SPARE_MB = 512
+"""An executor that has ever been larger is not kept as a spare, as its allocators keep much."""
+GRACE = 0.05
+"""A cancelled call may end by itself in this time, which saves its executor's caches."""
+KNOWN_OBJECTS, KNOWN_BYTES = 4096, 128 << 20
+THREADED_BYTES = 1 << 20
+"""A larger call is copied on a thread."""
+log = logging.getLogger(__name__)
+
+
+class Call(Generic[T]):
+    """One run of a function. Cancelling `result` ends it."""
+
+    def __init__(self, executor: "_Executor") -> None:
+        self._executor = executor
+        self.result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self.cpu = 0.0
+        """The seconds of CPU that it took, once it has a result."""
+
+    def pause(self) -> None:
+        self._executor.set_paused(self, True)
+
+    def resume(self) -> None:
+        self._executor.set_paused(self, False)
+
+    def cancel(self) -> None:
+        self.result.cancel()
+
+
+class Executors:
+    def __init__(
+        self, folder: Path, memory_mb: int, engine_mb: int, most: int = 4, spare: int = 1
+    ) -> None:
+        """Forks this process: do it after importing what calls need, and before starting threads.
+
+        Each executor has `memory_mb`, of which DuckDB may use `engine_mb` before it spills to
+        `folder`. `run` keeps at most `most` busy, and `spare` are kept however long they idle.
+        """
+        self._settings, self._spare = (folder, memory_mb, engine_mb), spare
+        self._server: ForkServer | None = ForkServer(*self._settings)
+        self._is_watched = False
+        self._all: set[_Executor] = set()
+        self._idle: dict[_Executor, asyncio.TimerHandle] = {}
+        self._turns = asyncio.Semaphore(most)
+        self._numbers = count()
+        self._readable: tuple[str, ...] = ()
+
+    async def run(
+        self, function: Callable[..., T], /, *args: object, reused: Iterable[object] = ()
+    ) -> T:
+        """As `start`, but in turn, and with a second try if the executor dies."""
+        reused = list(reused)
+        async with self._turns:
+            with suppress(Crashed):
+                return await self.start(function, *args, reused=reused).result
+            return await self.start(function, *args, reused=reused).result
+
+    def start(
+        self, function: Callable[..., T], /, *args: object, reused: Iterable[object] = ()
+    ) -> Call[T]:
+        """Begin `function(engine, *args)` now. It must be importable, and the rest picklable.
+
+        `reused` names immutable instances within `args` that later calls may hold too. An executor
+        is sent each once. Besides the function's own errors, the result may be `OutOfMemory`,
+        `Crashed`, or `Unavailable` if the machine is at fault.
+        """
+        if self._idle:
+            executor, timer = self._idle.popitem()
+            timer.cancel()
+        else:
+            executor = self._spawn()
+        return executor.begin(function, args, reused, self._readable)
+
+    def close(self) -> None:
+        """Kill every executor. A later call starts afresh."""
+        server, self._server = self._server, None
+        for executor in list(self._all):
+            executor.end(Unavailable("the executors' parent has ended"))
+        if server is not None:
+            if self._is_watched:
+                with suppress(RuntimeError):  # the loop has ended
+                    asyncio.get_running_loop().remove_reader(server.orders)
+            self._is_watched = False
+            server.close()
+
+    def _spawn(self) -> "_Executor":
+        self._server = self._server or ForkServer(*self._settings)
+        if not self._is_watched:
+            asyncio.get_running_loop().add_reader(self._server.orders, self.close)
+            self._is_watched = True
+        executor = _Executor(self._server, next(self._numbers), self._rest, self._forget)
+        self._all.add(executor)
+        return executor
+
+    def _rest(self, executor: "_Executor", reply: Reply) -> None:
+        self._readable = reply.readable or self._readable
+        loop = asyncio.get_running_loop()
+        self._idle[executor] = loop.call_later(IDLE_SECONDS, self._retire, executor, reply.peak_mb)
+
+    def _retire(self, executor: "_Executor", peak_mb: int) -> None:
+        if len(self._idle) > self._spare or peak_mb > SPARE_MB:
+            executor.end()
+
+    def _forget(self, executor: "_Executor") -> None:
+        self._all.discard(executor)
+        if timer := self._idle.pop(executor, None):
+            timer.cancel()
+
+
+class _Executor:
+    def __init__(
+        self,
+        server: ForkServer,
+        number: int,
+        on_idle: Callable[["_Executor", Reply], None],
+        on_end: Callable[["_Executor"], None],
+    ) -> None:
+        self._server, self._number, self._on_idle, self._on_end = server, number, on_idle, on_end
+        self._loop = asyncio.get_running_loop()
+        self._call: Call[Any] | None = None
+        self._is_paused = self._is_ended = False
+        self._sending: asyncio.Future[None] | None = None
+        self._known: OrderedDict[int, tuple[object, int]] = OrderedDict()
+        """By `id`, what it remembers, and about how large that is. Holding it keeps the id."""
+        self._known_bytes = 0
+        self._socket, theirs = channel()
+        self._socket.setblocking(False)
+        with theirs, suppress(OSError):  # if the server has died, the pool is about to hear of it
+            server.start(number, theirs)
+        self._loop.add_reader(self._socket, self._hear)
+
+    def begin(
+        self,
+        function: Callable[..., T],
+        args: tuple[object, ...],
+        reused: Iterable[object],
+        readable: tuple[str, ...],
+    ) -> Call[T]:
+        call = self._call = Call[T](self)
+        call.result.add_done_callback(lambda _: self._abandon(call))
+        try:
+            message = self._compose(function, args, {id(each): each for each in reused}, readable)
+            if message.size < THREADED_BYTES:
+                message.send(self._socket)
+            else:
+                self._sending = self._loop.run_in_executor(None, message.send, self._socket)
+                self._sending.add_done_callback(self._sent)
+        except Exception as error:
+            self.end(_unsent(error))
+        return call
+
+    def set_paused(self, call: Call[Any] | None, is_paused: bool) -> None:
+        if call is self._call and is_paused != self._is_paused and not self._is_ended:
+            self._is_paused = is_paused
+            self._server.signal(self._number, signal.SIGSTOP if is_paused else signal.SIGCONT)
+
+    def end(self, error: BaseException | None = None) -> None:
+        call, self._call = self._call, None
+        if call is not None and error is not None and not call.result.done():
+            call.result.set_exception(error)
+        if self._is_ended:
+            return
+        self._is_ended = True
+        self._server.signal(self._number, signal.SIGKILL)
+        if not self._loop.is_closed():
+            self._loop.remove_reader(self._socket)
+        if self._sending is None:
+            self._socket.close()
+        self._known.clear()
+        self._on_end(self)
+
+    def _compose(
+        self,
+        function: Callable[..., object],
+        args: tuple[object, ...],
+        reused: dict[int, object],
+        readable: tuple[str, ...],
+    ) -> Message:
+        fresh = {key: value for key, value in reused.items() if key not in self._known}
+        for key in reused.keys() - fresh.keys():
+            self._known.move_to_end(key)
+        stale: list[int] = []
+        while len(self._known) > len(reused) - len(fresh) and (
+            len(self._known) > KNOWN_OBJECTS or self._known_bytes > KNOWN_BYTES
+        ):
+            key, (_, size) = self._known.popitem(last=False)
+            self._known_bytes -= size
+            stale.append(key)
+        message = Message()
+        message.add(Preface(fresh, stale, readable))
+        for key, value in fresh.items():
+            self._known[key] = value, message.size // len(fresh)
+            self._known_bytes += message.size // len(fresh)
+        message.add((function, args), reused.keys())
+        return message
+
+    def _sent(self, sending: asyncio.Future[None]) -> None:
+        if sending is self._sending:
+            self._sending = None
+            if self._is_ended:
+                self._socket.close()
+        if not sending.cancelled() and (error := sending.exception()):
+            self.end(_unsent(error))
+
+    def _hear(self) -> None:
+        try:
+            reply: Reply = Received(self._socket).load()
+        except BlockingIOError:
+            return
+        except Exception as failure:
+            self.end(_unsent(failure))
+            return
+        call, error = self._call, reply.error
+        self.set_paused(call, False)  # the order may have crossed the reply
+        self._call = None
+        if error is not None and (isinstance(error, Crashed) or not isinstance(error, Error)):
+            log.warning("a call failed in its executor", exc_info=error)
+        if reply.is_spent:
+            self.end()
+        else:
+            self._on_idle(self, reply)
+        if call is not None and not call.result.done():
+            call.cpu = reply.cpu
+            if error is None:
+                call.result.set_result(reply.value)
+            else:
+                call.result.set_exception(error)
+
+    def _abandon(self, call: Call[Any]) -> None:
+        if call is self._call:
+            self._loop.call_later(0.0 if self._is_paused else GRACE, self._kill_if_running, call)
+
+    def _kill_if_running(self, call: Call[Any]) -> None:
+        if call is self._call:
+            self.end()
+
+
+def _unsent(error: BaseException) -> BaseException:
+    is_passing = isinstance(error, OSError | MemoryError)
+    return Unavailable(f"cannot reach an executor: {error!r}") if is_passing else error

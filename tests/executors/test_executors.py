@@ -1,0 +1,165 @@
+"""Real executors, and what becomes of calls that misbehave."""
+
+import asyncio
+import ctypes
+import os
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from foresum.engine import MOST_FOLDERS, literal
+from foresum.executors import Executors, pool
+from foresum.model.errors import ChunkError, Crashed, OutOfMemory, QueryError, Unavailable
+
+ENDLESS = "SELECT max(hash(range)) FROM range(1e15::BIGINT)"
+
+
+def echo(_, value):
+    return value
+
+
+def pid(_):
+    return os.getpid()
+
+
+def identity(_, holder):
+    return id(holder[0]), len(holder[0])
+
+
+def ask(engine, sql, allowed=()):
+    engine.allow(allowed)
+    return engine.query(sql)[0][0].as_py()
+
+
+def fail(_, error):
+    raise error
+
+
+def abort(_):
+    tempfile.mkstemp()
+    os.write(2, b"what(): the page is encrypted\n")
+    ctypes.CDLL(None).abort()
+
+
+def await_file(_, path):
+    while not path.exists():
+        time.sleep(0.01)
+    return "seen"
+
+
+async def until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+@pytest.fixture
+async def executors(tmp_path):
+    executors = Executors(tmp_path / "spill", memory_mb=256, engine_mb=128)
+    yield executors
+    executors.close()
+
+
+@pytest.mark.parametrize("rows", [0, 3, 12_000, 2_000_000])
+async def test_tables_and_bytes_cross_whole(executors, rows):
+    table = pa.table({"n": pa.array(range(rows + 1), pa.int64())}, metadata={"mark": "x"}).slice(1)
+    back = await executors.run(echo, {"table": table, "bytes": memoryview(b"abc" * rows)})
+    assert back["table"].equals(table, check_metadata=True)
+    assert back["bytes"] == b"abc" * rows
+
+
+async def test_a_reused_object_is_sent_once_and_again_after_it_is_forgotten(executors, monkeypatch):
+    monkeypatch.setattr(pool, "KNOWN_OBJECTS", 2)
+    tables = [pa.table({"n": range(n)}) for n in range(1, 7)]
+    first = await executors.run(identity, [tables[0]], reused=tables[:1])
+    assert await executors.run(identity, [tables[0]], reused=tables[:1]) == first
+    for table in tables * 2:
+        assert (await executors.run(identity, [table], reused=[table]))[1] == len(table)
+
+
+async def test_an_error_keeps_its_class_and_its_executor(executors):
+    before = await executors.run(pid)
+    with pytest.raises(ChunkError, match="torn") as caught:
+        await executors.run(fail, ChunkError("torn", 7))
+    assert caught.value.chunk == 7
+    assert await executors.run(pid) == before != os.getpid()
+
+
+async def test_a_crash_names_its_cause_and_leaves_nothing(executors, tmp_path):
+    with pytest.raises(Crashed, match=r"Abort.*the page is encrypted"):
+        await executors.run(abort)
+    await until(lambda: not list((tmp_path / "spill").iterdir()))
+    assert await executors.run(ask, "SELECT 42") == 42
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux enforces the ceiling")
+async def test_a_greedy_call_fails_alone(executors):
+    with pytest.raises(OutOfMemory):
+        await executors.run(ask, "SELECT max(ascii(repeat('x', 900000000 + range))) FROM range(9)")
+    assert await executors.run(ask, "SELECT 42") == 42
+
+
+async def test_a_query_larger_than_the_engine_spills(executors):
+    sql = "SELECT count(*) FROM (SELECT DISTINCT hash(range) FROM range(10000000))"
+    assert await executors.run(ask, sql) == 10_000_000
+
+
+async def test_cancelling_kills_the_process(executors):
+    process = await executors.run(pid)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(executors.run(ask, ENDLESS), 0.05)
+    await until(lambda: not psutil.pid_exists(process))
+
+
+async def test_a_paused_call_stands_still_while_others_run(executors, tmp_path):
+    process = psutil.Process(await executors.run(pid))
+    call = executors.start(await_file, tmp_path / "flag")
+    call.pause()
+    await until(lambda: process.status() == psutil.STATUS_STOPPED)
+    (tmp_path / "flag").touch()
+    assert await executors.run(pid) != process.pid
+    assert not call.result.done()
+    call.resume()
+    assert await call.result == "seen"
+
+
+async def test_the_loss_of_the_fork_server_costs_only_the_calls_under_way(executors):
+    process = psutil.Process(await executors.run(pid))
+    call = executors.start(ask, ENDLESS)
+    process.parent().send_signal(signal.SIGKILL)
+    with pytest.raises(Unavailable):
+        await call.result
+    assert await executors.run(ask, "SELECT 42") == 42
+
+
+async def test_idle_executors_go_but_for_a_spare(executors, monkeypatch):
+    monkeypatch.setattr(pool, "IDLE_SECONDS", 0.01)
+    pids = await asyncio.gather(*(executors.run(pid) for _ in range(3)))
+    await until(lambda: sum(map(psutil.pid_exists, set(pids))) == 1)
+    assert await executors.run(pid) in pids
+
+
+async def test_the_engine_opens_only_allowed_folders_and_keeps_its_settings(executors, tmp_path):
+    paths = [tmp_path / "logs" / str(day) / "a.parquet" for day in range(MOST_FOLDERS + 2)]
+    secret, link = tmp_path / "private" / "a.parquet", tmp_path / "link.parquet"
+    for path in [*paths, secret]:
+        path.parent.mkdir(parents=True)
+        pq.write_table(pa.table({"n": [1]}), path)
+    link.symlink_to(paths[0])
+
+    async def read(path: Path, allowed):
+        return await executors.run(ask, f"FROM read_parquet({literal(str(path))})", allowed)
+
+    for path in [link, *paths]:
+        assert await read(path, [path]) == 1
+    with pytest.raises(QueryError, match="Permission"):
+        await read(secret, [])
+    with pytest.raises(QueryError, match="locked"):
+        await executors.run(ask, "SET memory_limit = '1TB'")

@@ -70,7 +70,7 @@ def test_workers_of_a_large_pool_may_be_silent_for_longer():
         pool = Pool(PlannerTuning())
         for number in range(workers):
             pool.join(Hello(f"w{number}", "", CLASSES["fast"]), 0.0)
-        pool.machines["w0"].take_task(0.0, pool.stretch)
+        pool.machines["w0"].take_task(0.0, pool.silence)
         return pool.machines["w0"].is_silent(1.0)
 
     assert [is_silent_after_a_second(workers) for workers in (100, 1000)] == [True, False]

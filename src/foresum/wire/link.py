@@ -4,6 +4,10 @@ A frame is a header (the lengths of the name and body, and a call number), the n
 message's class, and its MessagePack body. Either end may `send` a message or `call` with it.
 The receiver decodes only classes that it has a handler for. A handler's result, awaited if it
 must be, is the reply to a call, and a `foresum.Error` that it raises is raised in the caller.
+
+Each end opens with a greeting: a `Ping` that states its protocol. A link whose first frame is
+anything else is closed, with nothing acted on. Neither end waits for the other's greeting before
+it sends, so greetings cost no round trip.
 """
 
 import asyncio
@@ -13,7 +17,9 @@ import socket
 import ssl
 import struct
 import sys
+import time
 from collections.abc import Awaitable, Callable, Mapping
+from functools import lru_cache
 from itertools import count
 from typing import Any, TypeVar, cast
 
@@ -27,6 +33,8 @@ from foresum.wire.accepting import accept
 T = TypeVar("T")
 Handlers = Mapping[type, Callable[["Link", Any], Any]]
 
+PROTOCOL = 2
+"""Raise it in each release whose nodes cannot work with those of the release before."""
 HEADER = struct.Struct("<BII")
 REPLY, FAILURE = b"=", b"!"
 DEAD_AFTER = 10
@@ -36,6 +44,9 @@ log = logging.getLogger(__name__)
 
 class Ping(Struct, frozen=True):
     """Every link answers this, as long as its event loop turns."""
+
+    protocol: int = 1
+    """Read only in a greeting. The first release sent none."""
 
 
 class Link(asyncio.Protocol):
@@ -48,6 +59,8 @@ class Link(asyncio.Protocol):
         self._gathered: list[bytes] = []
         self._pieces: list[bytes] = []
         self._lacking = HEADER.size
+        self._is_greeted = False
+        self._why_closed = "the link closed"
         self.closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     def send(self, message: object) -> None:
@@ -75,7 +88,7 @@ class Link(asyncio.Protocol):
         """Send a call before returning, without waiting for its reply."""
         number, future = next(self._numbers), asyncio.get_running_loop().create_future()
         if self.closed.done():
-            future.set_exception(Unavailable("the link is closed"))
+            future.set_exception(Unavailable(self._why_closed))
             return future
         self._write(type(message).__name__.encode(), number, message)
         self._calls[number] = reply, future
@@ -97,13 +110,14 @@ class Link(asyncio.Protocol):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_AFTER // 2)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_AFTER * 1000)
+        self.send(Ping(PROTOCOL))
 
     def connection_lost(self, exc: Exception | None) -> None:
         if not self.closed.done():
             self.closed.set_result(None)
         for _, future in self._calls.values():
             if not future.done():
-                future.set_exception(Unavailable("the link closed"))
+                future.set_exception(Unavailable(self._why_closed))
 
     def data_received(self, data: bytes) -> None:
         self._pieces.append(data)
@@ -119,13 +133,33 @@ class Link(asyncio.Protocol):
                 end = body + body_size
             if len(rest) < end:
                 break
-            self._receive(bytes(rest[HEADER.size : body]), number, rest[body:end])
+            name = bytes(rest[HEADER.size : body])
+            if self._is_greeted:
+                self._receive(name, number, rest[body:end])
+            elif not self._take_greeting(name, rest[body:end]):
+                return
             rest = rest[end:]
         self._pieces, self._lacking = [bytes(rest)] if rest else [], end - len(rest)
 
     def _write(self, name: bytes, number: int, message: object) -> None:
         self._gathered += _frame(name, number, message)
         self.flush()
+
+    def _take_greeting(self, name: bytes, body: memoryview) -> bool:
+        theirs = (decode(body, Ping) if name == b"Ping" else Ping()).protocol
+        self._is_greeted = theirs == PROTOCOL
+        if not self._is_greeted:
+            self._refuse(
+                f"speaks protocol {theirs}, and this one {PROTOCOL}: "
+                "run the same release of Foresum on every node"
+            )
+        return self._is_greeted
+
+    def _refuse(self, fault: str) -> None:
+        host = (self._transport.get_extra_info("peername") or ("an unknown address",))[0]
+        self._why_closed = f"the node at {host} {fault}"
+        _log_once_a_minute(self._why_closed, int(time.monotonic() // 60))
+        self.close()
 
     def _receive(self, name: bytes, number: int, body: memoryview) -> None:
         if name in (REPLY, FAILURE):
@@ -163,6 +197,12 @@ class Link(asyncio.Protocol):
             self._write(FAILURE, number, (type(error).__name__, str(error)))
         else:
             self.close()  # the sender must not go on as if its message had been taken
+
+
+@lru_cache(maxsize=4096)
+def _log_once_a_minute(refusal: str, minute: int) -> None:
+    """A node that is refused dials again every second."""
+    log.error("refused a link: %s", refusal)
 
 
 def _frame(name: bytes, number: int, message: object) -> tuple[bytes, bytes]:

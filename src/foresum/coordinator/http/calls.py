@@ -18,6 +18,7 @@ from foresum.coordinator.tokens import Caller
 from foresum.model import errors
 from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, Failure
 from foresum.model.export import to_json
+from foresum.model.strict import whole
 
 if TYPE_CHECKING:
     from foresum.coordinator.node import Coordinator
@@ -54,8 +55,9 @@ def failure(error: errors.Error) -> Failure:
 
 
 async def body_of(request: web.Request, kind: type[T]) -> T:
+    body = await request.read()
     try:
-        return msgspec.json.decode(await request.read(), type=kind)
+        return whole(msgspec.json.decode(body), msgspec.json.decode(body, type=kind))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise errors.QueryError(f"bad request: {error}") from error
 

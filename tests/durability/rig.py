@@ -104,7 +104,7 @@ class Node:
         detector = FailureDetector(config, me, self.wire, mirror, workers)
         self.ownership = Ownership(config, me, self.store, self.blobs, self.planners, detector)
         self.entries = Entries(self.wire, self.blobs)
-        catalog = Catalog(self.wire, self.blobs, workers, limits)
+        catalog = Catalog(self.wire, mirror, self.blobs, workers, limits)
         stories = Stories(config, self.store, self.blobs, self.planners)
         self.jobs = Jobs(limits, self.store, self.blobs, catalog, self.ownership, stories)
         self._tasks = [asyncio.create_task(part.run()) for part in (mirror, self.ownership)]

@@ -68,12 +68,15 @@ def describe(address: Address, name: str) -> None:
 
 @tables.command()
 @click.argument("name")
+@click.option(
+    "--forget-absent", is_flag=True, help="Do without absent workers and empty mount points."
+)
 @with_address
-def refresh(address: Address, name: str) -> None:
+def refresh(address: Address, name: str, forget_absent: bool) -> None:
     """Pick up new, removed and rewritten files."""
     from foresum.cli import listings
 
-    listings.tables([address.connect().table(name).refresh()])
+    listings.tables([address.connect().table(name).refresh(forget_absent=forget_absent)])
 
 
 @tables.command()

@@ -15,7 +15,7 @@ import pyarrow as pa
 from foresum.client.job import Job
 from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
-from foresum.client.transport import Transport, route
+from foresum.client.transport import Reply, Transport, route
 from foresum.model.api import JobInfo, NewTable, PoolInfo, TableInfo
 from foresum.model.codec import table_to_bytes
 from foresum.model.errors import Error, QueryError, TableError
@@ -55,12 +55,15 @@ class Table:
 
     def wait(self) -> Self:
         """Return once the table's samples are stored."""
-        return self._update("GET", "/sampled")
+        return self._update(self._transport.call("GET", route("tables", self.name, "sampled")))
 
-    def refresh(self) -> "Table":
-        """Pick up new, removed and rewritten files. Running jobs keep their version."""
-        self._update("POST", "/refresh")
-        return _warned(self)
+    def refresh(self, *, forget_absent: bool = False) -> "Table":
+        """Pick up new, removed and rewritten files. Running jobs keep their version.
+
+        With `forget_absent`, the files of absent workers and empty mount points count as removed.
+        """
+        path = f"{route('tables', self.name, 'refresh')}?forget_absent={forget_absent:d}"
+        return _warned(self._update(self._transport.write("POST", path)))
 
     def columns(self) -> dict[str, str]:
         """The SQL type of each."""
@@ -69,13 +72,13 @@ class Table:
 
     def drop(self) -> None:
         """Remove the table and all that was derived from it, but none of its files."""
-        self._transport.call("DELETE", route("tables", self.name))
+        self._transport.write("DELETE", route("tables", self.name))
 
     def __repr__(self) -> str:
         return f"<Table {self.name!r}: {self.info.rows:,} rows>"
 
-    def _update(self, method: str, tail: str) -> Self:
-        self.info = self._transport.call(method, route("tables", self.name) + tail).json(TableInfo)
+    def _update(self, reply: Reply) -> Self:
+        self.info = reply.json(TableInfo)
         return self
 
 
@@ -129,7 +132,7 @@ class Connection:
             forget_absent=forget_absent,
             reader=reader,
         )
-        return _warned(self._table("PUT", route("tables", name), table))
+        return _warned(self._table(self._transport.write("PUT", route("tables", name), table)))
 
     def upload(self, name: str, frame: object, replace: bool = False) -> Table:
         """Store a small pandas, Polars or Arrow table, for queries to join to."""
@@ -137,10 +140,11 @@ class Connection:
             data = bytes(table_to_bytes(pa.table(frame)))
         except (pa.ArrowException, TypeError) as error:
             raise TableError(f"cannot upload {name}: {error}") from error
-        return self._table("PUT", f"{route('tables', name, 'rows')}?replace={replace:d}", data)
+        path = f"{route('tables', name, 'rows')}?replace={replace:d}"
+        return self._table(self._transport.write("PUT", path, data))
 
     def table(self, name: str) -> Table:
-        return self._table("GET", route("tables", name))
+        return self._table(self._transport.call("GET", route("tables", name)))
 
     def tables(self) -> list[Table]:
         infos = self._transport.call("GET", route("tables")).json(list[TableInfo])
@@ -217,8 +221,8 @@ class Connection:
         """Tell a worker to finish what it has and exit."""
         self._transport.call("POST", route("workers", worker, "drain"))
 
-    def _table(self, method: str, path: str, body: object = None) -> Table:
-        return Table(self._transport, self._transport.call(method, path, body).json(TableInfo))
+    def _table(self, reply: Reply) -> Table:
+        return Table(self._transport, reply.json(TableInfo))
 
 
 def _warned(table: Table) -> Table:

@@ -7,6 +7,7 @@ It stays with the coordinator that last answered, at first the one that owns the
 import secrets
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, Self, TypeVar
@@ -15,6 +16,7 @@ import msgspec
 import pyarrow as pa
 from msgspec.structs import replace
 
+from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
 from foresum.client.transport import Reply, route
 from foresum.model.api import Compiled, JobInfo, Update
@@ -169,11 +171,14 @@ class Job:
 
     def _accept(self, manifest: Manifest) -> Snapshot:
         with self._lock:
-            newest = self._newest or manifest
+            is_first, newest = self._newest is None, self._newest or manifest
             earlier, later = sorted([newest, manifest], key=lambda m: m.version)
             if fault := _fault(self.id, manifest) or _regression(earlier, later):
                 raise Error(f"snapshot {manifest.version} of job {self.id} is refused: {fault}")
             self._newest = later
+        for sentence in manifest.stale if is_first else ():
+            # It names the job, as Python shows each text only once.
+            warnings.warn(harmless(f"job {self.id}: {sentence}"), stacklevel=2)
         self._store.paths(manifest, self._near)  # from a coordinator that has just answered
         return Snapshot(manifest, self._store)
 

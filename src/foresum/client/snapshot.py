@@ -100,6 +100,8 @@ class Snapshot:
         self.unseen = answer.unseen
         """The largest share that a group with no row here could have. None is unlimited."""
         self.num_rows = manifest.num_rows
+        self.stale = manifest.stale
+        """A sentence for each table of the query that is known to differ from its files."""
 
     @cached_property
     def values(self) -> pa.Table:

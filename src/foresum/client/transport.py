@@ -5,6 +5,9 @@ A healthy coordinator shows a sign of life each `KEEPALIVE_SECONDS`: it answers 
 under way, and the same call, under the same key, picks that work up again. Silence for a little
 longer therefore means a paused or cut-off coordinator. After a full round of failures the silence
 allowed grows, so that an overloaded cluster is not buried in retries.
+
+An attempt that was given up on may still be carried out, much later. So a write to a table carries
+the ledger's revision as well as its key, and is refused if the table has been written since then.
 """
 
 import random
@@ -14,6 +17,7 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from itertools import count, zip_longest
 from typing import NamedTuple, TypeVar
@@ -24,8 +28,8 @@ import urllib3
 
 from foresum.client.race import race
 from foresum.client.shelter import sheltered
-from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, USER_HEADER, Failure
-from foresum.model.errors import Denied, Error, Unavailable, rebuild
+from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, SINCE_HEADER, USER_HEADER, Failure
+from foresum.model.errors import Denied, Error, Fenced, Unavailable, rebuild
 from foresum.wire.tls import is_loopback
 
 K = TypeVar("K")
@@ -114,6 +118,15 @@ class Transport:
         for pool in self._pools:
             pool.close()
 
+    def write(self, method: str, path: str, body: object = None) -> Reply:
+        """A call that changes a table. It takes effect once, and not after any later one."""
+        key = uuid.uuid4().hex
+        while True:
+            now = self.call("GET", route("revision"))
+            headers = {KEY_HEADER: key, SINCE_HEADER: str(now.json(int))}
+            with suppress(Fenced):  # another client's write came in between
+                return self.call(method, path, body, now.coordinator, headers=headers)
+
     def call(
         self,
         method: str,
@@ -122,12 +135,13 @@ class Transport:
         near: int | None = None,
         *,
         is_urgent: bool = False,
+        headers: dict[str, str] | None = None,
     ) -> Reply:
         """`body` goes as JSON unless it is bytes. The coordinator `near` is tried first.
 
         An urgent call leaves a silent coordinator as soon as another is seen to answer.
         """
-        headers = {**self._headers, KEY_HEADER: uuid.uuid4().hex}
+        headers = {**self._headers, KEY_HEADER: uuid.uuid4().hex, **(headers or {})}
         if body is not None and not isinstance(body, bytes):
             body, headers["Content-Type"] = msgspec.json.encode(body), "application/json"
         silence, failing_since = SILENCE * (RACED if is_urgent else 1), None

@@ -46,8 +46,12 @@ class Backups:
 
         def rule(view: rules.View) -> rules.Change | None:
             absent = {key: value for key, value in records.items() if key not in view}
-            return rules.Change(dict.fromkeys(absent, 0), absent) if absent else None
+            if RESTORING not in view:  # a late attempt must not bring back what was dropped since
+                raise Refused("no restore is under way")
+            expect = dict.fromkeys(absent, 0) | {RESTORING: view[RESTORING].revision}
+            return rules.Change(expect, absent) if absent else None
 
+        await self._store.mirror.sync()
         await self._store.settle(rule)
 
     async def _end(self) -> None:

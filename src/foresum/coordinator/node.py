@@ -61,7 +61,7 @@ class Coordinator:
         self.store = JobStore(self.ledger, self.mirror)
         self.retention = Retention(config.limits, self.store, self.blobs)
         self.workers = Workers()
-        self.catalog = Catalog(self.ledger, self.blobs, self.workers, config.limits)
+        self.catalog = Catalog(self.ledger, self.mirror, self.blobs, self.workers, config.limits)
         self.planners = Planners(config, self.member, folder / "spill")
         self.mirror.listeners.append(self._preload_tables)
         self.detector = FailureDetector(config, self.member, self.ledger, self.mirror, self.workers)

@@ -65,6 +65,7 @@ class Retention:
         self._unnamed_since: dict[str, float] = {}
         self._history: deque[tuple[float, int]] = deque()
         """When this process saw some of the ledger's revisions."""
+        self._forgot_at = float("-inf")
         store.mirror.listeners.append(self._follow)
 
     async def run(self) -> None:
@@ -125,8 +126,20 @@ class Retention:
             for id in self._excess(sizes, horizon):
                 await self._store.settle(partial(rules.delete, job=id))
                 log.info("the job has expired", extra={"job": id})
-        for key in [key for key in self._view if key.startswith(rules.DELETED)]:
-            await self._store.settle(partial(rules.forget, key=key, up_to=horizon))
+        await self._forget_deletions(horizon)
+
+    async def _forget_deletions(self, horizon: int) -> None:
+        """A submit that was held up since before the deletion is stopped by the fence.
+
+        That also makes the submits in flight start again, so it is done in batches.
+        """
+        view, now = self._view, time.monotonic()
+        old = [k for k in view if k.startswith(rules.DELETED) and view[k].revision <= horizon]
+        if old and now - self._forgot_at >= self._limits.kept_seconds:
+            await self._raise_fence()
+            for key in old:
+                await self._store.settle(partial(rules.forget, key=key, up_to=horizon))
+            self._forgot_at = now
 
     def _excess(self, sizes: dict[str, int], horizon: int) -> list[str]:
         """A blob that several jobs name is charged to the newest."""

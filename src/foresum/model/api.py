@@ -14,12 +14,17 @@ KEEPALIVE_SECONDS = 1.0
 """The seconds that a coordinator may keep a client that prefers it waiting for a sign of life."""
 USER_HEADER = "Foresum-User"
 KEY_HEADER = "Idempotency-Key"
+SINCE_HEADER = "Foresum-Since"
 
 
 class Failure(Struct, frozen=True):
     error: str
     """The name of a class in `foresum.model.errors`."""
     message: str
+
+    @classmethod
+    def of(cls, error: Exception) -> "Failure":
+        return cls(type(error).__name__, str(error))
 
 
 class JobInfo(Struct, frozen=True):
@@ -74,6 +79,8 @@ class TableInfo(Struct, frozen=True):
     """Why the last refresh or sampling failed, if it did."""
     warnings: tuple[str, ...] = ()
     """About columns that may not have the type that was meant."""
+    stale: str = ""
+    """Why it may differ from its files, if that is known."""
 
 
 class WorkerInfo(Struct, frozen=True):

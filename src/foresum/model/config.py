@@ -38,6 +38,7 @@ class Limits(Struct, frozen=True, forbid_unknown_fields=True):
     result_mb: int = 8192
     lookup_mb: int = 32
     uploaded_tables: int = 256
+    uploaded_tables_per_user: int = 64
     running_jobs: int = 2000
     running_jobs_per_user: int = 500
     worker_memory_mb: int = 2048

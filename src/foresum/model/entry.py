@@ -8,6 +8,15 @@ FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
 
 
+class Places(Struct, frozen=True):
+    """Where a table's files were last looked for."""
+
+    listed: list[str] = []
+    """The workers whose own disks were listed."""
+    folders: dict[str, dict[str, int]] = {}
+    """By holder, the identity of each folder that leads to a file."""
+
+
 class Entry(Struct, frozen=True, kw_only=True):
     name: str
     source: str = ""
@@ -22,6 +31,10 @@ class Entry(Struct, frozen=True, kw_only=True):
     """Drawn when the table is added or replaced. Chunk ids mean the same only within one."""
     version: int = 1
     """Rises with each refresh that finds a change."""
+    surveys: int = 0
+    """Rises with each refresh that is committed, even if it found none."""
+    places: str | None = None
+    """The blob id of its `Places`."""
     table: str | None = None
     """The blob id of the `Table`. Uploaded rows have none."""
     synopsis: str | None = None
@@ -36,16 +49,21 @@ class Entry(Struct, frozen=True, kw_only=True):
     problem: str | None = None
     """Why some or all of its samples could not be built."""
     refresh_problem: str | None = None
-    """Why its last timed refresh failed."""
+    """Why it may differ from its files: what its last refresh left out, or why that failed."""
     uploader: str | None = None
-    """The analyst who may replace or drop it, besides operators."""
+    """Whose limit it counts toward. They may replace or drop it, besides operators."""
     warnings: tuple[str, ...] = ()
     """About columns that may not have the type that was meant."""
     format: int = 1
 
     @property
     def blobs(self) -> set[str]:
-        return {blob for blob in (self.table, self.synopsis, self.lookup) if blob}
+        return {blob for blob in (self.table, self.synopsis, self.lookup, self.places) if blob}
+
+    @property
+    def survey(self) -> tuple[str, int]:
+        """Names the look at the files that it rests on."""
+        return self.lineage, self.surveys
 
     @property
     def is_lookup(self) -> bool:

@@ -59,6 +59,8 @@ class Job(Struct, frozen=True):
     edition: int = 0
     """The `EDITION` of the program that took it."""
     format: int = 1
+    stale: tuple[str, ...] = ()
+    """A sentence for each of its tables that was known, at submit, to differ from its files."""
 
 
 class Progress(Struct, frozen=True):

@@ -108,7 +108,7 @@ PRUNING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT | _JOINS)
 
 REUSE = Shortcut(
     Job,
-    safe=features("Job.", "id user submitted request table synopsis lookups edition format")
+    safe=features("Job.", "id user submitted request table synopsis lookups edition format stale")
     | features("Request.", "sql params time_zone seed reuse stop_when_ready")
     | features("Request.", "error confidence targets headline simultaneous")
     | features("Request.order=", "significance random")

@@ -67,6 +67,8 @@ class Manifest(Struct, frozen=True):
     resume: Run | None = None
     """The run over `scanned`, where it is small, for the job's next owner."""
     format: int = 1
+    stale: tuple[str, ...] = ()
+    """The job's own, which the coordinator adds as it publishes."""
 
     @property
     def grade(self) -> str:

@@ -7,8 +7,12 @@ whose size or stamp is new, and unchanged chunks keep their ids.
 Copies are known by their holder's name, which is `SHARED` on shared storage. A worker that gave no
 listing is taken to hold what it held before: its absence never shrinks the table.
 
-A fingerprint leaves out the middle of a large file. So a new or touched copy of a large chunk joins
-it only if all its bytes hash the same as those of a copy that has not been touched.
+A fingerprint leaves out the middle of a large file. So the copies of a new large chunk are hashed
+whole and compared, and a new or touched copy of an old one joins it only if all its bytes hash the
+same as those of a copy that has not been touched.
+
+A first version has every file or fails. In a later one, a path that cannot be taken is left as it
+was, absent or with its old chunk, so that one bad file does not hold up the others.
 """
 
 from collections import defaultdict
@@ -62,6 +66,10 @@ class Survey:
         self._listed = set(listings)
         self.wanted: dict[str, list[Listed]] = defaultdict(list)
         """The copies to inspect, by holder."""
+        self.left_out: list[str] = []
+        """Once the table is made: why some paths are left as they were."""
+        self.unsure: list[str] = []
+        """And which chunks have another file at their path on some worker."""
 
         known = {
             (holder, chunk.path): _Copy(chunk.size, stamp, chunk.fingerprint, chunk.shape, None)
@@ -71,12 +79,14 @@ class Survey:
         for (holder, path), copy in known.items():
             if holder not in listings:
                 self._copies[path][holder] = copy
+        strays = self._strays({file.path for files in listings.values() for file in files})
+        self._problems |= strays
         for holder, files in listings.items():
             for file in files:
                 old = known.get((holder, file.path))
                 if old and (old.size, old.stamp) == (file.size, file.stamp):
                     self._copies[file.path][holder] = old
-                else:
+                elif file.path not in strays:
                     self.wanted[holder].append(file)
         self.format = _one_format(
             {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
@@ -97,37 +107,60 @@ class Survey:
                 self._copies[file.path][holder] = copy
                 self._counts[shape] += 1
 
-    def to_compare(self) -> list[tuple[str, Chunk]]:
+    def to_compare(self) -> list[tuple[str, Listed]]:
         """The copies to hash whole, each by its holder, once all findings are in."""
         found = []
-        for path, old in self._old.items():
-            touched, untouched = self._likenesses(old)
-            witnesses = [holder for holder in untouched if holder in self._listed]
-            if touched and witnesses and not is_conclusive(path, old.size):
-                found += [(holder, old) for holder in (*touched, witnesses[0])]
+        for path, copies in self._copies.items():
+            if len(copies) > 1 and not all(is_conclusive(path, c.size) for c in copies.values()):
+                old = self._old.get(path)
+                touched, untouched = self._likenesses(old) if old else ([], [])
+                witnesses = [holder for holder in untouched if holder in self._listed]
+                holders = [*touched, witnesses[0]] if touched and witnesses else []
+                if not untouched and len({copy.fingerprint for copy in copies.values()}) == 1:
+                    holders = list(copies)
+                found += [(h, Listed(path, copies[h].size, copies[h].stamp)) for h in holders]
         return found
 
     def receive_hash(self, holder: str, hashed: Hashed) -> None:
         self._digests[holder, hashed.file.path, hashed.file.stamp] = hashed.digest
 
     def table(self, engine: Engine) -> Table:
-        for path in sorted(self._problems):
-            if path not in self._copies:
-                raise TableError(self._problems[path])
         next_id = self._previous.next_id if self._previous else 0
         kept: list[Chunk] = []
         fresh: list[Chunk] = []
         rows: list[int] = []
-        for path in sorted(self._copies):
-            chunk, row = self._reconcile(path, next_id)
+        for path in sorted(self._copies.keys() | self._problems.keys()):
+            try:
+                chunk, row = self._reconcile(path, next_id)
+            except TableError as error:
+                if self._previous is None:
+                    raise
+                self.left_out.append(str(error))
+                kept += [self._old[path]] if path in self._old else []
+                continue
             if row is None:
                 kept.append(chunk)
             else:
                 fresh.append(chunk)
                 rows.append(row)
                 next_id += 1
+        if not (kept or fresh):
+            raise TableError(self.left_out[0])
         kept.sort(key=lambda chunk: chunk.id)
         return self._lay_out(engine, kept, fresh, rows, next_id)
+
+    def _strays(self, paths: set[str]) -> dict[str, str]:
+        """Why some new files are not of the table's format, unless none of its files still is."""
+        if self._previous is None:
+            return {}
+        form, strays = self._previous.layout.format, {}
+        for path in paths - self._old.keys():
+            try:
+                if kind_of(path)[0] != form:
+                    strays[path] = f"{path} is not {form}, as the table's other files are"
+            except TableError as error:
+                strays[path] = str(error)
+        return strays if len(strays) < len(paths) else {}
 
     def _likenesses(self, old: Chunk) -> tuple[list[str], list[str]]:
         """The holders of copies with the chunk's fingerprint: those touched, and the others."""
@@ -140,17 +173,25 @@ class Survey:
         touched, untouched = self._likenesses(old)
         if not is_conclusive(old.path, old.size):
             copies = self._copies[old.path]
-            digests = {h: self._digests.get((h, old.path, c.stamp)) for h, c in copies.items()}
+            digests = {h: self._digest(h, old.path, c) for h, c in copies.items()}
             proved = {digests[holder] for holder in untouched} - {None}
             touched = [holder for holder in touched if digests[holder] in proved]
         return touched + untouched
 
+    def _digest(self, holder: str, path: str, copy: _Copy) -> str | None:
+        return self._digests.get((holder, path, copy.stamp))
+
     def _reconcile(self, path: str, new_id: int) -> tuple[Chunk, int | None]:
         """The chunk that a path's copies make and, if it is a new one, its summaries' row."""
+        if path not in self._copies:
+            raise TableError(self._problems[path])
         copies, old = self._copies[path], self._old.get(path)
         same = self._still_holding(old) if old else []
-        if not same and len({copy.fingerprint for copy in copies.values()}) > 1:
+        contents = {(c.fingerprint, self._digest(h, path, c)) for h, c in copies.items()}
+        if not same and len(contents) > 1:
             raise TableError(f"the copies of {path} on {', '.join(sorted(copies))} differ")
+        if same and (others := ", ".join(sorted(copies.keys() - set(same)))):
+            self.unsure.append(f"{path} on {others} is not proved the same as the table's copy")
         holders = sorted(same or copies)
         first = copies[holders[0]]
         chunk = Chunk(

@@ -2,14 +2,15 @@
 
 import asyncio
 from collections.abc import Mapping
+from difflib import get_close_matches
 from typing import TypeVar
 from urllib.parse import quote
 
 from foresum.blobs import Blobs
 from foresum.ledger import Ledger
 from foresum.model.codec import decode, encode
-from foresum.model.entry import FENCE, Entry
-from foresum.model.errors import TableError
+from foresum.model.entry import FENCE, Entry, Places
+from foresum.model.errors import NotFound, TableError
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import carry_over
@@ -30,17 +31,36 @@ def key_of(name: str) -> str:
 class Entries:
     def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
         self.ledger, self.blobs = ledger, blobs
+        self.changed = asyncio.Event()
+        """Set by each write that is made through here."""
 
     async def read(self, name: str) -> tuple[Entry | None, int]:
         """The entry, and the revision to expect when writing it."""
         record = await self.ledger.get(key_of(name))
         return (decode(record.value, Entry), record.revision) if record else (None, 0)
 
+    async def require(self, name: str) -> tuple[Entry, int]:
+        entry, revision = await self.read(name)
+        if entry is None:
+            near = get_close_matches(name, [other.name for other in await self.all()], 1)
+            hint = f". Did you mean {near[0]}?" if near else ""
+            raise NotFound(f"there is no table {name}{hint}")
+        return entry, revision
+
     async def all(self) -> list[Entry]:
         return [decode(record.value, Entry) for record in (await self.ledger.list(TABLES)).values()]
 
-    async def write(self, entry: Entry, revision: int, fence: Mapping[str, int] = {}) -> bool:
-        """False if the entry, or a key of `fence`, has changed since it was read."""
+    async def write(
+        self,
+        entry: Entry,
+        revision: int,
+        fence: Mapping[str, int] = {},
+        put: Mapping[str, bytes] = {},
+    ) -> bool:
+        """False if the entry, or a key of `fence`, has changed since it was read.
+
+        `put` is written in the same commit.
+        """
         key = key_of(entry.name)
         old, _ = await self.read(entry.name)
         if new := entry.blobs - (old.blobs if old else set()):
@@ -49,13 +69,23 @@ class Entries:
             fence = {**fence, FENCE: swept.revision if swept else 0}
             for blob in new:
                 await self.blobs.put(await self.blobs.get(blob), OWNER)
-        return await self.ledger.commit({key: revision, **fence}, {key: encode(entry)}) is not None
+        done = await self.ledger.commit({key: revision, **fence}, {key: encode(entry), **put})
+        self.changed.set()
+        return done is not None
+
+    async def remove(
+        self, name: str, revision: int, fence: Mapping[str, int], put: Mapping[str, bytes]
+    ) -> bool:
+        key = key_of(name)
+        done = await self.ledger.commit({key: revision, **fence}, put, [key])
+        self.changed.set()
+        return done is not None
 
     async def load(self, blob: str | None, kind: type[T]) -> T:
         assert blob is not None
         return await asyncio.to_thread(decode, await self.blobs.get(blob), kind)
 
-    async def store(self, value: Table | Synopsis) -> str:
+    async def store(self, value: Table | Synopsis | Places) -> str:
         return await self.blobs.put(await asyncio.to_thread(encode, value), OWNER)
 
     async def store_carried(self, synopsis: Synopsis, before: Table, after: Table) -> str | None:

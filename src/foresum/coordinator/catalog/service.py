@@ -1,7 +1,8 @@
 """The tables of a cluster: adding, refreshing and dropping them, on any coordinator.
 
 Each change is worked out from one revision of the table's entry, stored in blobs, and committed
-only if the entry still stands; otherwise it is worked out again. A job pins the blobs that the
+only if the entry still stands; otherwise it is worked out again. A client's call is committed with
+its receipt, so it takes effect once and in order: see `receipts`. A job pins the blobs that the
 entry named when it was submitted, so no change here reaches a running job.
 
 The ledger also lists every worker that has been seen. Only that can tell that a source on the
@@ -9,156 +10,130 @@ workers' own disks is about to be listed without some of them.
 """
 
 import asyncio
-import logging
 import secrets
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from difflib import get_close_matches
 
 import pyarrow as pa
 from msgspec.structs import replace as changed
 
 from foresum.blobs import Blobs
-from foresum.coordinator.catalog import surveying
-from foresum.coordinator.catalog.entries import OWNER, Entries, key_of
+from foresum.coordinator.catalog import receipts, surveying
+from foresum.coordinator.catalog.attempts import Attempt
+from foresum.coordinator.catalog.entries import OWNER, Entries
+from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.upkeep import Upkeep
+from foresum.coordinator.tokens import Caller
 from foresum.coordinator.workers import Workers
-from foresum.ledger import Ledger
+from foresum.ledger import Ledger, Mirror
+from foresum.model.api import NewTable
 from foresum.model.codec import decode, encode, table_to_bytes
 from foresum.model.config import Limits
 from foresum.model.entry import Entry
-from foresum.model.errors import (
-    ChunkError,
-    Denied,
-    Error,
-    NotFound,
-    Refused,
-    TableError,
-    Unavailable,
-)
-from foresum.model.synopsis import Synopsis
-from foresum.model.table import ReaderOptions, Table
-from foresum.tables import ON_WORKERS, doubts, settle
+from foresum.model.errors import Denied, NotFound, Refused, TableError, Unavailable
+from foresum.tables import ON_WORKERS, settle
 
 ROSTER = "catalog/workers"
+UPLOADS = "catalog/uploads"
+"""Rewritten by each upload that adds to a count, so that uploads that race cannot pass a limit."""
 TICK_SECONDS = 0.5
-WORKER_WAIT_SECONDS = 5.0
-MOST_WARNINGS = 10
-log = logging.getLogger(__name__)
+EXPIRY_SECONDS = 10.0
 
 
 class Catalog:
-    def __init__(self, ledger: Ledger, blobs: Blobs, workers: Workers, limits: Limits) -> None:
-        self._ledger, self._blobs, self._workers = ledger, blobs, workers
-        self._lookup_mb, self._most_uploads = limits.lookup_mb, limits.uploaded_tables
+    def __init__(
+        self, ledger: Ledger, mirror: Mirror, blobs: Blobs, workers: Workers, limits: Limits
+    ) -> None:
+        self._ledger, self._mirror, self._blobs = ledger, mirror, blobs
+        self._workers, self._limits = workers, limits
         self._entries = Entries(ledger, blobs)
         self._upkeep = Upkeep(self._entries, workers)
-        self._changed = asyncio.Event()
+        self.refresher = Refresher(self._entries, workers, limits.lookup_mb)
         self._roster: set[str] = set()
-        self._timers: dict[str, asyncio.Task[None]] = {}
 
     async def get(self, name: str) -> Entry:
-        return (await self._read(name))[0]
+        return (await self._entries.require(name))[0]
 
-    async def add(
-        self,
-        name: str,
-        source: str,
-        samples: bool = True,
-        seed: int | None = None,
-        replace: bool = False,
-        refresh_every: float | None = None,
-        forget_absent: bool = False,
-        reader: ReaderOptions = ReaderOptions(),
-    ) -> Entry:
-        """The table can be queried when this returns. Adding it again as it is refreshes it.
+    def attempt(self, call: receipts.Call, require_caller: Callable[[], None]) -> Attempt:
+        """What each of the four writes below is given."""
+        return Attempt(self._entries, self._mirror, call, require_caller)
 
-        `forget_absent` lets a source on the workers' disks be added without the absent ones.
-        """
-        if refresh_every is not None and not refresh_every > 0:
-            raise TableError("refresh_every must be a positive number of seconds")
-        entry = Entry(
+    async def add(self, attempt: Attempt, name: str, asked: NewTable) -> Entry | None:
+        """The table can be queried when this returns. Adding it again as it is refreshes it."""
+        blank = Entry(
             name=name,
-            source=settle(source),
-            reader=reader,
-            samples=samples,
-            seed=secrets.randbits(63) if seed is None else seed,
-            refresh_every=refresh_every,
+            source=settle(asked.source),
+            reader=asked.reader,
+            samples=asked.samples,
+            seed=secrets.randbits(63) if asked.seed is None else asked.seed,
+            refresh_every=asked.refresh_every,
             lineage=secrets.token_hex(8),
         )
-        while True:
-            old, revision = await self._entries.read(name)
-            if old and not replace:
-                was = old.source, old.samples, old.refresh_every, None if seed is None else old.seed
-                if was != (entry.source, samples, refresh_every, seed) or old.reader != reader:
-                    raise _taken(old)
-                return await self.refresh(name)
-            if entry.table is None:
-                await self._muster(entry.source, forget_absent)
-                table = await surveying.survey(self._workers, name, entry.source, None, reader)
-                entry = await self._with_table(entry, table)
-            entry = changed(entry, version=old.version + 1 if old else 1)
-            if await self._write(entry, revision):
-                return entry
+        entry, surveyed_after = blank, None
 
-    async def refresh(self, name: str) -> Entry:
+        async def step() -> None:
+            nonlocal entry, surveyed_after
+            old, revision = await self._entries.read(name)
+            if old and not asked.replace:
+                if not _is_as_asked(old, blank, asked):
+                    raise _taken(old)
+                return await self.refresher.refresh(name, attempt, asked.forget_absent)
+            rival = old.survey if old and old.source == blank.source else None
+            if entry is blank or rival != surveyed_after:  # it may have seen newer files
+                entry, surveyed_after = await self._first_version(blank, asked), rival
+            version = old.version + 1 if old else 1
+            return await attempt.commit(changed(entry, version=version), revision)
+
+        return await attempt.run(step)
+
+    async def refresh(self, attempt: Attempt, name: str, forget_absent: bool) -> Entry | None:
         """Pick up new, removed and rewritten files. Only those are sampled afterwards."""
-        entry, revision = await self._read(name)
-        while not entry.is_lookup:
-            await surveying.await_workers(self._workers, (), WORKER_WAIT_SECONDS)
-            before = await self._entries.load(entry.table, Table)
-            after = await surveying.survey(self._workers, entry.name, entry.source, before)
-            if after.chunks == before.chunks:
-                break
-            new = await self._with_table(changed(entry, version=entry.version + 1), after)
-            while True:  # samples that were stored meanwhile do not spoil the survey
-                synopsis = None
-                if entry.synopsis:
-                    stored = await self._entries.load(entry.synopsis, Synopsis)
-                    synopsis = await self._entries.store_carried(stored, before, after)
-                if await self._write(new := changed(new, synopsis=synopsis), revision):
-                    return new
-                surveyed, (entry, revision) = entry, await self._read(name)
-                if (entry.lineage, entry.table) != (surveyed.lineage, surveyed.table):
-                    break
-        return entry
+        return await attempt.run(lambda: self.refresher.refresh(name, attempt, forget_absent))
 
     async def put_lookup(
-        self, name: str, rows: pa.Table, replace: bool = False, user: str | None = None
-    ) -> Entry:
-        """Keep uploaded rows, for queries to join to. A `user` may replace only their own."""
-        data = table_to_bytes(rows)
-        if len(data) > self._lookup_mb * 2**20:
-            raise Refused(f"{name} is larger than the {self._lookup_mb} MB allowed for a lookup")
+        self, attempt: Attempt, name: str, rows: pa.Table, replace: bool, caller: Caller
+    ) -> Entry | None:
+        """Keep uploaded rows, for queries to join to. An analyst may replace only their own."""
+        data, most_mb = table_to_bytes(rows), self._limits.lookup_mb
+        if len(data) > most_mb * 2**20:
+            raise Refused(f"{name} is larger than the {most_mb} MB allowed for a lookup")
         if len({column.lower() for column in rows.column_names}) < max(1, rows.num_columns):
             raise TableError(f"{name} must have columns, each with a name of its own")
-        uploaded = {key_of(entry.name) for entry in await self._entries.all() if entry.is_lookup}
-        if key_of(name) not in uploaded and len(uploaded) >= self._most_uploads:
-            raise Refused(
-                f"there are {len(uploaded)} uploaded tables, and limits.uploaded_tables allows "
-                f"{self._most_uploads}: drop or replace one"
-            )
-        blob = await self._blobs.put(data, OWNER)
-        while True:
+        entry = Entry(name=name, rows=len(rows), size=len(data), uploader=caller.user)
+
+        async def step() -> None:
+            nonlocal entry
             old, revision = await self._entries.read(name)
-            if old and old.is_lookup and old.lookup == blob:
-                return old
+            counted = await self._admit_upload(old, caller.user)
+            if entry.lookup is None:
+                entry = changed(entry, lookup=await self._blobs.put(data, OWNER))
+            if old and old.is_lookup and old.lookup == entry.lookup:
+                return await attempt.commit(old, revision)
             if old and not replace:
                 raise _taken(old)
-            _check_uploader(old, user)
+            _check_uploader(old, caller)
             version = old.version + 1 if old else 1
-            entry = Entry(name=name, version=version, lookup=blob, rows=len(rows), size=len(data))
-            if await self._write(entry := changed(entry, uploader=user), revision):
-                return entry
+            return await attempt.commit(changed(entry, version=version), revision, None, counted)
 
-    async def drop(self, name: str, user: str | None = None) -> None:
+        return await attempt.run(step)
+
+    async def drop(self, attempt: Attempt, name: str, caller: Caller) -> None:
         """Its blobs and samples go once no job needs them. Its files are never touched."""
-        while True:
-            entry, revision = await self._read(name)
-            _check_uploader(entry, user)
-            if await self._ledger.commit({key_of(name): revision}, {}, [key_of(name)]):
-                return self._changed.set()
+
+        async def step() -> None:
+            entry, revision = await self._entries.read(name)
+            _check_uploader(entry, caller)
+            await attempt.commit(None, revision)
+
+        await attempt.run(step)
+
+    async def doubt(self, version: str, problem: str) -> None:
+        """Record that a file of this version has changed, if the version is still a table's."""
+        with suppress(Unavailable):
+            for entry in await self._entries.all():
+                if entry.table == version and not entry.refresh_problem:
+                    await self.refresher.note(entry, problem)
 
     async def wait_sampled(self, name: str, timeout: float | None = None) -> Entry:
         """The entry, once it has all the samples that it wants or when time runs out."""
@@ -173,73 +148,69 @@ class Catalog:
         return entry
 
     async def run(self, pinned: Callable[[], Awaitable[set[str]]]) -> None:
-        """Keep samples built, timers running and the roster complete.
+        """Keep samples built, timers running, the roster complete and receipts few.
 
         `pinned` gives the blob ids of the synopses of all jobs that have been accepted and run.
         """
         sweeping = asyncio.create_task(self._upkeep.sweep(pinned))
+        expiring = asyncio.create_task(self._expire_receipts())
         try:
             while True:
-                self._changed.clear()
+                self._entries.changed.clear()
                 with suppress(Unavailable, NotFound):
                     if self._workers.live.keys() - self._roster:
                         await self._enrol(set())
                     entries = await self._entries.all()
-                    self._set_timers(entries)
                     await self._upkeep.look_after(entries)
+                    await self.refresher.look_after(entries)
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._changed.wait(), TICK_SECONDS)
+                    await asyncio.wait_for(self._entries.changed.wait(), TICK_SECONDS)
         finally:
             sweeping.cancel()
-            self._set_timers([])
+            expiring.cancel()
+            self.refresher.stop()
             self._upkeep.stop()
 
-    async def _read(self, name: str) -> tuple[Entry, int]:
-        entry, revision = await self._entries.read(name)
-        if entry is None:
-            near = get_close_matches(name, [other.name for other in await self._entries.all()], 1)
-            hint = f". Did you mean {near[0]}?" if near else ""
-            raise NotFound(f"there is no table {name}{hint}")
-        return entry, revision
+    async def _expire_receipts(self) -> None:
+        while True:
+            await asyncio.sleep(EXPIRY_SECONDS)
+            with suppress(Unavailable):
+                while change := receipts.expire(self._mirror.records):
+                    await self._ledger.commit(*change)
+                    await self._mirror.sync()
 
-    async def _write(self, entry: Entry, revision: int) -> bool:
-        is_written = await self._entries.write(entry, revision)
-        self._changed.set()
-        return is_written
+    async def _first_version(self, blank: Entry, asked: NewTable) -> Entry:
+        await self._muster(blank.source, asked.forget_absent)
+        found = await surveying.survey(self._workers, blank.name, blank.source, blank.reader)
+        entry = await self.refresher.with_table(blank, found.table)
+        return changed(entry, places=await self._entries.store(found.places))
 
-    async def _with_table(self, entry: Entry, table: Table) -> Entry:
-        rows = int(table.summaries["rows"].to_numpy().sum())
-        size = sum(chunk.size for chunk in table.chunks)
-        lookup, limit = None, self._lookup_mb * 2**20
-        is_reachable = all(
-            not chunk.holders or not self._workers.live.keys().isdisjoint(chunk.holders)
-            for chunk in table.chunks
-        )
-        if is_reachable and max(size, 4 * rows * len(table.layout.columns)) <= limit:
-            with suppress(ChunkError):  # the queries that read the damage will name it
-                data = table_to_bytes(await surveying.read_whole(self._workers, table))
-                lookup = await self._blobs.put(data, OWNER) if len(data) <= limit else None
-        return changed(
-            entry,
-            table=await self._entries.store(table),
-            lookup=lookup,
-            chunks=len(table.chunks),
-            rows=rows,
-            size=size,
-            sampled=False,
-            problem=None,
-            refresh_problem=None,
-            warnings=tuple((await asyncio.to_thread(doubts, table))[:MOST_WARNINGS]),
-        )
+    async def _admit_upload(self, old: Entry | None, user: str) -> dict[str, int]:
+        """Refuse an upload that would pass a limit. Gives what its commit must be `rewriting`."""
+        if old and old.is_lookup:
+            return {}
+        record = await self._ledger.get(UPLOADS)
+        uploaders = [entry.uploader for entry in await self._entries.all() if entry.is_lookup]
+        if len(uploaders) >= (most := self._limits.uploaded_tables):
+            raise Refused(
+                f"there are {len(uploaders)} uploaded tables, and limits.uploaded_tables allows "
+                f"{most}: drop or replace one"
+            )
+        if (own := uploaders.count(user)) >= (most := self._limits.uploaded_tables_per_user):
+            raise Refused(
+                f"{user} has {own} uploaded tables, and limits.uploaded_tables_per_user allows "
+                f"{most}: drop or replace one"
+            )
+        return {UPLOADS: record.revision if record else 0}
 
     async def _muster(self, source: str, forget_absent: bool) -> None:
         """Make sure that the workers who can list this source are here."""
         expected = await self._enrol(set()) if source.startswith(ON_WORKERS) else set()
-        absent = await surveying.await_workers(self._workers, expected, WORKER_WAIT_SECONDS)
+        absent = await surveying.await_workers(self._workers, expected)
         if absent and not forget_absent:
-            names = ", ".join(sorted(absent)[:20]) + (", ..." if len(absent) > 20 else "")
             raise TableError(
-                f"the table would lack any files that only absent workers hold ({names}). "
+                "the table would lack any files that only absent workers hold "
+                f"({surveying.in_brief(absent, most=20)}). "
                 "Start them or, if they are gone for good, add it with forget_absent"
             )
         if absent:
@@ -255,35 +226,21 @@ class Catalog:
                 self._roster = after
                 return after
 
-    def _set_timers(self, entries: list[Entry]) -> None:
-        """Every coordinator runs them. A refresh that finds no change writes nothing."""
-        timed = {entry.lineage: entry for entry in entries if entry.refresh_every}
-        for lineage in self._timers.keys() - timed.keys():
-            self._timers.pop(lineage).cancel()
-        for lineage in timed.keys() - self._timers.keys():
-            self._timers[lineage] = asyncio.create_task(self._refresh_often(timed[lineage]))
-
-    async def _refresh_often(self, entry: Entry) -> None:
-        while entry.refresh_every:
-            await asyncio.sleep(entry.refresh_every)
-            problem = None
-            try:
-                await self.refresh(entry.name)
-            except Exception as error:  # nothing may stop the timer
-                problem, is_bug = str(error), not isinstance(error, Error)
-                log.warning("cannot refresh %s: %s", entry.name, problem, exc_info=is_bug)
-            with suppress(Error):
-                now, revision = await self._read(entry.name)
-                if now.refresh_problem != problem:
-                    await self._write(changed(now, refresh_problem=problem), revision)
-
     async def list(self) -> list[Entry]:  # last, as it hides the built-in from annotations
         return await self._entries.all()
 
 
-def _check_uploader(entry: Entry | None, user: str | None) -> None:
-    if entry and user not in (None, entry.uploader):
-        raise Denied(f"{user} did not upload {entry.name}, and so may not replace or drop it")
+def _is_as_asked(old: Entry, new: Entry, asked: NewTable) -> bool:
+    options = "source", "reader", "samples", "refresh_every"
+    is_alike = all(getattr(old, option) == getattr(new, option) for option in options)
+    return is_alike and asked.seed in (None, old.seed)
+
+
+def _check_uploader(entry: Entry | None, caller: Caller) -> None:
+    if entry and not caller.manages_cluster and caller.user != entry.uploader:
+        raise Denied(
+            f"{caller.user} did not upload {entry.name}, and so may not replace or drop it"
+        )
 
 
 def _taken(old: Entry) -> TableError:

@@ -4,6 +4,9 @@ A client cannot tell a slow coordinator from a paused one. So one that sends `Pr
 respond-async` and an idempotency key hears within `KEEPALIVE_SECONDS`: either the reply, or 202
 while the work goes on, and it then repeats the call to wait some more. Only a coordinator that
 reaches a quorum says 202. One that is cut off says 503, and the client goes elsewhere.
+
+A coordinator that wakes from a pause finds calls whose clients have long gone elsewhere. Routes
+that write ask `require_caller` between reading the ledger and committing to it.
 """
 
 import asyncio
@@ -28,6 +31,8 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 NODE: web.AppKey["Coordinator"] = web.AppKey("node")
 CALLER = web.RequestKey("caller", Caller)
+PROMISED = web.RequestKey("promised", bool)
+"""Whether the caller was told 202, and so may hang up and ask again."""
 STATUSES: dict[type, int] = {
     errors.QueryError: 400,
     errors.TableError: 400,
@@ -51,7 +56,7 @@ def binary(body: bytes) -> web.Response:
 
 
 def failure(error: errors.Error) -> Failure:
-    return Failure(type(error).__name__, str(error))
+    return Failure.of(error)
 
 
 async def body_of(request: web.Request, kind: type[T]) -> T:
@@ -73,6 +78,15 @@ def options_of(request: web.Request, kind: type[T]) -> T:
 def as_operator(request: web.Request, action: str) -> None:
     if not request[CALLER].manages_cluster:
         raise errors.Denied(f"only an operator may {action}")
+
+
+def require_caller(request: web.Request) -> None:
+    if not _is_connected(request) and not request.get(PROMISED):
+        raise errors.Unavailable("the caller has hung up")
+
+
+def _is_connected(request: web.Request) -> bool:
+    return request.transport is not None and not request.transport.is_closing()
 
 
 class Quorum:
@@ -133,6 +147,8 @@ class SlowCalls:
         await asyncio.wait([work], timeout=KEEPALIVE_SECONDS)
         if not work.done():
             await require_quorum(request)
+            if _is_connected(request):
+                request[PROMISED] = True
             return web.Response(status=202)
         self._forget(key)
         return work.result()

@@ -3,12 +3,13 @@
 import logging
 import secrets
 from contextlib import suppress
+from functools import partial
 from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from foresum.coordinator.http.calls import CALLER, NODE, body_of, options_of, reply
+from foresum.coordinator.http.calls import CALLER, NODE, body_of, options_of, reply, require_caller
 from foresum.coordinator.jobs.service import Status
 from foresum.model.api import JobInfo
 from foresum.model.errors import Denied, NotFound, Refused
@@ -37,7 +38,7 @@ async def submit(request: web.Request) -> web.Response:
         raise Refused(f"a query and its options may take {most} bytes at most")
     asked = await body_of(request, Request)
     id = request.match_info.get("id") or secrets.token_hex(8)
-    status = await node.jobs.submit(id, user, asked)
+    status = await node.jobs.submit(id, user, asked, partial(require_caller, request))
     if (status.job.user, status.job.request) != (user, asked):
         raise Denied(f"another job has the id {id}")
     log.info("job submitted", extra={"job": id, "user": user})
@@ -59,14 +60,18 @@ async def get_job(request: web.Request) -> web.Response:
 
 @routes.post(JOB + "/cancel")
 async def cancel(request: web.Request) -> web.StreamResponse:
-    await request.app[NODE].jobs.cancel(await _own_job(request, "cancel"))
+    await request.app[NODE].jobs.cancel(
+        await _own_job(request, "cancel"), partial(require_caller, request)
+    )
     return await get_job(request)
 
 
 @routes.delete(JOB)
 async def delete(request: web.Request) -> web.Response:
     with suppress(NotFound):  # so that a repeated call succeeds
-        await request.app[NODE].jobs.delete(await _own_job(request, "delete"))
+        await request.app[NODE].jobs.delete(
+            await _own_job(request, "delete"), partial(require_caller, request)
+        )
     return web.Response(status=204)
 
 

@@ -251,6 +251,7 @@ def _view(manifest: Manifest, cells: pa.Table, offset: int, total: int) -> dict[
         "contenders": None if contenders is None else _columns(manifest, contenders),
         "unseen": answer.unseen,
         "waiting_on": answer.waiting_on,
+        "stale": manifest.stale,
     }
 
 

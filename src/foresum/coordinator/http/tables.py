@@ -5,19 +5,30 @@ rows as a lookup table, but only its uploader or an operator may replace or drop
 """
 
 import asyncio
-from contextlib import suppress
+import hashlib
+import secrets
+from functools import partial
 from typing import Literal
 
 from aiohttp import web
 from msgspec import Struct
-from msgspec.structs import asdict
 
-from foresum.coordinator.http.calls import CALLER, NODE, as_operator, body_of, options_of, reply
+from foresum.coordinator.catalog.attempts import Attempt
+from foresum.coordinator.catalog.receipts import Call
+from foresum.coordinator.http.calls import (
+    CALLER,
+    NODE,
+    as_operator,
+    body_of,
+    options_of,
+    reply,
+    require_caller,
+)
 from foresum.coordinator.http.uploads import read_upload
-from foresum.model.api import NewTable, TableInfo
+from foresum.model.api import KEY_HEADER, SINCE_HEADER, NewTable, TableInfo
 from foresum.model.codec import decode, table_from_bytes
 from foresum.model.entry import Entry
-from foresum.model.errors import NotFound
+from foresum.model.errors import QueryError
 from foresum.model.table import Layout
 
 TABLE = "/v1/tables/{name:[^/]+}"
@@ -26,6 +37,10 @@ routes = web.RouteTableDef()
 
 class Upload(Struct):
     replace: bool = False
+
+
+class Refresh(Struct):
+    forget_absent: bool = False
 
 
 class TableLayout(Struct):
@@ -46,6 +61,7 @@ def info(entry: Entry) -> TableInfo:
         samples=samples if entry.samples else "none",
         problem=entry.problem or entry.refresh_problem or "",
         warnings=entry.warnings,
+        stale=entry.refresh_problem or "",
     )
 
 
@@ -74,33 +90,59 @@ async def wait_sampled(request: web.Request) -> web.Response:
     return reply(info(await request.app[NODE].catalog.wait_sampled(request.match_info["name"])))
 
 
+@routes.get("/v1/revision")
+async def get_revision(request: web.Request) -> web.Response:
+    mirror = request.app[NODE].mirror
+    await mirror.sync()
+    return reply(mirror.revision)
+
+
 @routes.put(TABLE)
 async def add(request: web.Request) -> web.Response:
     as_operator(request, "name a table's source")
-    options = asdict(await body_of(request, NewTable))
-    return reply(info(await request.app[NODE].catalog.add(request.match_info["name"], **options)))
+    catalog, name = request.app[NODE].catalog, request.match_info["name"]
+    asked = await body_of(request, NewTable)
+    return _written(await catalog.add(await _attempt(request), name, asked))
 
 
 @routes.post(TABLE + "/refresh")
 async def refresh(request: web.Request) -> web.Response:
     as_operator(request, "refresh a table")
-    return reply(info(await request.app[NODE].catalog.refresh(request.match_info["name"])))
+    catalog, name = request.app[NODE].catalog, request.match_info["name"]
+    attempt, asked = await _attempt(request, is_ordering=False), options_of(request, Refresh)
+    return _written(await catalog.refresh(attempt, name, asked.forget_absent))
 
 
-@routes.put(TABLE + "/rows")
+@routes.put(TABLE + "/rows", name="upload")
 async def upload(request: web.Request) -> web.Response:
     node, name = request.app[NODE], request.match_info["name"]
     stream, replace = await request.read(), options_of(request, Upload).replace
     rows = await asyncio.to_thread(read_upload, name, stream, node.config.limits.lookup_mb)
-    return reply(info(await node.catalog.put_lookup(name, rows, replace, _analyst(request))))
+    attempt = await _attempt(request)
+    return _written(await node.catalog.put_lookup(attempt, name, rows, replace, request[CALLER]))
 
 
 @routes.delete(TABLE)
 async def drop(request: web.Request) -> web.Response:
-    with suppress(NotFound):  # so that a repeated call succeeds
-        await request.app[NODE].catalog.drop(request.match_info["name"], _analyst(request))
-    return web.Response(status=204)
+    catalog, name = request.app[NODE].catalog, request.match_info["name"]
+    await catalog.drop(await _attempt(request), name, request[CALLER])
+    return _written(None)
 
 
-def _analyst(request: web.Request) -> str | None:
-    return None if request[CALLER].manages_cluster else request[CALLER].user
+async def _attempt(request: web.Request, is_ordering: bool = True) -> Attempt:
+    """Attempts are at one call if they have the same key, caller, route and body."""
+    since = request.headers.get(SINCE_HEADER)
+    if since is not None and not (since.isascii() and since.isdigit() and len(since) < 20):
+        raise QueryError(f"bad request: {SINCE_HEADER} must be a revision")
+    key = request.headers.get(KEY_HEADER) or secrets.token_hex(16)
+    digest = hashlib.sha256(
+        ascii((key, request[CALLER].user, request.method, request.path_qs)).encode()
+    )
+    await asyncio.to_thread(digest.update, await request.read())
+    name, revision = request.match_info["name"], None if since is None else int(since)
+    call = Call(digest.hexdigest()[:32], name, revision, is_ordering)
+    return request.app[NODE].catalog.attempt(call, partial(require_caller, request))
+
+
+def _written(entry: Entry | None) -> web.Response:
+    return web.Response(status=204) if entry is None else reply(info(entry))

@@ -14,6 +14,8 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from foresum.blobs import Blobs
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.detector import FAILOVER_SECONDS, FailureDetector
@@ -103,8 +105,8 @@ class Ownership:
 
     async def publish(self, order: Publish, source: str | None = None) -> None:
         """`source` is the key of the snapshot that this one copies."""
-        manifest = order.manifest
-        tenure = self._tenure(manifest.job, order.epoch)
+        tenure = self._tenure(order.manifest.job, order.epoch)
+        manifest = replace(order.manifest, stale=tenure.job.stale)
         async with tenure.turn:
             if manifest.answer.cells.nbytes > 1 << 20:
                 data = await asyncio.to_thread(encode, manifest)

@@ -79,13 +79,17 @@ def revision(view: View, key: str) -> int:
     return view[key].revision if key in view else 0
 
 
+def require_undeleted(view: View, job: str) -> None:
+    if DELETED + job in view:
+        raise NotFound(f"job {job} was deleted")
+
+
 def create(view: View, job: Job, owner: str, epoch: int, fence: int) -> Change | None:
     """None if the id is taken, whether by this submit or by another try at it.
 
     `fence` is the revision that `FENCE` had when the job's tables were looked up.
     """
-    if DELETED + job.id in view:
-        raise NotFound(f"job {job.id} was deleted")
+    require_undeleted(view, job.id)
     if PROGRESS + job.id in view:
         return None
     if revision(view, FENCE) != fence:

@@ -7,7 +7,7 @@ began, anywhere. A coordinator that cannot catch up refuses with `Unavailable`.
 import asyncio
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from math import inf
@@ -27,10 +27,16 @@ from foresum.model.entry import FENCE, Entry
 from foresum.model.errors import Fenced, QueryError, Refused, Unavailable
 from foresum.model.job import EDITION, Job, Progress, Request
 from foresum.sql import table_names
+from foresum.system import Background
+from foresum.tables.storage import CHANGED
 
 __all__ = ["Jobs", "Status"]
 
+CHANGE = re.compile(f"cannot read .*: ({CHANGED}|it is missing)")
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
+Check = Callable[[], None]
+"""Raises if the client has hung up. Its call may then be so old that the job's id has been used,
+deleted and forgotten since."""
 SUBMIT_TRIES = 3
 CROWD, CROWD_SECONDS = 16, 2.0
 """So many submits under way here at once are a crowd, which is taken to last for so long."""
@@ -54,13 +60,17 @@ class Jobs:
         self._pages: dict[str, dict[str, int]] = {}
         """For each running job, the sizes of the pages that were stored through here."""
         self._submitting, self._crowded_at = 0, -inf
-        store.listeners.append(self._forget_pages)
+        self._running: set[str] = set()
+        self._background = Background()
+        store.listeners += self._forget_pages, self._note_changed_files
 
     @property
     def is_crowded(self) -> bool:
         return self._submitting >= CROWD or time.monotonic() - self._crowded_at < CROWD_SECONDS
 
-    async def submit(self, id: str, user: str, request: Request) -> Status:
+    async def submit(
+        self, id: str, user: str, request: Request, require_caller: Check = lambda: None
+    ) -> Status:
         """Returns once the job is durable. If the id is taken, that job is returned."""
         if not JOB_ID.fullmatch(id):
             raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
@@ -71,6 +81,7 @@ class Jobs:
             for _ in range(SUBMIT_TRIES):
                 await self._store.mirror.sync()
                 if id not in self._store.jobs:
+                    require_caller()
                     with suppress(Fenced):
                         await self._create(id, user, request, names)
                 if id in self._store.jobs:
@@ -81,13 +92,11 @@ class Jobs:
         await self._store.mirror.sync()
         return self._store.status(id)
 
-    async def cancel(self, id: str) -> None:
-        await self.status(id)
-        await self._store.settle(lambda view: rules.cancel(view, id, time.time()))
+    async def cancel(self, id: str, require_caller: Check = lambda: None) -> None:
+        await self._end(id, lambda view: rules.cancel(view, id, time.time()), require_caller)
 
-    async def delete(self, id: str) -> None:
-        await self.status(id)
-        await self._store.settle(lambda view: rules.delete(view, id))
+    async def delete(self, id: str, require_caller: Check = lambda: None) -> None:
+        await self._end(id, lambda view: rules.delete(view, id), require_caller)
 
     async def snapshot(self, id: str, version: int | None = None) -> bytes:
         """That encoded `Manifest`, or the newest."""
@@ -130,6 +139,17 @@ class Jobs:
         sizes[blob] = len(page.data)
         return blob
 
+    async def _end(
+        self, id: str, rule: Callable[[rules.View], rules.Change | None], require_caller: Check
+    ) -> None:
+        """The rule is applied to the job that has this id now, and to no later one."""
+        await self.status(id)
+        require_caller()
+        born = rules.revision(self._store.mirror.records, rules.JOB + id)
+        await self._store.settle(
+            lambda view: rule(view) if rules.revision(view, rules.JOB + id) == born else None
+        )
+
     async def _await_record(self, id: str) -> None:
         """Work begins before the job is recorded, and may outrun the record."""
         deadline = time.monotonic() + 5
@@ -150,7 +170,11 @@ class Jobs:
 
     async def _create(self, id: str, user: str, request: Request, names: list[str]) -> None:
         fence = rules.revision(self._store.mirror.records, FENCE)
+        rules.require_undeleted(self._store.mirror.records, id)
         entries = {name: await self._entry(name) for name in names}
+        main = _main(entries).name
+        for name, entry in entries.items():
+            entries[name] = await self._catalog.refresher.for_job(entry, entry.name != main)
         if earlier := self._ownership.tenures.get(id):  # another try at the same submit
             async with earlier.turn:
                 return
@@ -180,21 +204,46 @@ class Jobs:
         if id not in self._store.running:
             self._pages.pop(id, None)
 
+    def _note_changed_files(self, id: str) -> None:
+        """A job that fails on a changed file shows that others, which skip it, may be stale."""
+        if id in self._store.running:
+            self._running.add(id)
+        elif id in self._running:
+            self._running.remove(id)
+            job, progress = self._store.jobs.get(id, (None, None))
+            if job and progress and progress.state == "failed" and CHANGE.search(progress.message):
+                self._background.start(self._catalog.doubt(job.table, progress.message))
+
     async def list(self, user: str | None = None) -> list[Status]:  # last: it hides the built-in
         await self._store.mirror.sync()
         return [status for status in self._store.jobs.values() if user in (None, status.job.user)]
 
 
-def _pin(id: str, user: str, request: Request, entries: dict[str, Entry]) -> Job:
+def _main(entries: dict[str, Entry]) -> Entry:
     """The largest table of files is the one to aggregate. The others must be small."""
     tables = [entry for entry in entries.values() if entry.table]
     main = max(tables, key=lambda entry: (entry.lookup is None, entry.size), default=None)
-    if main is None or main.table is None:
+    if main is None:
         raise QueryError("the query must read a table of files")
-    lookups = {}
+    return main
+
+
+def _pin(id: str, user: str, request: Request, entries: dict[str, Entry]) -> Job:
+    main, lookups = _main(entries), {}
+    assert main.table is not None
+    stale = tuple(
+        dict.fromkeys(
+            f"{entry.name} may differ from its files: {entry.refresh_problem}"
+            for entry in entries.values()
+            if entry.refresh_problem
+        )
+    )
     for name, entry in entries.items():
         if entry.name != main.name:
             if entry.lookup is None:
-                raise QueryError(f"cannot join {main.name} to {name}: both are large tables")
+                why = entry.refresh_problem or "both are large tables"
+                raise QueryError(f"cannot join {main.name} to {name}: {why}")
             lookups[name] = entry.lookup
-    return Job(id, user, time.time(), request, main.table, main.synopsis, lookups, EDITION)
+    return Job(
+        id, user, time.time(), request, main.table, main.synopsis, lookups, EDITION, stale=stale
+    )

@@ -1,0 +1,87 @@
+"""Carries out one attempt at a client's call, by the rules in `receipts`.
+
+Before each commit the attempt also makes sure that its client is still waiting. The commit expects
+what the ledger held before that check, so it cannot follow anything that the client does after it
+hangs up. That protects even a client that sends neither a key nor a revision.
+"""
+
+from collections.abc import Awaitable, Callable, Mapping
+
+from foresum.coordinator.catalog import receipts
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.receipts import Call, Receipt
+from foresum.coordinator.jobs.rules import Change
+from foresum.ledger import Mirror
+from foresum.model.api import Failure
+from foresum.model.entry import Entry
+from foresum.model.errors import Error, Fenced, Unavailable, rebuild
+
+
+class _Settled(Exception):
+    """The call has a receipt, whether from this attempt or another."""
+
+    def __init__(self, receipt: Receipt) -> None:
+        self.receipt = receipt
+
+
+class Attempt:
+    def __init__(
+        self, entries: Entries, mirror: Mirror, call: Call, require_caller: Callable[[], None]
+    ) -> None:
+        """`require_caller` raises `Unavailable` if the client has hung up."""
+        self._entries, self._mirror = entries, mirror
+        self._call, self._require_caller = call, require_caller
+
+    async def run(self, step: Callable[[], Awaitable[None]]) -> Entry | None:
+        """Repeat a step, which ends in `commit`, until the call is settled. Gives its outcome."""
+        try:
+            while True:
+                await self._admit(Receipt())
+                try:
+                    await step()
+                except (Unavailable, Fenced):
+                    raise
+                except Error as error:
+                    await self._fail(error)
+        except _Settled as settled:
+            receipt = settled.receipt
+        if receipt.failure:
+            raise rebuild(receipt.failure.error, receipt.failure.message)
+        return receipt.entry
+
+    async def commit(
+        self,
+        entry: Entry | None,
+        revision: int,
+        error: Error | None = None,
+        rewriting: Mapping[str, int] = {},
+    ) -> None:
+        """Write the table's entry, or remove it, and end the step. Returns only if that failed.
+
+        The call may end in an `error` all the same. The keys in `rewriting` are expected at those
+        revisions and written again, so that of two commits that read them only one succeeds.
+        """
+        receipt = Receipt(entry, error and Failure.of(error))
+        change = await self._admit(receipt)
+        expect, put = {**change.expect, **rewriting}, change.put | dict.fromkeys(rewriting, b"")
+        if entry is None:
+            is_written = await self._entries.remove(self._call.table, revision, expect, put)
+        else:
+            is_written = await self._entries.write(entry, revision, expect, put)
+        if is_written:
+            raise _Settled(receipt)
+
+    async def _fail(self, error: Error) -> None:
+        receipt = Receipt(failure=Failure.of(error))
+        while await self._entries.ledger.commit(*await self._admit(receipt)) is None:
+            pass
+        raise _Settled(receipt)
+
+    async def _admit(self, receipt: Receipt) -> Change:
+        await self._mirror.sync()
+        if earlier := receipts.receipt_of(self._mirror.records, self._call):
+            raise _Settled(earlier)
+        self._require_caller()
+        change = receipts.settle(self._mirror.records, self._call, receipt)
+        assert change is not None
+        return change

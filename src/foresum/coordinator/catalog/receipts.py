@@ -1,0 +1,87 @@
+"""The rules by which a client's call to change a table takes effect once, and in order.
+
+A client that hears nothing repeats its call elsewhere, so one call may have many attempts, and an
+attempt that sat in a paused coordinator may arrive long after the client has moved on.
+
+- Once. The commit that settles a call also writes its receipt, and expects there to be none. Any
+  other attempt finds the receipt, and gives the same reply. A call that changes nothing, or that
+  fails, is settled too: it might otherwise succeed later.
+- In order. A call names a revision of the ledger that its client read before sending it, and each
+  successful call but a refresh rewrites its table's mark. An attempt is `Fenced` if the mark is
+  newer than its revision. A client that still waits sends it again with a newer one. One that has
+  given up does not, so its call cannot land on top of a later one.
+
+Old receipts and marks are removed, and the floor rises to the last one's revision. An attempt from
+below the floor is `Fenced`, so their removal lets nothing in.
+
+    catalog/receipts/<call>   how the call ended
+    catalog/marks/<table>     empty; its revision is that of the table's last write by a client
+    catalog/floor
+
+There is no network, disk or clock here, as in `foresum.coordinator.jobs.rules`.
+"""
+
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from foresum.coordinator.catalog.entries import TABLES, key_of
+from foresum.coordinator.jobs.rules import Change, View, revision
+from foresum.model.api import Failure
+from foresum.model.codec import decode, encode
+from foresum.model.entry import Entry
+from foresum.model.errors import Fenced
+
+RECEIPTS, MARKS, FLOOR = "catalog/receipts/", "catalog/marks/", "catalog/floor"
+KEPT = 4096
+"""Receipts and marks together. Only a client that names no revision depends on the number."""
+REMOVED_AT_ONCE = 50
+"""Well inside what etcd takes in one commit."""
+
+
+class Call(NamedTuple):
+    id: str
+    """The same in all its attempts."""
+    table: str
+    since: int | None = None
+    """The revision that its client read before sending it."""
+    is_ordering: bool = True
+    """Whether it shuts out older calls. A refresh must not, or frequent ones would starve them."""
+
+
+class Receipt(Struct, frozen=True, omit_defaults=True):
+    entry: Entry | None = None
+    """The table as the call left it."""
+    failure: Failure | None = None
+
+
+def receipt_of(view: View, call: Call) -> Receipt | None:
+    record = view.get(RECEIPTS + call.id)
+    return record and decode(record.value, Receipt)
+
+
+def settle(view: View, call: Call, receipt: Receipt) -> Change | None:
+    """What to commit together with the call's own change. None if it is settled already."""
+    key, mark = RECEIPTS + call.id, MARKS + key_of(call.table).removeprefix(TABLES)
+    if key in view:
+        return None
+    if call.since is not None and call.since < max(revision(view, mark), _floor(view)):
+        raise Fenced(f"{call.table} may have been written since revision {call.since}")
+    put = {key: encode(receipt)}
+    if call.is_ordering and receipt.failure is None:
+        put[mark] = b""
+    return Change({key: 0, mark: revision(view, mark), FLOOR: revision(view, FLOOR)}, put)
+
+
+def expire(view: View, kept: int = KEPT) -> Change | None:
+    """Remove some of the oldest receipts and marks, if there are too many."""
+    written = [(view[key].revision, key) for key in view if key.startswith((RECEIPTS, MARKS))]
+    if len(written) <= kept:
+        return None
+    oldest = {key: at for at, key in sorted(written)[: min(REMOVED_AT_ONCE, len(written) // 2)]}
+    floor = max(_floor(view), *oldest.values())
+    return Change(oldest | {FLOOR: revision(view, FLOOR)}, {FLOOR: encode(floor)}, tuple(oldest))
+
+
+def _floor(view: View) -> int:
+    return decode(view[FLOOR].value, int) if FLOOR in view else 0

@@ -13,7 +13,7 @@ from typing import Any
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.detector import FAILOVER_SECONDS
 from foresum.coordinator.jobs.store import COMMIT_SECONDS
-from foresum.ledger import MemoryLedger, Record, Update
+from foresum.ledger import Change, MemoryLedger, Record, Update, View
 from foresum.model.control import Conclude, Publish, Start, Stop
 from foresum.model.errors import Fenced
 from foresum.model.job import Job, Progress
@@ -24,7 +24,7 @@ from simulation.world import End, Node, Routine, World
 
 LEDGER = "ledger"
 TICK = 0.25
-Rule = Callable[[rules.View], rules.Change | None]
+Rule = Callable[[View], Change | None]
 
 
 class Quorum:
@@ -39,7 +39,7 @@ class Quorum:
         """While there are any, commits are slow or lost."""
         self._world, self._checker, self._ledger = world, checker, MemoryLedger()
 
-    def send(self, sender: str, change: rules.Change) -> float:
+    def send(self, sender: str, change: Change) -> float:
         """Returns how long the sender waits, for an answer or for its timeout."""
         world, chance = self._world, self._world.random
         seconds = chance.uniform(0, 3) if self.troubles else 2 * world.latency()
@@ -49,7 +49,7 @@ class Quorum:
         is_answered = (LEDGER, sender) not in world.cuts
         return min(seconds + world.latency(), COMMIT_SECONDS) if is_answered else COMMIT_SECONDS
 
-    def _apply(self, change: rules.Change, is_late: bool) -> None:
+    def _apply(self, change: Change, is_late: bool) -> None:
         world = self._world
         if (update := self._ledger.propose(*change)) is None:
             world.note("a commit lost its race")

@@ -5,6 +5,7 @@ from foresum.coordinator.catalog import entries
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.retention import RESTORING, Retention
+from foresum.ledger import Change, View
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.errors import Refused
 from foresum.wire import Handlers
@@ -31,12 +32,12 @@ class Backups:
         return Dumped(records, list(self._retention.named))
 
     async def _begin(self, backup: str) -> None:
-        def rule(view: rules.View) -> rules.Change | None:
+        def rule(view: View) -> Change | None:
             if RESTORING in view and view[RESTORING].value == backup.encode():
                 return None
             if RESTORING in view or any(key.startswith(KEPT) for key in view):
                 raise Refused("a backup can be restored only into a cluster with no tables or jobs")
-            return rules.Change({RESTORING: 0}, {RESTORING: backup.encode()})
+            return Change({RESTORING: 0}, {RESTORING: backup.encode()})
 
         await self._store.mirror.sync()
         await self._store.settle(rule)
@@ -44,12 +45,12 @@ class Backups:
     async def _load(self, records: dict[str, bytes]) -> None:
         """What an interrupted restore has loaded may have moved on since, and is left alone."""
 
-        def rule(view: rules.View) -> rules.Change | None:
+        def rule(view: View) -> Change | None:
             absent = {key: value for key, value in records.items() if key not in view}
             if RESTORING not in view:  # a late attempt must not bring back what was dropped since
                 raise Refused("no restore is under way")
             expect = dict.fromkeys(absent, 0) | {RESTORING: view[RESTORING].revision}
-            return rules.Change(expect, absent) if absent else None
+            return Change(expect, absent) if absent else None
 
         await self._store.mirror.sync()
         await self._store.settle(rule)

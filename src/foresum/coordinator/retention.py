@@ -24,7 +24,7 @@ from foresum.blobs import FEW_BLOBS, Blobs, owner_of
 from foresum.coordinator.catalog import entries
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
-from foresum.ledger import Record
+from foresum.ledger import Record, revision_of
 from foresum.model.codec import decode
 from foresum.model.config import Limits
 from foresum.model.entry import FENCE, Entry
@@ -175,7 +175,7 @@ class Retention:
     async def _raise_fence(self) -> None:
         """Another coordinator's will do, as it too comes after the blobs were condemned."""
         await self._store.mirror.sync()
-        before = rules.revision(self._view, FENCE)
+        before = revision_of(self._view, FENCE)
         await self._store.settle(partial(rules.raise_fence, past=before))
 
     def _follow(self, changes: Mapping[str, Record | None]) -> None:

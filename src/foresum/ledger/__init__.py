@@ -1,6 +1,6 @@
 """The small, strongly consistent store that says what has been committed."""
 
-from foresum.ledger.base import Ledger, Record, Update
+from foresum.ledger.base import Change, Ledger, Record, Update, View, revision_of
 from foresum.ledger.etcd import EtcdLedger
 from foresum.ledger.member import EtcdMember
 from foresum.ledger.memory import MemoryLedger
@@ -9,6 +9,7 @@ from foresum.ledger.sqlite import SqliteLedger
 from foresum.ledger.standing import WriteOff
 
 __all__ = [
+    "Change",
     "EtcdLedger",
     "EtcdMember",
     "Ledger",
@@ -17,5 +18,7 @@ __all__ = [
     "Record",
     "SqliteLedger",
     "Update",
+    "View",
     "WriteOff",
+    "revision_of",
 ]

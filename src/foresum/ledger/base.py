@@ -21,6 +21,22 @@ class Update(NamedTuple):
     records: Mapping[str, Record | None]
 
 
+View = Mapping[str, Record]
+"""The whole ledger, as it stood at some revision."""
+
+
+class Change(NamedTuple):
+    """The arguments of `Ledger.commit`."""
+
+    expect: dict[str, int]
+    put: dict[str, bytes]
+    delete: tuple[str, ...] = ()
+
+
+def revision_of(view: View, key: str) -> int:
+    return view[key].revision if key in view else 0
+
+
 class Ledger(Protocol):
     async def get(self, key: str) -> Record | None: ...
 

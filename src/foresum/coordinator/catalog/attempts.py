@@ -10,8 +10,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import Call, Receipt
-from foresum.coordinator.jobs.rules import Change
-from foresum.ledger import Mirror
+from foresum.ledger import Change, Mirror
 from foresum.model.api import Failure
 from foresum.model.entry import Entry
 from foresum.model.errors import Error, Fenced, Unavailable, rebuild
@@ -61,7 +60,7 @@ class Attempt:
         The call may end in an `error` all the same. The keys in `rewriting` are expected at those
         revisions and written again, so that of two commits that read them only one succeeds.
         """
-        receipt = Receipt(entry, error and Failure.of(error))
+        receipt = Receipt(entry, Failure.of(error) if error else None)
         change = await self._admit(receipt)
         expect, put = {**change.expect, **rewriting}, change.put | dict.fromkeys(rewriting, b"")
         if entry is None:

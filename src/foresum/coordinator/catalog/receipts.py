@@ -12,7 +12,7 @@ attempt that sat in a paused coordinator may arrive long after the client has mo
   given up does not, so its call cannot land on top of a later one.
 
 Old receipts and marks are removed, and the floor rises to the last one's revision. An attempt from
-below the floor is `Fenced`, so their removal lets nothing in.
+below the floor is `Refused`, so their removal lets nothing in.
 
     catalog/receipts/<call>   how the call ended
     catalog/marks/<table>     empty; its revision is that of the table's last write by a client
@@ -26,11 +26,11 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from foresum.coordinator.catalog.entries import TABLES, key_of
-from foresum.coordinator.jobs.rules import Change, View, revision
+from foresum.ledger import Change, View, revision_of
 from foresum.model.api import Failure
 from foresum.model.codec import decode, encode
 from foresum.model.entry import Entry
-from foresum.model.errors import Fenced
+from foresum.model.errors import Fenced, Refused
 
 RECEIPTS, MARKS, FLOOR = "catalog/receipts/", "catalog/marks/", "catalog/floor"
 KEPT = 4096
@@ -65,12 +65,14 @@ def settle(view: View, call: Call, receipt: Receipt) -> Change | None:
     key, mark = RECEIPTS + call.id, MARKS + key_of(call.table).removeprefix(TABLES)
     if key in view:
         return None
-    if call.since is not None and call.since < max(revision(view, mark), _floor(view)):
-        raise Fenced(f"{call.table} may have been written since revision {call.since}")
+    if call.since is not None and call.since < _floor(view):
+        raise Refused(f"the call is too old to tell whether it has changed {call.table} already")
+    if call.since is not None and call.since < revision_of(view, mark):
+        raise Fenced(f"{call.table} has been written since revision {call.since}")
     put = {key: encode(receipt)}
     if call.is_ordering and receipt.failure is None:
         put[mark] = b""
-    return Change({key: 0, mark: revision(view, mark), FLOOR: revision(view, FLOOR)}, put)
+    return Change({key: 0, mark: revision_of(view, mark), FLOOR: revision_of(view, FLOOR)}, put)
 
 
 def expire(view: View, kept: int = KEPT) -> Change | None:
@@ -80,7 +82,7 @@ def expire(view: View, kept: int = KEPT) -> Change | None:
         return None
     oldest = {key: at for at, key in sorted(written)[: min(REMOVED_AT_ONCE, len(written) // 2)]}
     floor = max(_floor(view), *oldest.values())
-    return Change(oldest | {FLOOR: revision(view, FLOOR)}, {FLOOR: encode(floor)}, tuple(oldest))
+    return Change(oldest | {FLOOR: revision_of(view, FLOOR)}, {FLOOR: encode(floor)}, tuple(oldest))
 
 
 def _floor(view: View) -> int:

@@ -21,6 +21,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.detector import FAILOVER_SECONDS, FailureDetector
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planner, Planners
+from foresum.ledger import Change, View
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
 from foresum.model.control import Conclude, Publish, Start, Stop
@@ -197,9 +198,7 @@ class Ownership:
             raise Fenced(f"a planner of {self._me} stopped answering")
         reply.result()
 
-    async def _commit(
-        self, tenure: Tenure, rule: Callable[[rules.View], rules.Change | None]
-    ) -> None:
+    async def _commit(self, tenure: Tenure, rule: Callable[[View], Change | None]) -> None:
         await self._persist(tenure, lambda: self._store.settle(rule))
 
     async def _persist(self, tenure: Tenure, step: Callable[[], Awaitable[T]]) -> T:

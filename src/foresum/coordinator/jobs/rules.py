@@ -12,29 +12,19 @@ timed out is to catch up and apply the rule again.
 """
 
 import zlib
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from foresum.ledger import Record
+from foresum.ledger import Change, View, revision_of
 from foresum.model.codec import decode, encode
 from foresum.model.entry import FENCE
 from foresum.model.errors import Fenced, NotFound
 from foresum.model.job import Job, JobState, Progress
 from foresum.model.snapshot import Manifest
 
-View = Mapping[str, Record]
 JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
-
-
-class Change(NamedTuple):
-    """The arguments of `Ledger.commit`."""
-
-    expect: dict[str, int]
-    put: dict[str, bytes]
-    delete: tuple[str, ...] = ()
 
 
 class Stored(Struct, frozen=True):
@@ -75,10 +65,6 @@ def heir(job: str, fit: Sequence[str]) -> str:
     return sorted(fit)[zlib.crc32(job.encode()) % len(fit)]
 
 
-def revision(view: View, key: str) -> int:
-    return view[key].revision if key in view else 0
-
-
 def require_undeleted(view: View, job: str) -> None:
     if DELETED + job in view:
         raise NotFound(f"job {job} was deleted")
@@ -92,7 +78,7 @@ def create(view: View, job: Job, owner: str, epoch: int, fence: int) -> Change |
     require_undeleted(view, job.id)
     if PROGRESS + job.id in view:
         return None
-    if revision(view, FENCE) != fence:
+    if revision_of(view, FENCE) != fence:
         raise Fenced("the versions of the tables may have been swept away")
     return Change(
         {PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence},
@@ -173,12 +159,12 @@ def delete(view: View, job: str) -> Change | None:
 
 def forget(view: View, key: str, up_to: int) -> Change | None:
     """Remove a key, unless it was written after that revision."""
-    at = revision(view, key)
+    at = revision_of(view, key)
     return Change({key: at}, {}, (key,)) if 0 < at <= up_to else None
 
 
 def raise_fence(view: View, past: int) -> Change | None:
-    return Change({FENCE: past}, {FENCE: b""}) if revision(view, FENCE) == past else None
+    return Change({FENCE: past}, {FENCE: b""}) if revision_of(view, FENCE) == past else None
 
 
 def _held(view: View, job: str, epoch: int) -> Progress:

@@ -20,6 +20,7 @@ from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.stories import Stories
+from foresum.ledger import Change, View, revision_of
 from foresum.model.codec import decode
 from foresum.model.config import Limits
 from foresum.model.control import PutPage, Story
@@ -140,14 +141,14 @@ class Jobs:
         return blob
 
     async def _end(
-        self, id: str, rule: Callable[[rules.View], rules.Change | None], require_caller: Check
+        self, id: str, rule: Callable[[View], Change | None], require_caller: Check
     ) -> None:
         """The rule is applied to the job that has this id now, and to no later one."""
         await self.status(id)
         require_caller()
-        born = rules.revision(self._store.mirror.records, rules.JOB + id)
+        born = revision_of(self._store.mirror.records, rules.JOB + id)
         await self._store.settle(
-            lambda view: rule(view) if rules.revision(view, rules.JOB + id) == born else None
+            lambda view: rule(view) if revision_of(view, rules.JOB + id) == born else None
         )
 
     async def _await_record(self, id: str) -> None:
@@ -169,7 +170,7 @@ class Jobs:
             self._submitting -= 1
 
     async def _create(self, id: str, user: str, request: Request, names: list[str]) -> None:
-        fence = rules.revision(self._store.mirror.records, FENCE)
+        fence = revision_of(self._store.mirror.records, FENCE)
         rules.require_undeleted(self._store.mirror.records, id)
         entries = {name: await self._entry(name) for name in names}
         main = _main(entries).name

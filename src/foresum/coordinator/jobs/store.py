@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from foresum.coordinator.jobs import rules
-from foresum.ledger import Ledger, Mirror, Record
+from foresum.ledger import Change, Ledger, Mirror, Record, View
 from foresum.model.codec import decode
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.job import Job, Progress
@@ -53,7 +53,7 @@ class JobStore:
         """Wait for the next change to a job that is running."""
         await self._changed.setdefault(id, asyncio.Event()).wait()
 
-    async def settle(self, rule: Callable[[rules.View], rules.Change | None]) -> None:
+    async def settle(self, rule: Callable[[View], Change | None]) -> None:
         """Apply a rule until its work is done and this store shows it.
 
         Raises `Unavailable` if there is no quorum, and then the change may yet take effect.

@@ -107,8 +107,8 @@ async def test_a_greedy_call_fails_alone(executors):
 
 
 async def test_a_query_larger_than_the_engine_spills(executors):
-    sql = "SELECT count(*) FROM (SELECT DISTINCT hash(range) FROM range(10000000))"
-    assert await executors.run(ask, sql) == 10_000_000
+    ranks = "SELECT row_number() OVER (ORDER BY hash(range)) AS r FROM range(10000000)"
+    assert await executors.run(ask, f"SELECT max(r) FROM ({ranks})") == 10_000_000
 
 
 async def test_cancelling_kills_the_process(executors):

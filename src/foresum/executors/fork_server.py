@@ -19,7 +19,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 from foresum.engine import Engine
 from foresum.executors.executor import Reply, serve
@@ -33,14 +33,21 @@ LAST_WORDS = 4096
 STACK_DUMP = "Fatal Python error"
 
 
+class Settings(NamedTuple):
+    folder: Path
+    memory_mb: int
+    engine_mb: int
+    warm: Callable[[Engine], object]
+
+
 class ForkServer:
     """The node's end."""
 
-    def __init__(self, folder: Path, memory_mb: int, engine_mb: int) -> None:
+    def __init__(self, settings: Settings) -> None:
         self.orders, theirs = socket.socketpair()
         """Readable only once the server has died."""
         with theirs:
-            self._pid = _fork(theirs, lambda: _Server(theirs, folder, memory_mb, engine_mb).run())
+            self._pid = _fork(theirs, lambda: _Server(theirs, settings).run())
 
     def start(self, number: int, end: socket.socket) -> None:
         socket.send_fds(self.orders, [ORDER.pack(number, 0)], [end.fileno()])
@@ -66,11 +73,11 @@ class _Child:
 
 
 class _Server:
-    def __init__(self, orders: socket.socket, folder: Path, memory_mb: int, engine_mb: int) -> None:
-        self._orders, self._folder, self._memory_mb = orders, folder.absolute(), memory_mb
+    def __init__(self, orders: socket.socket, settings: Settings) -> None:
+        self._orders, self._folder, self._memory_mb = orders, settings.folder, settings.memory_mb
         self._children: dict[int, _Child] = {}
-        self._engine = Engine(engine_mb)
-        self._engine.warm()
+        self._engine = Engine(settings.engine_mb)
+        settings.warm(self._engine)
 
     def run(self) -> None:
         shutil.rmtree(self._folder, ignore_errors=True)

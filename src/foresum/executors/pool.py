@@ -15,8 +15,9 @@ from itertools import count
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
+from foresum.engine import Engine
 from foresum.executors.executor import Preface, Reply
-from foresum.executors.fork_server import ForkServer
+from foresum.executors.fork_server import ForkServer, Settings
 from foresum.executors.messages import Message, Received, channel
 from foresum.model.errors import Crashed, Error, Unavailable
 
@@ -54,15 +55,22 @@ class Call(Generic[T]):
 
 class Executors:
     def __init__(
-        self, folder: Path, memory_mb: int, engine_mb: int, most: int = 4, spare: int = 1
+        self,
+        folder: Path,
+        memory_mb: int,
+        engine_mb: int,
+        most: int = 4,
+        spare: int = 1,
+        warm: Callable[[Engine], object] = Engine.warm,
     ) -> None:
         """Forks this process: do it after importing what calls need, and before starting threads.
 
         Each executor has `memory_mb`, of which DuckDB may use `engine_mb` before it spills to
         `folder`. `run` keeps at most `most` busy, and `spare` are kept however long they idle.
+        `warm` is run once in their parent, on the engine that each inherits.
         """
-        self._settings, self._spare = (folder, memory_mb, engine_mb), spare
-        self._server: ForkServer | None = ForkServer(*self._settings)
+        self._settings, self._spare = Settings(folder.absolute(), memory_mb, engine_mb, warm), spare
+        self._server: ForkServer | None = ForkServer(self._settings)
         self._is_watched = False
         self._all: set[_Executor] = set()
         self._idle: dict[_Executor, asyncio.TimerHandle] = {}
@@ -109,7 +117,7 @@ class Executors:
             server.close()
 
     def _spawn(self) -> "_Executor":
-        self._server = self._server or ForkServer(*self._settings)
+        self._server = self._server or ForkServer(self._settings)
         if not self._is_watched:
             asyncio.get_running_loop().add_reader(self._server.orders, self.close)
             self._is_watched = True

@@ -1,8 +1,8 @@
 """What a planner asks of a worker, and what comes back.
 
-A planner pushes `Assign`, `Recall` and `Forget`. A worker pushes `Report`, with the outcomes for
-all of that planner's jobs in one frame. Nothing is retried on a link: when it closes, both ends
-forget all the work that was on it.
+A planner pushes `Assign`, `Recall`, `Urgency` and `Forget`. A worker pushes `Report`, with the
+outcomes for all of that planner's jobs in one frame. Nothing is retried on a link: when it closes,
+both ends forget all the work that was on it.
 """
 
 from typing import Literal
@@ -126,6 +126,19 @@ class Assign(Struct, frozen=True):
     """The addresses of the other workers that the task may need to fetch from."""
     stretch: float = 1.0
     """How many times less often than usual the worker should report while it is busy."""
+    urgent: bool | None = None
+    need: float = 0.0
+    """These two are as in `Urgency`. Without the first, only the early lane is urgent."""
+
+
+class Urgency(Struct, frozen=True):
+    """Where all of a job's tasks on a worker now stand in its queue, whatever their lane."""
+
+    job: str
+    is_urgent: bool
+    """Whether the job is not yet ready."""
+    need: float
+    """About how many seconds of the whole pool it needs to be ready, or if it is, to be exact."""
 
 
 class Recall(Struct, frozen=True):
@@ -140,6 +153,9 @@ class Forget(Struct, frozen=True):
     """Drop the job's tasks and held runs."""
 
     job: str
+
+
+Order = Assign | Recall | Urgency | Forget
 
 
 class Recount(Struct, frozen=True):

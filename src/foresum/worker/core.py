@@ -30,6 +30,7 @@ from foresum.model.tasks import (
     Held,
     Lane,
     Measured,
+    Order,
     Outcome,
     Read,
     Recall,
@@ -99,9 +100,7 @@ class Core:
         self._unpaid: dict[Slot, Result] = {}
         self._out: list[Instruction] = []
 
-    def receive(
-        self, origin: int, message: Assign | Recall | Forget, now: float
-    ) -> list[Instruction]:
+    def receive(self, origin: int, message: Order, now: float) -> list[Instruction]:
         jobs = self._jobs.setdefault(origin, {})
         job = jobs.get(message.job)
         if isinstance(message, Assign):
@@ -110,7 +109,7 @@ class Core:
             self._assign(origin, job, message, now)
         elif isinstance(message, Recall):
             self._recall(origin, job.works.get(message.number) if job else None, message, now)
-        elif job is not None:
+        elif isinstance(message, Forget) and job is not None:
             self._forget(jobs.pop(message.job))
         return self.tick(now)
 

@@ -15,7 +15,7 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from math import inf
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar, cast, get_args
 
 import pyarrow as pa
 import uvloop
@@ -24,7 +24,7 @@ from foresum.engine import Engine
 from foresum.model.config import Config
 from foresum.model.control import Drain
 from foresum.model.machine import Hello, MachineClass
-from foresum.model.tasks import Assign, Forget, Recall, Recount, Report
+from foresum.model.tasks import Assign, Order, Recount, Report
 from foresum.samples import PackStore
 from foresum.scan.source import ChunkSource
 from foresum.system import Background
@@ -134,7 +134,7 @@ class Worker:
         bound, port = server.sockets[0].getsockname()[:2]
         host = socket.getfqdn() if ipaddress.ip_address(bound).is_unspecified else host
         hello = Hello(self.name, f"{host}:{port}", self._machine)
-        orders: Handlers = dict.fromkeys((Assign, Recall, Forget), self._receive)
+        orders: Handlers = dict.fromkeys(get_args(Order), self._receive)
         try:
             async with asyncio.TaskGroup() as group:
                 links = group.create_task(self._links.run(hello, calls, orders, self._serve))
@@ -186,7 +186,7 @@ class Worker:
             del self._reporters[origin]
             self._tell(self._core.disconnect, origin)
 
-    def _receive(self, planner: Link, order: Assign | Recall | Forget) -> None:
+    def _receive(self, planner: Link, order: Order) -> None:
         self._tell(self._core.receive, id(planner), order)
         reporter = self._reporters[id(planner)]
         if isinstance(order, Assign):

@@ -1,0 +1,20 @@
+"""What work is taken to cost, until it has been measured. Planners and workers predict alike.
+
+Each `_CPU` is in seconds of a full core. A scan's first guess is `table.BYTE_SECONDS`.
+"""
+
+from foresum.model.machine import MachineClass
+
+QUERY_CPU = 0.003
+"""For any task, however small."""
+SAMPLE_ROW_CPU = 2e-8
+STATE_ROW_CPU = 2e-7
+"""For each row of a run that is folded."""
+SHARE_READ = 0.15
+"""Of a file's bytes, by a typical query."""
+
+
+def machine_seconds(machine: MachineClass, cpu: float, size: float) -> float:
+    """What so much computing and reading takes. The two overlap."""
+    reading = size / (machine.read_mb_s * 1e6) if machine.read_mb_s else 0.0
+    return max(cpu / machine.cpu, reading)

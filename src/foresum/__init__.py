@@ -19,7 +19,7 @@ from foresum.model.errors import (
 )
 
 if TYPE_CHECKING:
-    from foresum.client import Connection, Job, Snapshot, Table, Tolerance, connect
+    from foresum.client import Connection, Job, Snapshot, Table, Tolerance, Typed, connect
     from foresum.cluster import LocalCluster
 
 __all__ = [
@@ -37,6 +37,7 @@ __all__ = [
     "Table",
     "TableError",
     "Tolerance",
+    "Typed",
     "Unavailable",
     "connect",
 ]

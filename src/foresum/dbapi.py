@@ -133,7 +133,7 @@ class Cursor:
         self._check()
         self._rows, self.description, self.rowcount = None, None, -1
         with _translated():
-            self.snapshot = self._db().query(operation, parameters or None, **self._options)
+            self.snapshot = self._db().query(operation, parameters, **self._options)
             pages = self.snapshot.pages()
             first = next(pages)
         self.description = [(f.name, str(f.type), *[None] * 4, True) for f in first.schema]

@@ -14,6 +14,7 @@ from foresum import fold, scan, tables
 from foresum.engine import Engine, literal, quote
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
+from foresum.model.parameters import portable
 from foresum.model.plan import Plan
 from foresum.samples.summary import summarise
 from foresum.scan.source import ChunkSource
@@ -57,9 +58,9 @@ LOOKUPS = {
 }
 
 
-def messy_chunk(rng: random.Random, number: int) -> pa.Table:
+def messy_chunk(rng: random.Random, number: int, scale: int = 1) -> pa.Table:
     """Each column has its own few values in each chunk, so that summaries differ."""
-    size = rng.choice([0, 1, 8, 30, 30, 30, 30])
+    size = rng.choice([0, 1, 8, 30, 30, 30, 30]) * scale
     moments = [START + timedelta(hours=18 * number + rng.uniform(0, 20)) for _ in range(size)]
 
     def some(*pool):
@@ -99,16 +100,35 @@ def ragged(rng: random.Random, rows: pa.Table) -> pa.Table:
     return rows.select(names[1:] if names[0] != "id" and rng.random() < 0.5 else names)
 
 
-def write_messy(folder: Path, seed: int, chunks: int = 8, is_ragged: bool = False) -> None:
+def write_messy(
+    folder: Path, seed: int, chunks: int = 8, is_ragged: bool = False, scale: int = 1
+) -> None:
     rng = random.Random(seed)
     for number in range(chunks):
-        rows = messy_chunk(rng, number)
+        rows = messy_chunk(rng, number, scale)
         pq.write_table(
             ragged(rng, rows) if is_ragged else rows,
             folder / f"{number}.parquet",
-            row_group_size=16,
+            row_group_size=16 * scale,
             write_statistics=not is_ragged or rng.random() < 0.8,
         )
+
+
+class Oracle:
+    """DuckDB over a copy of the rows, with its optimizer off, so that it takes no shortcut."""
+
+    def __init__(self, folder: Path, name: str = "events") -> None:
+        self._db = duckdb.connect(config={"threads": 1})
+        files = literal(str(folder / "*.parquet"))
+        rows = f"read_parquet({files}, union_by_name = true)"
+        self._db.execute(f"CREATE TABLE {quote(name)} AS FROM {rows}")
+        self._db.execute("PRAGMA disable_optimizer")
+        for lookup, rows in LOOKUPS.items():
+            self._db.register(lookup, rows)
+
+    def answer(self, sql: str, time_zone: str = "UTC", params=None) -> pa.Table:
+        self._db.execute(f"SET TimeZone = {literal(time_zone)}")
+        return self._db.execute(sql, params).to_arrow_table()
 
 
 class Bench:
@@ -121,16 +141,10 @@ class Bench:
         self.summaries = pa.concat_tables(
             summarise(self.engine, self.source, self.layout, chunk) for chunk in self.table.chunks
         )
-        self.oracle = duckdb.connect(config={"threads": 1})
-        files = literal(str(folder / "*.parquet"))
-        rows = f"read_parquet({files}, union_by_name = true)"
-        self.oracle.execute(f"CREATE TABLE {quote(name)} AS FROM {rows}")
-        self.oracle.execute("PRAGMA disable_optimizer")
-        for lookup, rows in LOOKUPS.items():
-            self.oracle.register(lookup, rows)
+        self.truth = Oracle(folder, name).answer
 
-    def plan(self, sql: str, **options) -> Plan:
-        request = Request(sql, **options)
+    def plan(self, sql: str, params=None, **options) -> Plan:
+        request = Request(sql, params=portable(params), **options)
         return compile_query(self.engine, request, self.name, self.layout, LOOKUPS, NOW.timestamp())
 
     def answer(self, sql: str, **options) -> pa.Table:
@@ -146,19 +160,24 @@ class Bench:
         answer = fold.finish(engine, plan, fold.merge(engine, plan, runs), Request(sql), lookups)
         return answer.cells.rename_columns([output.name for output in plan.outputs])
 
-    def truth(self, sql: str, time_zone: str = "UTC") -> pa.Table:
-        self.oracle.execute(f"SET TimeZone = {literal(time_zone)}")
-        return self.oracle.sql(sql).to_arrow_table()
+    def check(self, sql: str, is_ordered=False, time_zone: str = "UTC", params=None) -> None:
+        found = self.answer(sql, time_zone=time_zone, params=params)
+        assert not difference(found, self.truth(sql, time_zone, params), is_ordered), sql
 
-    def check(self, sql: str, is_ordered: bool = False, time_zone: str = "UTC") -> None:
-        """Names, types and rows must be DuckDB's."""
-        found, truth = self.answer(sql, time_zone=time_zone), self.truth(sql, time_zone)
-        assert found.column_names == truth.column_names, sql
-        assert found.schema.types == truth.schema.types, sql
-        ours, theirs = _rows(found), _rows(truth)
-        if not is_ordered:
-            ours, theirs = sorted(ours, key=_sort_key), sorted(theirs, key=_sort_key)
-        assert _is_same(ours, theirs), f"{sql}\n{ours}\n{theirs}"
+
+def difference(found: pa.Table, truth: pa.Table, is_ordered: bool) -> str:
+    """How the names, types or rows differ. Empty if they do not."""
+    if found.column_names != truth.column_names:
+        return f"names {found.column_names}, not {truth.column_names}"
+    if found.schema.types != truth.schema.types:
+        return f"types {found.schema.types}, not {truth.schema.types}"
+    if len(found) != len(truth):
+        return f"{len(found)} rows, not {len(truth)}"
+    ours, theirs = _rows(found), _rows(truth)
+    if not is_ordered:
+        ours, theirs = sorted(ours, key=_sort_key), sorted(theirs, key=_sort_key)
+    pairs = zip(ours, theirs, strict=True)
+    return next((f"row {a}, not {b}" for a, b in pairs if not _is_same(a, b)), "")
 
 
 def _rows(table: pa.Table) -> list[list]:

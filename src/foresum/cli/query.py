@@ -22,13 +22,16 @@ INTERRUPTED = 130
 
 
 def _params(*given: Any) -> dict[str, object] | None:
-    def typed(text: str) -> object:
-        try:
-            return json.loads(text)
-        except ValueError:
-            return text
+    from foresum.model.parameters import Typed
 
-    return {name: typed(text) for name, text in pairs(*given).items()} or None
+    def entry(key: str, text: str) -> tuple[str, object]:
+        name, _, kind = key.partition("::")
+        try:
+            return name, Typed(kind, text) if kind else json.loads(text)
+        except ValueError:
+            return name, text
+
+    return dict(entry(*pair) for pair in pairs(*given).items()) or None
 
 
 def _targets(*given: Any) -> dict[str, object]:
@@ -65,10 +68,10 @@ job_options = stack(
     click.option(
         "--param",
         "params",
-        metavar="NAME=VALUE",
+        metavar="NAME[::TYPE]=VALUE",
         multiple=True,
         callback=_params,
-        help="The value of $NAME, as JSON or plain text.",
+        help="The value of $NAME, as JSON, plain text, or text of that SQL type.",
     ),
     click.option("--time-zone", default="UTC", show_default=True),
     click.option("--deadline", type=POSITIVE, help="Seconds to the exact answer."),

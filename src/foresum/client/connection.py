@@ -20,6 +20,7 @@ from foresum.model.api import JobInfo, NewTable, PoolInfo, TableInfo
 from foresum.model.codec import table_to_bytes
 from foresum.model.errors import Error, QueryError, TableError
 from foresum.model.job import SEEDS, Request, Tolerance
+from foresum.model.parameters import portable
 
 T = TypeVar("T")
 Params = Sequence[Any] | Mapping[str, Any]
@@ -178,7 +179,7 @@ class Connection:
             order=order,
             seed=_folded(seed),
             reuse=reuse,
-            params=params,
+            params=portable(params),
             time_zone=time_zone,
             targets={
                 column: target if isinstance(target, Tolerance) else Tolerance(relative=target)

@@ -43,7 +43,9 @@ class Study:
         self.terms = terms_of(plan)
         self.summaries = synopsis.summaries if synopsis else table.summaries
         recipe = synopsis.recipe if synopsis else None
-        self._limits = sql.limits(engine, plan, table.layout, self.summaries, recipe)
+        self._limits = sql.limits(
+            engine, plan, table.layout, self.summaries, recipe, table.summaries
+        )
         self.pruned = ChunkSet(table.ids[self._limits.pruned].tolist())
         self.wanted = table.everything - self.pruned
         self.reach = Reach(plan, self.terms, self._limits, self.summaries)

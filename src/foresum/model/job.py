@@ -4,24 +4,25 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from foresum.model.parameters import Parameters
+
 EDITION = 1
 """Raised by a release that changes any query's answer, so that older results are not reused."""
 SEEDS = 2**63
 Seed = Annotated[int, Meta(ge=0, le=SEEDS - 1)]
 Share = Annotated[float, Meta(gt=0, lt=1)]
 Positive = Annotated[float, Meta(gt=0)]
-Scalar = str | int | float | bool | None
 JobState = Literal["running", "exact", "stopped", "cancelled", "failed"]
 
 
-class Tolerance(Struct, frozen=True, forbid_unknown_fields=True):
+class Tolerance(Struct, frozen=True):
     """One column's target. Meeting either part is enough; with neither, it never blocks."""
 
     relative: Positive | None = None
     absolute: Positive | None = None
 
 
-class Request(Struct, frozen=True, forbid_unknown_fields=True):
+class Request(Struct, frozen=True):
     sql: str
     error: Share = 0.02
     confidence: Share = 0.95
@@ -29,7 +30,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     order: Literal["significance", "random"] = "significance"
     seed: Seed | None = None
     reuse: bool = True
-    params: list[Scalar] | dict[str, Scalar] | None = None
+    params: Parameters | None = None
     time_zone: str = "UTC"
     targets: dict[str, Tolerance] = {}
     """By output column, in place of `error`."""

@@ -4,8 +4,13 @@ A feature is a field that does not have its default, as `Plan.joins`, or one val
 is a choice of words, as `Aggregate.function=sum`. Fields of nested structs count too. A shortcut
 applies only where it lists every feature in use as safe, so one that is added later turns the
 shortcut off for the queries that use it. A test fails until each shortcut calls it safe or unsafe.
+
+FORESUM_WITHOUT names shortcuts that a node never takes, as in `fusing,pruning`. It is unset by
+default, as it only costs time. Set it to learn whether a shortcut is the cause of a wrong answer:
+see journal/differential-test.md.
 """
 
+import os
 from collections.abc import Iterator
 from functools import cache
 from typing import Any, Literal, NamedTuple, get_args, get_origin
@@ -15,15 +20,18 @@ from msgspec import NODEFAULT, Struct, structs
 from foresum.model.job import Job
 from foresum.model.plan import Plan
 
+_TURNED_OFF = set(filter(None, os.environ.get("FORESUM_WITHOUT", "").split(",")))
+
 
 class Shortcut(NamedTuple):
     subject: type[Struct]
     safe: frozenset[str]
     unsafe: frozenset[str] = frozenset()
     """Known to rule it out. Only `unclassified` reads this."""
+    name: str = ""
 
     def applies_to(self, value: Struct) -> bool:
-        return self.safe.issuperset(features_of(value))
+        return self.name not in _TURNED_OFF and self.safe.issuperset(features_of(value))
 
     def unclassified(self) -> set[str]:
         """The features that the subject may have, and that are in neither list."""
@@ -49,17 +57,17 @@ def features_of(value: object) -> Iterator[str]:
             yield from features_of(item)
 
 
-def possible_features(kind: Any) -> Iterator[str]:
-    if isinstance(kind, type) and issubclass(kind, Struct):
+def possible_features(kind: Any, within: tuple[type, ...] = ()) -> Iterator[str]:
+    if isinstance(kind, type) and issubclass(kind, Struct) and kind not in within:
         for field in _fields(kind):
             if field.is_choice:
                 yield from (f"{field.feature}={word}" for word in get_args(field.type))
             else:
                 yield field.feature
-                yield from possible_features(field.type)
+                yield from possible_features(field.type, (*within, kind))
     else:
         for part in get_args(kind):
-            yield from possible_features(part)
+            yield from possible_features(part, within)
 
 
 class _Field(NamedTuple):
@@ -100,10 +108,10 @@ _AGGREGATION = (
 )
 _JOINS = features("Plan.", "joins lookups fanout lookup_ranges")
 
-FUSING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT, unsafe=_JOINS)
+FUSING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT, unsafe=_JOINS, name="fusing")
 """One query scans a chunk for many plans. It has one FROM clause, which must suit them all."""
 
-PRUNING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT | _JOINS)
+PRUNING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT | _JOINS, name="pruning")
 """Summaries prove what a chunk's rows can be. Each joined row comes from one row of the table."""
 
 REUSE = Shortcut(
@@ -112,8 +120,10 @@ REUSE = Shortcut(
     | features("Request.", "sql params time_zone seed reuse stop_when_ready")
     | features("Request.", "error confidence targets headline simultaneous")
     | features("Request.order=", "significance random")
+    | features("Typed.", "type value")
     | features("Tolerance.", "relative absolute"),
     unsafe=features("Request.", "deadline max_cost"),
+    name="reuse",
 )
 """A job copies another's snapshots. A safe field must be equal in both, but for those that
 `jobs.reuse.question` blanks. A budget is spent by one job, and cannot be shared."""

@@ -68,7 +68,7 @@ def scan_many(
     if (keys := set(map(fuse_key, plans))) != {plans[0].time_zone}:
         raise ValueError(f"plans with the fusion keys {keys} cannot share a scan")
     engine.use_time_zone(plans[0].time_zone)
-    conditions = read_conditions(engine, plans)
+    conditions = read_conditions(engine, plans, layout)
     idle = set()
     if plans[0].time_zone == "UTC":
         idle = always_true(engine, set().union(*conditions), layout, chunks, source)

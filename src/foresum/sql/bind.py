@@ -11,12 +11,13 @@ from foresum.model.plan import Aggregate, Key
 from foresum.model.table import Column, Layout
 from foresum.model.types import INTEGERS, is_moment, is_numeric
 from foresum.sql.cut import Cut
-from foresum.sql.expression import TRUE, Expr, cast, conjuncts
+from foresum.sql.expression import BETWEEN, TRUE, Expr, cast, conjuncts
 from foresum.sql.join import Join
-from foresum.sql.mistake import unsupported
+from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.reduce import Primitive
 
 _ARITHMETIC = ("sum", "avg", "var_pop", "var_samp")
+_PREDICATES = {"=", "<>", "<", "<=", ">", ">=", "IN", BETWEEN, "IS NULL", "AND", "OR", "NOT", "~~"}
 
 
 class Binder:
@@ -28,6 +29,7 @@ class Binder:
         lookups: dict[str, pa.Table],
     ) -> None:
         self._engine, self._joins, self._lookups = engine, joins, lookups
+        self._columns = columns
         self._from = f"FROM ({_no_rows(columns)}) AS t {' '.join(j.sql for j in joins)}"
 
     def aggregation(self, cut: Cut) -> tuple[tuple[Key, ...], tuple[Aggregate, ...]]:
@@ -37,7 +39,32 @@ class Binder:
         types = iter(self._types(keys + arguments + results))
         typed_keys = tuple(Key(sql, next(types)) for sql in keys)
         argument_types = [next(types) for _ in arguments]
-        return typed_keys, tuple(map(_aggregate, cut.primitives, argument_types, types))
+        filters = self.booleans([p.filter for p in cut.primitives])
+        primitives = (p._replace(filter=f) for p, f in zip(cut.primitives, filters, strict=True))
+        return typed_keys, tuple(map(_aggregate, primitives, argument_types, types))
+
+    def booleans(self, conditions: list[Expr]) -> list[Expr]:
+        """With the cast that WHERE and FILTER imply, so that they can stand anywhere."""
+        doubtful = [c for c in conditions if not self._is_plainly_boolean(c)]
+        types = dict(zip(doubtful, self._types([c.sql for c in doubtful]), strict=True))
+        return [
+            c if types.get(c, "BOOLEAN") == "BOOLEAN" else cast(c, "BOOLEAN") for c in conditions
+        ]
+
+    def check_constants(self, conditions: list[Expr]) -> None:
+        """Raise now for a constant such as a malformed date. DuckDB waits until a row meets it."""
+        if conditions:
+            nulls = (f"unnest([CAST(NULL AS {c.type})]) AS {quote(c.name)}" for c in self._columns)
+            items = ", ".join(condition.sql for condition in conditions)
+            try:
+                self._engine.query(f"SELECT {items} FROM (SELECT {', '.join(nulls) or 1}) AS t")
+            except QueryError as error:  # the place that it shows is in our text
+                raise Mistake(str(error).partition("\n\nLINE")[0]) from None
+
+    def _is_plainly_boolean(self, x: Expr) -> bool:
+        if x.is_column():
+            return Column(x.text, "BOOLEAN") in self._columns
+        return x == TRUE or (x.kind in ("operator", "form") and x.text in _PREDICATES)
 
     def fanout(self) -> int:
         return min(math.prod(map(self.most_matches, self._joins)), 2**62)

@@ -12,7 +12,7 @@ from datetime import UTC, datetime
 from foresum.engine import Engine
 from foresum.sql.functions import AGGREGATES, CLOCKS, SCALARS, WINDOWS
 from foresum.sql.mistake import Mistake, suggest, unsupported
-from foresum.sql.parse import Node, parse, place, walk
+from foresum.sql.parse import Node, parse, place, unnested, walk
 
 _FUNCTIONS = SCALARS | AGGREGATES | WINDOWS | CLOCKS.keys()
 _EXPRESSIONS = {
@@ -29,10 +29,12 @@ _SPELLINGS = {
 
 
 def check(query: Node) -> None:
+    listed = None
     for node in walk(query):
         if "class" in node:
+            listed = unnested(node) or listed
             _check_listed(node["class"], _EXPRESSIONS, node)
-            if "function_name" in node:
+            if "function_name" in node and node is not listed:
                 _check_call(node)
         elif node.get("sample"):
             raise unsupported("SAMPLE", place(node), "Early answers already come from samples.")

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from foresum.engine import Engine
 from foresum.model.job import Request
+from foresum.model.parameters import Parameters
 from foresum.model.plan import Aggregate, Order, Output, Plan
 from foresum.model.table import Column, Layout
 from foresum.model.types import is_numeric
@@ -16,12 +17,14 @@ from foresum.sql.block import Block, Tangled
 from foresum.sql.check import check, stop_clock
 from foresum.sql.cut import aggregate_number
 from foresum.sql.enclose import enclose
-from foresum.sql.expression import Expr, conjoin
+from foresum.sql.expression import Expr, conjoin, conjuncts
+from foresum.sql.fallible import partition
 from foresum.sql.flatten import Flattener
 from foresum.sql.inline import inline
-from foresum.sql.join import Lookups
+from foresum.sql.join import Lookups, absorb
 from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
-from foresum.sql.parse import Node, fill, is_table, parse, place, table_key, walk
+from foresum.sql.parameters import fill, has_marks
+from foresum.sql.parse import Node, is_table, parse, place, table_key, unparse, walk
 from foresum.sql.untangle import untangle
 
 _parser = cache(Engine)
@@ -50,11 +53,12 @@ def compile_query(
 ) -> Plan:
     """The plan of a query that names only `table` and `lookups`, submitted at Unix time `now`."""
     engine.use_time_zone(request.time_zone)
-    sql = request.sql
+    sql, named = request.sql, None
     with pointing_into(sql):
         query = parse(engine, sql)
         if request.params or "?" in sql or "$" in sql:
             sql = fill(sql, query, request.params or [])
+            named = _with_names(engine, query, request.params or [])
     with pointing_into(sql):
         query = _checked(query if sql == request.sql else parse(engine, sql))
         lookups = _lookups_named(query, table, lookups)
@@ -68,12 +72,28 @@ def compile_query(
         if block is None:
             block, outer = enclose(engine, query, table, flattener)
         columns = output_columns(engine, sql, table, layout, lookups)
+        if named:
+            columns = output_columns(engine, named, table, layout, lookups)
         plan = _below(engine, block, table, layout, lookups)
         plan = (
             _above(plan, block, columns) if outer is None else _outside(plan, block, columns, outer)
         )
         _check_targets(request, plan)
         return structs.replace(plan, time_zone=request.time_zone)
+
+
+def _with_names(engine: Engine, query: Node, params: Parameters) -> str | None:
+    """The filled query, if any column of it is named after a parameter, as `sum(x) * $1` is."""
+    items = (item for node in walk(query) for item in node.get("select_list", ()))
+    unnamed = [i for i in items if not i["alias"] and i["class"] != "STAR" and has_marks(i)]
+    if not unnamed:
+        return None
+    alone = parse(engine, "SELECT 1")
+    texts = [unparse(engine, alone | {"select_list": [item]}) for item in unnamed]
+    for item, text in zip(unnamed, texts, strict=True):
+        item["alias"] = text.removeprefix("SELECT ")
+    sql = unparse(engine, query)
+    return fill(sql, parse(engine, sql), params)
 
 
 def _checked(query: Node) -> Node:
@@ -123,17 +143,20 @@ def _below(
     conditions = [*(p.filter for p in cut.primitives), *(j.condition for j in block.joins)]
     read = {n for v in (*block.filter, *cut.keys, *arguments, *conditions) for n in v.columns()}
     columns = [column for column in layout.columns if column.name in read]
-    binder = Binder(engine, columns, block.joins, lookups)
+    joins, where = absorb(block.joins, [part for c in block.filter for part in conjuncts(c)])
+    binder = Binder(engine, columns, joins, lookups)
+    safe, fallible = partition(binder.booleans(where), {c.name: c.type for c in columns})
+    binder.check_constants(safe)
     keys, aggregates = binder.aggregation(cut)
     return Plan(
         table=table,
         columns=tuple(column.name for column in columns),
-        filter=_condition(block.filter),
+        filter=_condition(safe + fallible),
         keys=keys,
         aggregates=aggregates,
         outputs=(),
         grouping_sets=None if cut.is_plain else cut.sets,
-        joins=" ".join(join.sql for join in block.joins),
+        joins=" ".join(join.sql for join in joins),
         lookups=tuple(lookups),
         fanout=binder.fanout(),
         lookup_ranges=binder.lookup_ranges(arguments),

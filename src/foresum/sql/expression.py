@@ -40,6 +40,9 @@ Kind = Literal[
 MOST_NODES = 200_000
 """Aliases that build on each other can double an expression at each step."""
 
+BETWEEN = "({} BETWEEN {} AND {})"
+"""The text of that form."""
+
 _KEYWORDS = {"overlay", "position"}
 """Functions whose plain name starts special syntax."""
 
@@ -93,6 +96,12 @@ class Expr:
         """Its value, if it is a numeric literal."""
         is_number = self.kind == "literal" and self.text[0] in "-.0123456789"
         return float(self.text) if is_number else None
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether it is a literal that BIGINT holds."""
+        digits = self.text.removeprefix("-")
+        return self.kind == "literal" and digits.isdigit() and float(digits) < 2**63
 
     @property
     def sql(self) -> str:

@@ -16,8 +16,8 @@ import numpy as np
 from foresum.model.synopsis import Recipe
 from foresum.model.types import FLOATS, INTEGERS
 from foresum.sql import span, times
-from foresum.sql.expression import NULL, TRUE, Expr, not_null, operator
-from foresum.sql.probe import MIRRORS, OPPOSITES, Test
+from foresum.sql.expression import BETWEEN, NULL, TRUE, Expr, not_null, operator
+from foresum.sql.probe import MIRRORS, OPPOSITES, Test, are_alike
 from foresum.sql.span import Flags, Floats, Span
 from foresum.sql.summary import Summaries
 
@@ -58,17 +58,31 @@ def simplify(value: Expr) -> Expr:
     """The same expression in fewer forms. It is for reasoning about, not for running."""
     value = value.map(simplify)
     match value.kind, value.text, value.args:
-        case "form", "({} BETWEEN {} AND {})", (x, low, high):
-            return operator("AND", operator(">=", x, low), operator("<=", x, high))
+        case "form", text, (x, low, high) if text == BETWEEN and are_alike([low, high]):
+            if x.find("name"):
+                return operator("AND", operator(">=", x, low), operator("<=", x, high))
         case "call", "if", (_, _, _):
             return operator("CASE", *value.args)
     return value
 
 
+def _is_predicate(x: Expr) -> bool:
+    return (x.kind == "operator" and x.text in _PREDICATES) or (x.kind, x.text) == ("form", BETWEEN)
+
+
+def _number(x: Expr) -> float | None:
+    """The value of a numeric literal, or of an integer parameter."""
+    return (
+        x.args[0].number
+        if x.kind == "cast" and x.text in INTEGERS and x.args[0].is_whole
+        else x.number
+    )
+
+
 def tests(value: Expr, outcomes: tuple[bool, ...] = ()) -> Iterator[Test]:
     """The simple conditions in `value`, and the outcomes that bear on its `outcomes`."""
     is_operator = value.kind == "operator"
-    if is_operator and value.text in _PREDICATES:
+    if _is_predicate(value):
         outcomes = outcomes or (True, False)
     if is_operator and value.text in _LOGIC:
         flipped = tuple(outcome != (value.text == "NOT") for outcome in outcomes)
@@ -120,6 +134,8 @@ class Inference:
                 return self._compare(x, "=", y, facts)
             case "operator", symbol, (x, y) if symbol in MIRRORS:
                 return self._compare(x, symbol if outcome else OPPOSITES[symbol], y, facts)
+            case "form", text, (x, low, high) if text == BETWEEN:
+                return self._between(x, low, high, outcome, facts)
             case "operator", "IN", (x, *items):
                 return self._among(x, items, facts) if outcome else self._have(x, facts)
             case "call", "isfinite" | "isnan" as name, (x,) if outcome == (name == "isfinite"):
@@ -144,13 +160,13 @@ class Inference:
                 return self._cast(inner, type, facts)
             case "operator", "CASE", args:
                 return self._case(args, facts)
-            case "operator", symbol, _ if symbol in _PREDICATES:
+            case _ if _is_predicate(x):
                 return self._indicator(x, facts)
             case "operator", symbol, (a, b) if symbol in _BINARY:
                 return _BINARY[symbol](self.value(a, facts), self.value(b, facts))
             case "operator" | "call", name, (a,) if name in _UNARY:
                 return _UNARY[name](self.value(a, facts))
-            case "operator" | "call", "**" | "^" | "pow" | "power", (a, b) if b.number == 2:
+            case "operator" | "call", "**" | "^" | "pow" | "power", (a, b) if _number(b) == 2:
                 return span.square(self.value(a, facts))
             case "call", _, _:
                 return self._call(x, facts)
@@ -230,6 +246,12 @@ class Inference:
                 facts = self._narrow(side.text, low, high, facts)
         return self._boost(x, [y], self._boost(y, [x], facts)) if symbol == "=" else facts
 
+    def _between(self, x: Expr, low: Expr, high: Expr, outcome: bool, facts: Facts) -> Facts:
+        """Spans allow for any cast between numbers, so the ends may be of mixed types."""
+        if outcome:
+            return self._compare(x, "<=", high, self._compare(x, ">=", low, facts))
+        return self._either(self._compare(x, "<", low, facts), self._compare(x, ">", high, facts))
+
     def _among(self, x: Expr, items: list[Expr], facts: Facts) -> Facts:
         numbers = [item.number for item in items if item.number is not None]
         if len(numbers) == len(items):
@@ -286,7 +308,7 @@ class Inference:
         return span.hull(one, zero)._replace(nullable=self._is_nullable(condition, facts))
 
     def _is_nullable(self, x: Expr, facts: Facts) -> Flags:
-        if x.kind != "operator" or x.text not in _PREDICATES:
+        if not _is_predicate(x):
             return self.value(x, facts).nullable
         parts = () if x.text == "IS NULL" else x.args
         flags = (self._is_nullable(part, facts) for part in parts)
@@ -299,7 +321,7 @@ class Inference:
                 return self._case((*branches, last), facts)
             case "nullif", (x, _):
                 return self.value(x, facts)._replace(nullable=np.ones(len(facts.weight), bool))
-            case "round", (x, digits) if digits.number is not None and digits.number >= 0:
+            case "round", (x, digits) if (n := _number(digits)) is not None and n >= 0:
                 return span.rounded(self.value(x, facts), 1)
             case "least" | "greatest" as name, args:
                 return span.extreme([self.value(x, facts) for x in args], name == "least")

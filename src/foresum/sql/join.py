@@ -13,7 +13,7 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.table import Column
 from foresum.sql.cut import check_row_level
-from foresum.sql.expression import Expr, column, conjoin, operator
+from foresum.sql.expression import TRUE, Expr, column, conjoin, operator
 from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.parse import Node, is_table, place, unparse, walk
 from foresum.sql.qualify import Binding, Scope
@@ -37,6 +37,8 @@ class Join(NamedTuple):
 
     @property
     def sql(self) -> str:
+        if (self.kind, self.condition) == ("INNER", TRUE):  # DuckDB would loop over all pairs
+            return f"CROSS JOIN {self.lookup.sql}"
         return f"{self.kind} JOIN {self.lookup.sql} ON {self.condition.sql}"
 
 
@@ -106,6 +108,22 @@ def join(
     if node["condition"]:
         condition = check_row_level(Scope(left + right, {}).qualify(read(node["condition"])), "ON")
     return Join(kind, lookup, condition), ours if kind in ("SEMI", "ANTI") else left + right
+
+
+def absorb(joins: list[Join], where: list[Expr]) -> tuple[list[Join], list[Expr]]:
+    """Move each equality to the ON of the last lookup that it reads, if that is an inner join.
+
+    So `FROM t, l WHERE t.k = l.k` is known to match a row only as often as a key repeats.
+    """
+    joins, rest = list(joins), []
+    for part in where:
+        reached = [i for i, each in enumerate(joins) if any(part.columns(each.lookup.alias))]
+        is_equality = (part.kind, part.text) == ("operator", "=") and not part.find("subquery")
+        if is_equality and reached and (last := joins[reached[-1]]).kind == "INNER":
+            joins[reached[-1]] = last._replace(condition=conjoin([last.condition, part]))
+        else:
+            rest.append(part)
+    return joins, rest
 
 
 def is_by_row(node: Node, is_mirrored: bool, lookup: Node) -> bool:

@@ -1,7 +1,10 @@
 """What a plan's rows can be in each chunk, proved from summaries alone.
 
 Nothing here looks at a sample, so these limits also hold for the rows that no sample saw.
-They take at most two calls to DuckDB, however many chunks there are.
+They take two calls to DuckDB for most plans, however many chunks there are.
+
+Building samples sharpens the summaries. That must not decide whether a query fails, so a condition
+that may raise an error prunes only by the files' footers, or where it was tried on every value.
 """
 
 from typing import NamedTuple
@@ -17,6 +20,8 @@ from foresum.model.synopsis import Recipe
 from foresum.model.table import Layout
 from foresum.model.types import is_numeric
 from foresum.sql import span
+from foresum.sql.expression import conjoin, conjuncts
+from foresum.sql.fallible import partition
 from foresum.sql.infer import Inference, simplify, tests
 from foresum.sql.probe import probe
 from foresum.sql.read import read_expressions
@@ -57,12 +62,19 @@ def prune(engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table) -> Fl
 
 @np.errstate(all="ignore")
 def limits(
-    engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table, recipe: Recipe | None
+    engine: Engine,
+    plan: Plan,
+    layout: Layout,
+    summaries: pa.Table,
+    recipe: Recipe | None,
+    footers: pa.Table | None = None,
 ) -> Limits:
+    """`footers` are the summaries that the table has without samples, if those are other."""
     if not PRUNING.applies_to(plan):
         return _no_limits(plan, len(summaries))
     texts = [text for a in plan.aggregates for text in (a.filter or "true", a.argument)]
-    where, *rest = map(simplify, read_expressions(engine, [plan.filter or "true", *texts]))
+    written = read_expressions(engine, [plan.filter or "true", *texts])
+    where, *rest = map(simplify, written)
     filters, arguments = rest[::2], rest[1::2]
     asked = [test for condition in (where, *filters) for test in tests(condition, (True,))]
     asked += [test for argument in arguments for test in tests(argument)]
@@ -71,7 +83,15 @@ def limits(
     inference = Inference(known, recipe, probe(engine, known, asked, plan.time_zone), ranges)
     matching = inference.assume(where, True, inference.all_rows)
     pruned = np.isinf(matching.weight)
-    result = Limits(pruned, np.where(pruned, 1.0, matching.weight), [], [], [], [], [], [])
+    safe, fallible = partition(conjuncts(written[0]), known.types)
+    if fallible and footers is not None and footers is not summaries and pruned.any():
+        reached = inference.assume(simplify(conjoin(safe)), True, inference.all_rows)
+        for may_pass in probe(engine, known, [(fallible[0], True)], plan.time_zone, False).values():
+            reached = reached.only(may_pass)
+        pruned = np.isinf(reached.weight) | prune(engine, plan, layout, footers)
+        matching = matching.only(~pruned)
+    weight = np.where(np.isinf(matching.weight), 1.0, matching.weight)
+    result = Limits(pruned, weight, [], [], [], [], [], [])
     for aggregate, condition, argument in zip(plan.aggregates, filters, arguments, strict=True):
         x = inference.value(argument, inference.assume(condition, True, matching))
         if aggregate.function in ("count", "count_distinct"):

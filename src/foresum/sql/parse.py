@@ -5,15 +5,13 @@ Parsing binds nothing and opens no file. A node is a dict, whose `class` (for an
 `type` (for a query or a table) says what it is.
 """
 
-import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator
 from string import ascii_lowercase, ascii_uppercase
 from typing import Any
 
 import msgspec
 
 from foresum.engine import Engine, literal
-from foresum.model.job import Scalar
 from foresum.sql.functions import AGGREGATES
 from foresum.sql.mistake import Mistake, unsupported
 
@@ -80,32 +78,6 @@ def is_table(node: Node, name: str | None = None) -> bool:
     )
 
 
-def fill(sql: str, query: Node, params: Sequence[Scalar] | Mapping[str, Scalar]) -> str:
-    """`sql` with a literal at each place where its tree has a parameter."""
-    named = params.items() if isinstance(params, Mapping) else enumerate(params, 1)
-    values = {str(name).lower(): value for name, value in named}
-    marks = {place(n): n for n in walk(query) if n.get("class") == "PARAMETER"}
-    text = sql.encode()
-    for mark in sorted(marks.values(), key=lambda n: -n["query_location"]):
-        name, start = mark["identifier"].lower(), mark["query_location"]
-        if name not in values:
-            raise Mistake(f"Parameter {name} has no value.", start)
-        value = f"({_constant(values[name])})".encode()
-        text = text[:start] + value + text[start + mark["query_location_length"] :]
-    if spare := values.keys() - {mark["identifier"].lower() for mark in marks.values()}:
-        raise Mistake(f"The query has no place for parameter {min(spare)}.")
-    return text.decode()
-
-
-def _constant(value: Scalar) -> str:
-    if isinstance(value, str):
-        return literal(value)
-    if isinstance(value, float):
-        double = repr(value) if "e" in repr(value) else f"{value}e0"
-        return double if math.isfinite(value) else f"CAST('{value}' AS DOUBLE)"
-    return "NULL" if value is None else str(value)
-
-
 def aggregates(select: Node) -> bool:
     """Whether this SELECT itself makes groups of its rows."""
 
@@ -121,6 +93,20 @@ def aggregates(select: Node) -> bool:
         or any(map(has_call, select["select_list"] + select["modifiers"]))
         or has_call(select["qualify"] or {})
     )
+
+
+def unnested(node: Node) -> Node | None:
+    """If this is `x = ANY(list)` or its like, the call of `unnest` that DuckDB reads that as."""
+    if node.get("subquery_type") != "ANY":
+        return None
+    select = node["subquery"]["node"]
+    if select["type"] != "SELECT_NODE" or select["from_table"]["type"] != "EMPTY":
+        return None
+    call: Node = select["select_list"][0]
+    clauses = ("where_clause", "having", "qualify", "modifiers", "group_sets")
+    is_bare = len(select["select_list"]) == 1 and not any(select[key] for key in clauses)
+    is_unnest = call.get("function_name") == "unnest" and len(call["arguments"]) == 1
+    return call if is_bare and is_unnest else None
 
 
 def modifier(select: Node, kind: str) -> Node | None:

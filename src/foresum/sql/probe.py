@@ -3,15 +3,21 @@
 Where a chunk lists its distinct values, any condition can be tried on each of them. Otherwise
 a comparison of a constant to the column, or to a rising function of it, is tried on its two ends.
 DuckDB does the comparing, so its rules for casts, strings, time zones and NaN are the ones used.
+
+BETWEEN and IN cast all their operands to one type. So each constant may be compared alone only if
+all are alike. Times of mixed types are first cast as a list of them would be, by the same rule.
+A test that fails on a value, or that DuckDB cannot bind in this shape, proves nothing.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
+import pyarrow as pa
 
 from foresum.engine import Engine
+from foresum.model.errors import QueryError
 from foresum.model.types import FLOATS, is_moment, is_numeric
-from foresum.sql.expression import Expr, column
+from foresum.sql.expression import BETWEEN, Expr, column
 from foresum.sql.span import Flags
 from foresum.sql.summary import Summaries
 
@@ -29,24 +35,42 @@ _MAKERS = {"+", "-", "*", "/", "make_date", "make_timestamp", "to_timestamp", *_
 
 
 def probe(
-    engine: Engine, summaries: Summaries, tests: Iterable[Test], time_zone: str
+    engine: Engine, summaries: Summaries, tests: Iterable[Test], time_zone: str, ends: bool = True
 ) -> dict[Test, Flags]:
-    """For the tests that the summaries bear on, by chunk: whether a row may have that outcome."""
-    prober = _Prober(summaries, time_zone)
+    """For the tests that the summaries bear on, by chunk: whether a row may have that outcome.
+
+    Without `ends`, only lists of values are used, so that a row is also known not to fail.
+    """
+    prober = _Prober(summaries, time_zone, ends)
     asked = {test: sql for test in tests if (sql := prober.sql(*test))}
     if not asked:
         return {}
     engine.use_time_zone(time_zone)
-    items = ", ".join(f"{sql} AS p{i}" for i, sql in enumerate(asked.values()))
-    result = engine.query(
-        f"SELECT {items} FROM _summaries", _summaries=summaries.table.select(sorted(prober.read))
+    return _run(engine, summaries.table.select(sorted(prober.read)), asked)
+
+
+def are_alike(constants: Sequence[Expr]) -> bool:
+    """Whether a value meets each of them in the type in which it would meet them all."""
+    return (
+        all(c.string is not None for c in constants)
+        or all(c.is_whole for c in constants)
+        or all((c.kind, c.text) == ("cast", constants[0].text) for c in constants)
     )
+
+
+def _run(engine: Engine, summaries: pa.Table, asked: dict[Test, str]) -> dict[Test, Flags]:
+    items = ", ".join(f"{sql} AS p{i}" for i, sql in enumerate(asked.values()))
+    try:
+        result = engine.query(f"SELECT {items} FROM _summaries", _summaries=summaries)
+    except QueryError:
+        singles = [{test: sql} for test, sql in asked.items()] if len(asked) > 1 else []
+        return dict(pair for one in singles for pair in _run(engine, summaries, one).items())
     return {test: np.asarray(flags) for test, flags in zip(asked, result.columns, strict=True)}
 
 
 class _Prober:
-    def __init__(self, summaries: Summaries, time_zone: str) -> None:
-        self._summaries, self._time_zone = summaries, time_zone
+    def __init__(self, summaries: Summaries, time_zone: str, uses_ends: bool) -> None:
+        self._summaries, self._time_zone, self._uses_ends = summaries, time_zone, uses_ends
         self.read: set[str] = set()
 
     def sql(self, condition: Expr, outcome: bool) -> str | None:
@@ -60,7 +84,7 @@ class _Prober:
         by_values = self._by_values(name, condition, outcome)
         if by_values and self._summaries.is_complete("values", name):
             return by_values
-        ways = [by_values, self._by_ends(name, condition, outcome)]
+        ways = [by_values, self._by_ends(name, condition, outcome) if self._uses_ends else None]
         return f"coalesce({', '.join(filter(None, ways))}, true)" if any(ways) else None
 
     def _statistic(self, statistic: str, name: str, type: str) -> str:
@@ -76,7 +100,7 @@ class _Prober:
 
         def holds(value: str) -> str:
             tried = condition.replace(column("t", name), Expr("name", value))
-            return f"(try(CAST({tried.sql} AS BOOLEAN)) IS {outcome})"
+            return f"(try(CAST({tried.sql} AS BOOLEAN) IS {outcome}) IS NOT false)"
 
         values = self._statistic("values", name, f"{type}[]")
         listed = f"list_contains(list_transform({values}, lambda _v: {holds('_v')}), true)"
@@ -87,13 +111,18 @@ class _Prober:
 
     def _by_ends(self, name: str, condition: Expr, outcome: bool) -> str | None:
         symbol, type = condition.text, self._summaries.types[name]
-        if condition.kind != "operator" or not (symbol in MIRRORS or (symbol == "IN" and outcome)):
+        is_comparison = condition.kind == "operator" and symbol in MIRRORS
+        if not (is_comparison or symbol == BETWEEN or (symbol == "IN" and outcome)):
             return None
         term, *constants = condition.args
-        if symbol != "IN" and not term.find("name"):
+        if is_comparison and not term.find("name"):
             symbol, term, constants = MIRRORS[symbol], constants[0], [term]
         is_fit = _rises(term, type) and all(_is_comparable(c, type) for c in constants)
         if not is_fit or len(constants) > _MOST_ITEMS or not self._summaries.name("min", name):
+            return None
+        is_mixed = len(constants) > 1 and not are_alike(constants)
+        is_time = is_moment(type) and (term.kind != "call" or term.text in ("date", *_TRUNCATIONS))
+        if is_mixed and not is_time:  # `Inference` bounds numbers whatever their types
             return None
         low, high = self._statistic("min", name, type), self._statistic("max", name, type)
         if type in FLOATS:
@@ -107,8 +136,15 @@ class _Prober:
             low = f"CAST({low} - INTERVAL 25 HOUR AS {type})"
             high = f"CAST({high} + INTERVAL 25 HOUR AS {type})"
         low, high = (term.replace(column("t", name), Expr("name", end)).sql for end in (low, high))
+        values = [c.sql for c in constants]
+        if is_mixed:
+            every = f"list_value({', '.join([low, *values])})"
+            values = [f"{every}[{i + 2}]" for i in range(len(values))]
+        if symbol == BETWEEN:
+            inside = f"{high} >= {values[0]} AND {low} <= {values[1]}"
+            return f"try({inside if outcome else f'{low} < {values[0]} OR {high} > {values[1]}'})"
         symbol = symbol if outcome else OPPOSITES[symbol]
-        return f"try({' OR '.join(_reaches(low, high, symbol, c.sql) for c in constants)})"
+        return f"try({' OR '.join(_reaches(low, high, symbol, value) for value in values)})"
 
 
 def _reaches(low: str, high: str, symbol: str, constant: str) -> str:

@@ -6,10 +6,10 @@ from dataclasses import dataclass, field, replace
 
 from foresum.engine import Engine, literal, quote
 from foresum.model.plan import Order
-from foresum.sql.expression import TRUE, Expr, Kind, operator, verbatim
+from foresum.sql.expression import BETWEEN, TRUE, Expr, Kind, operator, verbatim
 from foresum.sql.functions import AGGREGATES, OPERATORS
 from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, parse, place
+from foresum.sql.parse import Node, parse, place, unnested
 
 _SYMBOLS = {
     "COMPARE_EQUAL": "=",
@@ -77,7 +77,7 @@ class Reader:
             case "CONJUNCTION" | "OPERATOR":
                 return self._operator(node)
             case "BETWEEN":
-                return self._node("form", "({} BETWEEN {} AND {})", node, "input", "lower", "upper")
+                return self._node("form", BETWEEN, node, "input", "lower", "upper")
             case "CASE":
                 parts = [c[key] for c in node["case_checks"] for key in ("when_expr", "then_expr")]
                 return operator("CASE", *self.read_all([*parts, node["else_expr"]]))
@@ -114,6 +114,8 @@ class Reader:
 
     def _call(self, node: Node) -> Expr:
         name, args, at = node["function_name"].lower(), self._arguments(node), place(node)
+        if name == "contains" and len(args) == 2 and (test := _membership(args[1], args[0])):
+            return test
         if name not in AGGREGATES:
             return Expr("operator" if name in OPERATORS else "call", name, tuple(args), at)
         if orders := node["order_bys"]["orders"]:
@@ -159,6 +161,10 @@ class Reader:
         return inner._node("form", text, node, "expr")
 
     def _subquery(self, node: Node) -> Expr:
+        if node.get("comparison_type") == "COMPARE_EQUAL" and (items := unnested(node)):
+            listed = self.read(items["arguments"][0]["expression"])
+            if test := _membership(self.read(node["child"]), listed):
+                return test
         query = f"({verbatim(self.subquery(node['subquery']['node']))})"
         if node["subquery_type"] == "ANY":
             symbol = _SYMBOLS[node["comparison_type"]]
@@ -194,6 +200,13 @@ class Reader:
         unit = next((u for u in ("RANGE", "GROUPS") if u in start or u in end), "ROWS")
         span = f"{start} AND {end}".replace(f"_{unit}", "").replace("EXPR", "{}").replace("_", " ")
         return f" {unit} BETWEEN {span}" + (f" EXCLUDE {excluded}" if excluded else "")
+
+
+def _membership(x: Expr, listed: Expr) -> Expr | None:
+    """`x IN [...]` as an IN list, which prunes. They agree if all items are text, or all whole."""
+    items = listed.args if (listed.kind, listed.text) == ("call", "list_value") else ()
+    is_alike = all(i.string is not None for i in items) or all(i.is_whole for i in items)
+    return operator("IN", x, *items) if items and is_alike else None
 
 
 def _constant(value: Node) -> str:

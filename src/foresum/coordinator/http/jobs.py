@@ -8,12 +8,14 @@ from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from foresum.coordinator.http.calls import CALLER, NODE, body_of, options_of, reply, require_caller
 from foresum.coordinator.jobs.service import Status
 from foresum.model.api import JobInfo
 from foresum.model.errors import Denied, NotFound, Refused
 from foresum.model.job import Request
+from foresum.model.parameters import portable
 
 JOB = "/v1/jobs/{id:[A-Za-z0-9_-]{1,64}}"
 routes = web.RouteTableDef()
@@ -37,6 +39,7 @@ async def submit(request: web.Request) -> web.Response:
     if len(await request.read()) > (most := node.config.limits.query_bytes):
         raise Refused(f"a query and its options may take {most} bytes at most")
     asked = await body_of(request, Request)
+    asked = replace(asked, params=portable(asked.params))  # JSON's integers have no limit
     id = request.match_info.get("id") or secrets.token_hex(8)
     status = await node.jobs.submit(id, user, asked, partial(require_caller, request))
     if (status.job.user, status.job.request) != (user, asked):

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 
 from foresum.engine import Engine
 from foresum.model.codec import decode, encode
-from foresum.model.table import Table
+from foresum.model.table import ReaderOptions, Table
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 
@@ -31,8 +31,10 @@ def flip(path: Path, offset: int) -> None:
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
-def add(engine: Engine, source, previous: Table | None = None) -> Table:
-    return decode(encode(survey_here(engine, "t", source, previous)), Table)
+def add(engine: Engine, source, previous: Table | None = None, **reader) -> Table:
+    return decode(
+        encode(survey_here(engine, "t", source, previous, ReaderOptions(**reader))), Table
+    )
 
 
 def ask(engine: Engine, table: Table, sql: str, columns=None, blocks=None) -> list[tuple]:

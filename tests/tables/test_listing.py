@@ -1,3 +1,4 @@
+import gzip
 import os
 from pathlib import Path
 
@@ -95,12 +96,56 @@ def test_a_link_to_a_listed_folder_is_not_counted_twice(engine, tmp_path):
     assert contents(engine, add(engine, tmp_path / "latest")) == [(1,)]
 
 
-def test_a_delta_table_is_not_taken_for_a_plain_folder(engine, tmp_path):
-    write(tmp_path / "a.parquet", {"x": [1]})
-    (tmp_path / "_delta_log").mkdir()
-    with pytest.raises(TableError, match="_delta_log"):
+@pytest.mark.parametrize(
+    "source", ["", "data", "data/day=1", "data/day=1/a.parquet", "*/*/*.parquet"]
+)
+@pytest.mark.parametrize(
+    ("mark", "name"),
+    [
+        ("_delta_log/0.json", "Delta Lake"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("_spark_metadata/0", "Spark streaming"),
+        ("metadata/v3.metadata.json", "Iceberg"),
+        ("metadata/00001-6f1c.gz.metadata.json", "Iceberg"),
+        ("snapshot/snapshot-1", "Paimon"),
+    ],
+)
+def test_no_path_inside_a_table_with_a_log_is_read(tmp_path, mark, name, source):
+    write(tmp_path / "sales/data/day=1/a.parquet", {"x": [1]})
+    write(tmp_path / "sales" / mark, {"x": [1]})
+    (tmp_path / "link").symlink_to("sales/data")
+    for spelling in (f"{tmp_path}/sales/{source}", f"workers:sales/{source}", "workers:link"):
+        with pytest.raises(TableError, match=name):
+            list_files(settle(spelling), tmp_path)
+
+
+@pytest.mark.parametrize(
+    "folder",
+    ["base_0000009_v0000021", "delta_0000003_0000003_0000", "delete_delta_0000004_0000004"],
+)
+def test_no_path_inside_a_transactional_hive_table_is_read(engine, tmp_path, folder):
+    path = write(tmp_path / "day=1" / folder / "000000_0", {"x": [1]})
+    for source in (tmp_path, path.parent, path):
+        with pytest.raises(TableError, match="Hive"):
+            add(engine, source)
+
+
+def test_folders_that_only_resemble_a_table_format_are_read(engine, tmp_path):
+    write(tmp_path / "other/_delta_log/0.parquet", {"x": [0]})
+    write(tmp_path / "metadata/sites.metadata.json", {"x": [0]})
+    write(tmp_path / "logs/base_20240101/a.parquet", {"x": [1]})
+    write(tmp_path / "logs/snapshot/a.parquet", {"x": [2]})
+    assert contents(engine, add(engine, tmp_path / "logs")) == [(1,), (2,)]
+
+
+def test_files_whose_names_tell_no_format_need_it_stated(engine, tmp_path):
+    (tmp_path / "feed-1").write_text('{"x": 1}\n')
+    with pytest.raises(TableError, match=r"feed-1: it has no extension.*`format`"):
         add(engine, tmp_path)
-    assert contents(engine, add(engine, tmp_path / "*.parquet")) == [(1,)]
+    (tmp_path / "feed-2.gz").write_bytes(gzip.compress(b'{"x": 2}\n'))
+    first = add(engine, tmp_path, format="jsonl")
+    (tmp_path / "feed-3.txt").write_text('{"x": 3}\n')
+    assert contents(engine, add(engine, tmp_path, first)) == [(1,), (2,), (3,)]
 
 
 def test_a_pipe_is_refused_and_not_waited_on(engine, tmp_path):

@@ -7,7 +7,7 @@ from math import nan
 import pyarrow as pa
 import pytest
 
-from foresum.model.errors import TableError
+from foresum.model.errors import ChunkError, TableError
 from tests.tables.rig import SOURCE, add, ask, contents, summary, types, write
 
 
@@ -89,7 +89,9 @@ def test_missing_statistics_are_unknown(engine, tmp_path):
 
 def test_numbers_that_duckdb_reads_as_floats_have_no_range(engine, tmp_path):
     columns = {"half": pa.array([1.5], pa.float16()), "wide": pa.array([2**140], pa.decimal256(50))}
-    table = add(engine, write(tmp_path / "0.parquet", columns))
+    with pytest.raises(ChunkError, match="wide has values that its type, DOUBLE, would round"):
+        contents(engine, add(engine, write(tmp_path / "0.parquet", columns)))
+    table = add(engine, tmp_path, types={"wide": "double"})
     assert contents(engine, table) == [(1.5, pytest.approx(2**140))]
     assert summary(table, "max", "half") == summary(table, "max", "wide") == [None]
 
@@ -212,3 +214,83 @@ def test_clean_files_are_one_scan_with_projection_and_filter_pushed_down(engine,
     assert plan.count('"Function": "READ_PARQUET"') == 1
     assert '"Filters"' in plan
     assert not any(word in plan for word in ("unused", "file_index", '"FILTER"', "CAST"))
+
+
+@pytest.mark.parametrize("source", ["site=eu/logs", "site=eu", "site=eu/logs/*.parquet"])
+def test_a_folder_above_the_source_only_supplies_a_column_that_is_not_stored(
+    engine, tmp_path, source
+):
+    write(tmp_path / "year=2024/site=eu/logs/0.parquet", {"Site": ["fr"]})
+    source = tmp_path / "year=2024" / source
+    assert contents(engine, add(engine, source)) == [("fr", 2024)]
+    assert contents(engine, add(engine, tmp_path)) == [("eu", 2024)]
+    write(tmp_path / "year=2024/site=eu/logs/1.parquet", {"x": [1]})
+    with pytest.raises(TableError, match=r"site is stored in \S*0.parquet, but not in"):
+        add(engine, source)
+
+
+def test_a_folder_named_null_is_ambiguous_beside_hives_null(engine, tmp_path):
+    write(tmp_path / "name=NULL/0.parquet", {"x": [1]})
+    assert contents(engine, add(engine, tmp_path)) == [(1, None)]
+    write(tmp_path / "name=__HIVE_DEFAULT_PARTITION__/0.parquet", {"x": [2]})
+    with pytest.raises(TableError, match="name=NULL"):
+        add(engine, tmp_path)
+    table = add(engine, tmp_path, types={"name": "text"})
+    assert contents(engine, table) == [(1, "NULL"), (2, None)]
+    assert summary(table, "nulls", "name") == [0, 1]
+
+
+@pytest.mark.parametrize("nest", [dict, lambda **fields: {"s": pa.table(fields).to_pylist()}])
+def test_names_that_differ_only_in_case_are_not_mixed_up(engine, tmp_path, nest):
+    write(tmp_path / "0.parquet", nest(key=[1], KEY=[10]))
+    write(tmp_path / "1.parquet", nest(key=[2], KEY=[20]))
+    assert len(contents(engine, add(engine, tmp_path))) == 2
+    write(tmp_path / "2.parquet", nest(KEY=[30]))
+    with pytest.raises(TableError, match=r"0\.parquet has two .* but for case.*2\.parquet"):
+        add(engine, tmp_path)
+
+
+def test_long_ids_are_not_rounded_for_a_file_of_floats(engine, tmp_path):
+    write(tmp_path / "0.parquet", {"id": [2**62 + 1]})
+    write(tmp_path / "1.parquet", {"id": [7.0, None]})
+    with pytest.raises(TableError, match=r"in \S*0.parquet and floats in \S*1.parquet.*round"):
+        add(engine, tmp_path)
+    table = add(engine, tmp_path, types={"ID": "int8"})
+    assert contents(engine, table) == [(2**62 + 1,), (7,), (None,)]
+    write(tmp_path / "2.parquet", {"id": [7.5]})
+    with pytest.raises(ChunkError, match=r"2\.parquet.*would round"):
+        contents(engine, add(engine, tmp_path, table))
+
+
+@pytest.mark.parametrize(
+    ("long", "floats"),
+    [
+        (2**62 + 1, 0.5),
+        ([2**62 + 1], [0.5]),
+        ({"id": 2**62 + 1}, {"id": 0.5, "more": 1}),
+        (Decimal("1000000000000000.01"), 0.5),
+    ],
+)
+def test_rounding_that_no_footer_shows_fails_the_read(engine, tmp_path, long, floats):
+    write(tmp_path / "0.parquet", {"x": [long]}, write_statistics=False)
+    write(tmp_path / "1.parquet", {"x": [floats]})
+    with pytest.raises(ChunkError, match=r"0\.parquet.*would round"):
+        contents(engine, add(engine, tmp_path))
+
+
+def test_stated_types_settle_files_that_disagree(engine, tmp_path):
+    noon = datetime(2024, 1, 1, 12)
+    write(tmp_path / "0.parquet", {"x": [10], "t": [noon]})
+    write(tmp_path / "1.parquet", {"x": ["9"], "t": [noon.replace(tzinfo=UTC)]})
+    table = add(engine, tmp_path, types={"x": "INTEGER", "t": "TIMESTAMP"})
+    engine.use_time_zone("Asia/Tokyo")
+    assert contents(engine, table) == [(10, noon), (9, noon)]
+    assert summary(table, "max", "x") == [None, None]
+
+
+@pytest.mark.parametrize(
+    ("stated", "cause"), [({"y": "INT"}, "names y"), ({"x": "INT) FROM t --"}, "is not a type")]
+)
+def test_a_stated_type_must_be_one_and_name_a_column(engine, tmp_path, stated, cause):
+    with pytest.raises(TableError, match=cause):
+        add(engine, write(tmp_path / "0.parquet", {"x": [1]}), types=stated)

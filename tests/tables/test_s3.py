@@ -170,3 +170,11 @@ def test_a_cluster_queries_it(store, url):
         db.add_table("t", url).wait()
         result = db.submit("SELECT k, sum(x) AS x FROM t GROUP BY k ORDER BY k").result()
     assert result.to_pydict() == {"k": ["a", "b"], "x": [6, 40]}
+
+
+@pytest.mark.parametrize("source", ["", "/data", "/data/*.parquet", "/data/a.parquet"])
+def test_no_path_inside_an_iceberg_table_is_read(engine, store, url, source):
+    put(store, f"{url}/data/a.parquet", parquet({"x": [1]}))
+    put(store, f"{url}/metadata/v1.metadata.json", b"{}")
+    with pytest.raises(TableError, match="Iceberg"):
+        add(engine, url + source)

@@ -1,6 +1,7 @@
 """Refreshing a table, and tables whose copies lie on several workers."""
 
 import shutil
+from decimal import Decimal
 
 import pytest
 
@@ -54,7 +55,8 @@ def test_ids_stay_with_unchanged_files_and_are_never_used_again(engine, tmp_path
 
 
 def test_the_schema_follows_the_files_both_ways(engine, tmp_path):
-    write(tmp_path / "b.parquet", {"x": [2**53 + 1], "s": ["b"]})
+    fine = Decimal("1.000000000000000001")  # a DOUBLE lacks it
+    write(tmp_path / "b.parquet", {"x": [fine], "s": ["b"]})
     first = add(engine, tmp_path)
     wider = write(tmp_path / "a.parquet", {"y": [1], "x": [0.5]})
     second = add(engine, tmp_path, first)
@@ -63,8 +65,8 @@ def test_the_schema_follows_the_files_both_ways(engine, tmp_path):
     assert carry_over(Synopsis(first.summaries), first, second) is None
     wider.unlink()
     third = add(engine, tmp_path, second)
-    assert contents(engine, third) == [(2**53 + 1, "b")]
-    assert summary(third, "max", "x") in ([None], [2**53 + 1])
+    assert contents(engine, third) == [(fine, "b")]
+    assert summary(third, "max", "x") in ([None], [fine])
 
 
 def test_a_synopsis_is_carried_over_row_by_row(engine, tmp_path):

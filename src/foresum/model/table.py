@@ -15,6 +15,18 @@ from foresum.model.codec import ChunkSet
 FileFormat = Literal["parquet", "csv", "jsonl"]
 Quoting = Literal["double", "backslash", "none"]
 """How a quote is written inside a quoted field of CSV, or that quotes are only text."""
+Quirk = Literal["statistics", "int96", "julian", "local_julian", "wide", "twin"]
+"""Why a Parquet column cannot be taken as its footer describes it.
+
+| Quirk | The column |
+| --- | --- |
+| statistics | may have wrong ranges, null counts or Bloom filters, so none of them may be used |
+| int96 | has times that do not say whether they are UTC |
+| julian | may have days before 1582 that are counted by the Julian calendar |
+| local_julian | may have times before 1900 that only the writer's time zone can correct |
+| wide | has decimals of over 38 digits, which are read as DOUBLE |
+| twin | or a field of it has the name of another, but for case |
+"""
 
 OPENING_BYTES = 2_000_000
 """Opening a chunk takes about as long as scanning this many of its bytes."""
@@ -95,6 +107,11 @@ class Shape(Struct, frozen=True, array_like=True):
     dialect: Dialect = Dialect()
     partitions: tuple[str, ...] = ()
     """The keys of the `key=value` folders that the files lie in."""
+    quirks: tuple[tuple[str, Quirk], ...] | None = None
+    """Each with its column. None if the files were inspected by 0.1.0, which looked for none."""
+
+    def quirks_of(self, column: str) -> set[Quirk]:
+        return {quirk for name, quirk in self.quirks or () if name == column}
 
 
 class Layout(Struct, frozen=True):
@@ -105,6 +122,21 @@ class Layout(Struct, frozen=True):
     shapes: tuple[Shape, ...] = ()
     shares: tuple[float, ...] = ()
     """For Parquet: each column's share of the stored bytes."""
+    stated: tuple[str, ...] = ()
+    """The columns whose types the user gave."""
+
+    def is_plain(self, shape: int, columns: Collection[str]) -> bool:
+        """Whether any Parquet reader may take these columns, and their statistics, as stored.
+
+        If not, files of that shape must be read through `tables.relation`.
+        """
+        files = self.shapes[shape]
+        by_folder = {key.lower() for key in files.partitions}
+        return (self.format == "parquet" and files.quirks is not None) and all(
+            c in files.columns and not files.quirks_of(c.name) and c.name.lower() not in by_folder
+            for c in self.columns
+            if c.name in columns
+        )
 
     def share(self, columns: Collection[str]) -> float:
         """About how much of a file must be read for these columns."""

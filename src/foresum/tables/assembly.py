@@ -27,10 +27,10 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import Chunk, FileFormat, Layout, ReaderOptions, Shape, Table
-from foresum.tables import summaries
+from foresum.tables import partitions, summaries
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.listing import Listed, kind_of, list_files, settle
-from foresum.tables.schema import unify
+from foresum.tables.schema import spell_type, unify
 from foresum.tables.storage import is_conclusive
 
 SHARED = ""
@@ -58,6 +58,8 @@ class Survey:
         self._reader = previous.reader if previous else reader
         self._old = {chunk.path: chunk for chunk in previous.chunks} if previous else {}
         self._shapes = {s: i for i, s in enumerate(previous.layout.shapes if previous else ())}
+        self._outdated = {i: shape for shape, i in self._shapes.items() if shape.quirks is None}
+        """The shapes that 0.1.0 found. Their files are inspected again, once."""
         self._summaries: dict[int, list[pa.Table]] = defaultdict(list)
         self._counts: dict[int, int] = defaultdict(int)
         self._copies: dict[str, dict[str, _Copy]] = defaultdict(dict)
@@ -84,12 +86,15 @@ class Survey:
         for holder, files in listings.items():
             for file in files:
                 old = known.get((holder, file.path))
-                if old and (old.size, old.stamp) == (file.size, file.stamp):
+                is_untouched = old and (old.size, old.stamp) == (file.size, file.stamp)
+                if old and is_untouched:
                     self._copies[file.path][holder] = old
-                elif file.path not in strays:
+                is_known = old and is_untouched and old.shape not in self._outdated
+                if not is_known and file.path not in strays:
                     self.wanted[holder].append(file)
         self.format = _one_format(
-            {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
+            {*self._copies, *(file.path for files in self.wanted.values() for file in files)},
+            self._reader.format,
         )
 
     def order(self, files: list[Listed]) -> Inspect:
@@ -104,8 +109,21 @@ class Survey:
             self._summaries[shape].append(group.summaries)
             for file, fingerprint in zip(group.files, group.fingerprints, strict=True):
                 copy = _Copy(file.size, file.stamp, fingerprint, shape, self._counts[shape])
-                self._copies[file.path][holder] = copy
+                self._copies[file.path][holder] = self._updated(
+                    holder, file.path, copy, group.shape
+                )
                 self._counts[shape] += 1
+
+    def _updated(self, holder: str, path: str, copy: _Copy, shape: Shape) -> _Copy:
+        """An outdated chunk keeps its id and samples only if it is still read as it was."""
+        old = self._old.get(path)
+        if old is None or old.shape not in self._outdated or old.fingerprint != copy.fingerprint:
+            return copy
+        if shape != replace(self._outdated[old.shape], quirks=()):
+            del self._old[path]
+            return copy
+        was = self._copies[path].get(holder)
+        return copy._replace(row=None) if was and was.stamp == copy.stamp else copy
 
     def to_compare(self) -> list[tuple[str, Listed]]:
         """The copies to hash whole, each by its holder, once all findings are in."""
@@ -156,7 +174,7 @@ class Survey:
         form, strays = self._previous.layout.format, {}
         for path in paths - self._old.keys():
             try:
-                if kind_of(path)[0] != form:
+                if kind_of(path, self._reader.format)[0] != form:
                     strays[path] = f"{path} is not {form}, as the table's other files are"
             except TableError as error:
                 strays[path] = str(error)
@@ -201,7 +219,7 @@ class Survey:
             first.size,
             tuple(holder for holder in holders if holder != SHARED),
             tuple(copies[holder].stamp for holder in holders),
-            old.shape if old and same else first.shape,
+            first.shape,
         )
         return chunk, None if same else first.row
 
@@ -212,11 +230,12 @@ class Survey:
         examples: dict[int, str] = {}
         for chunk in chunks:
             examples.setdefault(chunk.shape, chunk.path)
-        by_folder = summaries.folder_values(
-            engine, [chunk.path if shapes[chunk.shape].partitions else "" for chunk in chunks]
-        )
         used: dict[Shape, str] = {shapes[number]: path for number, path in examples.items()}
-        columns = unify(engine, used, self.format != "parquet", list(by_folder))
+        stated = {key.lower(): spell_type(engine, key, t) for key, t in self._reader.types.items()}
+        as_text = [key for key, kind in stated.items() if kind == "VARCHAR"]
+        partitions.refuse_half_stored(used)
+        by_folder = partitions.folder_values(engine, chunks, shapes, as_text)
+        columns = unify(engine, used, self.format != "parquet", list(by_folder), stated)
 
         pieces, places = [], []
         if self._previous and kept:
@@ -237,13 +256,15 @@ class Survey:
         numbers = {old: new for new, old in enumerate(examples)}
         chunks = [replace(chunk, shape=numbers[chunk.shape]) for chunk in chunks]
         shares = summaries.shares(whole, len(columns)) if self.format == "parquet" else ()
-        layout = Layout(self.format, columns, tuple(used), shares)
+        given = tuple(column.name for column in columns if column.name.lower() in stated)
+        layout = Layout(self.format, columns, tuple(used), shares, given)
+        summaries.refuse_rounding(layout, chunks, whole)
         whole = whole.combine_chunks()
         return Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
 
 
-def _one_format(paths: set[str]) -> FileFormat:
-    examples = {kind_of(path)[0]: path for path in sorted(paths, reverse=True)}
+def _one_format(paths: set[str], stated: FileFormat | None) -> FileFormat:
+    examples = {kind_of(path, stated)[0]: path for path in sorted(paths, reverse=True)}
     if not examples:
         raise TableError("the source has no files")
     if len(examples) > 1:

@@ -17,11 +17,12 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, QueryError
-from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Shape
+from foresum.model.table import Chunk, Column, FileFormat, Layout, ReaderOptions, Shape
 from foresum.tables import parquet, s3, storage, text
-from foresum.tables.listing import Listed, kind_of
+from foresum.tables.listing import Listed, kind_of, root_of
+from foresum.tables.partitions import partition_keys
+from foresum.tables.quirks import find_quirks
 from foresum.tables.relation import ROW_NUMBER, hides, reader
-from foresum.tables.schema import folders
 
 CLOCK_TICK, S3_TICK = 0.02, 1.2
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
@@ -76,8 +77,9 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     problems = {}
     for path in order.paths:
         try:
-            with storage.blame(path), _held_still(path, folder) as (local, file, fingerprint):
-                form, compression = kind_of(path)
+            form, compression = kind_of(path, order.reader.format)
+            held = _held_still(path, folder, is_parquet=form == "parquet")
+            with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
                 if form == "parquet":
                     shape, row = _read_footer(engine, local, described)
                 else:
@@ -87,7 +89,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         except QueryError as error:
             problems[path] = storage.explain(path, error)
         else:
-            shape = replace(shape, partitions=tuple(folders(path)))
+            keys = partition_keys(path, root_of(order.source, path), shape.columns)
+            shape = replace(shape, partitions=keys, quirks=shape.quirks or ())
             found.setdefault(shape, []).append((file, fingerprint, row))
     groups = []
     for shape, results in found.items():
@@ -104,20 +107,35 @@ def hash_whole(path: str, folder: Path) -> Hashed:
 
 
 @contextmanager
-def _held_still(path: str, folder: Path, whole: bool = False) -> Iterator[tuple[Path, Listed, str]]:
+def _held_still(
+    path: str, folder: Path, whole: bool = False, is_parquet: bool = False
+) -> Iterator[tuple[Path, Listed, str]]:
     """A local path for the file, its description and its fingerprint, if it does not change."""
     file = _describe(path, folder)
     tick = S3_TICK if s3.is_url(path) else CLOCK_TICK
     if abs(age := time.time() - file.stamp / 1e9) < tick:
         time.sleep(tick - age)
     if s3.is_url(path):
-        wanted = parquet.Wanted(()) if kind_of(path)[0] == "parquet" else None
+        wanted = parquet.Wanted(()) if is_parquet else None
         with storage.download(path, wanted) as (local, fingerprint):
             yield local, file, fingerprint
     else:
         yield folder / path, file, storage.fingerprint(folder / path, whole)
         if _describe(path, folder) != file:
             raise ValueError("it is still being written")
+
+
+@contextmanager
+def _hint(path: str, form: FileFormat) -> Iterator[None]:
+    try:
+        yield
+    except pa.ArrowInvalid as error:
+        if form != "parquet" or Path(path).suffix:
+            raise
+        raise ValueError(
+            "it has no extension, so it is taken for Parquet. If it is CSV or JSON Lines, "
+            f"state its `format`. {error}"
+        ) from error
 
 
 def _describe(path: str, folder: Path) -> Listed:
@@ -136,10 +154,11 @@ def _read_footer(
         files = reader("parquet", [str(path)], Shape(()))
         described[schema] = tuple(engine.describe(f"FROM {files}"))
     columns = described[schema]
-    row = parquet.summarise(footer, columns)
+    shape = Shape(columns, quirks=find_quirks(engine, path, footer, columns))
+    row = parquet.summarise(footer, shape)
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}
-    return Shape(columns), row
+    return shape, row
 
 
 def _array(values: list[Any]) -> pa.Array:

@@ -18,13 +18,11 @@ from msgspec import Struct
 
 from foresum.model.errors import TableError
 from foresum.model.table import FileFormat
-from foresum.tables import s3
+from foresum.tables import managed, s3
 
 ON_WORKERS = "workers:"
 WILDCARD = re.compile(r"[*?\[]")
 UNDECODED = re.compile("[\\udc80-\\udcff]")
-MANAGED = frozenset({"_delta_log", ".hoodie"})
-"""Where Delta Lake and Hudi record which of their files count."""
 NOTES = re.compile(r"(?i)(readme|licen[cs]e)(\.txt)?|.*\.(md|rst|sql|py|ipynb|sh|ya?ml|toml|crc)")
 """Files that people keep beside their data, and that hold no rows."""
 CODEC_NAMED = re.compile(r".*\.parquet\.(snappy|gz|gzip|zst|zstd|lz4|brotli)")
@@ -34,7 +32,6 @@ FORMATS: dict[str, FileFormat] = {
     ".parquet": "parquet",
     ".parq": "parquet",
     ".pq": "parquet",
-    "": "parquet",  # as Hive and Trino name their files
     ".csv": "csv",
     ".tsv": "csv",
     ".jsonl": "jsonl",
@@ -72,35 +69,47 @@ def settle(source: str) -> str:
     return str(Path(path).expanduser().absolute())
 
 
-def kind_of(path: str) -> tuple[FileFormat, str]:
-    """A file's format and compression, by its name."""
+def root_of(source: str, path: str) -> str:
+    """The folder or file that a settled source spells out. `path` is one of its files."""
+    whole = source.removeprefix(ON_WORKERS).rstrip("/")
+    whole = whole if s3.is_url(whole) else str(PurePosixPath(whole))
+    root = whole if f"{path}/".startswith(f"{whole}/") else _split(whole)[0]
+    return "" if root == "." else root
+
+
+def kind_of(path: str, stated: FileFormat | None = None) -> tuple[FileFormat, str]:
+    """A file's format and compression, by its name or else as `stated`."""
     name = PurePosixPath(path.lower())
     if CODEC_NAMED.fullmatch(name.name):
         return "parquet", "none"
     compression = COMPRESSIONS.get(name.suffix)
     suffix = (name.with_suffix("") if compression else name).suffix
-    if suffix not in FORMATS or (compression and FORMATS[suffix] == "parquet"):
+    form = FORMATS.get(suffix, stated)
+    if form is None and not suffix:
+        form = "parquet"  # as Hive and Trino name their files
+    if form is None or (compression and form == "parquet"):
         raise TableError(
             f"{path} is not named as Parquet, CSV or JSON Lines (text may end in .gz or .zst). "
-            "To leave it out, use a glob such as *.parquet"
+            "State its `format` or, to leave it out, use a glob such as *.parquet"
         )
-    return FORMATS[suffix], compression or "none"
+    return form, compression or "none"
 
 
 def list_files(source: str, folder: Path) -> list[Listed]:
     """The files of a settled source, in order. `folder` is this worker's own."""
     if s3.is_url(source):
         root, pattern = _split(source)
-        found = []
-        for entry in s3.walk(root):
-            below = entry[0].removeprefix(root).split("/")[1:]
-            _refuse_managed(source, below, pattern)
-            found += [Listed(*entry)] if _is_wanted(below, pattern) else []
+        entries = [Listed(*entry) for entry in s3.walk(root)]
+        found = [
+            e for e in entries if _is_wanted(e.path.removeprefix(root).split("/")[1:], pattern)
+        ]
+        managed.refuse_s3(root, [file.path for file in found], [entry.path for entry in entries])
     else:
         whole = source.removeprefix(ON_WORKERS)
         root, pattern = (whole, []) if (folder / whole).exists() else _split(whole)
         try:
             found = list(_walk(folder, Path(root), pattern))
+            managed.refuse_local(folder / file.path for file in found)
         except OSError as error:
             raise TableError(f"cannot list {source}: {error}") from error
     return sorted(found, key=lambda file: file.path)
@@ -122,7 +131,6 @@ def _walk(folder: Path, root: Path, pattern: list[str]) -> Iterator[Listed]:
             status, names = (folder / path).stat(), os.listdir(folder / path)  # noqa: PTH208
             if (twin := entered.setdefault((status.st_dev, status.st_ino), path)) != path:
                 raise TableError(f"{twin} and {path} are one folder, whose rows would count twice")
-            _refuse_managed(str(path), names, pattern)
             inside = ((path / name, [*below, name]) for name in names)
             pending += [entry for entry in inside if _is_wanted(entry[1], pattern, so_far=True)]
         elif _is_wanted(below, pattern):
@@ -130,14 +138,6 @@ def _walk(folder: Path, root: Path, pattern: list[str]) -> Iterator[Listed]:
             if not stat.S_ISREG(status.st_mode) or UNDECODED.search(str(path)):
                 raise TableError(f"{str(path)!a} is not an ordinary file with a UTF-8 name")
             yield Listed(str(path), status.st_size, status.st_ctime_ns)
-
-
-def _refuse_managed(where: str, names: list[str], pattern: list[str]) -> None:
-    if not pattern and (logs := MANAGED.intersection(names)):
-        raise TableError(
-            f"{where} has a {min(logs)} folder, so it may hold files of deleted rows. "
-            "To read every file all the same, use a glob such as **/*.parquet"
-        )
 
 
 def _is_wanted(names: list[str], pattern: list[str], so_far: bool = False) -> bool:

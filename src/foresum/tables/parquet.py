@@ -1,7 +1,7 @@
 """What a Parquet footer tells: the ranges of columns, and where row groups and columns lie.
 
-DuckDB decodes the data. Footers are read with pyarrow, which gives typed statistics, discards
-those that old writers sorted wrongly, and can verify page checksums, which DuckDB ignores.
+DuckDB decodes the data. Footers are read with pyarrow, which gives typed statistics and can verify
+page checksums, which DuckDB ignores. `quirks` judges which statistics may be believed.
 """
 
 import json
@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from foresum.model.table import Column
+from foresum.model.table import Shape
 from foresum.model.types import FLOATS
 from foresum.tables.schema import is_ordered
 
@@ -32,17 +32,19 @@ class Wanted(NamedTuple):
     """Given the number of row groups, the ones that are read, if not all."""
 
 
-def summarise(footer: pq.FileMetaData, columns: Sequence[Column]) -> dict[str, Any]:
+def summarise(footer: pq.FileMetaData, shape: Shape) -> dict[str, Any]:
     """The file's row of summaries, with its own columns numbered."""
     groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
     row: dict[str, Any] = {
-        "rows": footer.num_rows,
+        "rows": sum(group.num_rows for group in groups),
         "blocks": max(1, len(groups)),
         "block_rows": max((group.num_rows for group in groups), default=0),
     }
-    for i, (column, leaves) in enumerate(zip(columns, _leaves(footer), strict=True)):
-        parts = [group.column(leaf) for group in groups if group.num_rows for leaf in leaves]
+    for i, (column, stored) in enumerate(zip(shape.columns, leaves(footer), strict=True)):
+        parts = [group.column(leaf) for group in groups if group.num_rows for leaf in stored]
         row[f"bytes{i}"] = sum(part.total_compressed_size for part in parts)
+        if shape.quirks_of(column.name) & {"statistics", "julian", "local_julian"}:
+            continue
         statistics = [part.statistics for part in parts]
         if not is_ordered(column.type) or any(s is None for s in statistics):
             continue
@@ -75,8 +77,8 @@ def pieces(footer: pq.FileMetaData, wanted: Wanted) -> set[tuple[int, int]]:
 def unwanted_spans(footer: pq.FileMetaData, wanted: Wanted) -> list[tuple[int, int]]:
     """The byte ranges, in order, of all other parts."""
     kept, found = pieces(footer, wanted), []
-    for column, leaves in enumerate(_leaves(footer)):
-        for group, leaf in product(range(footer.num_row_groups), leaves):
+    for column, stored in enumerate(leaves(footer)):
+        for group, leaf in product(range(footer.num_row_groups), stored):
             if (group, column) not in kept:
                 part = footer.row_group(group).column(leaf)
                 start = part.dictionary_page_offset or part.data_page_offset
@@ -101,7 +103,7 @@ def verify_pages(path: Path, wanted: Wanted) -> None:
                 pass
 
 
-def _leaves(footer: pq.FileMetaData) -> list[range]:
+def leaves(footer: pq.FileMetaData) -> list[range]:
     """For each top-level column, the stored columns that make it up."""
     counts = [_count_leaves(field.type) for field in footer.schema.to_arrow_schema()]
     return [range(end - n, end) for n, end in zip(counts, accumulate(counts), strict=True)]
@@ -125,8 +127,8 @@ def _range(statistics: list[pq.Statistics], kind: str) -> tuple[Any, Any]:
         return pa.scalar(low * factor, clock), pa.scalar(high * factor, clock)
     try:
         ends = [end for s in statistics for end in (s.min, s.max)]
-    except (UnicodeDecodeError, OverflowError):  # text cut inside a character; an infinite date
+    except (OverflowError, ValueError):  # a date that is infinite, or before the year 1
         return None, None
-    if kind in FLOATS and not all(isinstance(end, float) and end == end for end in ends):
-        return None, None  # a half-precision float, a very wide decimal, or a writer that kept NaN
+    if kind in FLOATS and not all(isinstance(end, float) for end in ends):
+        return None, None  # a half-precision float, or a very wide decimal
     return min(ends), max(ends)

@@ -3,6 +3,10 @@
 Given files of different types, DuckDB casts them all to the first one's without a word. So one
 reader is given only files of one shape, and readers are joined by UNION ALL after explicit casts.
 A batch of clean files is thus a single `read_parquet`, under a projection that costs nothing.
+
+DuckDB cannot be told to ignore a footer's statistics. It skips row groups by them, and sizes its
+hash tables by them. But neither filters nor statistics pass through UNNEST, so a column whose
+statistics are distrusted is read as `unnest([column])`.
 """
 
 import re
@@ -11,7 +15,9 @@ from typing import NamedTuple
 
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
-from foresum.tables.schema import UNTYPED, folders, is_temporal
+from foresum.tables.conversion import converted
+from foresum.tables.partitions import folders
+from foresum.tables.schema import UNTYPED, is_temporal
 
 FILE_NUMBER, ROW_NUMBER = "file_index", "file_row_number"
 """DuckDB's virtual columns. A stored column of the same name hides them."""
@@ -83,6 +89,7 @@ def parsed(field: str, kind: str, has_comma: bool) -> str:
 def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> str:
     """The rows of these parts: `columns`, `_chunk` and, for blocks, `_block`."""
     types = {column.name.lower(): column.type for column in layout.columns}
+    as_text = {name.lower() for name in layout.stated if types[name.lower()] == "VARCHAR"}
     batches: dict[object, list[Part]] = {}
     hidden = {
         number: hides(layout.shapes[number].columns, FILE_NUMBER)
@@ -92,10 +99,10 @@ def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> s
         chunk = part.chunk
         if not layout.shapes[chunk.shape].columns:
             continue  # an empty text file
-        values = folders(chunk.path) if layout.shapes[chunk.shape].partitions else {}
+        values = folders(chunk.path, layout.shapes[chunk.shape].partitions, as_text)
         is_alone = part.blocks is not None or hidden[chunk.shape]
         batches.setdefault(number if is_alone else (chunk.shape, *values.values()), []).append(part)
-    selects = [_select(layout, batch, columns, types) for batch in batches.values()]
+    selects = [_select(layout, batch, columns, types, as_text) for batch in batches.values()]
     if not selects:
         nothing = [f"NULL::{types[name.lower()]} AS {quote(name)}" for name in columns]
         nothing += ["0::UINTEGER AS _chunk", "0::UINTEGER AS _block"]
@@ -104,18 +111,25 @@ def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> s
 
 
 def _select(
-    layout: Layout, batch: list[Part], columns: Sequence[str], types: dict[str, str]
+    layout: Layout,
+    batch: list[Part],
+    columns: Sequence[str],
+    types: dict[str, str],
+    as_text: set[str],
 ) -> str:
     first = batch[0]
     shape = layout.shapes[first.chunk.shape]
-    values = {column.name.lower(): quote(column.name) for column in shape.columns}
-    if layout.format != "parquet":
-        for name, key in ((column.name, column.name.lower()) for column in shape.columns):
-            field = text_field(name, layout.format, shape.dialect)
-            values[key] = parsed(field, types[key], name in shape.dialect.decimal_commas)
-    if shape.partitions:
-        for key, value in folders(first.chunk.path).items():
-            values[key.lower()] = "NULL" if value is None else literal(value)
+    wanted, stated = {name.lower() for name in columns}, {name.lower() for name in layout.stated}
+    stored = {c.name.lower(): c for c in shape.columns if c.name.lower() in wanted}
+    values = {}
+    for key, column in stored.items():
+        if layout.format == "parquet":
+            values[key] = converted(column, shape.quirks_of(column.name), types[key], key in stated)
+        else:
+            field = text_field(column.name, layout.format, shape.dialect)
+            values[key] = parsed(field, types[key], column.name in shape.dialect.decimal_commas)
+    for key, value in folders(first.chunk.path, shape.partitions, as_text).items():
+        values[key.lower()] = "NULL" if value is None else literal(value)
     outputs = [
         f"{values.get(name.lower(), 'NULL')}::{types[name.lower()]} AS {quote(name)}"
         for name in columns
@@ -128,6 +142,14 @@ def _select(
         cases = " ".join(f"WHEN {ROW_NUMBER} < {r.stop} THEN {block}" for block, r in spans.items())
         outputs.append(f"{f'CASE {cases} END' if spans else 0}::UINTEGER AS _block")
     files = reader(layout.format, [part.path for part in batch], shape, types)
-    select = f"SELECT {', '.join(outputs)} FROM {files}"
     within = (f"{ROW_NUMBER} >= {r.start} AND {ROW_NUMBER} < {r.stop}" for r in spans.values())
-    return f"{select} WHERE {' OR '.join(within)}" if spans else select
+    files += f" WHERE {' OR '.join(within)}" if spans else ""
+    doubted = {c.name for c in stored.values() if "statistics" in shape.quirks_of(c.name)}
+    if doubted:
+        inner = [
+            f"unnest([{quote(c.name)}]) AS {quote(c.name)}" if c.name in doubted else quote(c.name)
+            for c in stored.values()
+        ]
+        inner += [FILE_NUMBER] * (len(ids) > 1) + [ROW_NUMBER] * bool(spans)
+        files = f"(SELECT {', '.join(inner)} FROM {files})"
+    return f"SELECT {', '.join(outputs)} FROM {files}"

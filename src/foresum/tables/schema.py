@@ -6,14 +6,15 @@ beyond that (a number here and text there) the table is refused. Text has no dec
 there the column becomes text.
 """
 
+import json
 import re
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
-from urllib.parse import unquote
+from typing import NamedTuple
 
-from foresum.engine import Engine, quote
-from foresum.model.errors import TableError
-from foresum.model.table import Column, Shape
+from foresum.engine import Engine, literal, quote
+from foresum.model.errors import QueryError, TableError
+from foresum.model.table import Column, Quirk, Shape
 
 UNTYPED = '"NULL"'
 """The type of a column in which a file has no value at all."""
@@ -25,6 +26,14 @@ FAMILIES = {
     "list": re.compile(r".*\[\]", re.DOTALL),
     "struct": re.compile(r"STRUCT\(.*\)", re.DOTALL),
 }
+
+
+class _Holder(NamedTuple):
+    """A column as some files have it, with the name of one of them."""
+
+    column: Column
+    quirks: set[Quirk]
+    path: str
 
 
 @lru_cache(maxsize=1024)
@@ -39,6 +48,18 @@ def is_ordered(kind: str) -> bool:
 
 def is_temporal(kind: str) -> bool:
     return _family(kind) in ("time", "instant", "TIME")
+
+
+def is_instant(kind: str) -> bool:
+    return _family(kind) == "instant"
+
+
+def spell_type(engine: Engine, column: str, text: str) -> str:
+    """A type that a user gave, as DuckDB prints it. The text is never run as SQL."""
+    try:
+        return engine.describe(f"SELECT from_json('null', {literal(json.dumps(text))})")[0].type
+    except QueryError:
+        raise TableError(f"{text!r}, given for {column} in `types`, is not a type") from None
 
 
 def keeps_order(engine: Engine, before: str, after: str) -> bool:
@@ -90,39 +111,50 @@ def _scale(kind: str) -> int:
 
 
 def unify(
-    engine: Engine, examples: Mapping[Shape, str], is_text: bool, partitions: Sequence[Column]
+    engine: Engine,
+    examples: Mapping[Shape, str],
+    is_text: bool,
+    partitions: Sequence[Column],
+    stated: Mapping[str, str],
 ) -> tuple[Column, ...]:
-    """The table's columns, from each shape and the name of one file that has it."""
-    names: dict[str, str] = {}
-    files: dict[str, dict[str, str]] = {}
-    by_folder = {column.name.lower(): column for column in partitions}
+    """The table's columns, from each shape with the name of one file, and the `stated` types."""
+    holders: dict[str, list[_Holder]] = {}
     for shape, path in examples.items():
         overridden = {key.lower() for key in shape.partitions}
         for column in shape.columns:
-            key = column.name.lower()
-            names.setdefault(key, column.name)
-            if key not in overridden:
-                files.setdefault(key, {}).setdefault(column.type, path)
-    for key, column in by_folder.items():
-        names.setdefault(key, column.name)
-        files.setdefault(key, {}).setdefault(column.type, f"the {column.name}= folders")
-    if not names:
+            found = holders.setdefault(column.name.lower(), [])
+            if column.name.lower() not in overridden:
+                found.append(_Holder(column, shape.quirks_of(column.name), path))
+    for column in partitions:
+        found = holders.setdefault(column.name.lower(), [])
+        found.append(_Holder(column, set(), f"the {column.name}= folders"))
+    if not holders:
         raise TableError("every file of the source is empty, so it has no columns")
-    columns = []
-    for key, name in names.items():
-        kind = widest(engine, files[key], is_text)
-        if kind is None or key in RESERVED:
-            where = " and ".join(f"{kind} in {path}" for kind, path in files[key].items())
-            why = "its name is reserved" if kind else "no one type holds them all"
-            raise TableError(f"column {name} is {where}: {why}")
-        columns.append(Column(name, kind))
-    return tuple(columns)
+    if unknown := [name for name in stated if name not in holders]:
+        raise TableError(f"`types` names {unknown[0]}, but the columns are {', '.join(holders)}")
+    return tuple(
+        _unified(engine, found, is_text, stated.get(key)) for key, found in holders.items()
+    )
 
 
-def folders(path: str) -> dict[str, str | None]:
-    """The values that a file's `key=value` folders give it."""
-    pairs = (part.partition("=") for part in path.split("/")[:-1] if "=" in part[1:])
-    return {
-        unquote(key): None if value in ("__HIVE_DEFAULT_PARTITION__", "NULL") else unquote(value)
-        for key, _, value in pairs
-    }
+def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str | None) -> Column:
+    name = holders[0].column.name
+    has_zone = any(is_instant(holder.column.type) for holder in holders)
+    files: dict[str, str] = {}
+    for column, quirks, path in holders:
+        kind = column.type
+        if "int96" in quirks and kind == "TIMESTAMP" and has_zone:
+            kind = "TIMESTAMP WITH TIME ZONE"  # as Spark and Hive mean it
+        files.setdefault(kind, f"{path} (as INT96)" if "int96" in quirks else path)
+    twin = next((holder for holder in holders if "twin" in holder.quirks), None)
+    if twin and (other := next((h for h in holders if h.column != twin.column), None)):
+        raise TableError(
+            f"{twin.path} has two columns or fields named as {name} but for case, so it cannot "
+            f"be matched to {other.path}, which has them in another order or lacks one"
+        )
+    wide = stated or widest(engine, files, is_text)
+    if wide is None or name.lower() in RESERVED:
+        where = " and ".join(f"{kind} in {path}" for kind, path in files.items())
+        why = "its name is reserved" if wide else "no one type holds them all. State one in `types`"
+        raise TableError(f"column {name} is {where}: {why}")
+    return Column(name, wide)

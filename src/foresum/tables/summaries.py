@@ -8,17 +8,14 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.model.errors import TableError
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import Column, Table
-from foresum.model.types import FLOATS
-from foresum.tables.schema import UNTYPED, folders, is_ordered, keeps_order
+from foresum.model.table import Chunk, Column, Layout, Table
+from foresum.model.types import FLOATS, is_numeric
+from foresum.tables.conversion import DOUBLE_WHOLE, would_round
+from foresum.tables.schema import UNTYPED, is_ordered, keeps_order
 
 FIGURES = re.compile(r"\W{0,2}\d[\d\W]*|\d\d?\W[A-Za-z]{3,9}\W\d{2,4}\b.*")
-FOLDER_TYPES = {
-    "BIGINT": re.compile(r"0|-?[1-9]\d{0,17}"),
-    "DATE": re.compile(r"\d{4}-\d\d-\d\d"),
-    "TIMESTAMP": re.compile(r"\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?"),
-}
 
 
 def convert(
@@ -38,7 +35,7 @@ def convert(
         if column.type == "VARCHAR" and kind not in ("", "VARCHAR"):
             nulls = "NULL"  # as text, "NA" is a value
         if column.type in FLOATS:
-            nan = carried(f"nan{j}") if kind in FLOATS else "false"
+            nan = carried(f"nan{j}") if kind in FLOATS else "NULL" if kind == "VARCHAR" else "false"
             outputs.append(f"{nan}::BOOLEAN AS nan{i}")
         outputs += [f"{nulls}::BIGINT AS nulls{i}", f"{size}::BIGINT AS bytes{i}"]
         if is_ordered(column.type):
@@ -47,28 +44,6 @@ def convert(
                 value = carried(f"{end}{j}") if is_kept else "NULL"
                 outputs.append(f"TRY_CAST({value} AS {column.type}) AS {end}{i}")
     return engine.query(f"SELECT {', '.join(outputs)} FROM summaries", summaries=summaries)
-
-
-def folder_values(engine: Engine, paths: Sequence[str]) -> dict[Column, pa.Table]:
-    """For each key of the `key=value` folders, by path: whether it is `given`, and its `value`."""
-    by_path = [folders(path) for path in paths]
-    found = {}
-    for key in dict.fromkeys(key for values in by_path for key in values):
-        texts = [values.get(key) for values in by_path]
-        column = pa.table(
-            {"given": [key in values for values in by_path], "value": pa.array(texts, pa.string())}
-        )
-        found[Column(key, _folder_type(engine, column, set(filter(None, texts))))] = column
-    return found
-
-
-def _folder_type(engine: Engine, column: pa.Table, texts: set[str]) -> str:
-    for kind, form in FOLDER_TYPES.items():
-        if texts and all(map(form.fullmatch, texts)):
-            fits = f"SELECT count(value) = count(TRY_CAST(value AS {kind})) FROM folders"
-            if engine.query(fits, folders=column)[0][0].as_py():
-                return kind
-    return "VARCHAR"
 
 
 def with_folders(
@@ -92,6 +67,28 @@ def with_folders(
             f"SELECT s.* REPLACE ({replaced}) FROM s POSITIONAL JOIN f", s=summaries, f=values
         )
     return summaries
+
+
+def refuse_rounding(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> None:
+    """Refuse long numbers that one file's floats would make DOUBLE, if their ranges show it."""
+    for i, column in enumerate(layout.columns):
+        if column.type != "DOUBLE" or column.name in layout.stated:
+            continue
+        name = column.name.lower()
+        kinds = [
+            next((c.type for c in shape.columns if c.name.lower() == name), "")
+            for shape in layout.shapes
+        ]
+        if not any(is_numeric(kind) for kind in set(kinds) - FLOATS):
+            continue
+        ends = (summaries[f"{end}{i}"].fill_null(0).to_pylist() for end in ("min", "max"))
+        for chunk, low, high in zip(chunks, *ends, strict=True):
+            if max(-low, high) >= DOUBLE_WHOLE and kinds[chunk.shape] not in FLOATS:
+                floats = (f" and floats in {c.path}" for c in chunks if kinds[c.shape] in FLOATS)
+                raise TableError(
+                    f"there are long numbers in {chunk.path}{next(floats, '')}: "
+                    + would_round(column.name, column.type)
+                )
 
 
 def carry_over(synopsis: Synopsis, before: Table, after: Table) -> Synopsis | None:

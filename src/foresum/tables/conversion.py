@@ -1,0 +1,74 @@
+"""The SQL that turns a column, as a Parquet file stores it, into the table's column.
+
+A value that cannot be converted without changing it fails the read, with a message that names the
+column and the remedy. For a plain file that has the table's types, the SQL is the bare column.
+"""
+
+import re
+from collections.abc import Collection
+
+from foresum.engine import literal, quote
+from foresum.model.table import Column, Quirk
+from foresum.model.types import INTEGERS, is_numeric
+from foresum.tables.schema import is_instant
+
+GREGORIAN_DAY, STANDARD_TIME_DAY = -141_427, -25_567
+"""15 October 1582 and 1 January 1900, in days from 1970."""
+JULIAN_MARCH = -719_470
+"""1 March of the Julian year 0."""
+LONG_NUMBER = re.compile(r"BIGINT|HUGEINT|DECIMAL\((1[6-9]|[23]\d),\d\)")
+"""The types that have values that a DOUBLE lacks."""
+DOUBLE_WHOLE = 2**53
+"""Every whole number up to this is a DOUBLE."""
+
+
+def converted(column: Column, quirks: Collection[Quirk], kind: str, is_stated: bool) -> str:
+    """The column's value, ready to be cast to `kind`, which the user may have stated."""
+    value, name = quote(column.name), column.name
+    if "julian" in quirks:
+        value = _from_julian(value, column.type)
+    if "local_julian" in quirks:
+        value = _unless(
+            f"epoch({value}) < {STANDARD_TIME_DAY * 86_400}",
+            f"{name} has times before 1900 in Spark's legacy calendar, which depend on the "
+            "writer's time zone. Rewrite the file with Spark's CORRECTED rebase mode",
+            value,
+        )
+    if column.type != kind and is_instant(column.type) != is_instant(kind):
+        # A cast would take the zone from the query.
+        value = _in_utc(value, column.type, kind)
+    is_widened = LONG_NUMBER.search(column.type) and "DOUBLE" in kind and column.type != kind
+    is_narrowed = is_numeric(column.type) and column.type not in INTEGERS and kind in INTEGERS
+    if is_narrowed if is_stated else is_widened:
+        changes = f"TRY_CAST({value}::{kind} AS {column.type}) IS DISTINCT FROM {value}"
+        return _unless(changes, would_round(name, kind), value)
+    if "wide" in quirks and not is_stated and column.type == "DOUBLE":
+        return _unless(f"abs({value}) >= {DOUBLE_WHOLE}", would_round(name, kind), value)
+    return value
+
+
+def would_round(name: str, kind: str) -> str:
+    return f"{name} has values that its type, {kind}, would round. State its type in `types`"
+
+
+def _unless(condition: str, message: str, value: str) -> str:
+    return f"(CASE WHEN {condition} THEN error({literal(message)}) ELSE {value} END)"
+
+
+def _in_utc(value: str, stored: str, kind: str) -> str:
+    if "_NS" in stored and is_instant(stored):
+        return f"make_timestamp_ns(epoch_ns({value}))"
+    if is_instant(stored):
+        return f"timezone('UTC', {value})"
+    if "_NS" in kind:
+        return f"({value}::TIMESTAMP_NS::VARCHAR || '+00')"
+    return f"timezone('UTC', {value}::TIMESTAMP)"
+
+
+def _from_julian(value: str, kind: str) -> str:
+    """The same year, month and day, by the Gregorian calendar."""
+    day = f"floor(epoch({value}) / 86400)::BIGINT"
+    century = f"floor((4 * ({day} - ({JULIAN_MARCH})) + 3) / 146100)::BIGINT"
+    days = f"({century} - floor({century} / 4) - 2)::INTEGER"
+    shifted = f"{value} - {days if kind == 'DATE' else f'to_hours(24 * {days})'}"
+    return f"(CASE WHEN {day} < {GREGORIAN_DAY} THEN {shifted} ELSE {value} END)"

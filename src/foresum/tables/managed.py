@@ -1,0 +1,103 @@
+"""Refuses files that lie inside a table format with a log of its own.
+
+Iceberg, Delta Lake and the like keep the files that they have replaced beside those that count,
+and only their log tells which is which. So every folder above a listed file is tried for the marks
+of each, however the source was spelt: a partition, a glob or one file.
+"""
+
+import os
+import re
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from foresum.model.errors import TableError
+from foresum.tables import s3
+
+LOGS = {
+    "_delta_log": ("Delta Lake", re.compile("")),
+    ".hoodie": ("Hudi", re.compile("")),
+    "_spark_metadata": ("Spark streaming", re.compile("")),
+    "metadata": ("Iceberg", re.compile(r"(v\d+|\d{5,}-.*)(\.gz)?\.metadata\.json|snap-\d.*\.avro")),
+    "snapshot": ("Paimon", re.compile(r"snapshot-\d+$")),
+}
+"""By the name of a log's folder: its format, and how a name inside it must begin."""
+NAMES = {
+    "transactional Hive (ACID)": re.compile(
+        r"(base_\d{7}|(delete_)?delta_\d{7}_\d{7}(_\d{4})?)(_v\d+)?"
+    ),
+    "DuckLake": re.compile(r"ducklake-[-\da-f]{36}(-delete)?\.parquet"),
+}
+"""Formats whose log is in a database. They are known by how they name their folders or files."""
+
+
+def refuse_local(paths: Iterable[Path]) -> None:
+    """`paths` are the files of a source."""
+    names = [os.path.split(path.absolute()) for path in paths]
+    folders = {folder for folder, _ in names}
+    real = {os.path.realpath(folder) for folder in folders}
+
+    def inside(folder: str) -> list[str] | None:
+        try:
+            return os.listdir(folder)  # noqa: PTH208
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        except PermissionError:
+            return [] if Path(folder).exists() else None
+
+    _refuse_names("/".join(pair) for pair in names)
+    _refuse_logs(
+        _above(f"{folder}/" for folder in {*map(os.path.normpath, folders), *real}), inside
+    )
+    _refuse_names(real)
+
+
+def refuse_s3(root: str, urls: list[str], everything: list[str]) -> None:
+    """`urls` are the files of a source, and `everything` is all that lies below its `root`."""
+    logs: dict[str, list[str]] = {}
+    for url in everything:
+        parts = url.split("/")
+        for depth in (i for i, part in enumerate(parts[:-1]) if part in LOGS):
+            logs.setdefault("/".join(parts[: depth + 1]), []).append(parts[depth + 1])
+
+    def inside(folder: str) -> list[str] | None:
+        if folder.startswith(f"{root}/"):
+            return logs.get(folder)
+        with suppress(TableError):  # credentials may reach no higher than the source
+            return [url.removeprefix(f"{folder}/") for url, _, _ in s3.walk(folder)] or None
+        return None
+
+    _refuse_names(urls)
+    _refuse_logs([folder for folder in _above(urls) if folder.count("/") > 1], inside)
+
+
+def _above(paths: Iterable[str]) -> list[str]:
+    found: set[str] = set()
+    for path in paths:
+        while "/" in path and (path := path.rpartition("/")[0]) not in found:
+            found.add(path)
+    return sorted(found, reverse=True)
+
+
+def _refuse_logs(folders: list[str], inside: Callable[[str], list[str] | None]) -> None:
+    for folder in folders:
+        for log, (name, form) in LOGS.items():
+            names = inside(f"{folder}/{log}")
+            if names is not None and (not form.pattern or any(map(form.match, names))):
+                raise _refusal(f"{folder or '/'} has a {log} folder", name)
+
+
+def _refuse_names(paths: Iterable[str]) -> None:
+    examples = {part: path for path in paths for part in path.split("/")}
+    for part, path in examples.items():
+        for name, form in NAMES.items():
+            if form.fullmatch(part):
+                raise _refusal(f"{path} has {part} in its path", name)
+
+
+def _refusal(evidence: str, name: str) -> TableError:
+    return TableError(
+        f"{evidence}, so it is of the {name} table format, which is not supported: such a table "
+        "keeps files of replaced and deleted rows, which would be counted. "
+        "Export its rows to a folder of their own, and add that"
+    )

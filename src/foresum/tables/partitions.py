@@ -1,0 +1,86 @@
+"""The columns that `key=value` folders give to the files below them.
+
+A folder below the source partitions the table, and overrides a stored column of its name. One that
+the source itself lies in may be there by chance, so it only supplies a column that no file has.
+"""
+
+import re
+from collections.abc import Collection, Mapping, Sequence
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from foresum.engine import Engine
+from foresum.model.errors import TableError
+from foresum.model.table import Chunk, Column, Shape
+
+HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
+FOLDER_TYPES = {
+    "BIGINT": re.compile(r"0|-?[1-9]\d{0,17}"),
+    "DATE": re.compile(r"\d{4}-\d\d-\d\d"),
+    "TIMESTAMP": re.compile(r"\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?"),
+}
+
+
+def partition_keys(path: str, root: str, stored: Sequence[Column]) -> tuple[str, ...]:
+    """The keys that give a file a column. `root` is the part of the source that is spelt out."""
+    below = _texts(path.removeprefix(root))
+    names = {column.name.lower() for column in stored}
+    return tuple(key for key in _texts(path) if key in below or key.lower() not in names)
+
+
+def folders(path: str, keys: Collection[str], as_text: Collection[str]) -> dict[str, str | None]:
+    """The values of these keys for a file. `NULL` is null, but in the columns of `as_text`."""
+    return {
+        key: None
+        if text == HIVE_NULL or (text == "NULL" and key.lower() not in as_text)
+        else unquote(text)
+        for key, text in (_texts(path) if keys else {}).items()
+        if key in keys
+    }
+
+
+def folder_values(
+    engine: Engine, chunks: Sequence[Chunk], shapes: Sequence[Shape], as_text: Collection[str]
+) -> dict[Column, pa.Table]:
+    """For each key, by chunk: whether it is `given`, and its `value`."""
+    by_path = [folders(c.path, shapes[c.shape].partitions, as_text) for c in chunks]
+    found = {}
+    for key in dict.fromkeys(key for values in by_path for key in values):
+        texts = [values.get(key) for values in by_path]
+        nulls = (c for c, values in zip(chunks, by_path, strict=True) if values.get(key, 0) is None)
+        if len({_texts(chunk.path)[key] for chunk in nulls}) > 1:
+            raise TableError(
+                f"there are folders {key}=NULL and {key}={HIVE_NULL}, so NULL may be text. "
+                f"If it is, state {key} as VARCHAR in `types`. If not, merge the folders"
+            )
+        column = pa.table(
+            {"given": [key in values for values in by_path], "value": pa.array(texts, pa.string())}
+        )
+        found[Column(key, _folder_type(engine, column, set(texts) - {None, ""}))] = column
+    return found
+
+
+def refuse_half_stored(examples: Mapping[Shape, str]) -> None:
+    """A folder above the source must not fill in for a column that only some files lack."""
+    given = {key: path for shape, path in examples.items() for key in shape.partitions}
+    for shape, path in examples.items():
+        for key in (given.keys() & _texts(path).keys()) - set(shape.partitions):
+            raise TableError(
+                f"{key} is stored in {path}, but not in {given[key]}, and the source lies in a "
+                f"{key}= folder. To take it from the folder, put a wildcard in that folder's name"
+            )
+
+
+def _texts(path: str) -> dict[str, str]:
+    pairs = (part.partition("=") for part in path.split("/")[:-1] if "=" in part[1:])
+    return {unquote(key): text for key, _, text in pairs}
+
+
+def _folder_type(engine: Engine, column: pa.Table, texts: Collection[str | None]) -> str:
+    for kind, form in FOLDER_TYPES.items():
+        if texts and all(form.fullmatch(text or "") for text in texts):
+            fits = f"SELECT count(value) = count(TRY_CAST(value AS {kind})) FROM folders"
+            if engine.query(fits, folders=column)[0][0].as_py():
+                return kind
+    return "VARCHAR"

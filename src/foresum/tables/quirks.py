@@ -1,0 +1,157 @@
+"""Which columns of a Parquet file cannot be taken as its footer describes them.
+
+Statistics are only a writer's word. They are distrusted if the writer is one that is known to get
+them wrong, if they are in the old fields that sort bytes as signed, or if they contradict
+themselves. Distrust costs pruning and nothing else, so every doubt is settled that way.
+Page indexes are never used at all: see `Engine`.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from foresum.engine import Engine
+from foresum.model.table import Column, Quirk
+from foresum.tables.conversion import GREGORIAN_DAY, STANDARD_TIME_DAY
+from foresum.tables.parquet import leaves
+from foresum.tables.relation import file_list
+
+WRITER = re.compile(r"(\S*)(?: version v?(\d+)\.(\d+))?")
+SOUND_SINCE = {
+    "parquet-mr": (1, 10),  # sort orders, NaN and null counts
+    "parquet-cpp": (6, 0),
+    "parquet-cpp-arrow": (6, 0),  # decimals' signs, and all the statistics of dictionary arrays
+    "parquet-rs": (20, 0),  # the order of unsigned integers and decimals
+    "DuckDB": (1, 0),
+}
+SOUND_BLOOM_FILTERS = ("parquet-mr", (1, 13))
+"""Before that, a filter could lack the values of a dictionary."""
+SPARK = b"org.apache.spark."
+FALSE_NULLS = "its footer's statistics say that {} is all null, and also that it has values"
+"""This must be refused, as DuckDB would then give nulls without reading the pages."""
+DECIMAL_DIGITS = 38
+TICKS_A_DAY = {"milliseconds": 86_400 * 10**3, "microseconds": 86_400 * 10**6}
+
+
+def find_quirks(
+    engine: Engine, path: Path, footer: pq.FileMetaData, columns: Sequence[Column]
+) -> tuple[tuple[str, Quirk], ...]:
+    """Raises `ValueError` if the file cannot be read rightly at all."""
+    groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
+    name, version = _writer(footer)
+    is_known = name in SOUND_SINCE and version is not None
+    is_unsound = is_known and (version or (0, 0)) < SOUND_SINCE[name]
+    is_unsound |= footer.num_rows != sum(group.num_rows for group in groups)
+    has_bad_filters = (
+        name == SOUND_BLOOM_FILTERS[0] and (version or (0, 0)) < SOUND_BLOOM_FILTERS[1]
+    )
+    fields = list(footer.schema.to_arrow_schema())
+    spellings = Counter(field.name.lower() for field in fields)
+    legacy: set[int] | None = None
+    found: dict[tuple[str, Quirk], None] = {}
+    for column, field, numbers in zip(columns, fields, leaves(footer), strict=True):
+        if spellings[field.name.lower()] > 1 or _has_twins(field.type):
+            found[column.name, "twin"] = None
+        for number in numbers:
+            leaf = footer.schema.column(number)
+            parts = [(group.num_rows, group.column(number)) for group in groups if group.num_rows]
+            statistics = [part.statistics for _, part in parts]
+            is_doubted = is_unsound | any(
+                _contradicts(leaf, rows, part.num_values, stated)
+                or (has_bad_filters and part.bloom_filter_offset is not None)
+                for (rows, part), stated in zip(parts, statistics, strict=True)
+            )
+            is_ranged = all(stated is not None and stated.has_min_max for stated in statistics)
+            if not is_doubted and not _sorts_as_signed(leaf) and not (is_known and is_ranged):
+                legacy = _with_old_fields(engine, path) if legacy is None else legacy
+                is_doubted = number in legacy
+            if is_doubted:
+                found[column.name, "statistics"] = None
+            ranges = statistics if is_ranged and not is_doubted else None
+            found |= {(column.name, quirk): None for quirk in _of_values(footer, leaf, ranges)}
+    return tuple(found)
+
+
+def _writer(footer: pq.FileMetaData) -> tuple[str, tuple[int, int] | None]:
+    match = WRITER.match(footer.created_by or "")
+    assert match
+    return match[1], (int(match[2]), int(match[3])) if match[2] else None
+
+
+def _has_twins(kind: pa.DataType) -> bool:
+    fields = [kind.field(i) for i in range(kind.num_fields)]
+    names = {field.name.lower() for field in fields}
+    return len(names) < len(fields) or any(_has_twins(field.type) for field in fields)
+
+
+def _contradicts(
+    leaf: pq.ColumnSchema, rows: int, values: int, stated: pq.Statistics | None
+) -> bool:
+    if values > rows and not leaf.max_repetition_level:
+        raise ValueError(f"its footer has a row count of {rows} for {values} values of {leaf.path}")
+    if stated is None:
+        return False
+    nulls = stated.null_count if stated.has_null_count else 0
+    if 0 < nulls == values and not leaf.max_definition_level:
+        raise ValueError(FALSE_NULLS.format(leaf.path))
+    if values < rows or not 0 <= nulls <= (values if leaf.max_definition_level else 0):
+        return True
+    if not stated.has_min_max:
+        return False
+    try:
+        is_raw = _sorts_as_signed(leaf)
+        low, high = (stated.min_raw, stated.max_raw) if is_raw else (stated.min, stated.max)
+    except ValueError:  # text that is cut inside a character
+        return True
+    is_half = leaf.logical_type.type == "FLOAT16"  # its ends come as bytes
+    if nulls == values and low < high:
+        raise ValueError(FALSE_NULLS.format(leaf.path))
+    return bool(nulls == values or not (is_half or low <= high))  # nor does NaN compare
+
+
+def _sorts_as_signed(leaf: pq.ColumnSchema) -> bool:
+    is_number = leaf.physical_type in ("BOOLEAN", "INT32", "INT64", "FLOAT", "DOUBLE")
+    return is_number and not leaf.converted_type.startswith("UINT")
+
+
+def _with_old_fields(engine: Engine, path: Path) -> set[int]:
+    """The stored columns with a range in only the old fields. pyarrow does not tell which."""
+    found = engine.query(
+        f"SELECT DISTINCT column_id FROM parquet_metadata({file_list([str(path)])}) WHERE "
+        "(stats_min_value IS NULL AND stats_min IS NOT NULL) OR "
+        "(stats_max_value IS NULL AND stats_max IS NOT NULL)"
+    )
+    return set(found["column_id"].to_pylist())
+
+
+def _of_values(
+    footer: pq.FileMetaData, leaf: pq.ColumnSchema, ranges: list[pq.Statistics] | None
+) -> Iterator[Quirk]:
+    kind, is_int96 = leaf.logical_type.type, leaf.physical_type == "INT96"
+    if is_int96:
+        yield "int96"
+    if kind == "DECIMAL" and leaf.precision > DECIMAL_DIGITS:
+        yield "wide"
+    if (is_int96 or kind in ("DATE", "TIMESTAMP")) and _is_julian(footer, is_int96):
+        is_utc = footer.metadata.get(SPARK + b"timeZone") in (b"UTC", b"Etc/UTC", b"GMT", b"Z")
+        quirk: Quirk = "julian" if kind == "DATE" or is_utc else "local_julian"
+        unit = re.search("milliseconds|microseconds|$", str(leaf.logical_type))
+        ticks = TICKS_A_DAY.get(unit[0] if unit else "", 1)
+        safe = (GREGORIAN_DAY if quirk == "julian" else STANDARD_TIME_DAY) * ticks
+        is_shown = ranges is not None and not is_int96
+        is_early = is_shown and any(stated.min_raw < safe for stated in ranges or ())
+        if leaf.path != leaf.name and is_early:
+            raise ValueError(f"{leaf.path} is nested, and has dates in Spark's legacy calendar")
+        if leaf.path == leaf.name and (is_early or not is_shown):
+            yield quirk
+
+
+def _is_julian(footer: pq.FileMetaData, is_int96: bool) -> bool:
+    """Spark counted early days by the Julian calendar until 3.0, and for INT96 until 3.1."""
+    marks = footer.metadata or {}
+    since, mark = (b"3.1", b"legacyINT96") if is_int96 else (b"3.0", b"legacyDateTime")
+    return SPARK + mark in marks or bool(marks.get(SPARK + b"version", since) < since)

@@ -61,7 +61,7 @@ def bulk(chunk: Chunk) -> int:
     return chunk.size + OPENING_BYTES
 
 
-class ReaderOptions(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class ReaderOptions(Struct, frozen=True, omit_defaults=True):
     """What the user states about a source's files. Whatever is left unset is found from them."""
 
     format: FileFormat | None = None

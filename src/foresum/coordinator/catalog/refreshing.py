@@ -70,7 +70,7 @@ class Refresher:
             except TableError as error:
                 await self.note(entry, str(error))
                 raise
-            is_same = found.(table.chunks, table.layout) == (before.chunks, before.layout)
+            is_same = (found.table.chunks, found.table.layout) == (before.chunks, before.layout)
             is_news = (found.places, found.problem) != (places, entry.refresh_problem)
             if is_same and not is_news and not attempt:
                 return None

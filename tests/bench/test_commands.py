@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from foresum.bench.adlog import AdLog
-from foresum.bench.commands import bench
+from foresum.bench.commands import bench, generate
 
 
 @pytest.fixture
@@ -33,7 +33,19 @@ def test_all_sixteen_queries_are_timed_and_right(data):
 
 def test_a_crowd_is_checked_later_and_a_changed_table_is_caught(data, tmp_path):
     answers = tmp_path / "answers.jsonl"
-    crowd = ["--jobs", 30, "--flood", 10, "--at-once", "--clients", 2, "--workers", 2]
+    crowd = [
+        "--mix",
+        "templates",
+        "--jobs",
+        30,
+        "--flood",
+        10,
+        "--at-once",
+        "--clients",
+        2,
+        "--workers",
+        2,
+    ]
     result, records = run("load", "--data", data, *crowd, "--no-check", "--answers", answers)
     assert result.exit_code == 0, result.output
     assert {r["kind"]: r["jobs"] for r in records if r["record"] == "kind"}["flooder"] == 10
@@ -45,6 +57,18 @@ def test_a_crowd_is_checked_later_and_a_changed_table_is_caught(data, tmp_path):
     result, records = run("check", answers, "--data", data, "--threads", 1)
     assert result.exit_code == 1
     assert records[-1]["wrong"] > 10
+
+
+@pytest.mark.parametrize("schema", ["ads", "parcels"])
+def test_drill_downs_of_every_kind_are_right_on_both_schemas(tmp_path, schema):
+    shape = ["--schema", schema, "--chunks", "8", "--rows", "4000"]
+    assert CliRunner().invoke(generate, [str(tmp_path), *shape]).exit_code == 0
+    crowd = ["--mix", schema, "--jobs", 60, "--warm", 5, "--wide-share", 0.1, "--in-turn"]
+    result, records = run("load", "--data", tmp_path, "--workers", 2, *crowd)
+    assert result.exit_code == 0, result.output
+    kinds = {r["kind"] for r in records if r["record"] == "kind"}
+    assert kinds == {"plain", "entity", "many-groups", "extreme", "distinct", "wide", "all"}
+    assert [r["is_right"] for r in records if r["record"] == "job"] == [True] * 60
 
 
 def test_an_unknown_query_is_refused_with_the_known_ones(data):

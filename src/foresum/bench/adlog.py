@@ -114,10 +114,10 @@ class AdLog:
                 "auction_id": random.integers(np.iinfo(np.int64).max, size=rows),
                 "region": pa.repeat(region.name, rows),
                 "country": pc.take(countries, pick(np.arange(1, len(countries) + 1) ** -1.2)),
-                "publisher_id": _ranks(random, PUBLISHERS, 1.1, rows).astype(np.int32),
+                "publisher_id": ranks(random, PUBLISHERS, 1.1, rows).astype(np.int32),
                 "advertiser_id": campaigns.advertiser[campaign],
                 "campaign_id": campaign.astype(np.int32),
-                "user_id": _scatter(_ranks(random, self.users, 0.7, rows)),
+                "user_id": _scatter(ranks(random, self.users, 0.7, rows)),
                 "device": pc.take(list(DEVICES), pick(list(DEVICES.values()))),
                 "format": pc.take([f.name for f in FORMATS], format_),
                 "bid_cpm": bid,
@@ -140,18 +140,20 @@ def _campaigns(seed: int) -> Campaigns:
     start = random.uniform(-length, 1)
     start[0], length[0] = 0, 1  # so that no moment is without a campaign
     everyone = np.arange(1, ADVERTISERS + 1)
-    advertiser = np.append(everyone, _ranks(random, ADVERTISERS, 0.9, CAMPAIGNS - ADVERTISERS))
+    advertiser = np.append(everyone, ranks(random, ADVERTISERS, 0.9, CAMPAIGNS - ADVERTISERS))
     budget, markup = np.exp(random.normal(0, [[1.6], [0.5]], (2, CAMPAIGNS)))
     return Campaigns(advertiser.astype(np.int32), start, start + length, budget, markup)
 
 
-def _ranks(random: np.random.Generator, count: int, skew: float, size: int) -> Array:
+def ranks(random: np.random.Generator, count: int, skew: float, size: int) -> Array:
     """Numbers from 1 to `count`, whose chances fall as a power of the number."""
     low, high = sorted((1.0, (count + 1.0) ** (1 - skew)))
     drawn: Array = random.uniform(low, high, size) ** (1 / (1 - skew))
     return np.clip(drawn.astype(np.int64), 1, count)
 
 
-def _scatter(ranks: Array) -> Array:
+def _scatter(numbers: Array) -> Array:
     """One to one, so that ids are neither small nor in order of activity."""
-    return (ranks.astype(np.uint64) * np.uint64(0x5DEECE66D) % np.uint64(1 << 40)).astype(np.int64)
+    return (numbers.astype(np.uint64) * np.uint64(0x5DEECE66D) % np.uint64(1 << 40)).astype(
+        np.int64
+    )

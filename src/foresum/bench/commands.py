@@ -17,6 +17,7 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 CORES = os.cpu_count() or 1
 COUNT, FOLDER = click.IntRange(min=1), click.Path(exists=True, file_okay=False, path_type=Path)
+SCHEMAS = ["ads", "parcels"]
 RATIO = click.FloatRange(min=0, min_open=True)
 option = partial(click.option, show_default=True)
 
@@ -38,20 +39,25 @@ def pool_options(command: F) -> F:
 
 @click.command()
 @click.argument("folder", type=click.Path(file_okay=False, path_type=Path))
+@option("--schema", type=click.Choice(SCHEMAS), default="ads")
 @option("--chunks", type=COUNT, default=64, help="In the whole table.")
 @option("--rows", type=COUNT, default=100_000, help="In a chunk; 1,500,000 make about 64 MB.")
-@option("--users", type=COUNT, default=10_000_000, help="The most distinct values of user_id.")
-@option("--row-group", type=COUNT, default=122_880)
+@option("--users", type=COUNT, default=10_000_000, help="The most distinct people.")
+@option("--row-group", type=COUNT, help="Rows; 122,880 for ads and 50,000 for parcels.")
 @option("--seed", type=click.IntRange(min=0), default=1)
 @option("--only", type=click.IntRange(min=0), multiple=True, help="Write just this chunk.")
 @option("--threads", type=COUNT, default=CORES)
-def generate(folder: Path, only: tuple[int, ...], threads: int, **shape: int) -> None:
-    """Write a made-up log of ad auctions, as Parquet files."""
+def generate(
+    folder: Path, schema: str, only: tuple[int, ...], threads: int, **shape: int | None
+) -> None:
+    """Write a made-up log of ad auctions or of parcels, as Parquet files."""
     from concurrent.futures import ThreadPoolExecutor
 
     from foresum.bench.adlog import AdLog
+    from foresum.bench.parcels import Parcels
 
-    log = AdLog(**shape)
+    given = {name: value for name, value in shape.items() if value is not None}
+    log = AdLog(**given) if schema == "ads" else Parcels(**given)
     numbers = sorted(set(only)) or range(log.chunks)
     if numbers[-1] >= log.chunks:
         raise click.BadParameter(f"chunks are numbered 0 to {log.chunks - 1}", param_hint="--only")
@@ -98,7 +104,17 @@ def bench(
 
 @bench.command()
 @pool_options
+@option(
+    "--mix",
+    type=click.Choice([*SCHEMAS, "templates"]),
+    default="ads",
+    help="Drill-downs on that schema, or a few templates on ads.",
+)
 @option("--jobs", type=COUNT, default=200)
+@option("--warm", type=click.IntRange(min=0), default=0, help="Untimed jobs of another seed.")
+@option("--skip", multiple=True, help="Leave out this kind.")
+@option("--in-turn", is_flag=True, help="Submit each job once the last has ended.")
+@option("--order", type=click.Choice(["significance", "random"]), default="significance")
 @option("--rate", type=RATIO, default=2.0, help="Jobs a second, outside the burst.")
 @option("--at-once", is_flag=True, help="Submit all jobs together.")
 @option("--burst", type=RATIO, default=3.0, help="The middle tenth comes so many times faster.")
@@ -111,6 +127,11 @@ def bench(
 @option("--check/--no-check", default=True, help="Then run each job on DuckDB, and time it.")
 @option("--answers", type=click.File("w", lazy=False), help="Save them for `foresum bench check`.")
 def load(
+    mix: str,
+    warm: int,
+    skip: tuple[str, ...],
+    in_turn: bool,
+    order: str,
     at_once: bool,
     stop_when_ready: bool,
     clients: int,
@@ -119,7 +140,10 @@ def load(
     **rest: Any,
 ) -> None:
     """Time a crowd of analysts, by kind of query."""
-    from foresum.bench.load import run_load
+    from dataclasses import replace
+
+    from foresum.bench.drilldowns import Drilldowns
+    from foresum.bench.load import run_in_turn, run_load, warm_up
     from foresum.bench.pool import Pool, open_pool
     from foresum.bench.traffic import Traffic
 
@@ -128,10 +152,16 @@ def load(
         raise click.UsageError("give --data, or both --url and --no-check")
     if at_once:
         rest["rate"] = None
-    arrivals = Traffic(**rest).arrivals()
+    traffic = Traffic(**rest) if mix == "templates" else Drilldowns(**rest, schema=mix)
+    arrivals = [arrival for arrival in traffic.arrivals() if arrival.kind not in skip]
+    options = {"stop_when_ready": stop_when_ready, "order": order}
     with open_pool(pool) as (url, table):
         _print([table])
-        jobs = run_load(url, arrivals, clients, stop_when_ready=stop_when_ready)
+        warm_up(url, replace(traffic, jobs=warm, flood=0, seed=~traffic.seed).arrivals())
+        if in_turn:
+            jobs = run_in_turn(url, arrivals, **options)
+        else:
+            jobs = run_load(url, arrivals, clients, **options)
     if answers:
         answers.writelines(json.dumps(job) + "\n" for job in jobs)
     _conclude(jobs, pool.data if check else None, pool.workers)

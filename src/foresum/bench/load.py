@@ -11,6 +11,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
+from statistics import geometric_mean
 from threading import Barrier
 
 import numpy as np
@@ -37,6 +38,24 @@ def run_load(url: str, arrivals: list[Arrival], clients: int, **options: object)
             for n in range(clients)
         ]
         return sorted((job for share in shares for job in share.result()), key=lambda j: j["at"])
+
+
+def run_in_turn(url: str, arrivals: list[Arrival], **options: object) -> list[Record]:
+    began, jobs = time.monotonic(), []
+    with foresum.connect(url) as db:
+        for arrival in arrivals:
+            due = time.monotonic()
+            trial = run_trial(db, arrival.sql, due, **options)
+            jobs.append(_record(arrival._replace(at=due - began), 0.0, trial))
+    return jobs
+
+
+def warm_up(url: str, arrivals: list[Arrival]) -> None:
+    """Show the cluster some traffic, and wait for the rollups that it chooses from that."""
+    if arrivals:
+        run_in_turn(url, arrivals, stop_when_ready=True)
+        with foresum.connect(url) as db:
+            db.table("events").wait()
 
 
 def _run_client(
@@ -77,17 +96,19 @@ def check(oracle: Oracle, job: Record) -> Record:
 
 
 def summarise(jobs: list[Record]) -> Iterator[Record]:
-    """A record for each kind of query, with the flooder's jobs apart, and one for the run."""
+    """A record for each kind of query, with the flooder's jobs apart, for all, and for the run."""
     by_kind: dict[str, list[Record]] = {}
     for job in jobs:
         by_kind.setdefault(FLOODER if job["user"] == FLOODER else job["kind"], []).append(job)
-    for kind, some in sorted(by_kind.items()):
+    others = [job for job in jobs if job["user"] != FLOODER]
+    for kind, some in [*sorted(by_kind.items()), ("all", others)]:
         record: Record = {"record": "kind", "kind": kind} | _totals(some)
         for figure in ("ready", "exact"):
             times = [job[figure] for job in some if job[figure] is not None]
             for p in PERCENTILES:
                 value = float(np.percentile(times, p, method="higher")) if times else None
                 record[f"{figure}_p{p}"] = value
+            record[f"{figure}_geomean"] = geometric_mean(times) if times else None
         yield record
     ends = (job["at"] + (job["exact"] or job["ready"] or 0.0) for job in jobs)
     texts = len({job["sql"] for job in jobs})

@@ -6,7 +6,7 @@ texts are new even where a value repeats.
 """
 
 import random
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
@@ -88,36 +88,41 @@ class Traffic:
 
     def arrivals(self) -> list[Arrival]:
         chance, at, arrivals = random.Random(self.seed), 0.0, []
-        gaps = random.Random(self.seed + 1)
+        gaps, questions = random.Random(self.seed + 1), self.questions(chance)
         for number in range(self.jobs):
-            user = f"analyst-{_zipf(chance, range(self.analysts))}"
-            arrivals.append(Arrival(at, user, *self._query(chance)))
+            user = f"analyst-{zipf(chance, range(self.analysts))}"
+            arrivals.append(Arrival(at, user, *next(questions)))
             if self.rate:
                 is_burst = BURST[0] <= number / self.jobs < BURST[1]
                 at += gaps.expovariate(self.rate * (self.burst if is_burst else 1))
-        return [Arrival(0.0, FLOODER, *self._query(chance)) for _ in range(self.flood)] + arrivals
+        return [Arrival(0.0, FLOODER, *next(questions)) for _ in range(self.flood)] + arrivals
+
+    def questions(self, chance: random.Random) -> Iterator[tuple[str, str]]:
+        """Each one's kind and text."""
+        while True:
+            yield self._query(chance)
 
     def _query(self, chance: random.Random) -> tuple[str, str]:
-        kind, template = WIDE if chance.random() < self.wide_share else _zipf(chance, TEMPLATES)
+        kind, template = WIDE if chance.random() < self.wide_share else zipf(chance, TEMPLATES)
         return kind, template.format(
-            by=_zipf(chance, KEYS),
+            by=zipf(chance, KEYS),
             days=_days(chance),
-            slice=_zipf(chance, SLICES),
-            buyer=_zipf(chance, range(1, ADVERTISERS + 1)),
-            seller=_zipf(chance, range(100, PUBLISHERS // 10)),
+            slice=zipf(chance, SLICES),
+            buyer=zipf(chance, range(1, ADVERTISERS + 1)),
+            seller=zipf(chance, range(100, PUBLISHERS // 10)),
             ms=chance.randrange(130, 200),
             cpm=chance.randrange(800, 2500, 10),
         )
 
 
-def _zipf(chance: random.Random, options: Sequence[T]) -> T:
+def zipf(chance: random.Random, options: Sequence[T]) -> T:
     return chance.choices(options, [1 / rank for rank in range(1, len(options) + 1)])[0]
 
 
 def _days(chance: random.Random) -> str:
     draw = chance.random()
     if draw < RECENT_SHARE:
-        return f"ts >= '{FIRST_DAY + DAYS - _zipf(chance, (7, 1, 3, 14, 2, 5, 10, 4))}'"
+        return f"ts >= '{FIRST_DAY + DAYS - zipf(chance, (7, 1, 3, 14, 2, 5, 10, 4))}'"
     if draw < RECENT_SHARE + SPAN_SHARE:
         start, end = sorted(chance.sample(range(DAYS + 1), 2))
         return f"ts >= '{FIRST_DAY + start}' AND ts < '{FIRST_DAY + end}'"

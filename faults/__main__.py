@@ -21,7 +21,7 @@ from faults.raw import Access
 from faults.record import Record
 from faults.schedule import KINDS, play, possible_kinds
 
-PLANTS = ["double_count", "stale_read", "early_ack"]
+PLANTS = ["double_count", "stale_read", "early_ack", "late_write"]
 FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 data_option = click.option(
     "--data", type=FOLDER, required=True, help="Chunks from `foresum generate`, for the oracle."
@@ -115,7 +115,7 @@ def run(
     record.begin()
     with cluster.running():
         cluster.add_tables(data)
-        load = Load(cluster.access, record, TABLES, seed)
+        load = Load(cluster.access, record, TABLES, seed, out / "written")
         with load.running(jobs):
             wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
             play(Scene(cluster, load), record, kinds, seed, faults)

@@ -11,7 +11,8 @@ from dataclasses import dataclass, field
 
 from faults.oracle import Oracle
 from faults.queries import QUERIES
-from faults.record import EXCUSED, Call, Fault, Mishap, Record, digest, table_bytes
+from faults.record import EXCUSED, Call, Fault, Mishap, Record, TableCall, digest, table_bytes
+from faults.writers import undone
 
 BUSY = 20
 """Faults are also counted apart if at least this many jobs were running when they began."""
@@ -43,6 +44,10 @@ def check(record: Record, oracle: Oracle) -> Verdict:
     findings += [("recovers", f"{m.node} stayed unfit") for m in mishaps if m.kind == "unfit"]
     odd = (call for call in calls if call.error and call.error not in EXCUSED)
     findings += [("recovers", f"{c.op} {c.job} via {c.via}: {c.error}: {c.message}") for c in odd]
+    table_calls = [event for event in events if isinstance(event, TableCall)]
+    findings += [("tables", text) for text in undone(table_calls)]
+    failed = (call for call in table_calls if call.error and call.error not in EXCUSED)
+    findings += [("tables", f"{c.op} {c.table}: {c.error}: {c.message}") for c in failed]
     for job in jobs:
         of_job = [*_order(job), *_durability(job), *contents.audit(job)]
         findings += [(promise, f"job {job.id} ({job.query}): {text}") for promise, text in of_job]
@@ -63,6 +68,8 @@ def check(record: Record, oracle: Oracle) -> Verdict:
         "snapshots": sum(len(job.versions) for job in jobs),
         "calls": len(calls),
         "calls unanswered": sum(call.error in EXCUSED for call in calls),
+        "table writes": sum(call.op != "read" and not call.error for call in table_calls),
+        "table reads": sum(call.op == "read" and not call.error for call in table_calls),
         "nodes that exited unasked": sum(m.kind == "exited" for m in mishaps),
     }
     return verdict

@@ -5,6 +5,8 @@ Every fourth uses raw HTTP, hangs up on its first tries at a submit, and repeats
 *prober* keeps asking one coordinator about the snapshots that others have just received, and about
 old ones. When the faults are over, every version of every job is read back from every coordinator.
 
+Meanwhile tables are written: see `faults.writers`.
+
 Each submit has a seed of its own, by which a job that was made twice is recognised.
 """
 
@@ -16,25 +18,36 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import foresum
 from faults.queries import QUERIES
 from faults.raw import Access, Coordinator, Failure
 from faults.record import EXCUSED, GLANCE_ROWS, Call, Record
+from faults.writers import WRITERS, Writer
 
 PATIENCE = 180
 """Seconds that jobs have to finish once the faults are over. Past that they count as hung."""
 
 
 class Load:
-    def __init__(self, access: Access, record: Record, tables: list[str], seed: int) -> None:
+    def __init__(
+        self,
+        access: Access,
+        record: Record,
+        tables: list[str],
+        seed: int,
+        files: Path | None = None,
+    ) -> None:
+        """`files` is where writers may put files for the workers to read."""
         self.published = threading.Event()
         """Set whenever a client receives a version that none had seen."""
         self.open_jobs: dict[str, str] = {}
         """The query of each job that an analyst is following."""
         self._access, self._record, self._tables, self._seed = access, record, tables, seed
         self._coordinators = access.coordinators()
+        self._writers = [Writer(access, record, n, seed, files) for n in range(WRITERS)]
         self._seeds = itertools.count(secrets.randbits(30) << 20)
         self._submitted: set[int] = set()
         self._newest: dict[str, int] = {}
@@ -45,9 +58,11 @@ class Load:
     @contextmanager
     def running(self, jobs: int) -> Iterator[None]:
         """The faults belong inside the block. Leaving it finishes the jobs and reads them back."""
-        with ThreadPoolExecutor(jobs + 2 * len(self._coordinators)) as pool:
+        with ThreadPoolExecutor(jobs + 2 * len(self._coordinators) + 2 * WRITERS) as pool:
             analysts = [pool.submit(self._analyse, number) for number in range(jobs)]
             probers = [pool.submit(self._probe, *p) for p in enumerate(2 * self._coordinators)]
+            analysts += [pool.submit(writer.write, self._ending) for writer in self._writers]
+            probers += [pool.submit(writer.watch, self._over) for writer in self._writers]
             try:
                 yield
                 self._ending.set()
@@ -63,15 +78,9 @@ class Load:
 
     @contextmanager
     def _call(self, op: Any, client: str, via: str, **fields: Any) -> Iterator[Call]:
-        """Records the exchange that the block makes. An error is recorded, and not raised."""
         call = Call(op, client, via, time.monotonic(), **fields)
-        try:
+        with self._record.timing(call):
             yield call
-        except Exception as error:
-            call.error = error.error if isinstance(error, Failure) else type(error).__name__
-            call.message = str(error)[:500]
-        call.received = call.received or time.monotonic()
-        self._record.add(call)
 
     def _saw(self, call: Call, snapshot: foresum.Snapshot | dict[str, Any]) -> None:
         call.received = time.monotonic()
@@ -201,6 +210,8 @@ class Load:
         nodes = self._coordinators
         while time.monotonic() < deadline and not all(node.is_fit() for node in nodes):
             time.sleep(0.5)
+        for writer in self._writers:
+            writer.read_back()
         jobs = set(self._newest)
         for node in nodes:
             with self._call("list", "reader", node.url, last=True) as call:

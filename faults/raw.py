@@ -1,7 +1,7 @@
 """The HTTP API of one coordinator, with no retries and no memory, so that it masks nothing."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
@@ -44,9 +44,12 @@ class Coordinator:
         self._headers = {"Authorization": f"Bearer {access.token}"} if access.token else {}
         self._pool = urllib3.PoolManager(maxsize=32, retries=False, ca_certs=access.ca)
 
-    def call(self, method: str, path: str, body: Any = None, timeout: float = 3) -> Any:
-        with self._open(method, path, body, timeout) as response:
-            return json.loads(response.read())
+    def call(
+        self, method: str, path: str, body: Any = None, timeout: float = 3, headers: Mapping[str, str] = {}
+    ) -> Any:
+        """`body` goes as JSON unless it is bytes."""
+        with self._open(method, path, body, timeout, headers) as response:
+            return json.loads(response.read() or "null")
 
     def events(self, path: str) -> Iterator[tuple[str, Any]]:
         """The name and data of each server-sent event."""
@@ -67,18 +70,18 @@ class Coordinator:
 
     @contextmanager
     def _open(
-        self, method: str, path: str, body: Any, timeout: float
+        self, method: str, path: str, body: Any, timeout: float, headers: Mapping[str, str] = {}
     ) -> Iterator[urllib3.BaseHTTPResponse]:
         try:
             with self._pool.request(
                 method,
                 self.url + path,
-                json=body,
-                headers=self._headers,
+                body=body if body is None or isinstance(body, bytes) else json.dumps(body),
+                headers={**self._headers, **headers},
                 timeout=timeout,
                 preload_content=False,
             ) as response:
-                if response.status != 200:
+                if response.status not in (200, 204):
                     raise _failure(response.status, response.read().decode())
                 yield response
         except urllib3.exceptions.HTTPError as error:

@@ -9,7 +9,8 @@ compared. The *whole* is every row, bound, subtotal and chunk list.
 import hashlib
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Literal
 
@@ -19,6 +20,7 @@ import pyarrow.csv
 import pyarrow.parquet
 
 import foresum
+from faults.raw import Failure
 
 EXCUSED = {"Silence", "Unavailable", "Refused"}
 """The errors that a client must expect while faults are on."""
@@ -59,6 +61,21 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     """The seed of each job that a `list` gave."""
 
 
+class TableCall(msgspec.Struct, tag=True, omit_defaults=True):
+    """A write to a table, over all its attempts, or a read of it."""
+
+    op: str
+    """`add`, `refresh`, `upload`, `drop` or `read`."""
+    table: str
+    sent: float
+    received: float = 0.0
+    rows: int = 0
+    """What the write leaves in the table, or the read found. With none, there is no table."""
+    last: bool = False
+    error: str = ""
+    message: str = ""
+
+
 class Fault(msgspec.Struct, tag=True):
     kind: str
     nodes: list[str]
@@ -75,7 +92,7 @@ class Mishap(msgspec.Struct, tag=True):
     at: float
 
 
-Event = Start | Call | Fault | Mishap
+Event = Start | Call | TableCall | Fault | Mishap
 
 
 def digest(*parts: bytes) -> str:
@@ -109,6 +126,17 @@ class Record:
     def add(self, event: Event) -> None:
         with self._lock, self.path.open("ab") as file:
             file.write(msgspec.json.encode(event) + b"\n")
+
+    @contextmanager
+    def timing(self, call: Call | TableCall) -> Iterator[None]:
+        """Records the exchange that the block makes. An error is recorded, and not raised."""
+        try:
+            yield
+        except Exception as error:
+            call.error = error.error if isinstance(error, Failure) else type(error).__name__
+            call.message = str(error)[:500]
+        call.received = call.received or time.monotonic()
+        self.add(call)
 
     def events(self) -> list[Event]:
         return msgspec.json.Decoder(Event).decode_lines(self.path.read_bytes())

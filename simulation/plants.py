@@ -9,6 +9,7 @@ import textwrap
 from contextlib import AbstractContextManager
 from typing import NamedTuple
 
+from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.dispatch import Dispatcher
@@ -68,5 +69,20 @@ PLANTS = {
     "held runs outlive their job": Plant(Core, "_forget", "self._out.append(Discard(job))", "pass"),
     "a commit does not compare": Plant(rules, "_swap", "{key: view[key].revision}", "{}"),
     "a cancelled job goes on": Plant(rules, "_held", 'progress.state != "running"', "False"),
+    "every attempt at a table write is carried out": Plant(
+        receipts, "settle", "    if key in view:", "    return Change({}, {})\n    if key in view:"
+    ),
+    "a receipt is not looked for": Plant(
+        receipts, "settle", "RECEIPTS + call.id", "RECEIPTS + str(len(view))"
+    ),
+    "a write that was given up lands on a later one": Plant(
+        receipts, "settle", "call.since < revision_of(view, mark)", "False"
+    ),
+    "a held-up commit does not compare the mark": Plant(
+        receipts, "settle", "mark: revision_of(view, mark), ", ""
+    ),
+    "an attempt outlives its receipt": Plant(
+        receipts, "settle", "call.since < _floor(view)", "False"
+    ),
     "an old owner is not fenced": Plant(rules, "_held", "progress.epoch != epoch", "False"),
 }

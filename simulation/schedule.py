@@ -19,6 +19,7 @@ from simulation.counting import Counting, Query
 from simulation.faults import FAULTS
 from simulation.patching import patched
 from simulation.real import QUERIES, Real
+from simulation.tables import Tables
 from simulation.workers import Machine
 from simulation.workload import Workload
 from simulation.world import World
@@ -53,6 +54,7 @@ def play(seed: int, *, traced: bool = False) -> Outcome:
     machines = [Machine(f"w{n}", kind) for n, kind in enumerate(kinds)]
     load, queries = _workload(seed, chance, [machine.name for machine in machines])
     lap, turn = divmod(seed, len(FEW_HOLDERS))
+    tables = Tables(seed, world.trace)
     try:
         with (
             load.installed(),
@@ -68,9 +70,11 @@ def play(seed: int, *, traced: bool = False) -> Outcome:
                 cluster.submit(_request(chance, sql), chance.choice("ab"), chance.uniform(0, 0.3))
             _disturb(cluster)
             cluster.settle(SETTLE_SECONDS)
+        tables.play()
     except Exception as error:
         problem = f"{type(error).__name__}: {error}"
-    return Outcome(seed, problem, world.steps, world.seen, world.trace or [])
+    steps, seen = world.steps + tables.world.steps, world.seen + tables.world.seen
+    return Outcome(seed, problem, steps, seen, world.trace or [])
 
 
 def _workload(seed: int, chance: random.Random, names: list[str]) -> tuple[Workload, list[str]]:

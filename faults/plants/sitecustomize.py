@@ -63,5 +63,16 @@ def early_ack():
     LocalBlobStore.lacks = lambda self, ids: [id for id in lacks(self, ids) if id not in unwritten]
 
 
+def late_write():
+    """Every attempt at a table write is carried out, whenever it arrives."""
+    from foresum.coordinator.catalog.attempts import Attempt
+    from foresum.ledger import Change
+
+    async def admit_any(self, receipt):
+        return Change({}, {})
+
+    Attempt._admit = admit_any
+
+
 if name := os.environ.get("FORESUM_PLANT"):
-    {plant.__name__: plant for plant in (double_count, stale_read, early_ack)}[name]()
+    {plant.__name__: plant for plant in (double_count, stale_read, early_ack, late_write)}[name]()

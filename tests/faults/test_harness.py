@@ -22,6 +22,7 @@ def test_no_promise_breaks_under_seeded_faults(chunks: Path, tmp_path: Path) -> 
     assert verdict["broken"] == {}
     assert verdict["counts"]["faults"] >= 16
     assert verdict["counts"]["snapshots"] > verdict["counts"]["jobs"] >= 22
+    assert verdict["counts"]["table reads"] > verdict["counts"]["table writes"] > 0
 
 
 def test_a_planted_double_count_is_caught(chunks: Path, tmp_path: Path) -> None:
@@ -35,6 +36,12 @@ def test_a_planted_stale_read_is_caught(chunks: Path, tmp_path: Path) -> None:
     options = ["--only", "short pause", "--faults", "4"]
     broken = run(chunks, tmp_path, "--plant", "stale_read", "--jobs", "8", *options)["broken"]
     assert any("after a client had received" in finding for finding in broken["versions_rise"])
+
+
+def test_a_planted_late_table_write_is_caught(chunks: Path, tmp_path: Path) -> None:
+    options = ["--only", "long pause", "--faults", "10"]
+    broken = run(chunks, tmp_path, "--plant", "late_write", "--jobs", "2", *options)["broken"]
+    assert any("was acknowledged" in finding for finding in broken["tables"])
 
 
 def test_a_planted_early_acknowledgement_is_caught(chunks: Path, tmp_path: Path) -> None:

@@ -23,6 +23,9 @@ RARE = [
     "a job ended stopped",
     "a pack was lacking",
     "a reduce lacked a run",
+    "a write was fenced",
+    "a write was refused",
+    "an attempt outlived its call",
     "an owner was fenced",
 ]
 

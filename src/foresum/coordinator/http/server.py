@@ -27,6 +27,7 @@ from foresum.coordinator.http.calls import (
     reply,
 )
 from foresum.coordinator.http.metrics import Metrics
+from foresum.coordinator.http.uploads import InFlight
 from foresum.model.errors import Error, NotFound, Refused, Unavailable
 from foresum.web import routes as page
 from foresum.wire import accept, tls
@@ -74,6 +75,8 @@ def application(node: "Coordinator") -> web.Application:
                 raise Unavailable(f"{node.member.name} is starting")
             if request.match_info.route.name in snapshots.STREAMS:
                 return await handler(request)
+            if request.match_info.route.name == tables.UPLOAD:
+                await tables.receive_upload(request)
             return await slow_calls.answer(request, handler)
         except web.HTTPRequestEntityTooLarge:
             return reply(failure(Refused(f"a request may hold {most_mb} MB at most")), 413)
@@ -93,6 +96,7 @@ def application(node: "Coordinator") -> web.Application:
 
     app = web.Application(middlewares=[guard], client_max_size=most_mb << 20)
     app[NODE], app[QUORUM] = node, Quorum(node)
+    app[tables.IN_FLIGHT] = InFlight()
     app.on_response_prepare.append(finish)
     app.router.add_get("/metrics", metrics.serve)
     for module in (jobs, snapshots, tables, pool, recount):

@@ -24,14 +24,16 @@ from foresum.coordinator.http.calls import (
     reply,
     require_caller,
 )
-from foresum.coordinator.http.uploads import read_upload
+from foresum.coordinator.http.uploads import RECEIVING_SECONDS, InFlight, read_upload
 from foresum.model.api import KEY_HEADER, SINCE_HEADER, NewTable, TableInfo
 from foresum.model.codec import decode, table_from_bytes
 from foresum.model.entry import Entry
-from foresum.model.errors import QueryError
+from foresum.model.errors import QueryError, Unavailable
 from foresum.model.table import Layout
 
 TABLE = "/v1/tables/{name:[^/]+}"
+UPLOAD = "upload"
+IN_FLIGHT = web.AppKey("uploads", InFlight)
 routes = web.RouteTableDef()
 
 
@@ -113,13 +115,25 @@ async def refresh(request: web.Request) -> web.Response:
     return _written(await catalog.refresh(attempt, name, asked.forget_absent))
 
 
-@routes.put(TABLE + "/rows", name="upload")
+async def receive_upload(request: web.Request) -> None:
+    """Comes before anything else reads an upload's body, so that no user can fill the memory."""
+    in_flight, user = request.app[IN_FLIGHT], request[CALLER].user
+    in_flight.admit(user)
+    try:
+        with in_flight.holding(user):
+            await asyncio.wait_for(request.read(), RECEIVING_SECONDS)
+    except TimeoutError as error:
+        raise Unavailable(f"the upload took over {RECEIVING_SECONDS:.0f} s to arrive") from error
+
+
+@routes.put(TABLE + "/rows", name=UPLOAD)
 async def upload(request: web.Request) -> web.Response:
-    node, name = request.app[NODE], request.match_info["name"]
+    node, name, caller = request.app[NODE], request.match_info["name"], request[CALLER]
     stream, replace = await request.read(), options_of(request, Upload).replace
-    rows = await asyncio.to_thread(read_upload, name, stream, node.config.limits.lookup_mb)
-    attempt = await _attempt(request)
-    return _written(await node.catalog.put_lookup(attempt, name, rows, replace, request[CALLER]))
+    with request.app[IN_FLIGHT].holding(caller.user):
+        rows = await asyncio.to_thread(read_upload, name, stream, node.config.limits.lookup_mb)
+        attempt = await _attempt(request)
+        return _written(await node.catalog.put_lookup(attempt, name, rows, replace, caller))
 
 
 @routes.delete(TABLE)

@@ -7,15 +7,40 @@ buffers are read here, by their numbers in Arrow's `Message.fbs`.
 """
 
 import struct
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import pyarrow as pa
 
 from foresum.model.codec import table_from_bytes
-from foresum.model.errors import Refused, TableError
+from foresum.model.errors import Refused, TableError, Unavailable
 
 MESSAGE_HEADER, DICTIONARY_BATCH, BATCH_BUFFERS, BATCH_COMPRESSION = 2, 1, 2, 3
 OLD_COMPRESSION = b"ARROW:experimental_compression"
 """Streams from before Arrow 1.0 say it with this key, and Arrow still obeys."""
+MOST_IN_FLIGHT = 8
+RECEIVING_SECONDS = 120.0
+
+
+class InFlight:
+    """Counts each user's uploads that this coordinator holds in memory."""
+
+    def __init__(self) -> None:
+        self._counts = Counter[str]()
+
+    def admit(self, user: str) -> None:
+        """The Python client takes the error as a sign to try again."""
+        if self._counts[user] >= MOST_IN_FLIGHT:
+            raise Unavailable(f"{user} has {MOST_IN_FLIGHT} uploads under way here already")
+
+    @contextmanager
+    def holding(self, user: str) -> Iterator[None]:
+        self._counts[user] += 1
+        try:
+            yield
+        finally:
+            self._counts -= Counter([user])
 
 
 def read_upload(name: str, stream: bytes, most_mb: int) -> pa.Table:

@@ -45,7 +45,12 @@ class Coordinator:
         self._pool = urllib3.PoolManager(maxsize=32, retries=False, ca_certs=access.ca)
 
     def call(
-        self, method: str, path: str, body: Any = None, timeout: float = 3, headers: Mapping[str, str] = {}
+        self,
+        method: str,
+        path: str,
+        body: Any = None,
+        timeout: float = 3,
+        headers: Mapping[str, str] = {},
     ) -> Any:
         """`body` goes as JSON unless it is bytes."""
         with self._open(method, path, body, timeout, headers) as response:

@@ -1,6 +1,8 @@
 """The limits on uploaded lookup tables."""
 
 import gzip
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pyarrow as pa
 import pytest
@@ -8,7 +10,7 @@ import pytest
 import foresum
 from foresum.coordinator.http import uploads
 from foresum.model.config import Limits
-from foresum.model.errors import Refused, TableError
+from foresum.model.errors import Refused, TableError, Unavailable
 
 SMALL = pa.table(
     {"n": [1, None], "kind": pa.array(["a", "b"]).dictionary_encode(), "tags": [["x"], []]}
@@ -73,3 +75,28 @@ def test_past_the_count_a_table_can_be_replaced_but_not_added():
         assert db.upload("B", SMALL[:1], replace=True).info.rows == 1
         first.drop()
         assert db.upload("c", SMALL).info.rows == 2
+
+
+def test_one_user_cannot_take_every_place_even_by_racing():
+    limits = Limits(uploaded_tables_per_user=2)
+    with (
+        foresum.LocalCluster(workers=0, planners=1, limits=limits) as cluster,
+        foresum.connect(cluster.url, "ann") as ann,
+        foresum.connect(cluster.url, "bob") as bob,
+        ThreadPoolExecutor(20) as threads,
+    ):
+        tries = [threads.submit(ann.upload, f"t{number}", SMALL) for number in range(20)]
+        refusals = [str(error) for one in tries if (error := one.exception())]
+        assert len(refusals) == 18 and all("ann has 2 uploaded" in text for text in refusals)
+        assert bob.upload("his", SMALL).info.rows == 2
+
+
+def test_a_users_uploads_in_flight_hold_up_only_their_own():
+    in_flight = uploads.InFlight()
+    with ExitStack() as held:
+        for _ in range(uploads.MOST_IN_FLIGHT):
+            held.enter_context(in_flight.holding("ann"))
+        in_flight.admit("bob")
+        with pytest.raises(Unavailable, match="ann has 8 uploads under way"):
+            in_flight.admit("ann")
+    in_flight.admit("ann")

@@ -133,3 +133,24 @@ def test_a_large_copy_rewritten_in_its_middle_does_not_rejoin(engine, disks, mon
         assert holders(table)["a"] == (0, "y")
     shutil.copy(disks / "y/a", disks / "x/a")
     assert holders(survey(engine, disks, "xyz", table)[0])["a"] == (0, "xy")
+
+
+def test_large_copies_that_differ_in_their_middle_make_no_chunk(engine, disks, monkeypatch):
+    monkeypatch.setattr(storage, "HASHED_WHOLE", 200_000)
+    before, _ = survey(engine, disks, "xyz")
+    flip(disks / "x/a", 200_000)
+    with pytest.raises(TableError, match="copies of a on x, y differ"):
+        survey(engine, disks, "xyz")
+    (disks / "y/a").touch()
+    for worker in "xy":
+        shutil.copy(disks / worker / "a", disks / worker / "new")
+    assert survey(engine, disks, "xyz", before)[0].chunks == before.chunks
+
+
+def test_a_file_that_is_half_rewritten_keeps_its_old_chunk(engine, tmp_path):
+    for name in "ab":
+        write(tmp_path / f"{name}.parquet", {"x": [1]})
+    before = add(engine, tmp_path)
+    (tmp_path / "a.parquet").write_bytes(b"PAR1")
+    write(tmp_path / "c.parquet", {"x": [1]})
+    assert ids(add(engine, tmp_path, before)) == {"a": 0, "b": 1, "c": 2}

@@ -41,6 +41,15 @@ are hashed whole, so they may be copied and restored freely.
   Without checksums, when the damage came before the table was added, 253 gave a different answer,
   which no reader could tell.
 
-## Still open
+## Copies that differ in the middle
 
-When a table is first added, two large copies that differ only in the middle pass as one.
+Two large copies with the same ends passed as one chunk, so one version had two exact answers.
+
+| Option | Cost | Why not |
+| --- | --- | --- |
+| Hash each copy whole before the add returns (chosen) | 39 ms for each 63 MB copy in the page cache, or the time to read it; all workers at once | |
+| Use one copy until a background hash has proved the others | None at the add | Until then a lost worker stalls jobs, and placement has no choice. |
+| Hash scattered pieces | Little | It misses one changed value. |
+
+Only the first was built. A file with one copy, or on shared storage, is not read. On the slowest class
+at full scale, 40 GB at 25 MB/s, the add would take about 27 minutes, and building samples reads as much.

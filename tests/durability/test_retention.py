@@ -3,9 +3,12 @@
 import pytest
 
 from foresum.coordinator import retention
+from foresum.coordinator.backup import Backups
+from foresum.model.backup import LoadRecords
+from foresum.model.codec import encode
 from foresum.model.control import PutPage
 from foresum.model.entry import Entry
-from foresum.model.errors import Fenced, NotFound
+from foresum.model.errors import Fenced, NotFound, Refused
 from foresum.model.job import Request
 from tests.durability.rig import COUNT, until
 
@@ -35,6 +38,24 @@ async def test_deleting_a_job_removes_all_it_stored_and_frees_its_table_version(
     assert not [key for key in ledger.records if key.startswith(("job", "progress", "snapshot"))]
     with pytest.raises(NotFound, match="deleted"):
         await node.jobs.submit("a", "ann", COUNT)
+
+
+async def test_a_slow_submit_cannot_bring_back_a_job_whose_deletion_is_forgotten(start, ledger):
+    slow, other = await start(), await start(kept_seconds=0)
+    slow.wire.is_holding = True
+    slow.spawn(slow.jobs.submit("a", "ann", COUNT))
+    await until(lambda: slow.wire.held)
+    await other.jobs.submit("a", "ann", COUNT)
+    await other.jobs.delete("a")
+    await other.retention.expire()
+    assert "deleted/a" not in ledger.records
+    assert await ledger.commit(*slow.wire.held[0]) is None
+
+
+async def test_a_late_batch_of_a_restore_brings_back_no_table(node):
+    restore = Backups(node.store, node.blobs, node.retention).handlers[LoadRecords]
+    with pytest.raises(Refused, match="no restore"):
+        await restore(None, LoadRecords({"catalog/tables/dropped": encode(Entry(name="dropped"))}))
 
 
 async def test_a_slow_submit_cannot_pin_a_version_that_was_swept(start, ledger):

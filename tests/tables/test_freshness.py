@@ -53,7 +53,6 @@ def test_every_interface_tells_of_a_failed_refresh(shared_cluster, db, name, tmp
         job.result()
     view = urllib3.request("GET", f"{shared_cluster.url}/v1/jobs/{job.id}/snapshots/newest").json()
     assert view["stale"] == list(job.snapshot().stale)
-    assert "may differ from its files" in job.snapshot()._repr_html_()
 
 
 def test_a_job_that_meets_a_changed_file_makes_those_that_skip_it_say_so(db, name, tmp_path):

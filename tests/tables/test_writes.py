@@ -101,7 +101,7 @@ def test_a_paused_coordinator_does_nothing_for_callers_who_hung_up(tmp_path):
     with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
         db.add_table("t", tmp_path, samples=False)
         job = db.submit("SELECT count(*) FROM t")
-        url, front = urlsplit(cluster.url), psutil.Process(cluster.nodes[0].pid)
+        url, front = urlsplit(cluster.url), psutil.Process(cluster.nodes[0].pids[0])
         front.send_signal(signal.SIGSTOP)
         for call, body in [
             ("DELETE /v1/tables/t", ""),

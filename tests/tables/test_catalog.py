@@ -72,7 +72,8 @@ def test_a_timer_picks_up_files_and_outlasts_a_bad_one(db, tmp_path):
     table = db.add_table("timed", tmp_path, refresh_every=0.2)
     (tmp_path / "1.parquet").write_bytes(b"half written")
     eventually(lambda: "1.parquet" in db.table("timed").info.problem)
-    assert total(db, "timed") == 1
+    with pytest.warns(UserWarning, match=r"1\.parquet"):
+        assert total(db, "timed") == 1
     write(tmp_path / "1.parquet", {"x": [2]})
     eventually(lambda: db.table("timed").info.chunks == 2)
     assert total(db, "timed") == 3

@@ -154,3 +154,11 @@ def test_a_file_that_is_half_rewritten_keeps_its_old_chunk(engine, tmp_path):
     (tmp_path / "a.parquet").write_bytes(b"PAR1")
     write(tmp_path / "c.parquet", {"x": [1]})
     assert ids(add(engine, tmp_path, before)) == {"a": 0, "b": 1, "c": 2}
+
+
+def test_a_new_file_whose_columns_conflict_holds_up_no_other(engine, tmp_path):
+    write(tmp_path / "a.parquet", {"x": [1]})
+    before = add(engine, tmp_path)
+    write(tmp_path / "b.parquet", {"x": ["text"]})
+    write(tmp_path / "c.parquet", {"x": [2], "y": [3]})
+    assert contents(engine, add(engine, tmp_path, before)) == [(1, None), (2, 3)]

@@ -143,6 +143,24 @@ class Survey:
         self._digests[holder, hashed.file.path, hashed.file.stamp] = hashed.digest
 
     def table(self, engine: Engine) -> Table:
+        try:
+            return self._assemble(engine, {})
+        except TableError:
+            if self._previous is None:
+                raise
+        copies = (copy for copies in self._copies.values() for copy in copies.values())
+        refused = dict.fromkeys(sorted({copy.shape for copy in copies if copy.row is not None}), "")
+        for shape in list(refused):  # find the shapes whose columns do not fit with the others'
+            del refused[shape]
+            try:
+                self._assemble(engine, refused)
+            except TableError as error:
+                refused[shape] = str(error)
+        return self._assemble(engine, refused)
+
+    def _assemble(self, engine: Engine, refused: Mapping[int, str]) -> Table:
+        """`refused` says why new files of some shapes are to be left out."""
+        self.left_out, self.unsure = [], []
         next_id = self._previous.next_id if self._previous else 0
         kept: list[Chunk] = []
         fresh: list[Chunk] = []
@@ -150,6 +168,8 @@ class Survey:
         for path in sorted(self._copies.keys() | self._problems.keys()):
             try:
                 chunk, row = self._reconcile(path, next_id)
+                if row is not None and chunk.shape in refused:
+                    raise TableError(f"cannot take {path}: {refused[chunk.shape]}")
             except TableError as error:
                 if self._previous is None:
                     raise

@@ -1,5 +1,7 @@
 """Samples are what their recipe says, fit the budget, and follow the table as it changes."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -185,6 +187,36 @@ def test_new_chunks_that_would_break_the_budget_bring_a_new_recipe(lab):
     after = lab.build(previous=before)
     assert after.recipe.scales["price"] > 1000 * before.recipe.scales["price"]
     assert sum(p.size for p in after.packs) <= SMALL.budget * sum(c.size for c in lab.table.chunks)
+
+
+@pytest.mark.parametrize(
+    ("then", "now"),
+    [
+        (SALES.replace("1e4", "0"), SALES),
+        (SALES.replace("1e4", "1e6"), SALES),
+        (SALES, SALES.replace("'rare'", "'new'")),
+    ],
+    ids=["a new measure", "a smaller measure", "a new rare value"],
+)
+def test_weights_follow_a_sliding_window_and_seldom_read_it_all(lab, then, now):
+    lab.fill(10, then)
+    recipes = [(synopsis := lab.build()).recipe]
+    for number in range(10):
+        (lab.data / f"{number:03}.parquet").unlink()
+        lab.write(10 + number, now)
+        synopsis = lab.build(previous=synopsis)
+        recipes.append(synopsis.recipe)
+    slid, fresh = recipes[-1], lab.build().recipe
+    assert slid.scales["price"] <= 2 * fresh.scales["price"]
+    assert all(2 * slid.boosts["kind"][kind] >= w for kind, w in fresh.boosts["kind"].items())
+    assert sum(a != b for a, b in pairwise(recipes)) <= 5
+
+
+def test_one_stray_value_does_not_bring_a_new_recipe(lab):
+    lab.fill(10)
+    before = lab.build()
+    lab.write(10, SALES.replace("'usual'", "if(n = 50000, 'typo', 'usual')"))
+    assert lab.build(previous=before).recipe == before.recipe
 
 
 def test_the_rate_is_capped_so_that_the_heaviest_chunks_draw_fits_in_memory(lab):

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 import pyarrow as pa
-from msgspec import Struct, json
+from msgspec import Struct, field, json
 
 from foresum.model.codec import ChunkSet
 
@@ -26,6 +26,8 @@ class Recipe(Struct, frozen=True):
     """By depth, rising. Both samples have the same number of depths."""
     boosts: dict[str, dict[str, float]] = {}
     """For a text column, the weight of each rare value."""
+    chosen_for: ChunkSet = field(default_factory=ChunkSet)
+    """The chunks whose summaries the weights were chosen from."""
 
 
 class Pack(Struct, frozen=True, array_like=True):

@@ -25,7 +25,7 @@ from foresum.samples import layers
 from foresum.samples.executor import BuildExecutor, Sizes
 from foresum.samples.summary import complete
 from foresum.samples.update import update
-from foresum.samples.weights import Floats, choose_weights, loads
+from foresum.samples.weights import Floats, choose_weights, is_stale, loads
 
 RANK_SHARE = 0.25
 FILL = 0.95
@@ -52,6 +52,7 @@ def build(
         and (recipe := previous.recipe)
         and recipe.seed == seed
         and _can_draw(table, known, recipe, sizes)
+        and not is_stale(recipe, table.layout, known)
     ):
         packs = update(
             executor, table, ChunkSet(known["id"].to_pylist()), recipe, previous.packs, sizes

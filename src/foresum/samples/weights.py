@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import literal, quote
+from foresum.model.codec import ChunkSet
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Layout
 
@@ -28,6 +29,10 @@ MOST_BOOSTED_VALUES = 64
 BOOST = 0.5
 """A text value is boosted until it has this part of an even share."""
 LEAST_BOOST = 1.5
+MOST_DRIFT = 2.0
+"""Weights are stale once fresh ones would give some rows over this many times their chance."""
+LEAST_TURNOVER = 0.2
+"""The share of the chunks that must have come or gone before weights are chosen again."""
 HEAVIEST = 2.0**100
 STEP = 1.125
 """The most by which `round_up` multiplies."""
@@ -49,7 +54,27 @@ def choose_weights(layout: Layout, summaries: pa.Table, seed: int) -> Recipe:
             boosts[column.name] = rare
     crowding = max(1.0, len(scales) / MOST_COLUMNS)
     scales = {name: scale * crowding for name, scale in scales.items()}
-    return Recipe(seed, scales, {}, dict(list(boosts.items())[:MOST_COLUMNS]))
+    boosts = dict(list(boosts.items())[:MOST_COLUMNS])
+    return Recipe(seed, scales, {}, boosts, ChunkSet(summaries["id"].to_pylist()))
+
+
+def is_stale(recipe: Recipe, layout: Layout, summaries: pa.Table) -> bool:
+    """Whether the table has drifted so far from its weights that it is to be sampled afresh.
+
+    That reads every chunk, so it waits until enough of them have changed to share the cost.
+    """
+    now, then = ChunkSet(summaries["id"].to_pylist()), recipe.chosen_for
+    if len(now & then) > (1 - LEAST_TURNOVER) * max(len(now), len(then)):
+        return False
+    fresh, rows = choose_weights(layout, summaries, recipe.seed), _floats(summaries, "rows").sum()
+    gains = [recipe.scales.get(name, np.inf) / scale for name, scale in fresh.scales.items()]
+    for name, rare in fresh.boosts.items():
+        old = recipe.boosts.get(name, {})
+        gains += [weight / old.get(value, 1.0) for value, weight in rare.items()]
+    # Columns that have fallen silent leave their part of the sample unused.
+    planned = rows * (1 + min(len(recipe.scales), MOST_COLUMNS))
+    gains.append(planned / loads(layout, summaries, recipe).sum())
+    return max(gains) > MOST_DRIFT
 
 
 def _floats(summaries: pa.Table, name: str) -> Floats:

@@ -7,6 +7,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from foresum.client import present
 from foresum.model.export import Exporter, distinct
@@ -49,6 +50,16 @@ def test_markup_in_a_key_or_a_name_is_text_in_a_notebook(manifest):
     assert "&lt;script&gt;" in page
     assert "<script>" not in page
     assert "<i>" not in page
+
+
+def test_a_ready_answer_says_what_it_covers_and_what_it_leaves_out(manifest):
+    answer = replace(manifest().answer, ready=True, omitted=12_000)
+    page = present.as_html(manifest(answer=answer, stale=("t <may> be stale",)), answer.cells)
+    assert "READY covers 1 of 2 rows" in page
+    assert "cut at 2 rows: 12,000 more" in page
+    assert page.count("<tr style=") == 1
+    assert "t &lt;may&gt; be stale" in page
+    assert present.notes(manifest(answer=replace(answer, headline=[0, 1], omitted=0)), 2) == []
 
 
 ODD = pa.table(

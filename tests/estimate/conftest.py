@@ -23,7 +23,10 @@ CHUNKS, ROWS, BLOCK_ROWS = 24, 8000, 500
 
 
 def chunk(number: int) -> pa.Table:
-    """The campaign runs in three chunks, and one row in all has the visitor "once"."""
+    """The campaign runs in three chunks, and one row in all has the visitor "once".
+
+    A chunk is about an hour of `ts`, and the last one ends with three rows of a second day.
+    """
     chance = np.random.default_rng(number)
     shop = chance.choice(["a", "b", "c", "d"], ROWS, p=[0.5, 0.3, 0.15, 0.05])
     visitor = chance.integers(0, 10**9, ROWS).astype(str)
@@ -33,6 +36,7 @@ def chunk(number: int) -> pa.Table:
         {
             "day": np.full(ROWS, np.datetime64("2026-03-01") + number // 6),
             "shop": shop,
+            "ts": np.datetime64("2026-03-01", "ms") + (number * ROWS + np.arange(ROWS) + 3) * 450,
             "size": chance.choice(["s", "m", "l"], ROWS),
             "item": chance.zipf(1.5, ROWS).astype(str),
             "visitor": visitor,

@@ -118,6 +118,22 @@ def test_extremes_and_distinct_counts_are_bounded_by_what_was_seen(shop):
     assert not answer.ready
 
 
+def test_probes_bound_a_distinct_count_by_values_and_not_by_blocks(shop):
+    sql = "SELECT count(*), count(DISTINCT shop) FILTER (shop LIKE '%z') AS n FROM sales"
+    job = shop.job(sql, targets={"n": Tolerance()})
+    estimate = job.look(job.estimator(None, 1), job.run([]))
+    assert estimate.sampled
+    assert estimate.answer.cells["lo1"].to_pylist() == [0]
+
+
+def test_greatest_pays_for_its_pick_on_the_low_side_only(shop):
+    a, b, c = (f"count(*) FILTER (size = '{size}')" for size in "sml")
+    sql = f"SELECT {a}, {b}, {c}, greatest({a}, greatest({b}, {c})) FROM sales"
+    (row,) = first(shop, sql).cells.to_pylist()
+    assert row["lo3"] < max(row[f"lo{i}"] for i in range(3))
+    assert row["hi3"] == max(row[f"hi{i}"] for i in range(3))
+
+
 def test_an_unknown_function_has_open_bounds(shop):
     job = shop.job("SELECT sin(count(*)) FROM sales")
     estimator = job.estimator(shop.synopsis, 1)

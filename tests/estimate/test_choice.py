@@ -2,6 +2,7 @@
 
 import pytest
 
+from foresum.estimate import choice
 from foresum.model.codec import ChunkSet
 
 BY_SHOP = "SELECT if(visitor = 'once', 'rare', shop), count(*) AS n FROM sales GROUP BY 1"
@@ -72,6 +73,51 @@ def test_the_summaries_can_prove_that_no_group_is_unseen(last):
     sql = "SELECT size, avg(price) AS mean FROM sales GROUP BY size ORDER BY mean LIMIT 2"
     estimate, run = last(sql)
     assert (estimate.answer.ready, estimate.answer.unseen, len(run.chunks)) == (True, 0, 0)
+
+
+def test_the_latest_day_is_found_however_few_its_rows(shop):
+    job = shop.job("SELECT ts::DATE, count(*) FROM sales GROUP BY 1 ORDER BY 1 DESC LIMIT 1")
+    first, *_, (ready, run) = job.looks(job.estimator(shop.synopsis, 1))
+    assert (first.estimate.answer.ready, first.estimate.answer.in_doubt) == (False, [0])
+    assert (ready.answer.ready, ready.answer.in_doubt, list(run.chunks)) == (True, [], [23])
+    assert [ready.answer.cells[name][0].as_py() for name in ("lo1", "v1", "hi1")] == [3, 3, 3]
+
+
+@pytest.mark.parametrize(
+    ("key", "cut", "in_doubt"),
+    [
+        ("ts::DATE", "ORDER BY 1 LIMIT 1", []),
+        ("shop", "ORDER BY 1 DESC LIMIT 2 OFFSET 1", []),
+        ("shop", "ORDER BY 2 DESC OFFSET 1", []),
+        ("size", "ORDER BY 2 DESC OFFSET 1", [0, 1]),
+        ("shop", "HAVING count(*) > 57600 ORDER BY 1 DESC LIMIT 1", [0]),
+        ("if(visitor = 'once', '', shop)", "ORDER BY 1 LIMIT 2", [0, 1]),
+        ("if(visitor = 'once', '', shop)", "LIMIT 2", [0, 1]),
+    ],
+)
+def test_just_the_rows_that_may_leave_are_in_doubt(shop, key, cut, in_doubt):
+    job = shop.job(f"SELECT {key}, count(*) FROM sales GROUP BY 1 {cut}")
+    assert job.look(job.estimator(shop.synopsis, 1), job.run([])).answer.in_doubt == in_doubt
+
+
+@pytest.mark.parametrize(
+    ("sql", "rows"),
+    [
+        ("SELECT date_trunc('hour', ts), count(*) FROM sales GROUP BY 1", 25),
+        ("SELECT shop, count(*) FROM sales WHERE shop IN ('a', 'b', 'd') GROUP BY 1", 3),
+    ],
+)
+def test_every_row_of_a_series_is_ready_before_most_chunks_are_scanned(last, sql, rows):
+    estimate, run = last(sql, 0.15)
+    assert (estimate.answer.ready, estimate.answer.headline) == (True, list(range(rows)))
+    assert len(run.chunks) < 12
+
+
+def test_an_early_answer_says_how_many_rows_it_leaves_out(shop, monkeypatch):
+    monkeypatch.setattr(choice, "MOST_ROWS", 3)
+    job = shop.job(BY_SHOP)
+    answer = job.look(job.estimator(shop.synopsis, 1), job.run([])).answer
+    assert (shown(answer), answer.omitted) == (["a", "b", "c"], 1)
 
 
 def test_a_list_of_distinct_values_is_not_ready_early(last):

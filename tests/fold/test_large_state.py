@@ -6,6 +6,7 @@ import pytest
 
 from foresum import fold
 from foresum.model.job import Request
+from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from tests.fold.rig import Rig
 
@@ -71,4 +72,5 @@ def test_under_a_limit_the_first_hundred_rows_are_the_headline(rig):
     ],
 )
 def test_headline_rows_hold_nine_tenths_of_every_size(sizes, asked, rows):
-    assert fold.headline(np.array(sizes, float), Request("", headline=asked)).tolist() == rows
+    plan, request = Plan("t", (), None, (), (), ()), Request("", headline=asked)
+    assert fold.headline(np.array(sizes, float), plan, request).tolist() == rows

@@ -102,12 +102,15 @@ def reach(page):
 def test_error_bars_tighten_from_estimate_to_ready(page, coordinator):
     page.get(coordinator.url)
     page.expect("#grade", "Starting")
-    coordinator.events.put(snapshot(1, 0.125, in_doubt=[1], unseen=None))
+    coordinator.events.put(snapshot(1, 0.125, in_doubt=[1], unseen=None, omitted=7))
     page.expect("#grade", "Estimate")
     assert page.texts("#waiting") == ["Waiting on: the bounds of spend are too wide"]
     assert page.texts(".margin") == ["± 12.5%", "≥ 20"]
     assert page.texts("tbody .place") == ["1", "? 2"]
     assert "A group not yet seen may be of any size." in page.texts("#notes li")
+    notes = " ".join(page.texts("#notes li"))
+    assert "Ready will cover 1 of 2 rows." in notes
+    assert "cut at 2 rows. It leaves out 7 more rows" in notes
     page.until(lambda: reach(page) > 1 / 3)
 
     coordinator.events.put(snapshot(2, 0.015))

@@ -2,6 +2,7 @@
 
 Each seed draws new samples and new probes of the same files. A run's coverage is the share of its
 headline cells whose bounds hold DuckDB's answer; its cells share a sample, so it is one trial.
+A row that is not in the exact answer, and is not marked as in doubt, counts as a miss.
 """
 
 import tempfile
@@ -30,7 +31,7 @@ from foresum.samples.summary import complete
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 
-MODES = ("warm", "half warm", "cold")
+MODES = ("warm", "half warm", "cold", "slid")
 ERROR, CONFIDENCE = 0.1, 0.95
 STEP = 0.15
 """The share of the unscanned chunks that finish between two looks."""
@@ -68,13 +69,15 @@ class Bench:
         self.cases = [case for case in self._suite.cases if not names or case.name in names]
         self.jobs = {case.name: self._rehearsal(case) for case in self.cases}
         self._truths = {case.name: self._truth(case) for case in self.cases}
+        self._answers = {case.name: set(self._truth(case, case.cut)) for case in self.cases}
         self._slowness = {case.name: self._times(case) for case in self.cases}
         self._summarised: dict[str, Synopsis] = {}
 
     def trials(self, seed: int, modes: Iterable[str] = MODES) -> Iterator[Trial]:
         for mode in modes:
-            synopsis = self.synopsis(mode, seed)
-            for case in self.cases:
+            cases = [case for case in self.cases if mode in case.modes]
+            synopsis = self.synopsis(mode, seed) if cases else None
+            for case in cases:
                 yield self.trial(case, mode, synopsis, seed)
 
     def trial(self, case: Case, mode: str, synopsis: Synopsis | None, seed: int) -> Trial:
@@ -89,7 +92,10 @@ class Bench:
         return Trial(case.name, mode, first, ready)
 
     def synopsis(self, mode: str, seed: int) -> Synopsis | None:
-        """Half warm, the later half of the files have joined the table since it was sampled."""
+        """Half warm, the later half of the files have joined the table since it was sampled.
+
+        Slid, the samples have then been brought up to date with them.
+        """
         if mode == "cold":
             return None
         for pack in self._store.on_disk():
@@ -104,18 +110,25 @@ class Bench:
         )
         self._summarised[mode] = Synopsis(built.summaries)
         summaries = complete(built.summaries, pa.array(self.table.ids), self.table.summaries)
-        return replace(built, summaries=summaries)
+        built = replace(built, summaries=summaries)
+        if mode == "slid":
+            return build_here(
+                self._engine, self._source, self.table, seed, self._store, self._suite.sizes, built
+            )
+        return built
 
     def score(self, case: Case, answer: Answer, scanned: int) -> Score:
         outputs, cells = self.jobs[case.name].plan.outputs, []
-        for row in answer.cells.take(answer.headline).to_pylist():
+        numbers = list(range(len(answer.cells))) if case.every_row else answer.headline
+        for number, row in zip(numbers, answer.cells.take(numbers).to_pylist(), strict=True):
             key = tuple(row[f"v{i}"] for i, output in enumerate(outputs) if not output.is_measure)
+            belongs = key in self._answers[case.name] or number in answer.in_doubt
             for i, truth in self._truths[case.name][key].items():
                 if truth is not None:
-                    cells.append([truth, row[f"v{i}"], row[f"lo{i}"], row[f"hi{i}"]])
-        truth, value, low, high = np.array(cells or [[1] * 4], np.float64).T
+                    cells.append([truth, row[f"v{i}"], row[f"lo{i}"], row[f"hi{i}"], belongs])
+        truth, value, low, high, is_honest = np.array(cells or [[1] * 5], np.float64).T
         slack = 1e-9 * abs(truth)
-        holds = ~(low - slack > truth) & ~(high + slack < truth)
+        holds = ~(low - slack > truth) & ~(high + slack < truth) & (is_honest > 0)
         width = np.fmin(np.maximum(value - low, high - value) / abs(truth), np.inf).max()
         error = np.fmin(abs(value / truth - 1), np.inf).max()
         covered = holds.all() if case.simultaneous else holds.mean()
@@ -127,10 +140,10 @@ class Bench:
         lookups = {name: rows for name, rows in self._suite.lookups.items() if name in sql}
         return Rehearsal(self._engine, self._source, self._store, self.table, request, lookups)
 
-    def _truth(self, case: Case) -> dict[tuple[Any, ...], dict[int, Any]]:
+    def _truth(self, case: Case, cut: str = "") -> dict[tuple[Any, ...], dict[int, Any]]:
         """By a row's keys, its measures by output number."""
         is_measure = [output.is_measure for output in self.jobs[case.name].plan.outputs]
-        answer = self._engine.query(case.sql, **self._suite.lookups)
+        answer = self._engine.query(f"{case.sql} {cut}", **self._suite.lookups)
         truths = {}
         for row in zip(*(column.to_pylist() for column in answer.columns), strict=True):
             key = tuple(cell for cell, counts in zip(row, is_measure, strict=True) if not counts)

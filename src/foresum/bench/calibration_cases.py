@@ -27,6 +27,9 @@ class Case(NamedTuple):
     simultaneous: bool = False
     slowest_first: str | None = None
     """A column whose largest chunks take longest to scan."""
+    every_row: bool = False
+    """Whether all the rows shown are scored, and not just the headline rows."""
+    modes: tuple[str, ...] = ("warm", "half warm", "cold")
 
 
 class Suite(NamedTuple):
@@ -52,6 +55,7 @@ def _trap_chunk(number: int) -> pa.Table:
         "price": plain,
         "bid": plain * chance.lognormal(0, 0.5, rows),
         "valuable": (30 if number % 6 == 0 else 1) * chance.lognormal(0, 1, rows),
+        "launched": (number >= CHUNKS // 2) * is_refund * chance.lognormal(3, 1, rows),
     }
     table = {name: (100 * values).astype(np.int64) for name, values in columns.items()}
     labels = {
@@ -61,6 +65,8 @@ def _trap_chunk(number: int) -> pa.Table:
         "kind": chance.choice(4, rows, p=[0.55, 0.3, 0.13, 0.02]),
     }
     table |= {name: pa.array(values).cast(pa.string()) for name, values in labels.items()}
+    # Six chunks make an hour. The last hour is the next day's first, and has five rows so far.
+    table["ts"] = np.datetime64("2026-01-01T16", "ms") + (number * rows + place + 5) * 75
     return pa.table(table | {"day": np.full(rows, np.datetime64("2026-01-01") + number // 8)})
 
 
@@ -86,6 +92,8 @@ def _write_flights(folder: Path) -> None:
 
 _RARE = "code LIKE '%777'"
 _BY_TEAM = "SELECT team, count(*) AS n FROM events GROUP BY team"
+_BY_HOUR = "SELECT date_trunc('hour', ts) AS hour, count(*) AS n FROM events GROUP BY hour"
+_TEAMS = [f"count(*) FILTER (team = '{team}')" for team in range(12)]
 _RATES = pa.table({"kind": ["0", "1", "2", "3"], "rate": [1, 2, 5, 40]})
 
 TRAPS = [
@@ -134,6 +142,27 @@ TRAPS = [
         "day over day",
         "SELECT day, sum(price) / lag(sum(price)) OVER (ORDER BY day) FROM events GROUP BY day",
     ),
+    Case(
+        "running totals of small groups",
+        "SELECT visitor, day, sum(count(*)) OVER (PARTITION BY visitor ORDER BY day) FROM events "
+        "GROUP BY visitor, day",
+        every_row=True,
+    ),
+    Case("greatest of like counts", f"SELECT greatest({', '.join(_TEAMS)}) FROM events"),
+    Case("least of like counts", f"SELECT least({', '.join(_TEAMS)}) FROM events"),
+    Case(
+        "counts just under a line",
+        f"SELECT 1 + {' + '.join(f'({count} > 9800)::INT' for count in _TEAMS)} FROM events",
+    ),
+    Case(
+        "near ties at the head of a long LIMIT",
+        "SELECT code::INT % 1000 AS bin, count(*) AS n FROM events GROUP BY bin",
+        "ORDER BY n DESC LIMIT 1000",
+    ),
+    Case("near ties at an OFFSET", _BY_TEAM, "ORDER BY n DESC OFFSET 35"),
+    Case("latest hour, just begun", _BY_HOUR, "ORDER BY hour DESC LIMIT 1"),
+    Case("every hour of a chart", _BY_HOUR),
+    Case("a measure that began later", "SELECT sum(launched) FROM events", modes=("warm", "slid")),
 ]
 
 FLIGHTS = [

@@ -72,8 +72,9 @@ def _table(snapshot: Snapshot, rows: int) -> RenderableType:
     if doubtful := set(manifest.answer.in_doubt):
         table.add_column()
         texts.append(["?" * (row in doubtful) for row in range(len(cells))])
-    for row in zip(*texts, strict=True):
-        table.add_row(*map(Text, row))
+    minor = present.minor_rows(manifest, len(cells))
+    for number, row in enumerate(zip(*texts, strict=True)):
+        table.add_row(*map(Text, row), style="dim" if number in minor else None)
     notes = [Text(note, style="dim") for note in present.notes(manifest, len(cells))]
     return Group(table, Text(), *notes)
 

@@ -90,6 +90,16 @@ def notes(manifest: Manifest, shown: int) -> list[str]:
         return found
     if answer.waiting_on and not answer.ready:
         found.append(f"waiting on: {harmless(answer.waiting_on)}")
+    if answer.omitted:
+        found.append(
+            f"an early answer is cut at {manifest.num_rows:,} rows: "
+            f"{answer.omitted:,} more have been seen, and the exact answer has them all"
+        )
+    if answer.ready and (covered := len(answer.headline)) < manifest.num_rows:
+        found.append(
+            f"READY covers {covered:,} of {manifest.num_rows:,} rows: "
+            "the others, in grey, may miss the target"
+        )
     if answer.in_doubt or answer.contenders:
         entering = len(answer.contenders or ())
         found.append(f"{len(answer.in_doubt)} rows (?) may yet leave, and {entering} others enter")
@@ -100,10 +110,15 @@ def notes(manifest: Manifest, shown: int) -> list[str]:
     return found
 
 
+def minor_rows(manifest: Manifest, shown: int) -> set[int]:
+    """Of the first rows, those that readiness does not speak of."""
+    return set() if manifest.exact else set(range(shown)) - set(manifest.answer.headline)
+
+
 def as_html(manifest: Manifest, cells: pa.Table) -> str:
     shown = columns(manifest, cells)
     head = "".join(f"<th>{html.escape(column.name)}</th>" for column in shown)
-    rows = []
+    rows, minor = [], minor_rows(manifest, len(cells))
     for row in range(len(cells)):
         line = "".join(
             f"<td>{html.escape(c.values[row])}"
@@ -112,11 +127,14 @@ def as_html(manifest: Manifest, cells: pa.Table) -> str:
             for c in shown
         )
         doubt = "<td>?</td>" if row in manifest.answer.in_doubt else ""
-        rows.append(f"<tr>{line}{doubt}</tr>")
+        style = ' style="opacity: 0.6"' if row in minor else ""
+        rows.append(f"<tr{style}>{line}{doubt}</tr>")
     footer = html.escape("; ".join([status(manifest), *notes(manifest, len(cells))]))
+    warnings = "".join(f"<p><b>Warning</b>: {html.escape(line)}</p>" for line in manifest.stale)
     return (
         f'<div class="tex2jax_ignore mathjax_ignore"><table><thead><tr>{head}</tr></thead>'
-        f"<tbody>{''.join(rows)}</tbody></table><p><b>{manifest.grade}</b>: {footer}</p></div>"
+        f"<tbody>{''.join(rows)}</tbody></table><p><b>{manifest.grade}</b>: {footer}</p>"
+        f"{warnings}</div>"
     )
 
 

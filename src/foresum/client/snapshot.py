@@ -99,6 +99,8 @@ class Snapshot:
         """In plain words, what keeps it from being ready."""
         self.unseen = answer.unseen
         """The largest share that a group with no row here could have. None is unlimited."""
+        self.omitted = answer.omitted
+        """How many groups were seen, and left out since an early answer is cut at 10,000 rows."""
         self.num_rows = manifest.num_rows
         self.stale = manifest.stale
         """A sentence for each table of the query that is known to differ from its files."""

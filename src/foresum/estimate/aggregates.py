@@ -21,7 +21,7 @@ class Aggregates:
 
     def range(self, i: int) -> Range:
         if i not in self._known:
-            self._known[i] = self._bound(i)
+            self._known[i] = self._with_closed(i, self._bound(i))
         return self._known[i]
 
     def column(self, i: int) -> pa.Array | pa.ChunkedArray:
@@ -47,6 +47,19 @@ class Aggregates:
             return self._stretched(self._sum(i))
         mean = self._math.divide(self._math.total(terms[SUM]), self._math.total(terms[COUNT]))
         return mean.within(*self._extent(i)) if function == "avg" else self._variance(i, mean)
+
+    def _with_closed(self, i: int, x: Range) -> Range:
+        """A group that no unscanned chunk can hold has its exact value."""
+        is_closed, column = ~self._tally.domain.is_open, self._tally.exact[f"a{i}"]
+        if not is_closed.any():
+            return x
+        if not is_number(column.type):
+            return replace(x, is_settled=x.is_settled | is_closed)
+        is_closed &= np.isfinite(floats(column, 0))
+        exact = floats(column, np.nan)
+        low, high = np.where(is_closed & ~np.isnan(exact), exact, [x.low, x.high])
+        value = np.where(is_closed, exact, x.value)
+        return replace(x, value=value, low=low, high=high, is_settled=x.is_settled | is_closed)
 
     def _stretched(self, total: Range) -> Range:
         """Guess that unread chunks are like the others. No bound rests on the guess."""

@@ -73,6 +73,7 @@ def judge(engine: Engine, request: Request, wide: Evaluator) -> Verdict:
         in_doubt=np.flatnonzero(choice.in_doubt[choice.shown]).tolist(),
         contenders=cells.slice(len(choice.shown)) if len(choice.contenders) else None,
         unseen=_unseen(wide, choice),
+        omitted=choice.omitted,
     )
     penalty = float(z[choice.shown[choice.headline]].max(initial=plain) / plain)
     return Verdict(answer, obstacle.shortfall, penalty, _shortlist(wide, choice))
@@ -122,9 +123,9 @@ def _subtotal(evaluator: Evaluator, i: int) -> pa.ChunkedArray:
 
 
 def _unseen(wide: Evaluator, choice: Choice) -> float | None:
-    """The largest share of a group that has no row, and was not cut by HAVING or LIMIT."""
+    """The largest share of a group that has no row, and was not cut by HAVING, LIMIT or OFFSET."""
     plan = wide.tally.plan
-    is_absent = np.full(wide.tally.size, plan.limit is None and plan.having is None)
+    is_absent = np.full(wide.tally.size, not plan.is_cut and plan.having is None)
     is_absent[choice.shown], is_absent[-1] = False, wide.may_have_unseen
     share = float(choice.shares.high[is_absent].max(initial=0))
     return min(share, 1.0) if np.isfinite(share) else None

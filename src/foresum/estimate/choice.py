@@ -1,9 +1,9 @@
 """Which groups are shown, which are headline rows, and what choosing them costs in confidence.
 
-A row that made a LIMIT, a HAVING or the headline by a narrow margin is more likely to be a lucky
-one. Bounds that hold for all groups at once first tell which rows are in doubt, and which others
-could have taken their places. If k rows in doubt were chosen from G, each may then miss only k / G
-as often as was asked. Rows that would have been chosen whatever the sample pay nothing.
+A row that made a LIMIT, an OFFSET, a HAVING or the headline by a narrow margin is more likely to be
+a lucky one. Bounds that hold for all groups at once first tell which rows are in doubt, and which
+others could have taken their places. If k rows in doubt were chosen from G, each may then miss only
+k / G as often as was asked. Rows that would have been chosen whatever the sample pay nothing.
 """
 
 from dataclasses import dataclass
@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from foresum import fold
 from foresum.engine import Engine
 from foresum.estimate import ranges
+from foresum.estimate.domain import Domain
 from foresum.estimate.formulas import Evaluator
 from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.ranges import Range
 from foresum.estimate.terms import aggregates_in
-from foresum.fold.answer import MOST_HEADLINES
 from foresum.model.job import Request
 
 MOST_ROWS = 10_000
@@ -43,6 +43,8 @@ class Choice:
     """By group, its size."""
     level: Floats
     """By group, the part of the asked miss rate that its bounds may use."""
+    omitted: int
+    """The rows that are left out only for being past `MOST_ROWS`."""
 
 
 def choose(engine: Engine, request: Request, wide: Evaluator) -> Choice:
@@ -54,43 +56,48 @@ def choose(engine: Engine, request: Request, wide: Evaluator) -> Choice:
     if merit is not None and places and is_certain.sum() >= places:
         is_possible &= merit.high >= np.sort(merit.low[is_certain])[-places]
 
-    candidates = np.flatnonzero(is_possible[:-1] | plan.has_windows)
-    rows = _arrange(engine, wide, candidates)
+    rows = _arrange(engine, wide, np.flatnonzero(is_possible[:-1] | plan.has_windows))
     order, passes = rows["_group"].to_numpy(), rows["_passes"].to_numpy()
-    if merit is None and places:
-        is_possible[order[np.cumsum(is_certain[order]) - is_certain[order] >= places]] = False
     shown_at = np.flatnonzero(passes)[plan.offset : places]
-    rivals = is_possible.copy()
-    rivals[order[shown_at]] = False
-    if merit is None:
-        rivals[order[np.flatnonzero(passes)[: plan.offset]]] = False
-    in_doubt = _in_doubt(order[shown_at], rivals, is_certain, merit)
+    is_shown = np.zeros(tally.size, np.bool_)
+    is_shown[order[shown_at]] = True
+    if plan.is_cut:
+        fewest, most = (
+            _ahead_by_keys(tally.domain, order, is_possible, is_certain)
+            if merit is None
+            else _ahead_by_merit(tally.domain, merit, is_possible, is_certain)
+        )
+        end = np.inf if places is None else places
+        is_possible &= (fewest < end) & (most >= plan.offset)
+        is_certain &= (fewest >= plan.offset) & ((most < end) | (places is None))
+    in_doubt, rivals = is_shown & ~is_certain, is_possible & ~is_shown
     level = _level(in_doubt, rivals, 1)
 
     shares = _shares(wide)
     if plan.limit is None:
-        headline = fold.headline(tally.sizes()[order[shown_at]], request)
-        level = np.minimum(level, _headline_level(order[shown_at], headline, shares))
+        headline = fold.headline(tally.sizes()[order[shown_at]], plan, request)
         by_size = np.argsort(-shares.value[order[shown_at]], kind="stable")
     else:
-        wanted = len(shown_at) if request.headline == "all" else request.headline
-        headline = np.arange(min(wanted or MOST_HEADLINES, len(shown_at)))
-        by_size = np.arange(len(shown_at))
-    if len(shown_at) > MOST_ROWS:
-        kept = np.union1d(by_size[:MOST_ROWS], headline)
-        shown_at, headline = shown_at[kept], np.searchsorted(kept, headline)
+        headline, by_size = fold.first_rows(len(shown_at), plan, request), np.arange(len(shown_at))
+    kept = np.union1d(by_size[:MOST_ROWS], headline)
+    if (size := shares if plan.limit is None else merit) is not None:
+        field = np.flatnonzero((is_shown | rivals)[:-1] if plan.limit else is_shown)
+        for picked in (headline, kept) if len(headline) < len(shown_at) else ():
+            level = np.minimum(level, _level_of_largest(order[shown_at[picked]], field, size))
+    omitted = len(shown_at) - len(kept)
+    shown_at, headline = shown_at[kept], np.searchsorted(kept, headline)
 
     contenders_at = np.flatnonzero(rivals[order])[:MOST_CONTENDERS]
     values = rows.select(range(len(plan.outputs))).take(np.concatenate([shown_at, contenders_at]))
     shown, contenders = order[shown_at], order[contenders_at]
-    return Choice(values, shown, contenders, headline, in_doubt, rivals, shares, level)
+    return Choice(values, shown, contenders, headline, in_doubt, rivals, shares, level, omitted)
 
 
 def merit_of(evaluator: Evaluator) -> Range | None:
-    """What wins a place under the LIMIT, higher being better, if aggregates have a say."""
+    """What wins a place under a LIMIT or OFFSET, higher being earlier, if aggregates have a say."""
     plan = evaluator.tally.plan
     counted = [bool(aggregates_in(term.sql, len(plan.aggregates))) for term in plan.order]
-    if plan.limit is None or not plan.keys or not any(counted):
+    if not plan.is_cut or not plan.keys or not any(counted):
         return None
     if not counted[0]:
         return ranges.unknown(np.zeros(evaluator.tally.size, np.bool_))
@@ -126,12 +133,32 @@ def _arrange(engine: Engine, wide: Evaluator, groups: Places) -> pa.Table:
     return engine.query(sql, _groups=wide.relation(groups), **wide.formulas.lookups)
 
 
-def _in_doubt(shown: Places, rivals: Flags, is_certain: Flags, merit: Range | None) -> Flags:
-    in_doubt = np.zeros_like(rivals)
-    in_doubt[shown] = ~is_certain[shown]
-    if merit is not None and rivals.any():
-        in_doubt[shown] |= merit.low[shown] < merit.high[rivals].max()
-    return in_doubt
+def _ahead_by_merit(
+    domain: Domain, merit: Range, is_possible: Flags, is_certain: Flags
+) -> tuple[Floats, Floats]:
+    """By group, the fewest and the most others that can come before it."""
+    lows, highs = np.sort(merit.low[is_certain]), np.sort(merit.high[:-1][is_possible[:-1]])
+    fewest = len(lows) - np.searchsorted(lows, merit.high, "right")
+    most = len(highs) - np.searchsorted(highs, merit.low) - 1.0
+    most[-1] += 1
+    if is_possible[-1]:
+        most += np.where(merit.high[-1] >= merit.low, domain.most_missing, 0)
+    return fewest.astype(np.float64), most.astype(np.float64)
+
+
+def _ahead_by_keys(
+    domain: Domain, order: Places, is_possible: Flags, is_certain: Flags
+) -> tuple[Floats, Floats]:
+    """The same, where keys alone decide. A group that is not in `order` could be anywhere."""
+    fewest, most = np.zeros(len(is_possible)), np.full(len(is_possible), np.inf)
+    fewest[order] = np.cumsum(is_certain[order]) - is_certain[order]
+    astray = is_possible[:-1].sum() - is_possible[order].sum()
+    most[order] = np.cumsum(is_possible[order]) - is_possible[order] + astray
+    if is_possible[-1]:
+        missing = domain.missing_ahead()
+        most += missing
+        fewest[-1] = np.sum(is_certain & (missing == 0))
+    return fewest, most
 
 
 def _level(in_doubt: Flags, rivals: Flags, tails: int) -> Floats:
@@ -140,13 +167,13 @@ def _level(in_doubt: Flags, rivals: Flags, tails: int) -> Floats:
     return np.where(in_doubt | rivals, min(1, tails * chosen / (chosen + others)), 1.0)
 
 
-def _headline_level(shown: Places, headline: Places, shares: Range) -> Floats:
+def _level_of_largest(chosen: Places, field: Places, size: Range) -> Floats:
     """Being among the largest makes one limit miss more, but the other less: hence two tails."""
-    in_doubt, rivals = np.zeros((2, len(shares.value)), np.bool_)
-    chosen, others = shown[headline], np.delete(shown, headline)
+    in_doubt, rivals = np.zeros((2, len(size.value)), np.bool_)
+    others = np.setdiff1d(field, chosen, assume_unique=True)
     if len(chosen) and len(others):
-        in_doubt[chosen] = shares.low[chosen] < shares.high[others].max()
-        rivals[others] = shares.high[others] > shares.low[chosen].min()
+        in_doubt[chosen] = size.low[chosen] < size.high[others].max()
+        rivals[others] = size.high[others] > size.low[chosen].min()
     return np.where(in_doubt, _level(in_doubt, rivals, 2), 1.0)
 
 

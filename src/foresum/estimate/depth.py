@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from foresum.estimate.domain import Domain
 from foresum.estimate.tally import Tally
 from foresum.estimate.terms import ROWS, Terms
 
@@ -38,9 +39,10 @@ class Deepening(NamedTuple):
     """The groups are so many and small that no depth will."""
 
 
-def few_groups(terms: Terms, chunks: int) -> int:
+def few_groups(terms: Terms, domain: Domain) -> int:
     """The most groups for which a read can afford to keep chunks apart."""
-    return MOST_CELLS // ((QUANTILE_CELLS if terms.quantiles else 1) * max(chunks, 1))
+    chunks = max(domain.chunks_a_group, 1)
+    return int(MOST_CELLS / ((QUANTILE_CELLS if terms.quantiles else 1) * chunks))
 
 
 def next_step(

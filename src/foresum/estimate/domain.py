@@ -1,52 +1,174 @@
-"""How many groups there can be, where the summaries tell. Once so many are seen, none is unseen.
+"""Which groups the unscanned chunks can hold, where the summaries tell.
 
-A key's values can be counted if it is a column whose values the summaries list, or a time column
-cut to whole units between its least and greatest value.
+Each key has a set of possible values in each chunk, and a chunk may hold any combination of them.
+A group that no unscanned chunk can hold is *closed*, and its values are final. A combination that
+one can hold, and that has not been seen, is *missing*. With none missing, no group is unseen.
 """
 
-import re
+import math
+from dataclasses import dataclass
+from functools import cached_property, reduce
 
 import numpy as np
 import pyarrow as pa
 
-from foresum.engine import Engine, quote
-from foresum.estimate.gamma import Flags
+from foresum import fold
+from foresum.engine import Engine
+from foresum.estimate.cells import find_rows, number_rows
+from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.model.plan import Plan
-from foresum.model.table import Layout
+from foresum.sql import KeyValues
 
-_UNIT = "'(?:year|quarter|month|week|day|hour|minute)'"
-
-
-def most_groups(
-    engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table, may_match: Flags
-) -> float:
-    counts = [_count_sql(key.sql, layout, summaries.column_names) for key in plan.keys]
-    if not counts or None in counts or plan.grouping_sets is not None:
-        return np.inf
-    product = " * ".join(f"({count})::DOUBLE" for count in counts)
-    used = [name for name in summaries.column_names if re.search(rf"\b{name}\b", product)]
-    rows = summaries.select(used).filter(may_match)
-    most = engine.query(f"SELECT {product} FROM s", s=rows)[0][0].as_py()
-    return np.inf if most is None else float(most)
+MOST_LISTED = 50_000
+"""Missing groups are told apart only among this many combinations."""
+MOST_CHECKED = 2_000_000
+"""With more missing groups × chunks, each key's missing values are held against a chunk alone."""
 
 
-def _count_sql(key: str, layout: Layout, known: list[str]) -> str | None:
-    """An aggregate over the summaries: the most values that the key can have, or null."""
-    for i, column in enumerate(layout.columns):
-        name = f"t.{quote(column.name)}"
-        if name not in key or f"nulls{i}" not in known:
-            continue
-        null = f"bool_or(nulls{i} IS DISTINCT FROM 0)::INT"
-        is_float = column.type in ("FLOAT", "DOUBLE")
-        if key == name and f"values{i}" in known and not is_float:
-            values = f"len(list_distinct(flatten(list(values{i}))))"
-            return f"CASE WHEN count(values{i}) = count(*) THEN {values} + {null} END"
-        cut = re.fullmatch(rf"date_trunc\(({_UNIT}), {re.escape(name)}\)", key)
-        is_day = key in (name, f"CAST({name} AS DATE)") and (key != name or column.type == "DATE")
-        is_time = column.type in ("DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE")
-        if (cut or is_day) and is_time and f"min{i}" in known:
-            unit = cut[1] if cut else "'day'"
-            ends = ", ".join(f"date_trunc({unit}, {end}({end}{i}))" for end in ("min", "max"))
-            is_known = f"least(count(min{i}), count(max{i})) = count(*)"
-            return f"CASE WHEN {is_known} THEN date_diff({unit}, {ends}) + 1 + {null} END"
-    return None
+class Axis:
+    """One key's distinct values, and the chunks that may hold each."""
+
+    def __init__(self, engine: Engine, name: str, known: KeyValues) -> None:
+        self._engine, self._known = engine, known
+        atoms = pa.table({name: known.values})
+        numbers, first = number_rows(engine, atoms)
+        self.values, self._value = atoms.take(first), numbers[known.atom]
+
+    def numbers(self, groups: pa.Table) -> Places:
+        """By group, the place of its value, or -1."""
+        return find_rows(self._engine, self.values, groups.select(self.values.column_names))
+
+    def held_by(self, chunks: Flags) -> Flags:
+        """By value, whether one of these chunks may hold it. The last place is for any other."""
+        known = self._known
+        is_held = np.full(len(self.values) + 1, known.holds_any[chunks].any())
+        is_held[self._value[chunks[known.chunk]]] = True
+        is_held[-1] = known.is_unknown[chunks].any()
+        return is_held
+
+    def holders(self, numbers: Places) -> Flags:
+        """Value × chunk, for these values."""
+        distinct, back = np.unique(numbers, return_inverse=True)
+        row = np.full(len(self.values) + 1, -1)
+        row[distinct] = np.arange(len(distinct))
+        holds = np.tile(self._known.holds_any, (len(distinct) + 1, 1))
+        holds[row[self._value], self._known.chunk] = True
+        return holds[back]
+
+    def mean_holders(self, chunks: Flags) -> float:
+        """How many of these chunks may hold an atom of a value, over the values that they hold."""
+        pairs, values = chunks[self._known.chunk].sum(), max(self.held_by(chunks).sum(), 1)
+        return float(min(pairs / values + self._known.holds_any[chunks].sum(), chunks.sum()))
+
+    def holding_any(self, values: Flags) -> Flags:
+        """By chunk, whether it may hold one of these values."""
+        holds = self._known.holds_any & values.any()
+        holds[self._known.chunk[values[self._value]]] = True
+        return holds
+
+
+@dataclass
+class Domain:
+    """What may still come of the `live` chunks, given the `groups` that have been seen."""
+
+    engine: Engine
+    plan: Plan
+    axes: list[Axis]
+    """Of the keys that have one."""
+    groups: pa.Table
+    live: Flags
+
+    @cached_property
+    def is_open(self) -> Flags:
+        """By group, and true in one more place for any unseen one."""
+        is_open = np.ones(len(self.groups) + 1, np.bool_)
+        for held, numbers in zip(self._held, self._numbers, strict=True):
+            is_open[:-1] &= held[numbers]
+        return is_open
+
+    @cached_property
+    def most_missing(self) -> float:
+        if not self.plan.keys:
+            return 0
+        if len(self.axes) < len(self.plan.keys) or any(held[-1] for held in self._held):
+            return np.inf
+        return math.prod(float(held.sum()) for held in self._held) - float(self.is_open[:-1].sum())
+
+    @cached_property
+    def missing(self) -> pa.Table | None:
+        """Their keys, if they can be listed."""
+        if not 0 < self.most_missing <= MOST_LISTED - len(self.groups):
+            return None
+        is_missing = np.ones([held.sum() for held in self._held], np.bool_)
+        seen = (
+            (np.cumsum(held) - 1)[numbers[self.is_open[:-1]]]
+            for held, numbers in zip(self._held, self._numbers, strict=True)
+        )
+        is_missing[tuple(seen)] = False
+        columns = [
+            axis.values[0].take(np.flatnonzero(held)[places])
+            for axis, held, places in zip(self.axes, self._held, is_missing.nonzero(), strict=True)
+        ]
+        return pa.table(columns, [f"k{i}" for i in range(len(columns))])
+
+    @cached_property
+    def chunks_a_group(self) -> float:
+        """About how many live chunks may hold a group. For an hour of a log it is very few."""
+        return min((axis.mean_holders(self.live) for axis in self.axes), default=self.live.sum())
+
+    def missing_ahead(self) -> Floats:
+        """By group, the most missing ones that can come before it in an order of keys alone."""
+        if self._order is None:
+            return np.full(len(self.groups) + 1, self.most_missing)
+        ahead = np.zeros(len(self._order))
+        ahead[self._order] = np.cumsum(self._order >= len(self.groups))
+        return np.append(ahead[: len(self.groups)], 0)
+
+    def suspects(self, before: Places | None = None) -> Flags:
+        """The chunks that may hold a missing group that is listed.
+
+        With `before`, just one that an order of keys alone puts ahead of one of those groups.
+        """
+        missing, order = self.missing, None if before is None else self._order
+        if missing is None:
+            return np.zeros_like(self.live)
+        if before is not None and order is not None:
+            ahead = order[: np.flatnonzero(np.isin(order, before)).max(initial=0)]
+            missing = missing.take(ahead[ahead >= len(self.groups)] - len(self.groups))
+        if len(self.axes) > 1 and len(missing) * len(self.live) <= MOST_CHECKED:
+            holds = (axis.holders(axis.numbers(missing)) for axis in self.axes)
+            suspects: Flags = self.live & reduce(np.logical_and, holds).any(axis=0)
+            return suspects
+        suspects = self.live.copy()
+        for axis in self.axes:
+            suspects &= axis.holding_any(
+                np.isin(np.arange(len(axis.values)), axis.numbers(missing))
+            )
+        return suspects
+
+    def holders(self, groups: Places) -> Flags:
+        """Group × chunk: whether it is live and may hold rows of the group."""
+        holds = np.tile(self.live, (len(groups), 1))
+        for axis, numbers in zip(self.axes, self._numbers, strict=True):
+            holds &= axis.holders(numbers[groups])
+        return holds
+
+    @cached_property
+    def _held(self) -> list[Flags]:
+        return [axis.held_by(self.live) for axis in self.axes]
+
+    @cached_property
+    def _numbers(self) -> list[Places]:
+        return [axis.numbers(self.groups) for axis in self.axes]
+
+    @cached_property
+    def _order(self) -> Places | None:
+        """The groups, and the missing ones numbered after them, in the query's order."""
+        if self.missing is None or self.plan.has_windows:
+            return None
+        seen = self.groups.select(self.missing.column_names)
+        keys = pa.concat_tables([seen, self.missing.cast(seen.schema)])
+        keys = keys.append_column("_group", [np.arange(len(keys))])
+        sql = f"SELECT _group FROM keys {fold.order_sql(self.plan)}"
+        order: Places = self.engine.query(sql, keys=keys)[0].to_numpy()
+        return order

@@ -140,7 +140,7 @@ class Estimator:
 
         basis = Basis(depths, self._probes.seed, self._probes.stride, self._listed, self._unseen)
         self._shortfall = verdict.shortfall
-        self._by_chunk = len(tally.exact) <= few_groups(study.terms, len(live))
+        self._by_chunk = len(tally.exact) <= few_groups(study.terms, tally.domain)
         is_over = verdict.answer.ready or self.is_hopeless
         deepen = not is_over and self._deepen(tally, verdict, live)
         sampled = ChunkSet().union(*depths.values())
@@ -195,7 +195,7 @@ class Estimator:
             return False
         is_deeper, reads.depth = step.depth > reads.depth, step.depth
         will_scan = step.shortfall > 1 or not is_deeper
-        self._by_chunk = will_scan and step.groups <= few_groups(study.terms, len(live))
+        self._by_chunk = will_scan and step.groups <= few_groups(study.terms, tally.domain)
         is_deepest = step.depth == len(reads.rates) - 1
         if is_deeper and not (is_deepest and CLEARLY_SHORT < step.shortfall < np.inf):
             return True

@@ -3,6 +3,9 @@
 A part that names no aggregate is exact, and DuckDB evaluates it. The rest follows `aggregates`,
 `rules` and `windows`. Whatever they do not know is open on both sides until everything in it is
 settled.
+
+`greatest`, `least` and comparisons act on whichever limit is the most extreme, so each uncertain
+operand or comparison is one more chance of a lucky one. They share the allowed miss rate.
 """
 
 import re
@@ -14,19 +17,20 @@ import pyarrow as pa
 
 from foresum import fold
 from foresum.engine import Engine
-from foresum.estimate import ranges, windows
+from foresum.estimate import gamma, ranges, windows
 from foresum.estimate.aggregates import Aggregates
 from foresum.estimate.gamma import Floats, Places
 from foresum.estimate.measure import key_names
 from foresum.estimate.ranges import Arithmetic, Range
 from foresum.estimate.reach import Design
-from foresum.estimate.rules import rule_for
+from foresum.estimate.rules import COMPARISONS, rule_for
 from foresum.estimate.tally import Tally, floats, is_number
 from foresum.estimate.terms import aggregates_in, terms_of
 from foresum.model.plan import Plan
 from foresum.sql import Expr, Limits, read_expressions
 
 _BARE = re.compile(r"[akv]\d+")
+_EXTREMES = ("greatest", "least")
 
 
 class Formulas:
@@ -39,6 +43,8 @@ class Formulas:
         self.trees = {text: Expr("name", text) for text in items if _BARE.fullmatch(text)}
         if texts := sorted(set(filter(None, items)) - self.trees.keys()):
             self.trees |= zip(texts, read_expressions(engine, texts), strict=True)
+        self.picks = max(map(_picks, self.trees.values()), default=0)
+        """The most chances that one expression has to pick a lucky limit."""
 
     def can_narrow(self, node: Expr) -> bool:
         """Whether samples can bound it on both sides."""
@@ -73,6 +79,13 @@ class Evaluator:
     def at(self, z: Floats) -> "Evaluator":
         return replace(self, arithmetic=Arithmetic(self.tally, z), _known={})
 
+    @cached_property
+    def _strict(self) -> "Evaluator":
+        """Its limits hold for all of an expression's picks at once."""
+        strict = self.at(gamma.shared(self.arithmetic.z, self.formulas.picks))
+        strict._strict = strict
+        return strict
+
     def of(self, sql: str) -> Range:
         return self._walk(self.formulas.trees[sql])
 
@@ -96,13 +109,22 @@ class Evaluator:
         if node.kind == "name":
             return self.aggregates.range(int(node.text[1:]))
         if rule := rule_for(node):
-            return rule(self.arithmetic, *map(self._walk, node.args))
+            found = rule(self.arithmetic, *map(self._walk, node.args))
+            return self._picked(node, found) if self.formulas.picks > 1 else found
         if node.kind == "window":
             return self._window(node)
         is_settled = np.full(self.tally.size, not node.find("window"))
         for i in aggregates_in(node.sql, len(self.tally.plan.aggregates)):
             is_settled &= self.aggregates.range(i).is_settled
         return ranges.unknown(is_settled)
+
+    def _picked(self, node: Expr, plain: Range) -> Range:
+        """The true greatest is one operand, so only the low end of `greatest` is picked."""
+        if node.text not in (*_EXTREMES, *COMPARISONS) or self._strict is self:
+            return plain
+        strict = self._strict._walk(node)
+        low = plain.low if node.text == "least" else strict.low
+        return replace(strict, low=low, high=plain.high if node.text == "greatest" else strict.high)
 
     def _constant(self, node: Expr) -> Range:
         """An expression of keys and literals. It could be anything in an unseen group."""
@@ -146,6 +168,13 @@ def _is_exact(node: Expr) -> bool:
     return not any(
         p.kind in ("window", "subquery") or (p.kind == "name" and p.text[0] == "a") for p in parts
     )
+
+
+def _picks(node: Expr) -> int:
+    parts = {part for part in node.walk() if part.text in (*_EXTREMES, *COMPARISONS)}
+    operands = {arg for part in parts if part.text in _EXTREMES for arg in part.args}
+    picked = {part for part in parts | operands if part.text not in _EXTREMES}
+    return sum(not _is_exact(part) for part in picked)
 
 
 def _window_kind(plan: Plan, node: Expr) -> str | None:

@@ -8,7 +8,7 @@ operations, and errs to the wide side in the far tails.
 
 import numpy as np
 import numpy.typing as npt
-from scipy.special import ndtri
+from scipy.special import ndtr, ndtri
 
 Floats = npt.NDArray[np.float64]
 Flags = npt.NDArray[np.bool_]
@@ -18,6 +18,11 @@ Places = npt.NDArray[np.intp]
 def z_score(miss: Floats) -> Floats:
     """The normal quantile that leaves `miss` outside, half on each side."""
     return -ndtri(miss / 2)
+
+
+def shared(z: Floats, ways: int) -> Floats:
+    """The score at which so many bounds miss, all told, as often as one does at `z`."""
+    return z_score(2 * ndtr(-z) / ways)
 
 
 def lower(total: Floats, variance: Floats, z: Floats, was_found: bool) -> Floats:

@@ -73,7 +73,7 @@ def measure(
         same = (f"u.{k} IS NOT DISTINCT FROM {from_state(f'o.{k}', t)}" for k, t in _keys(plan))
         units = f"FROM ({units}) u SEMI JOIN _only o ON {' AND '.join(same)}"
     cell = _cell_sql(plan, task.by_chunk, task.by_group)
-    queries = [_moments_sql(plan, terms, units, cell, task.unsigned)]
+    queries = [_moments_sql(plan, terms, units, cell, task.unsigned, is_probe=False)]
     queries += [_bins_sql(i, units, cell) for i in terms.quantiles]
     return engine.query(" UNION ALL BY NAME ".join(f"({sql})" for sql in queries), **tables)
 
@@ -83,7 +83,8 @@ def _probe(
 ) -> pa.Table:
     terms = terms_of(plan)
     units, cell = _blocks_sql(plan, terms, rows, task), _cell_sql(plan, True, True)
-    cells = engine.query(_moments_sql(plan, terms, units, cell, task.unsigned), **tables)
+    sql = _moments_sql(plan, terms, units, cell, task.unsigned, is_probe=True)
+    cells = engine.query(sql, **tables)
     if len(cells) > PROBE_CELLS * len(task.chunks):
         cells = _collapse(engine, plan, terms, cells)
     return (
@@ -186,7 +187,10 @@ def _bins_sql(i: int, units: str, cell: str) -> str:
     return f"SELECT * EXCLUDE edge, {i} AS bin FROM ({bins})"
 
 
-def _moments_sql(plan: Plan, terms: Terms, units: str, cell: str, unsigned: tuple[int, ...]) -> str:
+def _moments_sql(
+    plan: Plan, terms: Terms, units: str, cell: str, unsigned: tuple[int, ...], is_probe: bool
+) -> str:
+    """A probe's units are blocks, whose `seen{i}` is an aggregate already."""
     select = [cell]
     moments = {f"cov{s}_{t}": f"x{s} * x{t} * spread" for s, t in terms.pairs}
     for t, term in enumerate(terms.totals):
@@ -199,8 +203,9 @@ def _moments_sql(plan: Plan, terms: Terms, units: str, cell: str, unsigned: tupl
         if term.power == SUM:
             select.append(f"count(x{t})::DOUBLE AS hits{t}")
     select += [f"sum({sql}) AS {name}" for name, sql in moments.items()]
-    for i in terms.extremes:
-        select.append(f"{to_state(_extreme_sql(plan, i), plan.aggregates[i].type)} AS seen{i}")
+    for i, merge in terms.extremes.items():
+        seen = f"{merge}(seen{i})" if is_probe else _extreme_sql(plan, i)
+        select.append(f"{to_state(seen, plan.aggregates[i].type)} AS seen{i}")
     units = f"SELECT *, (s <= 1)::DOUBLE AS sure, s - sure AS scale FROM ({units})"
     return f"SELECT {', '.join(select)} FROM ({units}) GROUP BY ALL"
 

@@ -120,7 +120,10 @@ class Arithmetic:
             ceiling = np.fmin(tally.subtotals[t] + room.most[t, 0], np.inf)
             low, high = np.clip([low, high], floor, ceiling)
             value = np.clip(value, floor, ceiling) if is_alone else value
-        return Range(value, low, high, x.is_settled & ~tally.tau[t].any(), {t: np.ones(tally.size)})
+        is_open = tally.domain.is_open
+        low, high = np.where(is_open, [low, high], value)
+        is_settled = np.where(is_open, x.is_settled & ~tally.tau[t].any(), np.isfinite(value))
+        return Range(value, low, high, is_settled, {t: np.ones(tally.size)})
 
     def add(self, x: Range, y: Range) -> Range:
         low, high = np.fmax(x.low + y.low, -np.inf), np.fmin(x.high + y.high, np.inf)
@@ -168,6 +171,7 @@ class Arithmetic:
             rise, fall = (_times(slope, tau) for tau in self.tally.tau[s] * (1, -1))
             up, down = up + np.maximum(rise, fall), down - np.minimum(rise, fall)
         variance = np.maximum(variance, 0)
+        down, up = np.where(self.tally.domain.is_open, [down, up], 0)
         return gamma.allowance(variance, down, self.z), gamma.allowance(variance, up, self.z)
 
 

@@ -17,10 +17,12 @@ from foresum.estimate.choice import Choice, choose
 from foresum.estimate.clues import clues_of, guess
 from foresum.estimate.depth import few_groups, met_once
 from foresum.estimate.evidence import Coverage, Stack, places
+from foresum.estimate.formulas import Evaluator
 from foresum.estimate.gamma import Floats, Places
 from foresum.estimate.measure import key_names
 from foresum.estimate.ranking import Doubt, Outlook, Ranking, best_order, doubt_of
 from foresum.estimate.reach import Design
+from foresum.estimate.readiness import FEW_CHUNKS, displacing_chunks, gap_chunks
 from foresum.estimate.reads import Reads
 from foresum.estimate.study import Study
 from foresum.estimate.tally import Scanned, Tally
@@ -30,6 +32,9 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.tasks import Read
+
+DUE = 1.0
+"""The τ, in allowed widths, of a chunk that must be scanned before the answer can be ready."""
 
 
 class Ranker:
@@ -106,11 +111,11 @@ class Ranker:
         coverage = self._coverage(live)
         design, cells = coverage.design(rates, 0), self._stack.cells(self._reads.parts(live))
         tally = study.tally(plan, _nothing(study, plan), cells, coverage, design)
-        few = few_groups(study.terms, len(live))
+        few = few_groups(study.terms, tally.domain)
         if len(tally.exact) * (rates[-1] / rates[self._reads.depth]) ** met_once(tally) <= few:
             return like
-        choice = self._choose(tally, design, is_shortlisted=False) if plan.limit else None
-        if choice and 0 < len(choice.shown) <= few:
+        chosen = self._choose(tally, design, is_shortlisted=False) if plan.limit else None
+        if chosen and 0 < len((choice := chosen[1]).shown) <= few:
             groups = np.concatenate([choice.shown, choice.contenders])[:few]
             return replace(like, only=tally.exact.select(key_names(plan)).take(groups))
         self._plan = replace(plan, keys=(), grouping_sets=None)
@@ -125,24 +130,32 @@ class Ranker:
         study, live = self._study, self._study.wanted - run.chunks
         scanned = self._as_one or study.scanned(run, only)
         tally = study.tally(self._plan, scanned, cells, self._coverage(live), design)
-        groups = fold.headline(tally.sizes()[:-1], study.request)
-        choice = self._choose(tally, design, only is not None)
-        if choice and len(choice.headline):
-            groups = choice.shown[choice.headline]
+        groups = fold.headline(tally.sizes()[:-1], self._plan, study.request)
+        # A row of a series that this sample missed is too small to be ready without a scan. It is
+        # the smaller sample, and so misses more.
+        is_due = gap_chunks(tally, 5 * FEW_CHUNKS)
+        if chosen := self._choose(tally, design, only is not None):
+            wide, choice = chosen
+            groups = choice.shown[choice.headline] if len(choice.headline) else groups
+            is_due |= displacing_chunks(wide, choice)
         if self._clues and self._guess is None:
             self._guess = guess(study, self._clue_reads.parts(live))
         outlook = Outlook(tally, cells, self._guess, design.rate.max() / self._reads.rates[-1])
         doubt = doubt_of(outlook, groups, study.deciding, study.request.error)
         shallowness = np.where(design.rate > 0, design.rate.max() / design.rate, 1)
-        return doubt._replace(variance=doubt.variance * shallowness)  # where packs are lost
+        variance = doubt.variance * shallowness  # where packs are lost
+        return Doubt(variance, np.where(is_due, np.maximum(doubt.tau, DUE), doubt.tau))
 
-    def _choose(self, tally: Tally, design: Design, is_shortlisted: bool) -> Choice | None:
+    def _choose(
+        self, tally: Tally, design: Design, is_shortlisted: bool
+    ) -> tuple[Evaluator, Choice] | None:
         """The rows that this sample would show, if the query cuts any."""
         study, plan = self._study, self._plan
-        if not plan.keys or (plan.having is None and plan.limit is None):
+        if not plan.keys or (plan.having is None and not plan.is_cut):
             return None
         try:
-            return choose(study.engine, study.request, study.screen(tally, design, is_shortlisted))
+            wide = study.screen(tally, design, is_shortlisted)
+            return wide, choose(study.engine, study.request, wide)
         except QueryError:  # the query fails on these estimates
             return None
 

@@ -21,6 +21,8 @@ from foresum.estimate.tally import Tally
 
 MOST_CELLS = 8
 """Only the widest few of the headline totals steer the order."""
+MOST_ENTRIES = 250_000
+"""Each row of a series has chunks of its own, so more steer it: this many totals × chunks."""
 NEIGHBOURS = 4
 """Without a better guess, a chunk is thought to be like this many files on either side of it."""
 TRUST_IN_NEIGHBOURS = 0.5
@@ -68,22 +70,29 @@ class Outlook(NamedTuple):
 def doubt_of(outlook: Outlook, groups: Places, terms: list[int], error: float) -> Doubt:
     """For the totals of these terms in these groups of the outlook's tally."""
     tally, cells, taus = outlook.tally, outlook.cells, outlook.tally.room.taus
+    groups, chunks = groups[tally.domain.is_open[groups]], taus.shape[2]
     allowed = np.array([error * np.abs(tally.total(t)[groups]) for t in terms])
     variance = np.array([tally.covariance(t, t)[groups] for t in terms])
-    width = np.where(allowed > 0, (variance + tally.tau[terms].max(axis=1)[:, None] ** 2), -1)
-    widest = np.argsort(-np.nan_to_num(width / allowed**2, nan=-1), axis=None)[:MOST_CELLS]
-    chunks = taus.shape[2]
-    rows, tau = [np.zeros(chunks)], np.where(np.isinf(taus[terms]).any(axis=(0, 1)), np.inf, 0)
-    for i, j in zip(*np.unravel_index(widest, allowed.shape), strict=True):
-        if allowed[i, j] > 0:
-            t, own = terms[i], tally.cells[tally.group_of_cell == groups[j]]
-            sides = (cells.moments.get(f"{side}var{t}") for side in ("up", "down"))
-            spread = sum(side[own] for side in sides if side is not None)
-            seen = np.bincount(cells.chunk[own], spread, chunks) / allowed[i, j] ** 2
-            most = taus[t].max(axis=0) / allowed[i, j]
-            rows.append(_expected(seen, outlook.guess, most**2 * outlook.thinning))
-            tau = np.maximum(tau, most)
-    return Doubt(np.nan_to_num(np.array(rows)), tau)
+    width = (variance + tally.tau[terms].max(axis=1)[:, None] ** 2) / allowed**2
+    width = np.where(allowed > 0, np.nan_to_num(width, nan=-1), -1)
+    count = max(MOST_ENTRIES // chunks, MOST_CELLS) if tally.plan.is_series else MOST_CELLS
+    widest = np.argsort(-width, axis=None)[: min(count, np.sum(width >= 0))]
+    term, group = np.unravel_index(widest, allowed.shape)
+
+    rows = [np.zeros((1, chunks))]
+    tau = np.where(np.isinf(taus[terms]).any(axis=(0, 1)), np.inf, 0)
+    for i in np.unique(term):
+        t, own, unit = terms[i], groups[group[term == i]], allowed[i, group[term == i], None]
+        row = np.full(tally.size, len(own))
+        row[own] = np.arange(len(own))
+        sides = (cells.moments.get(f"{side}var{t}") for side in ("up", "down"))
+        spread = sum(side[tally.cells] for side in sides if side is not None)
+        at = row[tally.group_of_cell] * chunks + cells.chunk[tally.cells]
+        seen = np.bincount(at, spread, (len(own) + 1) * chunks).reshape(-1, chunks)[:-1] / unit**2
+        most = np.where(tally.domain.holders(own), taus[t].max(axis=0) / unit, 0)
+        rows.append(_expected(seen, outlook.guess, most**2 * outlook.thinning))
+        tau = np.maximum(tau, most.max(axis=0))
+    return Doubt(np.nan_to_num(np.concatenate(rows)), tau)
 
 
 def best_order(doubt: Doubt, live: Places, cost: Floats, z: Floats) -> tuple[Places, Floats]:
@@ -116,14 +125,15 @@ def _levels(tau: Floats) -> list[float]:
 
 
 def _expected(seen: Floats, guess: Floats | None, one_row: Floats) -> Floats:
-    """Each chunk's variance: a guess, corrected by a Poisson count of sampled rows.
+    """Total × chunk, the variance: a guess, corrected by a Poisson count of sampled rows.
 
     `one_row` is about what one of them adds to `seen`. It is 0 where nothing is in doubt.
     """
     trust = TRUST_IN_CLUES
     if guess is None:
-        near = np.convolve(seen, np.ones(2 * NEIGHBOURS + 1))[NEIGHBOURS:-NEIGHBOURS]
-        guess, trust = near + near.mean() / 4, TRUST_IN_NEIGHBOURS
+        running = np.cumsum(np.pad(seen, [(0, 0), (NEIGHBOURS + 1, NEIGHBOURS)]), axis=1)
+        near = running[:, 2 * NEIGHBOURS + 1 :] - running[:, : seen.shape[1]]
+        guess, trust = near + near.mean(axis=1, keepdims=True) / 4, TRUST_IN_NEIGHBOURS
     guess = np.where(one_row > 0, guess, 0)
-    mean = guess * (seen.sum() + one_row.mean()) / guess.sum()
+    mean = guess * ((seen.sum(axis=1) + one_row.mean(axis=1)) / guess.sum(axis=1))[:, None]
     return np.where(mean > 0, mean * (trust * one_row + seen) / (trust * one_row + mean), seen)

@@ -48,6 +48,8 @@ class Room(NamedTuple):
     """By term, the least that all must add upwards."""
     stretch: float
     """All rows, over those of the chunks that are scanned, sampled or probed."""
+    live: Flags
+    """By chunk."""
 
 
 class _Side(NamedTuple):
@@ -92,7 +94,7 @@ class Reach:
         least[ROWS] = rows[design.live].sum() if self._counts_all else 0
         stretch = 1 + rows[is_unread].sum() / max(rows[~is_unread].sum(), 1)
         counted_tau = taus[:, :, ~is_unread].max(axis=2, initial=0)
-        return Room(taus, counted_tau, unread, most, least, stretch)
+        return Room(taus, counted_tau, unread, most, least, stretch, design.live)
 
     def by_chunk(self, design: Design) -> Floats:
         """Term × side (up, down) × chunk."""

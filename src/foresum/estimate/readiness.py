@@ -11,14 +11,18 @@ import numpy as np
 
 from foresum.estimate.choice import Choice, merit_of
 from foresum.estimate.formulas import Evaluator
-from foresum.estimate.gamma import Floats
+from foresum.estimate.gamma import Flags, Floats
 from foresum.estimate.ranges import Range
+from foresum.estimate.tally import Tally
 from foresum.estimate.terms import aggregates_in
+from foresum.fold.answer import MOST_POINTS
 from foresum.model.job import Request, Tolerance
 from foresum.model.plan import Plan
 
 CUT_TOLERANCES = 3
 """A group left out by a LIMIT may beat one that is shown by this many times the asked error."""
+FEW_CHUNKS = 0.02
+"""A series waits for a row that it lacks, if only this share of the chunks could hold one."""
 
 
 class Obstacle(NamedTuple):
@@ -86,23 +90,61 @@ def _missing_groups(evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
     elif evaluator.may_have_unseen:
         reason = "a group not yet seen could be as large as a headline row"
         yield Obstacle(unseen_shortfall(choice), reason)
+        if gap_chunks(evaluator.tally, FEW_CHUNKS).any():
+            yield Obstacle(np.inf, "a row of the series may not have been seen")
+
+
+def gap_chunks(tally: Tally, share: float) -> Flags:
+    """Those that may hold a missing row of a series, if they are at most this share of the table.
+
+    Where many could, it is likelier that the row does not exist, and proof would take a full scan.
+    """
+    domain = tally.domain
+    if tally.plan.is_series and not tally.plan.is_cut and len(tally.exact) < MOST_POINTS:
+        suspects = domain.suspects()
+        if suspects.sum() <= 2 + share * len(suspects):
+            return suspects
+    return np.zeros_like(domain.live)
 
 
 def _doubtful_cut(request: Request, evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
-    """No row that is left out may be much better than one that is shown."""
+    """No row that is left out may belong well inside the LIMIT and OFFSET."""
     plan, merit = evaluator.tally.plan, merit_of(evaluator)
-    if merit is None or not plan.limit or len(choice.shown) < plan.limit:
+    if merit is None:
+        if displacing_chunks(evaluator, choice).any():
+            yield Obstacle(np.inf, "a group not yet seen could come before the rows that are shown")
         return
-    is_behind = choice.rivals.copy()
-    if plan.offset:
-        is_behind[:-1] &= ~(merit.value[:-1] > merit.value[choice.shown[0]])
-    gap = merit.high[is_behind].max(initial=-np.inf) - merit.low[choice.shown].min()
-    if gap > 0:
-        targets = targets_of(plan, request).items()
-        own = (target for i, target in targets if plan.outputs[i].sql == plan.order[0].sql)
-        allowed = _allowed(next(own, Tolerance(request.error)), merit.value[choice.shown[-1]])
-        shortfall = np.fmin(gap / (CUT_TOLERANCES * allowed), np.inf)
-        yield Obstacle(float(shortfall), "a group that is left out could be well inside the LIMIT")
+    if not len(choice.shown):
+        return
+    targets = targets_of(plan, request).items()
+    own = (target for i, target in targets if plan.outputs[i].sql == plan.order[0].sql)
+    target, (first, last) = next(own, Tolerance(request.error)), choice.shown[[0, -1]]
+    is_ahead = choice.rivals & (merit.value > merit.value[first]) & (plan.offset > 0)
+    is_ahead[-1] = False
+    gaps = [(merit.high[choice.shown].max() - merit.low[is_ahead].min(initial=np.inf), first)]
+    if len(choice.shown) == plan.limit:
+        best = merit.high[choice.rivals & ~is_ahead].max(initial=-np.inf)
+        gaps.append((best - merit.low[choice.shown].min(), last))
+    for gap, edge in gaps:
+        if gap > 0:
+            shortfall = np.fmin(
+                gap / (CUT_TOLERANCES * _allowed(target, merit.value[edge])), np.inf
+            )
+            yield Obstacle(
+                float(shortfall), "a group that is left out could be well inside the cut"
+            )
+
+
+def displacing_chunks(evaluator: Evaluator, choice: Choice) -> Flags:
+    """Under an ORDER BY on keys, those whose summaries name a group that would push out a row.
+
+    The latest day is such a group, until a row of it is seen, however few it has so far.
+    """
+    plan, domain = evaluator.tally.plan, evaluator.tally.domain
+    is_full = len(choice.shown) == plan.limit or plan.offset > 0
+    if not (plan.order and is_full and choice.rivals[-1]) or merit_of(evaluator) is not None:
+        return np.zeros_like(domain.live)
+    return domain.suspects(before=choice.shown)
 
 
 def _doubtful_having(request: Request, evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:

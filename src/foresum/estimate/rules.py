@@ -18,6 +18,9 @@ from foresum.sql import Expr
 Rule = Callable[..., Range]
 """It takes the arithmetic, then a range for each argument."""
 
+COMPARISONS = ("<", "<=", ">", ">=", "=", "<>", "({} BETWEEN {} AND {})", "sign")
+"""What they give turns on whether a limit crosses a line."""
+
 _RISING: dict[str, Callable[[Floats], Floats]] = {
     "sqrt": lambda x: np.sqrt(np.maximum(x, 0)),
     "cbrt": np.cbrt,

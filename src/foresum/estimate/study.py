@@ -9,14 +9,14 @@ from foresum import fold, sql
 from foresum.engine import Engine
 from foresum.estimate import gamma
 from foresum.estimate.cells import Cells, find_rows
-from foresum.estimate.domain import most_groups
+from foresum.estimate.domain import Axis
 from foresum.estimate.evidence import Coverage
 from foresum.estimate.formulas import Evaluator, Formulas
 from foresum.estimate.ranges import Arithmetic
 from foresum.estimate.reach import Design, Reach
 from foresum.estimate.readiness import targets_of
 from foresum.estimate.tally import Scanned, Tally, floats, with_rows
-from foresum.estimate.terms import ROWS, aggregates_in, terms_of
+from foresum.estimate.terms import ROWS, terms_of
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.plan import Plan
@@ -55,7 +55,7 @@ class Study:
         trees = (self._formulas.trees[text] for text in targets)
         is_plain = plan.outer is None and bool(plan.aggregates)
         self.can_be_ready = is_plain and all(map(self._formulas.can_narrow, trees))
-        conditions = [plan.having or "", *(term.sql for term in plan.order[: bool(plan.limit)])]
+        conditions = [plan.having or "", *(term.sql for term in plan.order[: plan.is_cut])]
         self.deciding = self.terms.used_by(" ".join([*targets, *conditions])) or [ROWS]
         """The terms on which readiness depends."""
         self._scanned: tuple[ChunkSet, pa.Table] | None = None
@@ -76,8 +76,8 @@ class Study:
     def tally(
         self, plan: Plan, scanned: Scanned, cells: Cells | None, coverage: Coverage, design: Design
     ) -> Tally:
-        room = self.reach.room(design)
-        return Tally(self.engine, plan, scanned, cells, coverage.counts(cells), room)
+        room, axes = self.reach.room(design), self._axes if plan.keys else []
+        return Tally(self.engine, plan, scanned, cells, coverage.counts(cells), room, axes)
 
     def screen(self, tally: Tally, design: Design, is_shortlisted: bool) -> Evaluator:
         """Bounds that hold for all groups at once. There may be an unseen one for every row."""
@@ -86,20 +86,17 @@ class Study:
         groups = np.full(tally.size, float(tally.size))
         groups[-1] += tally.moments[f"up{ROWS}"].sum() + (tau if np.isfinite(tau) else 0)
         arithmetic = Arithmetic(tally, gamma.z_score((1 - self.request.confidence) / groups))
-        is_open = bool(self.plan.keys) and tau > 0 and not is_shortlisted
-        may_have_unseen = is_open and len(tally.exact) < self._most_groups
+        may_have_unseen = tau > 0 and not is_shortlisted and tally.domain.most_missing > 0
         return Evaluator(self._formulas, self._limits, design, may_have_unseen, arithmetic)
 
     @cached_property
-    def _most_groups(self) -> float:
-        """Worked out only where one small unseen group could change the large ones' rows."""
-        plan = self.plan
-        sort = " ".join(term.sql for term in plan.order) if plan.limit else ""
-        if not (plan.has_windows or aggregates_in(sort, len(plan.aggregates))):
-            return np.inf
-        return most_groups(
-            self.engine, plan, self.table.layout, self.summaries, ~self._limits.pruned
-        )
+    def _axes(self) -> list[Axis]:
+        """Worked out only where a small group, seen or not, can hold up the answer."""
+        engine, plan = self.engine, self.plan
+        if plan.grouping_sets or not (plan.is_series or plan.is_cut or plan.has_windows):
+            return []
+        keys = sql.key_values(engine, plan, self.table.layout, self.summaries, ~self._limits.pruned)
+        return [Axis(engine, f"k{i}", known) for i, known in enumerate(keys) if known]
 
     def _largest(self, groups: pa.Table) -> pa.Table:
         owners = (self.terms.owners[t] for t in self.terms.sizes)

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.estimate.cells import Cells, find_rows
+from foresum.estimate.domain import Axis, Domain
 from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.measure import BIN_COLUMNS, combine_extremes_sql, key_names, moment_names
 from foresum.estimate.quantiles import Bins, Distribution
@@ -39,6 +40,7 @@ class Tally:
         cells: Cells | None,
         counts: Flags,
         room: Room,
+        axes: list[Axis],
     ) -> None:
         """`counts` says which cells count."""
         self.plan, self.terms, self.room = plan, terms_of(plan), room
@@ -51,6 +53,7 @@ class Tally:
         if cells is not None and cells.keys is not None:
             self._match_groups(engine, cells, scanned.is_closed)
         self.size = len(self.exact) + 1
+        self.domain = Domain(engine, plan, axes, self.exact, room.live)
         self.moments = {
             name: self._add_up(cells.moments[name]) if cells else np.zeros(self.size)
             for name in (cells.moments if cells else moment_names(self.terms))

@@ -37,7 +37,10 @@ def kind_of(plan: Plan, node: Expr) -> Literal["total", "shift", "moving"] | Non
 
 
 def total(math: Arithmetic, t: int, x: Range, window: Window, is_probed: bool) -> Range:
-    """Groups' errors are independent, unless they share blocks: then they may all go one way."""
+    """Groups' errors are independent, unless they share blocks: then they may all go one way.
+
+    A row is shown only because a unit of its group was drawn, and its frame may hold little else.
+    """
     tally = math.tally
     names = [f"{kind}{t}" for kind in ("up", "down", "upvar", "downvar")]
     powers = {
@@ -46,7 +49,7 @@ def total(math: Arithmetic, t: int, x: Range, window: Window, is_probed: bool) -
     columns = [tally.moments[name] ** (1 / power) for name, power in powers.items()]
     value, known, *sums = window([x.value, tally.known[t], *columns])
     moments = {name: column**p for (name, p), column in zip(powers.items(), sums, strict=True)}
-    pooled = ranges.bound_total(known, moments, t, tally.tau[t], math.z, was_found=False)
+    pooled = ranges.bound_total(known, moments, t, tally.tau[t], math.z, was_found=True)
     return Range(value, pooled.low, pooled.high, pooled.is_settled & ~np.isnan(value))
 
 

@@ -3,7 +3,15 @@
 raw scan → `runs` (state, as `limbs`) → `rollup` (totals) → `values` (groups) → `answer`
 """
 
-from foresum.fold.answer import answer_sql, finish, headline, order_sql, select_sql, typed_groups
+from foresum.fold.answer import (
+    answer_sql,
+    finish,
+    first_rows,
+    headline,
+    order_sql,
+    select_sql,
+    typed_groups,
+)
 from foresum.fold.cutting import has_quantile, merge_partition
 from foresum.fold.partition import finish_digests, finish_partition, join, scan_split, split
 from foresum.fold.runs import empty, merge, run_of
@@ -15,6 +23,7 @@ __all__ = [
     "finish",
     "finish_digests",
     "finish_partition",
+    "first_rows",
     "groups",
     "has_quantile",
     "headline",

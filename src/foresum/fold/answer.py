@@ -21,6 +21,8 @@ from foresum.scan import from_state
 Lookups = dict[str, pa.Table]
 
 MOST_HEADLINES = 100
+MOST_POINTS = 1_000
+"""Every row of a series is a headline row, up to this many."""
 HEADLINE_SHARE = 0.9
 
 
@@ -46,11 +48,10 @@ def answer_of(
     rows = engine.query(sql, _groups=groups, **(lookups or {}))
     cells = rows.select(range(len(plan.outputs)))
     if plan.limit is None and plan.outer is None:
-        chosen = headline(sizes_of(rows.drop_columns(cells.column_names)), request).tolist()
+        chosen = headline(sizes_of(rows.drop_columns(cells.column_names)), plan, request)
     else:
-        wanted = len(rows) if request.headline == "all" else request.headline or MOST_HEADLINES
-        chosen = list(range(min(wanted, len(rows))))
-    return Answer(cells, chosen, ready=True)
+        chosen = first_rows(len(rows), plan, request)
+    return Answer(cells, chosen.tolist(), ready=True)
 
 
 def typed_groups(plan: Plan, name: str) -> str:
@@ -101,7 +102,20 @@ def sizes_of(table: pa.Table) -> Floats:
     return _magnitudes(np.array([column.to_numpy() for column in table.columns], np.float64).T)
 
 
-def headline(sizes: Floats, request: Request, totals: Floats | None = None) -> npt.NDArray[np.intp]:
+def most_headlines(plan: Plan) -> int:
+    """Unless the request says how many."""
+    return MOST_POINTS if plan.is_series else MOST_HEADLINES
+
+
+def first_rows(rows: int, plan: Plan, request: Request) -> npt.NDArray[np.intp]:
+    """The headline rows under a LIMIT, of so many rows."""
+    wanted = rows if request.headline == "all" else request.headline or most_headlines(plan)
+    return np.arange(min(wanted, rows))
+
+
+def headline(
+    sizes: Floats, plan: Plan, request: Request, totals: Floats | None = None
+) -> npt.NDArray[np.intp]:
     """The headline rows, in rising order, given a row of sizes for each group.
 
     `totals` are the sums of the sizes' magnitudes, where some small groups have been left out.
@@ -111,11 +125,11 @@ def headline(sizes: Floats, request: Request, totals: Floats | None = None) -> n
     sizes = _magnitudes(sizes)
     totals = sizes.sum(axis=0) if totals is None else totals
     shares = sizes[:, totals > 0] / totals[totals > 0]
-    size, most = shares.max(axis=1, initial=0.0), request.headline or MOST_HEADLINES
+    size, most = shares.max(axis=1, initial=0.0), request.headline or most_headlines(plan)
     least = np.partition(size, -most)[-most] if len(size) > most else 0.0
     large = np.flatnonzero(size >= least)
     largest = large[np.argsort(-size[large], kind="stable")[:most]]
-    if request.headline is None:
+    if request.headline is None and not plan.is_series:
         is_short = (np.cumsum(shares[largest], axis=0) < HEADLINE_SHARE - 1e-12).any(axis=1)
         largest = largest[: is_short.sum() + 1]
     return np.sort(largest)

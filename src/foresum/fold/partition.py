@@ -16,10 +16,10 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.fold.answer import (
-    MOST_HEADLINES,
     Lookups,
     answer_of,
     headline,
+    most_headlines,
     order_sql,
     select_sql,
     size_columns,
@@ -121,7 +121,7 @@ def finish_digests(
     totals = sizes_of(rows.select([f"total{m}" for m in measures])).sum(axis=0)
     return Answer(
         rows.select(range(len(plan.outputs))),
-        headline(sizes, request, totals).tolist(),
+        headline(sizes, plan, request, totals).tolist(),
         ready=True,
         pages=[page for part in parts for page in part.pages],
     )
@@ -138,10 +138,11 @@ def _page(engine: Engine, plan: Plan, groups: pa.Table) -> tuple[pa.Table, pa.Ta
     cells = rows.select(range(len(plan.outputs)))
     sizes = sizes_of(rows.drop_columns(cells.column_names))
 
-    is_kept = np.full(len(cells), len(cells) <= MOST_HEADLINES)
-    if len(cells) > MOST_HEADLINES:
+    most = most_headlines(plan)
+    is_kept = np.full(len(cells), len(cells) <= most)
+    if len(cells) > most:
         for size in sizes.T:
-            is_kept[np.argpartition(size, -MOST_HEADLINES)[-MOST_HEADLINES:]] = True
+            is_kept[np.argpartition(size, -most)[-most:]] = True
     digest = cells.filter(is_kept)
     for m, size in enumerate(sizes.T):
         total = np.zeros(len(digest))

@@ -84,6 +84,13 @@ class Plan(Struct, frozen=True):
     """The most rows that the joins can make of one row of the table."""
     lookup_ranges: tuple[tuple[str, float, float], ...] = ()
     """The SQL, least value and greatest value of lookups' numeric columns, where finite."""
+    is_series: bool = False
+    """Whether each key is a time bucket, or has values that the filter lists."""
+
+    @property
+    def is_cut(self) -> bool:
+        """Whether a LIMIT or an OFFSET may leave groups out."""
+        return self.limit is not None or self.offset > 0
 
     def rows(self, relation: str) -> str:
         """The FROM and WHERE clauses that give the matching rows of `relation`."""

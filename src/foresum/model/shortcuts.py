@@ -94,6 +94,7 @@ def _fields(kind: type[Struct]) -> list[_Field]:
 
 ABOVE_THE_CUT = (
     features("Plan.", "outputs having qualify order limit offset grouping_sets has_windows outer")
+    | features("Plan.", "is_series")
     | features("Output.", "name sql is_measure subtotal")
     | features("Order.", "sql descending nulls_first")
 )

@@ -33,6 +33,8 @@ class Answer(Struct, frozen=True):
     """Rows that may yet enter it, laid out as `cells`."""
     unseen: float | None = 0.0
     """The largest share that a group with no row here could have. None is unlimited."""
+    omitted: int = 0
+    """How many groups were seen, and have no row only because an early answer is cut short."""
 
 
 class Run(Struct, frozen=True):

@@ -6,14 +6,17 @@ qualifies and cuts each SELECT), enclose, bind. Plan to limits, in `limit.py`: p
 
 from foresum.sql.check import may_read_clock
 from foresum.sql.compile import compile_query, table_names
+from foresum.sql.domain import KeyValues, key_values
 from foresum.sql.expression import Expr
 from foresum.sql.limit import Limits, limits, prune
 from foresum.sql.read import read_expressions
 
 __all__ = [
     "Expr",
+    "KeyValues",
     "Limits",
     "compile_query",
+    "key_values",
     "limits",
     "may_read_clock",
     "prune",

@@ -25,6 +25,7 @@ from foresum.sql.join import Lookups, absorb
 from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
 from foresum.sql.parameters import fill, has_marks
 from foresum.sql.parse import Node, is_table, parse, place, table_key, unparse, walk
+from foresum.sql.series import is_series
 from foresum.sql.untangle import untangle
 
 _parser = cache(Engine)
@@ -158,6 +159,7 @@ def _below(
         grouping_sets=None if cut.is_plain else cut.sets,
         joins=" ".join(join.sql for join in joins),
         lookups=tuple(lookups),
+        is_series=is_series(list(cut.keys), keys, block.filter, columns),
         fanout=binder.fanout(),
         lookup_ranges=binder.lookup_ranges(arguments),
     )

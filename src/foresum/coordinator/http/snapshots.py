@@ -250,6 +250,7 @@ def _view(manifest: Manifest, cells: pa.Table, offset: int, total: int) -> dict[
         "in_doubt": answer.in_doubt,
         "contenders": None if contenders is None else _columns(manifest, contenders),
         "unseen": answer.unseen,
+        "omitted": answer.omitted,
         "waiting_on": answer.waiting_on,
         "stale": manifest.stale,
     }

@@ -51,11 +51,16 @@ function outlook({ state, message, version }, snapshot) {
   return lines.filter(Boolean).join("\n");
 }
 
-function notes({ rows, headline, in_doubt, contenders, unseen }) {
+function notes({ grade, rows, headline, in_doubt, contenders, unseen, omitted }) {
   const entering = contenders?.[0].values.length ?? 0;
   return [
     rows && "Each bar shows a value's bounds, and the band behind it is the target.",
-    headline.length < rows && "Grey rows are too small to be headline rows, so they may miss it.",
+    headline.length < rows &&
+      `Ready ${grade === "ready" ? "covers" : "will cover"} ${headline.length.toLocaleString()} ` +
+        `of ${plural(rows, "row")}. The grey ones may miss the target.`,
+    omitted &&
+      `An early answer is cut at ${plural(rows, "row")}. It leaves out ` +
+        `${plural(omitted, "more row")} seen so far, and the exact answer has them all.`,
     in_doubt.length && `${plural(in_doubt.length, "row")} marked ? may yet leave the answer.`,
     entering && `${plural(entering, "other row")} may yet enter it.`,
     unseen === null && "A group not yet seen may be of any size.",

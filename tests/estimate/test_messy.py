@@ -18,7 +18,8 @@ from foresum.model.job import Request
 from foresum.model.plan import Output
 from foresum.samples import PackStore, Sizes, build_here
 from tests.sql.generate import Writer
-from tests.sql.harness import LOOKUPS, Bench, write_messy
+from tests.sql.harness import Bench
+from tests.sql.messy import LOOKUPS, write_messy
 from tests.sql.test_answers import FIXTURES
 
 

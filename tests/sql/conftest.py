@@ -1,6 +1,7 @@
 import pytest
 
-from tests.sql.harness import Bench, write_messy
+from tests.sql.harness import Bench
+from tests.sql.messy import write_messy
 
 
 @pytest.fixture(scope="package")

@@ -11,7 +11,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.sql.harness import NOW, Bench, write_messy
+from tests.sql.harness import Bench
+from tests.sql.messy import NOW, write_messy
 
 FIXTURES = dict(
     re.findall(r"^-- (.*)\n([^-\n].*)$", Path(__file__).with_name("answers.sql").read_text(), re.M)

@@ -12,7 +12,8 @@ from foresum.model.job import Request
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Column, Layout
 from foresum.sql import Limits, compile_query, limits, prune
-from tests.sql.harness import LOOKUPS, Bench
+from tests.sql.harness import Bench
+from tests.sql.messy import LOOKUPS
 
 STATISTICS = {
     ("ts", "TIMESTAMP"): {

@@ -12,7 +12,8 @@ from foresum.model.synopsis import Recipe
 from foresum.samples.weights import weight_sql
 from foresum.sql import limits
 from tests.sql.generate import Writer
-from tests.sql.harness import Bench, write_messy
+from tests.sql.harness import Bench
+from tests.sql.messy import write_messy
 
 SEEDS = range(int(os.environ.get("FORESUM_SQL_SEEDS", "4")))
 ZONES = ["UTC", "UTC", "America/New_York", "Asia/Kolkata"]

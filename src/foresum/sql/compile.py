@@ -36,11 +36,11 @@ def table_names(sql: str) -> list[str]:
     """Every stored table that the query names, once each, as first written. Safe in any thread."""
     with pointing_into(sql), _parser_lock:
         query = _checked(parse(_parser(), sql))
-    names: dict[str, str] = {}
-    for node in filter(is_table, walk(query)):
-        names.setdefault(table_key(node["table_name"]), node["table_name"])
-    if not names:
-        raise unsupported("A query that names no table")
+        names: dict[str, str] = {}
+        for node in filter(is_table, walk(query)):
+            names.setdefault(table_key(node["table_name"]), node["table_name"])
+        if not names:
+            raise unsupported("A query that names no table")
     return list(names.values())
 
 

@@ -1,0 +1,154 @@
+"""One round of the differential test: a random table, real clusters, and batches of queries.
+
+Every query is asked by default and in the other `VARIANTS`, or in a few of them, which take turns.
+A batch goes to a cluster all at once, from several users, so that its jobs meet on the worker.
+Where DuckDB answers, each variant must give the same names, types and rows. Where DuckDB fails on
+some row, we may have skipped that row. But then the variants must agree with each other.
+
+To add a shortcut, add the `Variant` that turns it off. Only public names are used here, so the
+test can be run against another release by putting that first on PYTHONPATH.
+"""
+
+import os
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from itertools import cycle, islice
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any, NamedTuple
+from unittest.mock import patch
+
+import duckdb
+import pyarrow as pa
+
+import foresum
+from tests.differential.queries import KINDS, Analysts, Query
+from tests.sql.messy import LOOKUPS, Oracle, difference, write_messy
+
+BATCH, USERS, SECONDS = 24, 4, 120
+Outcome = pa.Table | Exception
+
+
+class Variant(NamedTuple):
+    without: str = ""
+    """The cluster's FORESUM_WITHOUT."""
+    table: Mapping[str, Any] = {}
+    """Options of `add_table`."""
+    job: Mapping[str, Any] = {}
+    """Options of `submit`."""
+
+
+VARIANTS = {
+    "default": Variant(),
+    "no reuse": Variant(job={"reuse": False}),
+    "no samples": Variant(table={"samples": False}),
+    "no fusing": Variant(without="fusing"),
+    "no pruning": Variant(without="pruning"),
+}
+
+
+class Fault(NamedTuple):
+    query: Query
+    complaints: dict[str, str]
+    """By variant."""
+    is_right_alone: bool
+    """Whether the default variant gave DuckDB's answer when nothing else was running."""
+
+
+class Round(NamedTuple):
+    seed: int
+    counts: Counter
+    faults: list[Fault]
+
+
+def run_round(
+    seed: int, queries: int, kinds: tuple[str, ...] = KINDS, others: int = len(VARIANTS) - 1
+) -> Round:
+    turns = cycle(name for name in VARIANTS if name != "default")
+    analysts, result = Analysts(seed, kinds), Round(seed, Counter(), [])
+    with ExitStack() as stack, ThreadPoolExecutor(2 * BATCH) as threads:
+        folder = Path(stack.enter_context(TemporaryDirectory()))
+        write_messy(folder, seed, is_ragged=seed % 2 == 1, scale=40 if seed % 3 == 2 else 1)
+        oracle, sites = Oracle(folder), dict(_sites(stack, folder, seed))
+        for start in range(0, queries, BATCH):
+            batch = analysts.batch(min(BATCH, queries - start))
+            names = dict.fromkeys(["default", *islice(turns, others)])
+            asked = {name: sites[name].ask_all(threads, batch) for name in names}
+            result.counts.update(dict.fromkeys(names, len(batch)))
+            truths = [_truth(oracle, query) for query in batch]
+            outcomes = {name: list(answers) for name, answers in asked.items()}
+            for i, (query, truth) in enumerate(zip(batch, truths, strict=True)):
+                found = {name: each[i] for name, each in outcomes.items()}
+                result.counts["answered" if isinstance(truth, pa.Table) else "failing"] += 1
+                if complaints := _complaints(query, truth, found):
+                    alone = sites["no reuse"].ask(sites["no reuse"].users[0], query)
+                    result.faults.append(
+                        Fault(query, complaints, not _differs(query, alone, truth))
+                    )
+    return result
+
+
+class _Site(NamedTuple):
+    """Where one variant is asked."""
+
+    users: list[foresum.Connection]
+    table: str
+    options: Mapping[str, Any]
+
+    def ask_all(self, threads: ThreadPoolExecutor, batch: list[Query]) -> Iterator[Outcome]:
+        return threads.map(self.ask, cycle(self.users), batch)
+
+    def ask(self, db: foresum.Connection, query: Query) -> Outcome:
+        sql = query.sql.replace("events", self.table)
+        try:
+            job = db.submit(sql, params=query.params, time_zone=query.time_zone, **self.options)
+            return job.result(SECONDS)
+        except (foresum.Error, TimeoutError) as error:
+            return error
+
+
+def _sites(stack: ExitStack, folder: Path, seed: int) -> Iterator[tuple[str, _Site]]:
+    """Variants share a cluster where they can. Each has a table of its own."""
+    clusters: dict[str, list[foresum.Connection]] = {}
+    for number, (name, variant) in enumerate(VARIANTS.items()):
+        if variant.without not in clusters:
+            with patch.dict(os.environ, FORESUM_WITHOUT=variant.without):
+                cluster = stack.enter_context(
+                    foresum.LocalCluster(workers=1 + seed % 2, planners=1)
+                )
+            users = (foresum.connect(cluster.url, f"user{i}") for i in range(USERS))
+            clusters[variant.without] = list(map(stack.enter_context, users))
+            for lookup, rows in LOOKUPS.items():
+                clusters[variant.without][0].upload(lookup, rows)
+        site = _Site(clusters[variant.without], f"events{number}", variant.job)
+        table = site.users[0].add_table(site.table, folder, seed=seed, **variant.table)
+        if variant.table.get("samples", True):
+            table.wait()
+        yield name, site
+
+
+def _truth(oracle: Oracle, query: Query) -> Outcome:
+    try:
+        return oracle.answer(query.sql, query.time_zone, query.params)
+    except duckdb.Error as error:
+        return error
+
+
+def _complaints(query: Query, truth: Outcome, found: dict[str, Outcome]) -> dict[str, str]:
+    if isinstance(truth, Exception):
+        truth = found["default"]
+        if isinstance(found.get("no pruning"), Exception):  # it reads chunks that footers rule out
+            found = {**found, "no pruning": truth}
+    complaints = {name: _differs(query, outcome, truth) for name, outcome in found.items()}
+    return {name: complaint for name, complaint in complaints.items() if complaint}
+
+
+def _differs(query: Query, outcome: Outcome, truth: Outcome) -> str:
+    if isinstance(outcome, pa.Table):
+        if isinstance(truth, pa.Table):
+            return difference(outcome, truth, query.is_ordered)
+        return f"an answer, not the error {truth}"
+    is_ours = isinstance(outcome, TimeoutError) or "internal error" in str(outcome)
+    return f"the error {outcome!r}" if is_ours or isinstance(truth, pa.Table) else ""

@@ -1,0 +1,213 @@
+"""Random queries of several kinds over the messy table, in the batches in which they are sent."""
+
+from datetime import UTC, date, datetime, timedelta, timezone
+from decimal import Decimal
+from typing import Any, NamedTuple
+
+import numpy as np
+import pandas as pd
+
+from tests.sql.generate import SYMBOLS, Writer
+from tests.sql.messy import START
+
+KINDS = ("general", "drilldown", "join", "parameters", "mixed", "fallible")
+ZONES = ("UTC", "UTC", "UTC", "America/New_York", "Asia/Kolkata")
+MEASURES = ["count(*)", "sum(price)", "sum(cash)", "avg(price)", "count(*) FILTER (WHERE won)"]
+MEASURES += ["sum(n)", "sum(bid)", "min(ts)", "max(price)", "count(DISTINCT n)", "count(price)"]
+MEASURES += ["sum(price) FILTER (WHERE fraud)", "sum(price) / count(*)", "median(price)"]
+LISTED = "(VALUES ('US', 1), ('DE', 2), ('DE', 5), (NULL, 0)) AS v(country, k)"
+
+
+class Query(NamedTuple):
+    kind: str
+    sql: str
+    is_ordered: bool = False
+    params: dict[str, Any] | None = None
+    time_zone: str = "UTC"
+
+
+class Analysts(Writer):
+    def __init__(self, seed: int, kinds: tuple[str, ...] = KINDS) -> None:
+        super().__init__(seed, is_tame=True)
+        self._kinds = kinds
+        self._values: dict[str, Any] = {}
+
+    def batch(self, size: int) -> list[Query]:
+        """Most share a time zone, so that they can be fused. Some differ from an earlier one in
+        nothing, and some only in their zone or parameters, which reuse must tell apart."""
+        zone, queries = self.pick(*ZONES), []
+        while len(queries) < size:
+            kind = self.pick(*self._kinds)
+            self._values = {}
+            sql, is_ordered = getattr(self, f"_{kind}")()
+            used = {name: value for name, value in self._values.items() if f"${name}" in sql}
+            query = Query(kind, sql, is_ordered, used or None, zone)
+            queries += [query, *self.pick(*[[]] * 9, [query], [self._twin(query)])]
+        return queries[:size]
+
+    def _twin(self, query: Query) -> Query:
+        numbers = [n for n, v in (query.params or {}).items() if type(v) in (int, float, Decimal)]
+        if not numbers:
+            return query._replace(time_zone=self.pick(*ZONES[2:]))
+        name, kind = self.pick(*numbers), self.rng.choice([float, Decimal, abs])
+        return query._replace(params={**query.params, name: kind(query.params[name])})
+
+    def _general(self) -> tuple[str, bool]:
+        return self.query()
+
+    def _drilldown(self, source: str = "events", *more: str) -> tuple[str, bool]:
+        """What dashboards ask: a window of time, some ids, buckets, and perhaps the top few."""
+        time = self.pick("ts", "ts", "tz")
+        buckets = [f"date_trunc('{unit}', {time})" for unit in ("day", "hour", "week")]
+        buckets += [
+            f"{time}::DATE",
+            "day",
+            f"hour({time})",
+            f"time_bucket(INTERVAL 6 HOUR, {time})",
+        ]
+        keys = [*self.rng.sample(["device", "n", "won", "e.country"], self.pick(0, 1, 1, 2))]
+        keys += self.pick([], [self.pick(*buckets)])
+        where = [*more, *self.pick([], [self._window(time)]), *self.pick([], [self._ids()])]
+        items = [*keys, f"{self.pick(*MEASURES[:3])} AS m", *self.rng.sample(MEASURES, 2)]
+        source = source.replace("events", "events AS e")
+        sql = f"SELECT {', '.join(items)} FROM {source} WHERE {' AND '.join(where) or 'true'}"
+        if not keys:
+            return sql, True
+        order = ", ".join(keys)
+        ending = self.pick("", f"ORDER BY {order}", f"ORDER BY m DESC, {order} LIMIT 3")
+        return f"{sql} GROUP BY {order} {ending}", bool(ending)
+
+    def _window(self, time: str) -> str:
+        start = START + timedelta(self.rng.randint(-1, 7), hours=self.pick(0, 0, 0, 7, 13.5))
+        end = start + timedelta(self.pick(0.25, 1, 1, 3, 30))
+        return self.pick(
+            f"{time} >= '{start}' AND {time} < '{end}'",
+            f"{time} >= TIMESTAMP '{end}' - INTERVAL 2 DAY",
+            f"{time} BETWEEN '{start}' AND '{end}'",
+            f"{time}::DATE {self.pick(*SYMBOLS)} '{start.date()}'",
+            f"day BETWEEN '{start.date()}' AND DATE '{end.date()}'",
+        )
+
+    def _ids(self) -> str:
+        a, b = self.rng.sample([-3, -1, 0, 1, 2, 5, 40, 41], 2)
+        return self.pick(
+            f"n = {a}",
+            f"n IN ({a}, {b})",
+            f"n = {a} AND device = 'tv'",
+            f"e.country {self.pick('= ', '<> ', 'IN ')}('{self.pick('US', 'DE', 'FR')}')",
+            self.pick("won", "NOT fraud", "price > 20", "device IS NULL", "n"),
+        )
+
+    def _join(self) -> tuple[str, bool]:
+        how = self.pick("", "", "LEFT", "SEMI", "ANTI")
+        lookup = self.pick("countries", LISTED, "(FROM countries WHERE rate >= 1) AS c")
+        source, *where = self.pick(
+            [f"events {how} JOIN {lookup} USING (country)"],
+            [f"events NATURAL {how} JOIN {lookup}"],
+            [f"events {how} JOIN labels ON n {self.pick('=', '=', '<')} num AND label <> 'c'"],
+            [f"events {how} JOIN (VALUES (1), (2.5), (40)) AS v(x) ON n = x"],
+            [f"events {how} JOIN (SELECT 1 AS x UNION ALL SELECT 5) AS v ON n >= x"],
+            [f"{lookup} {self.pick('', 'RIGHT')} JOIN events USING (country)"],
+            ["events LEFT JOIN labels ON n = num", self.pick("label IS NULL", "num = 1")],
+            [f"events JOIN {LISTED} USING (country) {how} JOIN labels ON k = num"],
+            [f"events {self.pick(',', 'CROSS JOIN')} labels", self.pick("n = num", "n > num")],
+            [f"events, labels, {LISTED}", "k = num", "e.country = v.country"],
+            ["events CROSS JOIN (VALUES (1), (2)) AS v(x)"],
+            ["events", f"n {self.pick('', 'NOT')} IN (SELECT num FROM labels)"],
+            ["events", f"e.country IN (SELECT country FROM {LISTED} WHERE k > 0)"],
+            ["events", "bid > (SELECT max(rate) FROM countries)"],
+        )
+        return self._drilldown(source, *where)
+
+    def _bind(self, *values: Any) -> str:
+        name = f"p{len(self._values):03}"
+        self._values[name] = self.rng.choice(values)
+        return f"${name}"
+
+    def _moment(self) -> datetime:
+        return START + timedelta(self.rng.randint(0, 7), hours=self.pick(0, 0, 1.5, 12, 23))
+
+    def _parameters(self) -> tuple[str, bool]:
+        def number() -> str:
+            decimals = map(Decimal, ["0.85", "2.5", "-0.494", "1E+1", "0.49"])
+            return self._bind(
+                *decimals, 1, 2, 40, 0.1, np.float64(2.5), 2**53 + 1, 2**64, "5", None
+            )
+
+        def moment() -> str:
+            at, zone = self._moment(), timezone(timedelta(hours=self.pick(-8, 2, 5.5)))
+            zoned = [at.replace(tzinfo=zone), pd.Timestamp(at, tz=UTC)]
+            return self._bind(at, at.date(), str(at), pd.Timestamp(at), np.datetime64(at), *zoned)
+
+        x = self.pick("n", "price", "cash", "ratio", "big", "bid")
+        time, symbol = self.pick("ts", "tz", "day", "ts::DATE"), self.pick(*SYMBOLS)
+        among = self.pick("IN {}", "NOT IN {}", "= ANY({})").format
+        where = self.pick(
+            f"{x} {symbol} {number()}",
+            f"{x} BETWEEN {number()} AND {number()}",
+            f"{x} IN ({number()}, {number()})",
+            f"{time} {symbol} {moment()}",
+            f"{time} BETWEEN {moment()} AND {moment()}",
+            f"{time} + {self._bind(timedelta(hours=-5), pd.Timedelta('30h'))} < {moment()}",
+            f"n {among(self._bind([1, 2], (5,), [0, None], np.array([40, -1]), [0.5, 2], []))}",
+            f"e.country {among(self._bind(['US', 'é'], ['DE', None], ['', 'x']))}",
+            f"day {among(self._bind([date(2026, 11, 2), date(2026, 11, 5)]))}",
+            f"encode(e.country) {symbol} {self._bind(b'US', 'é'.encode(), bytes(1))}",
+            f"won = {self._bind(True, False, 1, 'true')}",
+        )
+        if self.rng.random() < 0.6:
+            return self._drilldown("events", where)
+        y = self.pick("n", "price", "cash")
+        return (
+            f"SELECT sum({y}) * {number()}, max({y} + {number()}) FROM events AS e WHERE {where}",
+            True,
+        )
+
+    def _mixed(self) -> tuple[str, bool]:
+        """Comparisons whose operands must first be cast to one type."""
+        term, constant = self.pick(
+            (
+                self.pick("ts", "tz", "day", "ts::DATE", "date_trunc('day', tz)"),
+                self._time_constant,
+            ),
+            (self.pick("ts", "day", "day::TIMESTAMP", "tz::TIMESTAMP_S"), self._time_constant),
+            (self.pick("n", "ratio", "big", "cash", "wild", "price"), self._number_constant),
+            (self.pick("n::FLOAT", "cash::INT", "ratio::DOUBLE", "won"), self._number_constant),
+        )
+        a, b, negation = constant(), constant(), self.pick("", "", "NOT")
+        where = self.pick(
+            f"{term} {negation} BETWEEN {a} AND {b}",
+            f"{term} {negation} BETWEEN {a} AND {b}",
+            f"{term} {negation} IN ({a}, {b}, {constant()})",
+            f"{negation} ({a} {self.pick(*SYMBOLS)} {term})",
+            f"{a} {negation} BETWEEN {term} AND {b}",
+        )
+        return (
+            f"SELECT count(*), sum(price), count(*) FILTER ({where}) FROM events WHERE {where}",
+            True,
+        )
+
+    def _time_constant(self) -> str:
+        at = self._moment()
+        text = self.pick(at.date(), at, f"{at}{self.pick('+09', '-11', '+05:30')}")
+        kind = self.pick("", "", "", "DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMPTZ")
+        return self.pick(*[f"{kind} '{text}'"] * 9, f"DATE '{text}' + INTERVAL 5 HOUR", "NULL")
+
+    def _number_constant(self) -> str:
+        text = self.pick("0", "1", "0.1", "-0.7", "0.494", "1.5", "2.4", "5", "9007199254740992")
+        kind = self.pick("FLOAT", "DOUBLE", "BIGINT", "HUGEINT", "DECIMAL(38, 1)")
+        return self.pick(text, text, f"'{text}'", f"'{text}'", f"{text}e0", f"({text})::{kind}")
+
+    def _fallible(self) -> tuple[str, bool]:
+        """Conditions that fail on some rows, beside others that may keep those rows from them."""
+        risks = [
+            "device::INT > 2",
+            "device = 5",
+            "big * n > 0",
+            "big + 1 < 9",
+            "price::TINYINT = 10",
+        ]
+        guards = ["device = '5'", "upper(device) = '5' OR n = 41", "big < 8", "abs(price) < 30"]
+        parts = [*self.rng.sample(risks, self.pick(1, 1, 2)), self.pick(*guards, self._ids)]
+        self.rng.shuffle(parts)
+        return self._drilldown("events", *(f"({part})" for part in parts))

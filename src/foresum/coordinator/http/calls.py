@@ -128,7 +128,9 @@ class SlowCalls:
     """The calls that are still under way, or whose reply has not been collected."""
 
     def __init__(self) -> None:
-        self._work: dict[tuple[Any, ...], asyncio.Future[web.StreamResponse]] = {}
+        self._work: dict[
+            tuple[Any, ...], tuple[web.Request, asyncio.Future[web.StreamResponse]]
+        ] = {}
         self._timers: dict[tuple[Any, ...], asyncio.TimerHandle] = {}
 
     async def answer(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -139,8 +141,8 @@ class SlowCalls:
         key = request[CALLER], request.method, request.path_qs, request.headers[KEY_HEADER]
         await request.read()
         if key not in self._work:
-            self._work[key] = asyncio.ensure_future(handler(request))
-        work = self._work[key]
+            self._work[key] = request, asyncio.ensure_future(handler(request))
+        first, work = self._work[key]
         if timer := self._timers.pop(key, None):
             timer.cancel()
         self._timers[key] = asyncio.get_running_loop().call_later(ABANDONED, self._forget, key)
@@ -148,7 +150,7 @@ class SlowCalls:
         if not work.done():
             await require_quorum(request)
             if _is_connected(request):
-                request[PROMISED] = True
+                first[PROMISED] = True
             return web.Response(status=202)
         self._forget(key)
         return work.result()
@@ -156,4 +158,4 @@ class SlowCalls:
     def _forget(self, key: tuple[Any, ...]) -> None:
         if key in self._work:
             self._timers.pop(key).cancel()
-            self._work.pop(key).cancel()
+            self._work.pop(key)[1].cancel()

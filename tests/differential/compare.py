@@ -1,7 +1,8 @@
 """One round of the differential test: a random table, real clusters, and batches of queries.
 
 Every query is asked by default and in the other `VARIANTS`, or in a few of them, which take turns.
-A batch goes to a cluster all at once, from several users, so that its jobs meet on the worker.
+A batch goes to a cluster all at once, from several users, and the workers run in short bursts.
+So scans queue up and are fused, as on a busy pool, though the table is tiny.
 Where DuckDB answers, each variant must give the same names, types and rows. Where DuckDB fails on
 some row, we may have skipped that row. But then the variants must agree with each other.
 
@@ -13,10 +14,12 @@ import os
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from itertools import cycle, islice
 from pathlib import Path
+from signal import SIGCONT, SIGSTOP
 from tempfile import TemporaryDirectory
+from threading import Event, Thread
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
@@ -28,6 +31,8 @@ from tests.differential.queries import KINDS, Analysts, Query
 from tests.sql.messy import LOOKUPS, Oracle, difference, write_messy
 
 BATCH, USERS, SECONDS = 24, 4, 120
+RUN_SECONDS, PAUSE_SECONDS = 0.2, 0.3
+"""A pause is too short for a planner to take the worker for lost."""
 Outcome = pa.Table | Exception
 
 
@@ -118,6 +123,7 @@ def _sites(stack: ExitStack, folder: Path, seed: int) -> Iterator[tuple[str, _Si
                 cluster = stack.enter_context(
                     foresum.LocalCluster(workers=1 + seed % 2, planners=1)
                 )
+            stack.enter_context(_in_bursts(cluster))
             users = (foresum.connect(cluster.url, f"user{i}") for i in range(USERS))
             clusters[variant.without] = list(map(stack.enter_context, users))
             for lookup, rows in LOOKUPS.items():
@@ -127,6 +133,28 @@ def _sites(stack: ExitStack, folder: Path, seed: int) -> Iterator[tuple[str, _Si
         if variant.table.get("samples", True):
             table.wait()
         yield name, site
+
+
+@contextmanager
+def _in_bursts(cluster: foresum.LocalCluster) -> Iterator[None]:
+    pids = [node.pids[0] for node in cluster.nodes if node.role == "worker"]
+    done = Event()
+
+    def alternate() -> None:
+        while not done.wait(RUN_SECONDS):
+            for pid in pids:
+                os.kill(pid, SIGSTOP)
+            done.wait(PAUSE_SECONDS)
+            for pid in pids:
+                os.kill(pid, SIGCONT)
+
+    thread = Thread(target=alternate)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
 
 
 def _truth(oracle: Oracle, query: Query) -> Outcome:

@@ -175,6 +175,8 @@ class Analysts(Writer):
             (self.pick("n::FLOAT", "cash::INT", "ratio::DOUBLE", "won"), self._number_constant),
         )
         a, b, negation = constant(), constant(), self.pick("", "", "NOT")
+        if constant == self._time_constant:  # an open end, as `now()` is
+            b = self.pick(b, "TIMESTAMPTZ '2030-01-01'")
         where = self.pick(
             f"{term} {negation} BETWEEN {a} AND {b}",
             f"{term} {negation} BETWEEN {a} AND {b}",
@@ -189,8 +191,8 @@ class Analysts(Writer):
 
     def _time_constant(self) -> str:
         at = self._moment()
-        text = self.pick(at.date(), at, f"{at}{self.pick('+09', '-11', '+05:30')}")
-        kind = self.pick("", "", "", "DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMPTZ")
+        text = self.pick(at.date(), at, *(f"{at}{zone}" for zone in ("+14", "-11", "+05:30")))
+        kind = self.pick(*[""] * 4, "DATE", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMPTZ")
         return self.pick(*[f"{kind} '{text}'"] * 9, f"DATE '{text}' + INTERVAL 5 HOUR", "NULL")
 
     def _number_constant(self) -> str:

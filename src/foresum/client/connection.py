@@ -21,6 +21,7 @@ from foresum.model.codec import table_to_bytes
 from foresum.model.errors import Error, QueryError, TableError
 from foresum.model.job import SEEDS, Request, Tolerance
 from foresum.model.parameters import portable
+from foresum.model.strict import whole
 
 T = TypeVar("T")
 Params = Sequence[Any] | Mapping[str, Any]
@@ -241,7 +242,7 @@ def _checked(kind: type[T], **options: object) -> T:
     try:
         plain = msgspec.to_builtins(options, enc_hook=_plain, builtin_types=(bytes, bytearray))
         json.dumps(plain, allow_nan=False, ensure_ascii=False).encode()  # refuses what JSON lacks
-        return msgspec.convert(plain, kind)
+        return whole(plain, msgspec.convert(plain, kind))
     except (ValueError, TypeError) as error:
         raise QueryError(f"bad option: {error}") from error
 

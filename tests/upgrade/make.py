@@ -1,0 +1,98 @@
+"""Writes the fixture of a release: what its clusters leave on disk, and what they answered.
+
+    PYTHONPATH=RELEASE/src python tests/upgrade/make.py tests/upgrade/0.1.0.tar.xz
+
+It holds `shared/` (tables' files), `one/` and `three/` (cluster folders, by their number of
+coordinators), and for each a `.tar` (a backup) and a `.json` (`facts`, just before it stopped).
+Shared files are named through /proc/self/cwd, so that the fixture works wherever it is unpacked.
+"""
+
+import json
+import os
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import foresum
+from foresum.cluster import operate
+
+PORT = 9_300
+"""etcd's members know each other by their ports. These lie below those that tests are dealt."""
+ROWS = 60_000
+"""Enough to have samples."""
+TOTALS = "SELECT k, sum(x) AS x, count(*) AS n FROM {} GROUP BY k ORDER BY k"
+JOINED = "SELECT label, sum(x) AS x FROM events JOIN labels USING (k) GROUP BY 1 ORDER BY 1"
+
+
+def facts(db):
+    tables = {t.name: [t.info.source, t.info.chunks, t.info.rows, t.columns()] for t in db.tables()}
+    jobs = {}
+    for job in db.jobs():
+        progress = job.refresh()
+        snapshots = [job.snapshot(version) for version in range(1, progress.version + 1)]
+        jobs[job.id] = {
+            "sql": job.request.sql,
+            "state": progress.state,
+            "snapshots": [
+                [s.exact, s.chunks.scanned, *(t.to_pylist() for t in (s.values, s.low, s.high))]
+                for s in snapshots
+            ],
+        }
+    return json.loads(json.dumps({"tables": tables, "jobs": jobs}, default=str))
+
+
+def write_chunk(folder, number):
+    folder.mkdir(parents=True, exist_ok=True)
+    rows = range(number * ROWS // 4, (number + 1) * ROWS // 4)
+    table = pa.table({"k": ["abc"[n % 3] for n in rows], "x": [n % 17 for n in rows]})
+    pq.write_table(table, folder / f"{number}.parquet", compression="none", use_dictionary=False)
+
+
+def fill(cluster, db):
+    db.add_table("events", "/proc/self/cwd/shared/events", seed=1).wait()
+    db.add_table("notes", "/proc/self/cwd/shared/notes.csv", samples=False)
+    db.add_table("own", "workers:own", seed=1).wait()
+    db.upload("labels", pa.table({"k": ["a", "b", "c"], "label": ["first", "other", "other"]}))
+    for sql in (TOTALS.format("events"), TOTALS.format("notes"), JOINED):
+        db.submit(sql).result()
+    db.submit("SELECT sum(x) * ? AS x FROM events WHERE k = ?", params=[2, "a"]).result()
+    cluster.nodes[-1].kill()  # the only holder of some chunks, so jobs over them cannot end
+    running, cancelled = (db.submit(TOTALS.format("own"), reuse=False) for _ in range(2))
+    for job in (running, cancelled):
+        next(job.snapshots())
+    cancelled.cancel()
+    time.sleep(3)
+
+
+def main(target):
+    for number in range(4):
+        write_chunk(Path("shared/events"), number)
+    Path("shared/notes.csv").write_text("k;x;day\na;1;2024-01-01\nb;2;2024-01-02\n")
+    for name, size, port in (("one", 1, None), ("three", 3, PORT)):
+        for number in range(4):
+            write_chunk(Path(f"{name}/worker-{number % 2}/chunks/own"), number)
+        cluster = foresum.LocalCluster(name, size, workers=2, planners=1, port=port)
+        with cluster, foresum.connect(cluster.url) as db:
+            fill(cluster, db)
+            Path(f"{name}.json").write_text(json.dumps(facts(db)))
+            operate.backup(cluster.config, Path(f"{name}.tar"))
+    for path in Path().rglob("*"):
+        if path.name == "node.log" or path.suffix == ".tmp":
+            path.unlink()
+        elif path.suffix == ".wal":  # etcd sets 64 MB aside
+            path.write_bytes(path.read_bytes().rstrip(b"\0") + bytes(4096))
+    with tarfile.open(target, "w:xz") as tar:
+        for path in sorted(Path().iterdir()):
+            tar.add(path)
+
+
+if __name__ == "__main__":
+    target = Path(sys.argv[1]).absolute()
+    with tempfile.TemporaryDirectory() as scratch:
+        os.chdir(scratch)
+        main(target)

@@ -2,7 +2,6 @@
 
 import pyarrow as pa
 import pytest
-import urllib3
 
 import foresum
 from foresum.cluster import certificates
@@ -25,13 +24,6 @@ COUNT = "SELECT count(*) AS n FROM events"
 def test_a_page_from_elsewhere_cannot_drive_a_loopback_cluster(http, headers):
     assert http("POST", "/v1/jobs", json={"sql": COUNT}, headers=headers).status == 403
     assert http("GET", "/v1/jobs", headers=headers).status == 403
-
-
-def test_nor_can_it_reach_the_ledger_through_etcds_own_port():
-    with foresum.LocalCluster(coordinators=3, workers=0, planners=1) as cluster:
-        url = f"http://{cluster.config.coordinators[0].etcd_client}/v3/kv/range"
-        as_a_page = {"Content-Type": "text/plain", "Origin": "https://elsewhere.invalid"}
-        assert urllib3.request("POST", url, body='{"key": "AA=="}', headers=as_a_page).status == 421
 
 
 def test_the_clusters_own_page_can(http, shared_cluster):

@@ -1,5 +1,6 @@
 """Turns the calling process into a node: the checks and the set-up that both kinds share."""
 
+import os
 import resource
 from pathlib import Path
 
@@ -30,6 +31,7 @@ def run_worker(
 
 
 def _prepare(name: str, folder: Path) -> None:
+    os.umask(0o077)  # samples, answers and spills hold the tables' rows, whoever made the folder
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     # A coordinator has a socket for each worker and client: more than the usual limit of 1,024.
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)

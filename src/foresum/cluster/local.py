@@ -195,7 +195,7 @@ def _claim(folder: str | os.PathLike[str] | None, stack: ExitStack) -> Path:
         stack.callback(shutil.rmtree, folder, ignore_errors=True)
     path = Path(folder).expanduser().absolute()
     try:
-        path.mkdir(parents=True, exist_ok=True)
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
         fcntl.flock(stack.enter_context((path / "lock").open("w")), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         raise Error(f"another cluster is running in {path}") from None

@@ -55,6 +55,7 @@ def main() -> None:
 def _become(launch: Launch, lifeline: tuple[int, int]) -> NoReturn:
     try:
         os.setsid()
+        os.umask(0o077)  # for the log
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         os.close(lifeline[1])

@@ -8,7 +8,7 @@ any part fails, the process ends: what it held is in the ledger, and its jobs ar
 import asyncio
 import logging
 import signal
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
@@ -72,6 +72,11 @@ class Coordinator:
         self.jobs = Jobs(
             config.limits, self.store, self.blobs, self.catalog, self.ownership, self._stories
         )
+
+    @property
+    def alarms(self) -> Sequence[str]:
+        """The ledger's. While there are any, it takes no writes."""
+        return self._etcd.alarms if self._etcd else ()
 
     async def run(self) -> None:
         """Runs until it is cancelled."""

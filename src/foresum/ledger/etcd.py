@@ -3,8 +3,16 @@
 Keys and values travel in base64, and the gateway leaves out fields that are zero or empty.
 Every request asks for a leader, so that a member cut off from the quorum refuses at once, and
 ends its watches, where it would otherwise go silent.
+
+Two of etcd's own promises are not relied on, as releases in common use break them:
+
+- Before 3.4.42 and 3.5.28, a linearizable read can be stale after a member was paused. So a read
+  here first passes through Raft's log, as a write that changes nothing.
+- A watch that has fallen behind a compaction can skip revisions (before 3.4.31), or the deletions
+  of the compacted one. So a watch here ends unless it has provably seen everything.
 """
 
+import re
 import ssl
 from base64 import b64decode, b64encode
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -15,17 +23,18 @@ import aiohttp
 from msgspec import json
 
 from foresum.ledger.base import Record, Update
+from foresum.ledger.sockets import socket_folder
 from foresum.model.errors import Unavailable
 
 CALL_TIMEOUT = aiohttp.ClientTimeout(total=5)
 FOR_EVER = aiohttp.ClientTimeout(total=None, connect=5)
 KEYS_A_PAGE = 2000
-HOST = "ledger.foresum.invalid"
-"""Without TLS, etcd answers only to this name. No web page can send it, so none can reach etcd."""
+NO_KEY = "\0"
 
 
 def etcd_url(address: str, tls: ssl.SSLContext | None) -> str:
-    return f"{'https' if tls else 'http'}://{address}"
+    """As etcd's flags and membership have it."""
+    return f"{'https' if tls else 'unix'}://{address}"
 
 
 def _text(data: bytes) -> str:
@@ -48,14 +57,17 @@ def _entry(pair: Any) -> tuple[str, Record]:
 
 class EtcdLedger:
     def __init__(self, address: str, tls: ssl.SSLContext | None) -> None:
-        self._url = etcd_url(address, tls)
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=tls or True, limit=256),
-            headers={"Grpc-Metadata-hasleader": "true", "Host": HOST},
-        )
+        connector: aiohttp.BaseConnector
+        if tls:
+            self._url, connector = etcd_url(address, tls), aiohttp.TCPConnector(ssl=tls, limit=256)
+        else:
+            path = str(socket_folder() / address)
+            self._url, connector = "http://localhost", aiohttp.UnixConnector(path, limit=256)
+        headers = {"Grpc-Metadata-hasleader": "true"}
+        self._session = aiohttp.ClientSession(connector=connector, headers=headers)
 
     async def get(self, key: str) -> Record | None:
-        pairs = (await self.request("kv/range", _key(key))).get("kvs")
+        pairs = (await self._range(_key(key), await self.revision())).get("kvs")
         return _entry(pairs[0])[1] if pairs else None
 
     async def list(self, prefix: str) -> dict[str, Record]:
@@ -71,7 +83,7 @@ class EtcdLedger:
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     async def revision(self) -> int:
-        return int((await self.request("kv/range", _key("\0")))["header"]["revision"])
+        return int((await self.request("kv/deleterange", _key(NO_KEY)))["header"]["revision"])
 
     async def watch(self) -> AsyncIterator[Update]:
         revision, everything = await self._read("")
@@ -82,12 +94,10 @@ class EtcdLedger:
                 result = json.decode(line).get("result")
                 if result is None or result.get("canceled"):
                     break
-                records: dict[str, Record | None] = {}
-                for event in result.get("events", ()):
-                    key, record = _entry(event["kv"])
-                    records[key] = None if event.get("type") == "DELETE" else record
-                if records:
-                    yield Update(record.revision, records)
+                if "events" in result:
+                    update = await self._following(revision, result)
+                    revision = update.revision
+                    yield update
         raise Unavailable("etcd ended the watch")
 
     async def close(self) -> None:
@@ -98,16 +108,39 @@ class EtcdLedger:
         async with self._post(method, body, CALL_TIMEOUT) as response:
             return json.decode(await response.read())
 
+    async def alarms(self) -> Sequence[str]:
+        """What this member says is wrong with the cluster, such as NOSPACE."""
+        errors: Sequence[str] = (await self.request("maintenance/status", {})).get("errors", ())
+        return sorted({alarm for error in errors for alarm in re.findall(r"alarm:(\w+)", error)})
+
+    async def _following(self, revision: int, result: Any) -> Update:
+        """A watch's result, if it holds all that came after `revision`. Each has some event."""
+        records: dict[str, Record | None] = {}
+        last = revision
+        for event in result["events"]:
+            key, record = _entry(event["kv"])
+            if record.revision not in (last, last + 1):
+                raise Unavailable(f"etcd's watch skipped from revision {last} to {record.revision}")
+            records[key], last = None if event.get("type") == "DELETE" else record, record.revision
+        if int(result["header"]["revision"]) > revision + 1:  # it was read from the history
+            await self._range(_key(NO_KEY), revision)  # refused if a compaction has passed it
+        return Update(last, records)
+
     async def _read(self, prefix: str) -> tuple[int, dict[str, Record]]:
-        query: dict[str, object] = {**_span(prefix), "limit": KEYS_A_PAGE}
+        query = {**_span(prefix), "limit": str(KEYS_A_PAGE)}
         records: dict[str, Record] = {}
+        revision = await self.revision()
         while True:
-            reply = await self.request("kv/range", query)
-            revision = query.setdefault("revision", reply["header"]["revision"])
+            reply = await self._range(query, revision)
             records.update(map(_entry, reply.get("kvs", ())))
             if not reply.get("more"):
-                return int(str(revision)), records
+                return revision, records
             query |= _key(next(reversed(records)) + "\0")
+
+    async def _range(self, query: Mapping[str, str], revision: int) -> Any:
+        """From this member's own copy. It refuses a revision that it does not have."""
+        at = {"revision": str(revision), "serializable": True}
+        return await self.request("kv/range", {**query, **at})
 
     @asynccontextmanager
     async def _post(

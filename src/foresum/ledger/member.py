@@ -4,8 +4,8 @@ Raft assumes that a member never forgets. One that returns with an old or empty 
 vote could elect a leader that lacks acknowledged writes. So before every start:
 
 1. If the others have a quorum, commit a barrier through them. A majority without this member
-   then holds all that it ever acknowledged. If it has no log, or etcd gave up on the one it
-   has, it leaves the cluster, comes back as a learner, and votes once it has caught up.
+   then holds all that it ever acknowledged. If it has no log, or etcd found the one it has
+   damaged, it leaves the cluster, comes back as a learner, and votes once it has caught up.
 2. If they have none, wait to hear from every supervisor, and follow `standing.starters`.
 3. If no disk has ever seen the cluster work, found it together.
 """
@@ -14,7 +14,7 @@ import asyncio
 import logging
 import shutil
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -22,7 +22,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from foresum.ledger.etcd import EtcdLedger, etcd_url
-from foresum.ledger.process import run_etcd
+from foresum.ledger.process import Ending, run_etcd
 from foresum.ledger.standing import AskStanding, Standing, WriteOff, starters
 from foresum.ledger.wal import log_position
 from foresum.model.config import Config, Member
@@ -32,6 +32,7 @@ from foresum.wire import Channel, Handlers, tls
 
 BARRIER = "cluster/barrier"
 SHORTEST_WAIT, LONGEST_WAIT = 0.05, 0.5
+ALARM_SECONDS = 0.5
 QUORUM_PATIENCE = 10.0
 """How long a joining member goes without a sign of the others' quorum before it starts over."""
 log = logging.getLogger(__name__)
@@ -47,8 +48,8 @@ class EtcdMember:
         self._config, self._me, self._catch_up = config, me, catch_up
         folder.mkdir(exist_ok=True)
         sync(folder.parent)
-        self._data, self._founded, self._joining = (
-            folder / name for name in ("data", "founded", "joining")
+        self._data, self._founded, self._joining, self._private = (
+            folder / name for name in ("data", "founded", "joining", "private")
         )
         self._tls = tls.node_context(config.certificates, server=False)
         others = [member for member in config.coordinators if member != me]
@@ -58,6 +59,8 @@ class EtcdMember:
         self._standing = self._look()
         self.ledger = EtcdLedger(me.etcd_client, self._tls)
         self.recovered = asyncio.Event()
+        self.alarms: Sequence[str] = ()
+        """While etcd has any, it takes no writes."""
         self.handlers: Handlers = {
             AskStanding: lambda _, __: self._standing,
             WriteOff: lambda _, message: self._written_off.add(message.name),
@@ -90,7 +93,7 @@ class EtcdMember:
             await self._run_etcd(None, self._found)
         elif await self._barrier(everyone):
             await self._catch_up(len(absent & self._written_off))
-            if self._standing.log is None or self._standing.failing:
+            if self._standing.log is None or self._standing.damaged:
                 await self._rejoin()
             else:
                 await self._run_etcd(None, self._resume)
@@ -120,13 +123,27 @@ class EtcdMember:
     async def _resume(self) -> None:
         await self._await_quorum()
         self._mark_founded()
+        if self._has_old_port:
+            await self._leave_old_port()
         self.recovered.set()
+
+    @property
+    def _has_old_port(self) -> bool:
+        """Whether the log is from the first release, whose members met on plain ports."""
+        return self._tls is None and not self._private.exists()
+
+    async def _leave_old_port(self) -> None:
+        """Have the others call its socket. Until this is marked it listens on both."""
+        id = (await self.ledger.request("maintenance/status", {}))["header"]["member_id"]
+        urls = [etcd_url(self._me.etcd_peer, None)]
+        await self.ledger.request("cluster/member/update", {"ID": id, "peerURLs": urls})
+        _mark(self._private)
+        raise Unavailable("it has moved to a private socket, and must close its port")
 
     async def _rejoin(self) -> None:
         """The barrier has made this member's log needless, and each step can be done again."""
         self._standing = replace(self._standing, log=None)
-        self._joining.touch()
-        sync(self._joining.parent)
+        _mark(self._joining)
         await asyncio.to_thread(shutil.rmtree, self._data, ignore_errors=True)
         url = etcd_url(self._me.etcd_peer, self._tls)
         if any(other.state == "joining" for other in (await self._ask_everyone()).values()):
@@ -169,17 +186,30 @@ class EtcdMember:
         self, joining: dict[str, str] | None, beside: Callable[[], Coroutine[Any, Any, None]]
     ) -> None:
         """Run etcd until it stops, or until what is done `beside` it fails."""
+        if self._standing.log is None:
+            _mark(self._private)
         self._standing = replace(self._standing, state="joining" if joining else "running")
-        failing = False
+        ending: Ending = "killed"
         try:
             async with asyncio.TaskGroup() as group:
-                steps = group.create_task(beside())
-                failing = await run_etcd(self._config, self._me, self._data, joining)
-                steps.cancel()
+                tasks = group.create_task(beside()), group.create_task(self._follow_alarms())
+                ending = await run_etcd(
+                    self._config, self._me, self._data, joining, old_port=self._has_old_port
+                )
+                for task in tasks:
+                    task.cancel()
         except* (Unavailable, OSError) as errors:
             log.warning("stopped etcd: %s", errors.exceptions[0])
         self._written_off.clear()
-        self._standing = await asyncio.to_thread(self._look, failing)
+        self._standing = await asyncio.to_thread(self._look, ending)
+
+    async def _follow_alarms(self) -> None:
+        while True:
+            await asyncio.sleep(ALARM_SECONDS)
+            with suppress(Unavailable):
+                before, self.alarms = self.alarms, await self.ledger.alarms()
+                if self.alarms and not before:
+                    log.error("etcd takes no writes: it has the alarm %s", ", ".join(self.alarms))
 
     async def _ask_everyone(self) -> dict[str, Standing]:
         asks = [other.call(AskStanding(), Standing, 1.0) for other in self._supervisors.values()]
@@ -218,12 +248,17 @@ class EtcdMember:
     async def _administer(self, verb: str, body: dict[str, object]) -> Any:
         return await next(iter(self._ledgers.values())).request(f"cluster/member/{verb}", body)
 
-    def _look(self, failing: bool = False) -> Standing:
+    def _look(self, ending: Ending = "killed") -> Standing:
         position = None if self._joining.exists() else log_position(self._data)
-        return Standing("stopped", position, self._founded.exists(), failing)
+        failing, damaged = ending != "killed", ending == "damaged"
+        return Standing("stopped", position, self._founded.exists(), failing, damaged)
 
     def _mark_founded(self) -> None:
         sync(self._data)
-        self._founded.touch()
-        sync(self._founded.parent)
+        _mark(self._founded)
         self._standing = replace(self._standing, founded=True)
+
+
+def _mark(path: Path) -> None:
+    path.touch()
+    sync(path.parent)

@@ -1,13 +1,21 @@
-"""One run of the etcd program, with only flags that every release since 3.4 accepts."""
+"""One run of the etcd program, with only flags that every release since 3.4 accepts.
+
+When etcd gives up, its log is replaced only if etcd itself blames what is on the disk. Any other
+refusal, such as an older program, a bad flag, a port in use or a full disk, would meet an empty
+log too, and the one that it has may be the best of all.
+"""
 
 import asyncio
 import logging
 import os
+import re
 import socket
 from collections import deque
 from pathlib import Path
+from typing import Literal
 
-from foresum.ledger.etcd import HOST, etcd_url
+from foresum.ledger.etcd import etcd_url
+from foresum.ledger.sockets import socket_folder
 from foresum.model.config import Config, Member
 from foresum.system import child
 from foresum.wire import tls
@@ -24,44 +32,75 @@ TUNING = {
     "logger": "zap",
     "log-level": "error",
 }
+DAMAGE = re.compile(
+    r"is out of range \[|raft log corrupted|state\.commit \d+ is out of range"  # an old log
+    r"|\bwal(pb)?: |failed to (read|open|repair) WAL|unexpected EOF|proto: "
+    r"|\bsnap: |failed to recover v3 backend|database file \(.*\) of the backend is missing"
+    r"|invalid database|checksum error|file size too small|bbolt[^\s/]*[./].*\.go:\d+"
+    r"|has already been bootstrapped"
+)
+NOT_DAMAGE = re.compile(
+    r"downgrade|flag provided|invalid value|address already in use|no space left|quota exceeded"
+    r"|permission denied|read-only file system|too many open files|already locked"
+    r"|out of memory|cannot allocate memory|resource temporarily unavailable"
+)
+Ending = Literal["killed", "refused", "damaged"]
 log = logging.getLogger(__name__)
 
 
-async def run_etcd(config: Config, me: Member, data: Path, joining: dict[str, str] | None) -> bool:
-    """Whether it ended of its own accord, and was not killed.
+async def run_etcd(
+    config: Config, me: Member, data: Path, joining: dict[str, str] | None, *, old_port: bool
+) -> Ending:
+    """`joining` is the peer URL of each member of the cluster that it has just been added to.
 
-    `joining` is the peer URL of each member of the cluster that it has just been added to.
+    With `old_port` it also listens on the plain port by which the first release's peers know it.
     """
-    flags = await asyncio.to_thread(_flags, config, me, data, joining)
+    flags = await asyncio.to_thread(_flags, config, me, data, joining, old_port)
+    sockets = socket_folder() if config.certificates is None else None
+    if sockets:  # those of a killed etcd are in the way. No other can be live: we hold the ports
+        for address in (me.etcd_client, me.etcd_peer):
+            (sockets / address).unlink(missing_ok=True)
     async with child(
         "etcd",
         *(f"--{name}={value}" for name, value in flags.items()),
         env={"PATH": os.environ.get("PATH", "")},  # ETCD_* and proxies would override the flags
+        cwd=sockets,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
     ) as process:
         assert process.stdout is not None
-        last_words: deque[bytes] = deque(maxlen=8)
+        last_words: deque[bytes] = deque(maxlen=256)
         while output := await process.stdout.read(1024):
             last_words.append(output)
         code = await process.wait()
-    log.warning("etcd ended with code %d: %s", code, b"".join(last_words).decode(errors="replace"))
-    return code >= 0
+    words = b"".join(last_words).decode(errors="replace")
+    log.warning("etcd ended with code %d: %s", code, words[-8192:])
+    return ending(code, words)
+
+
+def ending(code: int, words: str) -> Ending:
+    if code < 0:
+        return "killed"
+    if code == 0:  # how it leaves when the others have removed the member that its log is of
+        return "damaged"
+    fatal = "\n".join(line for line in words.splitlines() if '"level":"error"' not in line)
+    return "damaged" if DAMAGE.search(fatal) and not NOT_DAMAGE.search(fatal) else "refused"
 
 
 def _flags(
-    config: Config, me: Member, data: Path, joining: dict[str, str] | None
+    config: Config, me: Member, data: Path, joining: dict[str, str] | None, old_port: bool
 ) -> dict[str, object]:
     context = tls.node_context(config.certificates, server=False)
     cluster = joining or {m.name: etcd_url(m.etcd_peer, context) for m in config.coordinators}
     local = Member(me.name, socket.gethostbyname(me.host), me.port)  # it binds only to addresses
+    listener = local if context else me
+    plain = f",http://{local.etcd_peer}" if old_port else ""
     flags: dict[str, object] = {
         **TUNING,
         "name": me.name,
-        "host-whitelist": HOST,
-        "data-dir": data,
-        "listen-client-urls": etcd_url(local.etcd_client, context),
-        "listen-peer-urls": etcd_url(local.etcd_peer, context),
+        "data-dir": data.absolute(),
+        "listen-client-urls": etcd_url(listener.etcd_client, context),
+        "listen-peer-urls": etcd_url(listener.etcd_peer, context) + plain,
         "advertise-client-urls": etcd_url(me.etcd_client, context),
         "initial-advertise-peer-urls": etcd_url(me.etcd_peer, context),
         "initial-cluster": ",".join(f"{name}={url}" for name, url in cluster.items()),

@@ -31,6 +31,8 @@ class Standing(Struct, frozen=True):
     """Whether this disk has seen the cluster work."""
     failing: bool = False
     """Whether etcd last stopped of its own accord."""
+    damaged: bool = False
+    """Whether it then blamed its files."""
 
 
 def starters(everyone: Mapping[str, Standing]) -> list[str]:

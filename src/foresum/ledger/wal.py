@@ -32,7 +32,7 @@ def log_position(data_folder: Path) -> Position | None:
 def _records_backwards(data: bytes) -> Iterator[tuple[int, dict[int, int]]]:
     """The type and numeric fields of each entry or snapshot whose checksum holds."""
     frames, at = [], 0
-    while size := int.from_bytes(data[at : at + 7], "little"):
+    while 0 < (size := int.from_bytes(data[at : at + 7], "little")) <= len(data) - at:
         frames.append(memoryview(data)[at + 8 : at + 8 + size])
         at += 8 + size + -size % 8
     for number in range(len(frames) - 1, 0, -1):

@@ -54,7 +54,7 @@ class ChunkList(Struct, frozen=True):
     paths: list[str]
 
 
-class NewTable(Struct, frozen=True, forbid_unknown_fields=True):
+class NewTable(Struct, frozen=True):
     source: str
     samples: bool = True
     seed: Seed | None = None
@@ -109,7 +109,9 @@ class PoolInfo(Struct, frozen=True):
 class Health(Struct, frozen=True):
     name: str
     ok: bool
-    """Whether it has recovered and reaches a quorum."""
+    """Whether it has recovered, and reaches a quorum that takes writes."""
     workers: int
     crowded: bool = False
     """Whether submits are coming so fast that any coordinator may be slow to answer."""
+    problem: str = ""
+    """Why it is not `ok`."""

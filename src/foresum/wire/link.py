@@ -7,7 +7,8 @@ must be, is the reply to a call, and a `foresum.Error` that it raises is raised 
 
 Each end opens with a greeting: a `Ping` that states its protocol. A link whose first frame is
 anything else is closed, with nothing acted on. Neither end waits for the other's greeting before
-it sends, so greetings cost no round trip.
+it sends, so greetings cost no round trip. Without TLS, each end also closes a link whose other end
+is another account's.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ from foresum.model.codec import decode, encode
 from foresum.model.errors import Error, Unavailable, rebuild
 from foresum.system import Background
 from foresum.wire.accepting import accept
+from foresum.wire.accounts import is_ours
 
 T = TypeVar("T")
 Handlers = Mapping[type, Callable[["Link", Any], Any]]
@@ -50,7 +52,8 @@ class Ping(Struct, frozen=True):
 
 
 class Link(asyncio.Protocol):
-    def __init__(self, handlers: Handlers) -> None:
+    def __init__(self, handlers: Handlers, *, is_dialled: bool = False) -> None:
+        self._is_dialled = is_dialled
         handlers = {Ping: lambda link, ping: None, **handlers}
         self._handlers = {k.__name__.encode(): (k, handle) for k, handle in handlers.items()}
         self._calls: dict[int, tuple[Any, asyncio.Future[Any]]] = {}
@@ -110,7 +113,12 @@ class Link(asyncio.Protocol):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_AFTER // 2)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_AFTER * 1000)
-        self.send(Ping(PROTOCOL))
+        if transport.get_extra_info("sslcontext") or is_ours(
+            transport, is_dialled=self._is_dialled
+        ):
+            self.send(Ping(PROTOCOL))
+        else:
+            self._refuse("is not run by this account, so the two need certificates")
 
     def connection_lost(self, exc: Exception | None) -> None:
         if not self.closed.done():
@@ -136,7 +144,7 @@ class Link(asyncio.Protocol):
             name = bytes(rest[HEADER.size : body])
             if self._is_greeted:
                 self._receive(name, number, rest[body:end])
-            elif not self._take_greeting(name, rest[body:end]):
+            elif self._transport.is_closing() or not self._take_greeting(name, rest[body:end]):
                 return
             rest = rest[end:]
         self._pieces, self._lacking = [bytes(rest)] if rest else [], end - len(rest)
@@ -226,7 +234,7 @@ async def dial(
     try:
         async with asyncio.timeout(timeout):
             _, link = await loop.create_connection(
-                lambda: Link(handlers), *_split(address), ssl=tls
+                lambda: Link(handlers, is_dialled=True), *_split(address), ssl=tls
             )
     except OSError as error:
         raise Unavailable(f"cannot reach {address}: {error or 'timed out'}") from error

@@ -1,9 +1,9 @@
 """Who is calling, and whether they may.
 
-A cluster with certificates knows its callers by their tokens. One without is all on loopback and
-takes a caller's word for their name, so what it must keep out is a page from elsewhere that runs
-in a browser on this machine. Such a page gives itself away by its `Origin`, or, when its own name
-has been made to resolve to this machine, by its `Host`.
+A cluster with certificates knows its callers by their tokens. One without is all on loopback,
+serves only the account that runs it, and takes a caller's word for their name. It must also keep
+out a page from elsewhere that runs in that account's browser. Such a page gives itself away by its
+`Origin`, or, when its own name has been made to resolve to this machine, by its `Host`.
 """
 
 from urllib.parse import unquote
@@ -14,6 +14,7 @@ from foresum.coordinator import tokens
 from foresum.coordinator.tokens import Caller
 from foresum.model.api import USER_HEADER
 from foresum.model.errors import Denied, Refused
+from foresum.wire.accounts import is_ours
 from foresum.wire.tls import is_loopback
 
 LOCAL = Caller("local", manages_cluster=True, manages_all_jobs=True)
@@ -38,6 +39,11 @@ class Gate:
         if len(named) > LONGEST_NAME:
             raise Refused(f"a user's name may have {LONGEST_NAME} characters at most")
         if self._key is None:
+            if request.transport is None or not is_ours(request.transport):
+                raise Denied(
+                    "without certificates, a cluster serves only the account that runs it: "
+                    "start your own, or ask its owner to share it with certificates and tokens"
+                )
             return Caller(named, manages_cluster=True, manages_all_jobs=False) if named else LOCAL
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         if scheme.lower() != "bearer":

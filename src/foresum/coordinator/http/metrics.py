@@ -20,8 +20,7 @@ from prometheus_client import (
     generate_latest,
 )
 
-from foresum.coordinator.http.calls import QUORUM
-from foresum.coordinator.http.pool import pool_info
+from foresum.coordinator.http.pool import pool_info, problem_of
 from foresum.model.api import PoolInfo
 from foresum.model.errors import Unavailable
 from foresum.model.job import Progress
@@ -43,7 +42,7 @@ class Metrics:
         self._ended = Counter("jobs_ended", "Jobs that ended here", ["state"], **ours)
         self._ready = Histogram("ready_seconds", "Submit to ready", buckets=SECONDS, **ours)
         self._exact = Histogram("exact_seconds", "Submit to exact", buckets=SECONDS, **ours)
-        self._healthy = Gauge("healthy", "Whether it is recovered and has a quorum", **ours)
+        self._healthy = Gauge("healthy", "Whether /health says that it is", **ours)
         self._fit = Gauge("coordinators_fit", "Coordinators that can own jobs", **ours)
         self._running = Gauge("jobs_running", "In the whole cluster", ["ready"], **ours)
         self._workers = Gauge("workers", "Connected workers", ["class"], **ours)
@@ -52,7 +51,7 @@ class Metrics:
         node.store.listeners.append(self._follow)
 
     async def serve(self, request: web.Request) -> web.Response:
-        self._healthy.set(self._node.is_ready and await request.app[QUORUM].is_reached())
+        self._healthy.set(not await problem_of(request))
         with suppress(Unavailable):
             self._note(await pool_info(request))
         body = generate_latest(self._registry)

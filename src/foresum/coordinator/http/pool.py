@@ -17,9 +17,21 @@ routes = web.RouteTableDef()
 @routes.get("/health")
 async def health(request: web.Request) -> web.Response:
     node = request.app[NODE]
-    ok = node.is_ready and await request.app[QUORUM].is_reached()
-    facts = Health(node.member.name, ok, len(node.workers.live), node.jobs.is_crowded)
-    return reply(facts, 200 if ok else 503)
+    problem = await problem_of(request)
+    facts = Health(
+        node.member.name, not problem, len(node.workers.live), node.jobs.is_crowded, problem
+    )
+    return reply(facts, 503 if problem else 200)
+
+
+async def problem_of(request: web.Request) -> str:
+    """Why this coordinator is not healthy, if it is not."""
+    node = request.app[NODE]
+    if node.alarms:
+        return f"the ledger takes no writes: etcd has the alarm {', '.join(node.alarms)}"
+    if not node.is_ready:
+        return "it is starting"
+    return "" if await request.app[QUORUM].is_reached() else "it cannot reach a quorum"
 
 
 @routes.get("/v1/pool")

@@ -55,3 +55,10 @@ def types(table: Table) -> dict[str, str]:
 
 def summary(table: Table, fact: str, column: str) -> list:
     return table.summaries[f"{fact}{list(types(table)).index(column)}"].to_pylist()
+
+
+def table_of(engine, folder, *texts, suffix="csv", **reader):
+    for number, text in enumerate(texts):
+        data = text if isinstance(text, bytes) else text.encode()
+        (folder / f"{number}.{suffix}").write_bytes(data)
+    return add(engine, folder, **reader)

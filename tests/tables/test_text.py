@@ -7,8 +7,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.model.errors import TableError
-from foresum.tables import doubts
-from tests.tables.rig import add, ask, contents, summary, types
+from tests.tables.rig import add, ask, contents, summary, table_of, types
 
 CLEAN = 'n,name,price,day\n1,"a, ""b""",1.5,2024-03-01\n2,"two\nlines",,2024-03-02\n3,é,-2.25,\n'
 ROWS = [
@@ -35,13 +34,6 @@ SAVED = {
     "NA": CLEAN.replace(",,", ",NA,").encode(),
     "NA and mixed line ends": CLEAN.replace(",,", ",NA,").replace("01\n", "01\r\n").encode(),
 }
-
-
-def table_of(engine, folder, *texts, suffix="csv"):
-    for number, text in enumerate(texts):
-        data = text if isinstance(text, bytes) else text.encode()
-        (folder / f"{number}.{suffix}").write_bytes(data)
-    return add(engine, folder)
 
 
 @pytest.mark.parametrize("way", SAVED)
@@ -103,7 +95,7 @@ def test_a_column_that_is_text_anywhere_keeps_its_spelling_everywhere(engine, tm
     assert contents(engine, table) == [("1.50", "NA"), ("9", "NA"), ("oops", "EU")]
     assert summary(table, "min", "x") == [None, "oops"]
     assert summary(table, "nulls", "y") == [None, 0]
-    (warning,) = doubts(table)
+    ((_, warning),) = table.layout.notes
     assert warning.startswith("x is read as text") and "1.csv" in warning and "oops" in warning
 
 
@@ -111,7 +103,7 @@ def test_a_column_that_is_text_anywhere_keeps_its_spelling_everywhere(engine, tm
 def test_a_doubtful_value_stays_text_with_a_warning(engine, tmp_path, value):
     table = table_of(engine, tmp_path, f"x;y\n{value};a\n")
     assert contents(engine, table) == [(value, "a")]
-    assert value in doubts(table)[0]
+    assert value in dict(table.layout.notes)["x"]
 
 
 def test_a_point_beside_decimal_commas_is_doubtful(engine, tmp_path):

@@ -54,6 +54,7 @@ class Synopsis(Struct, frozen=True):
     for column number i of the layout: `min{i}` and `max{i}` (of its type, over values that are
     neither null nor NaN), `nulls{i}`, `nan{i}` (whether it holds one), `values{i}` (a list of all
     distinct non-null values) and `bytes{i}` (its stored size). Any of these may be left out.
+    A text file's column of text may have `odd{i}`, a value that is no number.
 
     Building samples adds `id` (null until the chunk has been read), `mass{i}` (the sum of the
     finite magnitudes), `wild{i}` (how many are NaN or infinite) and, for text, `counts{i}` (the

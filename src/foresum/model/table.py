@@ -84,7 +84,7 @@ class ReaderOptions(Struct, frozen=True, omit_defaults=True):
 
 
 class Dialect(Struct, frozen=True, array_like=True):
-    """How a text file is written. All but the first field are for CSV."""
+    """How a text file is written. Most fields are for CSV."""
 
     compression: str = "none"
     separator: str = ","
@@ -97,6 +97,16 @@ class Dialect(Struct, frozen=True, array_like=True):
     """Whether it has mixed line ends, or lines of spaces."""
     decimal_commas: tuple[str, ...] = ()
     """The columns whose numbers have one."""
+    has_header: bool = True
+    quoting: Quoting = "double"
+    grouped: tuple[str, ...] = ()
+    """The columns in which commas part thousands."""
+    doubtful_points: tuple[str, ...] = ()
+    """The columns that were read with a decimal point, which might as well part thousands."""
+    date_formats: tuple[tuple[str, str], ...] = ()
+    """The columns that are not written as in ISO 8601, each with its format for `strptime`."""
+    long_numbers: tuple[tuple[str | None, ...], ...] = ()
+    """For JSON: the keys that lead to nested integers past 2**53, with None for a list's items."""
 
 
 class Shape(Struct, frozen=True, array_like=True):
@@ -124,6 +134,8 @@ class Layout(Struct, frozen=True):
     """For Parquet: each column's share of the stored bytes."""
     stated: tuple[str, ...] = ()
     """The columns whose types the user gave."""
+    notes: tuple[tuple[str, str], ...] = ()
+    """The columns that are read as text but may not be meant so, each with the reason."""
 
     def is_plain(self, shape: int, columns: Collection[str]) -> bool:
         """Whether any Parquet reader may take these columns, and their statistics, as stored.

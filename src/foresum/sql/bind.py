@@ -1,7 +1,9 @@
 """Ask DuckDB for names and types, by binding SQL to a table with no rows."""
 
 import math
-from collections.abc import Sequence
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 import pyarrow as pa
 
@@ -124,10 +126,23 @@ def output_columns(
     try:
         return engine.describe(sql, **lookups)
     except QueryError:
-        engine.execute(sql, **lookups)  # This fails too, and its message shows the place.
+        with _explaining_text(sql, layout):
+            engine.execute(sql, **lookups)  # This fails too, and its message shows the place.
         raise
     finally:
         engine.execute(f"DROP VIEW {quote(table)}")
+
+
+@contextmanager
+def _explaining_text(sql: str, layout: Layout) -> Iterator[None]:
+    """Say why a column that the query names is text, if that may be what is wrong."""
+    try:
+        yield
+    except QueryError as error:
+        named = [n for c, n in layout.notes if re.search(rf"(?i)(?<!\w){re.escape(c)}(?!\w)", sql)]
+        if not named or "VARCHAR" not in str(error):
+            raise
+        raise QueryError("\n\n".join([str(error), *named])) from error
 
 
 def _no_rows(columns: Sequence[Column]) -> str:

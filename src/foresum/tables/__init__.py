@@ -16,7 +16,7 @@ from foresum.tables.inspection import (
     inspect,
 )
 from foresum.tables.listing import ON_WORKERS, Listed, ListFiles, list_files, settle
-from foresum.tables.summaries import carry_over, doubts
+from foresum.tables.summaries import carry_over
 
 __all__ = [
     "ON_WORKERS",
@@ -30,7 +30,6 @@ __all__ = [
     "ReadWhole",
     "Survey",
     "carry_over",
-    "doubts",
     "hash_whole",
     "inspect",
     "list_files",

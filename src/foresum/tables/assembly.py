@@ -27,10 +27,10 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import Chunk, FileFormat, Layout, ReaderOptions, Shape, Table
-from foresum.tables import partitions, summaries
+from foresum.tables import ambiguity, partitions, summaries
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.listing import Listed, kind_of, list_files, settle
-from foresum.tables.schema import spell_type, unify
+from foresum.tables.schema import stated_types, unify
 from foresum.tables.storage import is_conclusive
 
 SHARED = ""
@@ -251,24 +251,26 @@ class Survey:
         for chunk in chunks:
             examples.setdefault(chunk.shape, chunk.path)
         used: dict[Shape, str] = {shapes[number]: path for number, path in examples.items()}
-        stated = {key.lower(): spell_type(engine, key, t) for key, t in self._reader.types.items()}
+        stated, is_text = stated_types(engine, self._reader.types), self.format != "parquet"
+        if self.format == "csv":
+            ambiguity.refuse_misread_csv(used, self._reader)
         as_text = [key for key, kind in stated.items() if kind == "VARCHAR"]
         partitions.refuse_half_stored(used)
         by_folder = partitions.folder_values(engine, chunks, shapes, as_text)
-        columns = unify(engine, used, self.format != "parquet", list(by_folder), stated)
+        columns = unify(engine, used, is_text, list(by_folder), stated)
 
         pieces, places = [], []
         if self._previous and kept:
             before = self._previous
             taken = before.summaries.take(np.searchsorted(before.ids, [c.id for c in kept]))
-            pieces.append(summaries.convert(engine, taken, before.layout.columns, columns))
+            pieces.append(summaries.convert(engine, taken, before.layout.columns, columns, is_text))
             places.append(np.arange(len(kept)))
         fresh_shapes = np.array([chunk.shape for chunk in fresh])
         for shape in np.unique(fresh_shapes).tolist():
             members = np.flatnonzero(fresh_shapes == shape)
             found = pa.concat_tables(self._summaries[shape], promote_options="permissive")
             taken = found.combine_chunks().take(np.array(rows)[members])
-            pieces.append(summaries.convert(engine, taken, shapes[shape].columns, columns))
+            pieces.append(summaries.convert(engine, taken, shapes[shape].columns, columns, is_text))
             places.append(members + len(kept))
         whole = pa.concat_tables(pieces).take(np.argsort(np.concatenate(places)))
         whole = summaries.with_folders(engine, whole, by_folder, columns)
@@ -278,7 +280,8 @@ class Survey:
         shares = summaries.shares(whole, len(columns)) if self.format == "parquet" else ()
         given = tuple(column.name for column in columns if column.name.lower() in stated)
         layout = Layout(self.format, columns, tuple(used), shares, given)
-        summaries.refuse_rounding(layout, chunks, whole)
+        ambiguity.refuse_rounding(engine, layout, chunks, whole)
+        layout = replace(layout, notes=tuple(ambiguity.notes(layout, chunks, whole).items()))
         whole = whole.combine_chunks()
         return Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
 

@@ -1,39 +1,59 @@
 """How a CSV file is written: its encoding, its separator and its header.
 
 DuckDB's sniffer is not used, as it guesses rows away: it takes lines that begin with `#` for
-comments, and skips the lines above a ragged one. Here the first line that is not blank is the
-header, quotes are as in RFC 4180, and every other line is a row or an error.
+comments, and skips the lines above a ragged one. Here, unless the user states otherwise, the first
+line that is not blank is the header, quotes are as in RFC 4180, and every other line is a row or
+an error. A first line that looks like a row is refused.
 """
 
 import codecs
 import csv
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import islice
 from pathlib import Path
-from typing import TextIO
+from typing import Any, NamedTuple, TextIO
 
 import pyarrow as pa
+from msgspec.structs import replace
 
-from foresum.model.table import Dialect
+from foresum.model.table import Dialect, ReaderOptions
 
 SEPARATORS = ",;\t|"
 LINES_JUDGED = 50
 EXCEL_HINT = re.compile(r"sep=(.)\s*")
-NUMBER = re.compile(r"[-+]?[\d.]*\d")
+NUMBER = re.compile(r"[-+]?[\d.,]*\d([eE][-+]?\d+)?")
+VALUE = re.compile(rf"{NUMBER.pattern}|\d{{4}}-\d\d-\d\d([ T]\d\d:.*)?|(?i:true|false)|\\N")
+"""What is seldom a name."""
+DIGITS = re.compile(r"\b(?=[a-f]*\d)[\da-f]{4,}\b|\d+")
+QUOTED_NUMBER = re.compile(rf'"({NUMBER.pattern})"')
+QUOTES: dict[str, dict[str, Any]] = {
+    "double": {},
+    "backslash": {"doublequote": False, "escapechar": "\\"},
+    "none": {"quoting": csv.QUOTE_NONE},
+}
+STATE_HEADER = "State `header` as true or false, and with false, name the `columns`"
 
 csv.field_size_limit(2 * 2**20)  # DuckDB's limit for a line
 
 
-def read_header(path: Path, compression: str) -> tuple[Dialect, list[str]]:
-    """The dialect, and the names of the columns. A file with no text has none."""
+class Head(NamedTuple):
+    dialect: Dialect
+    names: list[str]
+    """A file with no text has none."""
+    quoted_numbers: set[int]
+    """The columns that have numbers in quotes, if others have them bare."""
+
+
+def read_head(path: Path, compression: str, stated: ReaderOptions) -> Head:
     with _bytes(path, compression) as stream:
-        encoding = "utf-16" if stream.read(2) == codecs.BOM_UTF16_LE else "utf-8"
-    with _lines(path, Dialect(compression, encoding=encoding)) as text:
-        lines, skip, separators = [], 0, SEPARATORS
-        for line in text:
+        marked = "utf-16" if stream.read(2) == codecs.BOM_UTF16_LE else "utf-8"
+    dialect = Dialect(compression, encoding=stated.encoding or marked)
+    with _lines(path, dialect) as text:
+        lines, skip, separators = [], stated.skip, SEPARATORS
+        for line in islice(text, skip, None):
             if hint := EXCEL_HINT.fullmatch(line):
                 separators = hint[1]
             elif line.strip():
@@ -41,62 +61,104 @@ def read_header(path: Path, compression: str) -> tuple[Dialect, list[str]]:
                 break
             skip += 1
     if not lines:
-        return Dialect(compression), []
-    separator = max(separators, key=lambda candidate: _fit(lines, candidate))
-    names = next(csv.reader(lines, delimiter=separator))
-    if is_spaced := len(names) > 1 and all(name.startswith(" ") for name in names[1:]):
-        names = next(csv.reader(lines, delimiter=separator, skipinitialspace=True))
-    return Dialect(compression, separator, encoding, skip, is_spaced), _tidy(names, lines[0])
+        return Head(Dialect(compression), [], set())
+    dialect = replace(dialect, skip=skip, quoting=stated.quoting or "double")
+    candidates = (replace(dialect, separator=one) for one in stated.separator or separators)
+    dialect = max(candidates, key=lambda candidate: _fit(lines, candidate))
+    first = next(_split(lines, dialect))
+    is_spaced = len(first) > 1 and all(name.startswith(" ") for name in first[1:])
+    dialect = replace(dialect, is_spaced=is_spaced, has_header=stated.header is not False)
+    rows = [[field.strip() for field in row] for row in _split(lines, dialect)]
+    if stated.header is None:
+        _refuse_unless_header(rows, lines[0], stated.columns)
+    if stated.columns and len(stated.columns) != len(rows[0]):
+        raise ValueError(f"it has {len(rows[0])} fields, but `columns` has {len(stated.columns)}")
+    names = stated.columns or (rows[0] if dialect.has_header else [""] * len(rows[0]))
+    return Head(dialect, _tidy(names), _quoted_numbers(lines[dialect.has_header :], dialect))
 
 
 def count_rows(path: Path, dialect: Dialect, width: int) -> int:
     """The rows below the header, blank lines aside. Raises `ValueError` at the first bad line."""
     with _lines(path, dialect) as text:
-        rows = csv.reader(
-            text,
-            delimiter=dialect.separator,
-            skipinitialspace=dialect.is_spaced,
-            strict=True,
-        )
-        count, line = -1, 1
+        rows = _split(islice(text, dialect.skip, None), dialect, strict=True)
+        count, line = -dialect.has_header, dialect.skip + 1
         try:
             for row in rows:
-                if line > dialect.skip and (len(row) > 1 or "".join(row).strip()):
+                if len(row) > 1 or "".join(row).strip():
                     if len(row) != width:
                         raise csv.Error(f"it has {len(row)} fields, but the header has {width}")
                     count += 1
-                line = rows.line_num + 1
+                line = dialect.skip + rows.line_num + 1
+            return count
         except csv.Error as error:
-            raise ValueError(f"line {line}: {error}") from None
-    return count
+            problem = f"line {line}: {error}"
+    with _lines(path, dialect) as text:
+        bad = next(islice(text, line - 1, None))
+    if '\\"' in bad:
+        problem += '. If a backslash escapes its quotes, state `quoting` as "backslash"'
+    elif '"' in bad:
+        problem += '. If its quotes are only text, state `quoting` as "none"'
+    elif count <= 0:
+        problem += ". To leave out a title, state `skip`"
+    raise ValueError(problem)
 
 
 def verify_archive(path: Path, compression: str) -> None:
-    """Raises `OSError` if it is cut short or fails its checksum. DuckDB may notice neither."""
+    """Raises `ValueError` if it is cut short or fails its checksum. DuckDB may notice neither."""
     with _bytes(path, compression) as stream:
-        while compression != "none" and stream.read(2**20):
-            pass
+        try:
+            while compression != "none" and stream.read(2**20):
+                pass
+        except OSError as error:
+            if error.errno:
+                raise
+            raise ValueError(
+                f"its {compression} archive is damaged, or has padding after its end: {error}"
+            ) from None
 
 
-def _fit(lines: list[str], separator: str) -> tuple[bool, int, int]:
+def _split(lines: Iterable[str], dialect: Dialect, strict: bool = False) -> Any:
+    options = {"skipinitialspace": dialect.is_spaced, "strict": strict, **QUOTES[dialect.quoting]}
+    return csv.reader(lines, delimiter=dialect.separator, **options)
+
+
+def _fit(lines: list[str], dialect: Dialect) -> tuple[bool, int, int]:
     """Best is one that splits the header, and the most lines into as many fields.
 
     Next is one that splits most lines: what is above them is then a title, to be refused.
     """
-    widths = [len(row) for row in csv.reader(lines, delimiter=separator)]
+    widths = [len(row) for row in _split(lines, dialect)]
     if widths[0] == 1:
         return False, widths.count(1) < len(widths) / 2, 0
     return True, widths.count(widths[0]), widths[0]
 
 
-def _tidy(header: list[str], line: str) -> list[str]:
-    names = [name.strip() for name in header]
-    if names.count("") > len(names) / 2 or all(map(NUMBER.fullmatch, filter(None, names))):
-        raise ValueError(f"its first line must name the columns, but is {line.strip()[:80]!r}")
-    names = [name or f"column{i}" for i, name in enumerate(names)]
+def _refuse_unless_header(rows: list[list[str]], line: str, columns: tuple[str, ...]) -> None:
+    """A name is suspect if it is a value, or has the form of one below it but for its digits."""
+    names, opening = rows[0], f"its first line must name the columns, but is {line.strip()[:80]!r}"
+    if columns and [name.lower() for name in names] == [name.lower() for name in columns]:
+        return
+    if columns:
+        raise ValueError(f"its first line is not `columns`, and may be a row. {STATE_HEADER}")
+    if names.count("") > len(names) / 2:
+        raise ValueError(f"{opening}. To leave out a title, state `skip`. Or else: {STATE_HEADER}")
+    for i, name in enumerate(names):
+        below = {DIGITS.sub("0", row[i]) for row in rows[1:] if len(row) == len(names)}
+        if name and (VALUE.fullmatch(name) or DIGITS.sub("0", name) in below):
+            raise ValueError(f"{opening}, where {name[:40]!r} looks like a value. {STATE_HEADER}")
+
+
+def _quoted_numbers(lines: list[str], dialect: Dialect) -> set[int]:
+    rows = list(_split((QUOTED_NUMBER.sub('"\x01"', line) for line in lines), dialect))
+    has_bare = any(NUMBER.fullmatch(field) for row in rows for field in row)
+    return {i for row in rows for i, field in enumerate(row) if has_bare and field == "\x01"}
+
+
+def _tidy(header: Iterable[str]) -> list[str]:
+    names = [name or f"column{i}" for i, name in enumerate(header)]
     lowered = [name.lower() for name in names]
     if repeated := next((name for name in lowered if lowered.count(name) > 1), None):
-        raise ValueError(f"its header names {repeated!r} twice")
+        raise ValueError(f"its header names {repeated!r} twice. State other names in `columns`")
     return names
 
 
@@ -112,4 +174,7 @@ def _lines(path: Path, dialect: Dialect) -> Iterator[TextIO]:
             yield text
     except UnicodeDecodeError as error:
         near = error.object[max(0, error.start - 20) : error.end + 20]
-        raise ValueError(f"it is not UTF-8 near {near!r}. Save it as UTF-8") from None
+        raise ValueError(
+            f"it is not {dialect.encoding.upper()} near {near!r}. "
+            "Save it as UTF-8, or state its `encoding`"
+        ) from None

@@ -18,11 +18,13 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, QueryError
 from foresum.model.table import Chunk, Column, FileFormat, Layout, ReaderOptions, Shape
-from foresum.tables import parquet, s3, storage, text
+from foresum.tables import delimited, jsonl, parquet, s3, storage
+from foresum.tables.dialect import verify_archive
 from foresum.tables.listing import Listed, kind_of, root_of
 from foresum.tables.partitions import partition_keys
 from foresum.tables.quirks import find_quirks
 from foresum.tables.relation import ROW_NUMBER, hides, reader
+from foresum.tables.schema import stated_types
 
 CLOCK_TICK, S3_TICK = 0.02, 1.2
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
@@ -74,7 +76,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     engine.use_time_zone("UTC")
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
-    problems = {}
+    problems, stated = {}, stated_types(engine, order.reader.types)
     for path in order.paths:
         try:
             form, compression = kind_of(path, order.reader.format)
@@ -83,7 +85,9 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                 if form == "parquet":
                     shape, row = _read_footer(engine, local, described)
                 else:
-                    shape, row = text.examine(engine, local, form, compression)
+                    verify_archive(local, compression)
+                    examine = delimited.examine if form == "csv" else jsonl.examine
+                    shape, row = examine(engine, local, compression, order.reader, stated)
         except ChunkError as error:
             problems[path] = str(error)
         except QueryError as error:

@@ -15,12 +15,18 @@ from typing import NamedTuple
 
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
+from foresum.tables import spelling
 from foresum.tables.conversion import converted
 from foresum.tables.partitions import folders
 from foresum.tables.schema import UNTYPED, is_temporal
 
 FILE_NUMBER, ROW_NUMBER = "file_index", "file_row_number"
 """DuckDB's virtual columns. A stored column of the same name hides them."""
+QUOTES = {
+    "double": """quote = '"', escape = '"'""",
+    "backslash": """quote = '"', escape = '\\'""",
+    "none": "quote = '', escape = ''",
+}
 
 
 class Part(NamedTuple):
@@ -58,9 +64,10 @@ def reader(
         fields.append(f"{literal(column.name)}: {literal('VARCHAR' if is_text else kind)}")
     files += f", compression = {literal(dialect.compression)}, columns = {{{', '.join(fields)}}}"
     if form == "jsonl":
-        return f"read_json({files}, format = 'auto', records = true)"
+        return f"read_json({files}, format = 'auto', records = true, case_insensitive_keys = true)"
     return (
-        f"read_csv({files}, auto_detect = false, header = true, quote = '\"', escape = '\"', "
+        f"read_csv({files}, auto_detect = false, header = {dialect.has_header}, "
+        f"{QUOTES[dialect.quoting]}, "
         f"delim = {literal(dialect.separator)}, encoding = {literal(dialect.encoding)}, "
         f"skip = {dialect.skip}, strict_mode = {not dialect.is_loose}, "
         f"ignore_errors = {dialect.is_loose})"
@@ -78,12 +85,16 @@ def text_field(name: str, form: FileFormat, dialect: Dialect) -> str:
     return f"nullif({f'ltrim({quote(name)})' if dialect.is_spaced else quote(name)}, '')"
 
 
-def parsed(field: str, kind: str, has_comma: bool) -> str:
-    """A field of text as a value. Inspection has shown that what fails to parse means null."""
-    if kind == UNTYPED:
-        return "NULL"
-    number = f"translate({field}, ',.', '.')" if has_comma and kind != "VARCHAR" else field
-    return f"TRY_CAST({number} AS {kind})"
+def _parsed(column: Column, form: FileFormat, dialect: Dialect, kind: str) -> str:
+    field, spelt = (
+        text_field(column.name, form, dialect),
+        spelling.recall(dialect, column.name, kind),
+    )
+    is_text = form == "csv" or is_temporal(kind)
+    if is_text and column.type != kind and kind.endswith(("_NS", ")")):
+        # A finer type has a shorter range. A value beyond it must fail, and not become null.
+        return f"if({spelling.is_absent(field)}, NULL, {spelling.plain(field, spelt)})"
+    return spelling.parsed(field, spelt)
 
 
 def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> str:
@@ -126,8 +137,7 @@ def _select(
         if layout.format == "parquet":
             values[key] = converted(column, shape.quirks_of(column.name), types[key], key in stated)
         else:
-            field = text_field(column.name, layout.format, shape.dialect)
-            values[key] = parsed(field, types[key], column.name in shape.dialect.decimal_commas)
+            values[key] = _parsed(column, layout.format, shape.dialect, types[key])
     for key, value in folders(first.chunk.path, shape.partitions, as_text).items():
         values[key.lower()] = "NULL" if value is None else literal(value)
     outputs = [

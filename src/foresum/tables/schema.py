@@ -18,13 +18,17 @@ from foresum.model.table import Column, Quirk, Shape
 
 UNTYPED = '"NULL"'
 """The type of a column in which a file has no value at all."""
+UNTYPED_PART = re.compile(rf"{UNTYPED}(?! )")
+"""A field that is named NULL has a space after it."""
 RESERVED = ("_chunk", "_block", "_weight")
 FAMILIES = {
     "number": re.compile(r"U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\(\d+,\d+\)"),
     "time": re.compile(r"DATE|TIMESTAMP(_S|_MS|_NS)?"),
     "instant": re.compile(r"TIMESTAMP WITH TIME ZONE|TIMESTAMPTZ(_NS)?"),
+    "clock": re.compile(r"TIME(_NS)?"),
     "list": re.compile(r".*\[\]", re.DOTALL),
     "struct": re.compile(r"STRUCT\(.*\)", re.DOTALL),
+    "map": re.compile(r"MAP\(VARCHAR, .*\)", re.DOTALL),
 }
 
 
@@ -47,14 +51,19 @@ def is_ordered(kind: str) -> bool:
 
 
 def is_temporal(kind: str) -> bool:
-    return _family(kind) in ("time", "instant", "TIME")
+    return _family(kind) in ("time", "instant", "clock")
 
 
 def is_instant(kind: str) -> bool:
     return _family(kind) == "instant"
 
 
-def spell_type(engine: Engine, column: str, text: str) -> str:
+def stated_types(engine: Engine, types: Mapping[str, str]) -> dict[str, str]:
+    """By lower-case name."""
+    return {name.lower(): _spell_type(engine, name, text) for name, text in types.items()}
+
+
+def _spell_type(engine: Engine, column: str, text: str) -> str:
     """A type that a user gave, as DuckDB prints it. The text is never run as SQL."""
     try:
         return engine.describe(f"SELECT from_json('null', {literal(json.dumps(text))})")[0].type
@@ -71,25 +80,52 @@ def widest(engine: Engine, kinds: Iterable[str], is_text: bool) -> str | None:
     """The type that holds the values of all these, if there is one."""
     typed = sorted(set(kinds) - {UNTYPED})
     if len(typed) <= 1:
-        return typed[0] if typed else "VARCHAR"
+        return typed[0] if typed else UNTYPED
     families = {_family(kind) for kind in typed}
     if families == {"list"}:
         item = widest(engine, (kind.removesuffix("[]") for kind in typed), is_text)
         return item and f"{item}[]"
     if families == {"struct"}:
         return _widest_struct(engine, typed, is_text)
-    if families in ({"number"}, {"time"}, {"instant"}):
+    if families == {"map"} or (is_text and families == {"map", "struct"}):
+        values = (member.type for kind in typed for member in _members(engine, kind))
+        value = widest(engine, values, is_text)
+        return value and f"MAP(VARCHAR, {value})"
+    if is_text and families == {"number"} and "DOUBLE" not in typed and any(map(_scale, typed)):
+        return f"DECIMAL(38,{max(map(_scale, typed))})"
+    if families in ({"number"}, {"time"}, {"instant"}, {"clock"}):
         return _widest_scalar(engine, typed)
     if not is_text:
         return None
     return "JSON" if "JSON" in typed and "VARCHAR" not in typed else "VARCHAR"
 
 
+def type_at(engine: Engine, kind: str, route: Sequence[str | None]) -> str:
+    """The type inside `kind` that these keys lead to. None stands for a list's items."""
+    for key in route:
+        members = _members(engine, kind)
+        inner = (m.type for m in members if m.name.lower() in ("", (key or "").lower()))
+        kind = next(inner, kind)
+    return kind
+
+
+def _members(engine: Engine, kind: str) -> list[Column]:
+    """A struct's fields, or, with no name, a list's items or a map's values."""
+    match _family(kind):
+        case "list":
+            return [Column("", kind.removesuffix("[]"))]
+        case "map":
+            return [Column("", kind.removeprefix("MAP(VARCHAR, ")[:-1])]
+        case "struct":
+            return engine.describe(f"SELECT unnest(NULL::{kind})")
+    return []
+
+
 def _widest_struct(engine: Engine, kinds: list[str], is_text: bool) -> str | None:
-    fields: dict[str, list[Column]] = {}
+    fields: dict[bytes, list[Column]] = {}
     for kind in kinds:
-        for field in engine.describe(f"SELECT unnest(NULL::{kind})"):
-            fields.setdefault(field.name.lower(), []).append(field)
+        for field in _members(engine, kind):  # DuckDB ignores the case of ASCII letters only
+            fields.setdefault(field.name.encode().lower(), []).append(field)
     merged = []
     for same in fields.values():
         if (wide := widest(engine, (field.type for field in same), is_text)) is None:
@@ -157,4 +193,4 @@ def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str 
         where = " and ".join(f"{kind} in {path}" for kind, path in files.items())
         why = "its name is reserved" if wide else "no one type holds them all. State one in `types`"
         raise TableError(f"column {name} is {where}: {why}")
-    return Column(name, wide)
+    return Column(name, UNTYPED_PART.sub("VARCHAR", wide))

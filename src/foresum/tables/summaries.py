@@ -1,6 +1,5 @@
 """Summaries, as `Synopsis.summaries` lays them out, moved from one list of columns to another."""
 
-import re
 from collections.abc import Sequence
 
 import numpy as np
@@ -8,18 +7,18 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.errors import TableError
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import Chunk, Column, Layout, Table
-from foresum.model.types import FLOATS, is_numeric
-from foresum.tables.conversion import DOUBLE_WHOLE, would_round
-from foresum.tables.schema import UNTYPED, is_ordered, keeps_order
-
-FIGURES = re.compile(r"\W{0,2}\d[\d\W]*|\d\d?\W[A-Za-z]{3,9}\W\d{2,4}\b.*")
+from foresum.model.table import Column, Table
+from foresum.model.types import FLOATS
+from foresum.tables.schema import is_ordered, keeps_order
 
 
 def convert(
-    engine: Engine, summaries: pa.Table, before: Sequence[Column], after: Sequence[Column]
+    engine: Engine,
+    summaries: pa.Table,
+    before: Sequence[Column],
+    after: Sequence[Column],
+    is_text: bool,
 ) -> pa.Table:
     """Renumber and cast. A column that `before` lacks is null in every row."""
     known = set(summaries.column_names)
@@ -34,6 +33,8 @@ def convert(
         nulls, size = ('"rows"', "0") if j is None else (carried(f"nulls{j}"), carried(f"bytes{j}"))
         if column.type == "VARCHAR" and kind not in ("", "VARCHAR"):
             nulls = "NULL"  # as text, "NA" is a value
+        if column.type == "VARCHAR" and is_text:
+            outputs.append(f"{carried(f'odd{j}')}::VARCHAR AS odd{i}")
         if column.type in FLOATS:
             nan = carried(f"nan{j}") if kind in FLOATS else "NULL" if kind == "VARCHAR" else "false"
             outputs.append(f"{nan}::BOOLEAN AS nan{i}")
@@ -69,28 +70,6 @@ def with_folders(
     return summaries
 
 
-def refuse_rounding(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> None:
-    """Refuse long numbers that one file's floats would make DOUBLE, if their ranges show it."""
-    for i, column in enumerate(layout.columns):
-        if column.type != "DOUBLE" or column.name in layout.stated:
-            continue
-        name = column.name.lower()
-        kinds = [
-            next((c.type for c in shape.columns if c.name.lower() == name), "")
-            for shape in layout.shapes
-        ]
-        if not any(is_numeric(kind) for kind in set(kinds) - FLOATS):
-            continue
-        ends = (summaries[f"{end}{i}"].fill_null(0).to_pylist() for end in ("min", "max"))
-        for chunk, low, high in zip(chunks, *ends, strict=True):
-            if max(-low, high) >= DOUBLE_WHOLE and kinds[chunk.shape] not in FLOATS:
-                floats = (f" and floats in {c.path}" for c in chunks if kinds[c.shape] in FLOATS)
-                raise TableError(
-                    f"there are long numbers in {chunk.path}{next(floats, '')}: "
-                    + would_round(column.name, column.type)
-                )
-
-
 def carry_over(synopsis: Synopsis, before: Table, after: Table) -> Synopsis | None:
     """One version's synopsis, fitted to a later version. Samples have the columns of their time."""
     if before.layout.columns != after.layout.columns:
@@ -102,25 +81,6 @@ def carry_over(synopsis: Synopsis, before: Table, after: Table) -> Synopsis | No
         summaries=pa.concat_tables(rows, promote_options="permissive").combine_chunks(),
         packs=[pack for pack in synopsis.packs if pack.chunks.intersect(after.everything)],
     )
-
-
-def doubts(table: Table) -> list[str]:
-    """A warning for each column of text files that is read as text but may not be meant so."""
-    found = []
-    for i, column in enumerate(table.layout.columns if table.layout.format != "parquet" else ()):
-        if column.type != "VARCHAR":
-            continue
-        kinds = {c.type for s in table.layout.shapes for c in s.columns if c.name == column.name}
-        is_typed_elsewhere = bool(kinds - {"VARCHAR", UNTYPED})
-        ends = (table.summaries[f"{end}{i}"].to_pylist() for end in ("min", "max"))
-        for chunk, low, high in zip(table.chunks, *ends, strict=True):
-            if low is not None and (is_typed_elsewhere or any(map(FIGURES.fullmatch, (low, high)))):
-                found.append(
-                    f"{column.name} is read as text, as its values are not all plain numbers or "
-                    f"all ISO dates. In {chunk.path} they run from {low[:40]!r} to {high[:40]!r}"
-                )
-                break
-    return found
 
 
 def shares(summaries: pa.Table, count: int) -> tuple[float, ...]:

@@ -1,185 +1,128 @@
-"""The shape and summaries of a CSV or JSON Lines file, from one reading of all of it.
+"""The types and summaries of a text file's columns, from one reading of all of it.
 
 Text declares no types, and a guess from the first rows is not safe: DuckDB reads a later `1.5` in
 a column of integers as 2. So the first rows only propose a type, the pass that makes the summaries
-checks it against every value, and a column that fails is typed again from the whole file. A value
-that could be read in two ways, such as 01/02/2024, keeps its column as text.
+checks it against every value, and a column that fails is typed again from the whole file.
 """
 
 import re
-from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from msgspec.structs import replace
 
-from foresum.engine import Engine, literal
-from foresum.model.errors import QueryError
-from foresum.model.table import Column, Dialect, FileFormat, Shape
-from foresum.tables.dialect import count_rows, read_header, verify_archive
-from foresum.tables.relation import file_list, parsed, reader, text_field
-from foresum.tables.schema import UNTYPED, is_ordered, is_temporal
+from foresum.engine import Engine
+from foresum.model.table import Column, FileFormat, Shape
+from foresum.model.types import FLOATS
+from foresum.tables import spelling
+from foresum.tables.relation import reader, text_field
+from foresum.tables.schema import is_ordered
+from foresum.tables.spelling import DECIMAL_POINT, TEXT, Spelling, choose, fits, parsed
 
 PROPOSING_ROWS = 2048
-NO_VALUE = r"NA|N/A|n/a|#N/A|NULL|null|\\N|"
-"""Null in a column of any type but text."""
-WHOLE = r"[-+]?(0|[1-9]\d*)"
-DAY, CLOCK = r"\d{4}(-\d\d?-|/\d\d?/)\d\d?", r"\d\d?:\d\d(:\d\d(\.\d+)?)?"
+DECIMAL_DIGITS = 38
+Summary = dict[str, Any]
+"""A file's row of summaries, with its own columns numbered. For CSV, `spans_lines` may tell
+whether any field does."""
 
 
-class Spelling(NamedTuple):
-    type: str
-    pattern: str = ""
-    """What every value must look like. If empty, any will do."""
-    has_comma: bool = False
+class TextFile:
+    """`shape` names the columns, and gives the types in which DuckDB is to read them."""
+
+    def __init__(self, engine: Engine, path: Path, form: FileFormat, shape: Shape) -> None:
+        self._engine, self._shape, self._is_csv = engine, shape, form == "csv"
+        self._rows = reader(form, [str(path)], shape)
+        self.fields = [text_field(column.name, form, shape.dialect) for column in shape.columns]
+
+    def settle(self, options: list[list[Spelling]]) -> tuple[Shape, Summary]:
+        """Each column gets the first of its options that fits. Raises `ValueError` if none does."""
+        if not options:
+            return self._shape, {"rows": 0, "blocks": 1, "block_rows": 0}
+        engine, fields = self._engine, self.fields
+        first = choose(engine, f"(FROM {self._rows} LIMIT {PROPOSING_ROWS})", fields, options)
+        chosen, summary = first, self._summarise(first, options)
+        if misfits := [i for i in range(len(fields)) if not summary[f"fits{i}"]]:
+            narrowed = [options[i] if i in misfits else [one] for i, one in enumerate(first)]
+            chosen = choose(engine, self._rows, fields, narrowed)
+        if any(one.needs_proof for one in chosen):  # beside decimal commas, 1.200 may be 1200
+            chosen = [TEXT if one is DECIMAL_POINT else one for one in chosen]
+        if chosen != first:
+            summary = self._summarise(chosen, options)
+        kept = [self._kept(i, one, summary) for i, one in enumerate(chosen)]
+        if kept != chosen:
+            summary = self._summarise(kept, options)
+        names = [column.name for column in self._shape.columns]
+        dialect = replace(
+            spelling.record(self._shape.dialect, dict(zip(names, kept, strict=True))),
+            doubtful_points=tuple(n for i, n in enumerate(names) if summary.get(f"doubtful{i}")),
+        )
+        for i, one in enumerate(kept):
+            if one is TEXT and re.match(r"[-+.\d ]", summary[f"min{i}"].as_py() or ""):
+                summary[f"odd{i}"] = self.find(
+                    i, f"NOT {spelling.is_spelt(fields[i], DECIMAL_POINT)}"
+                )
+        columns = tuple(Column(name, one.type) for name, one in zip(names, kept, strict=True))
+        facts = {n: v for n, v in summary.items() if not re.match("fits|rounded|doubtful", n)}
+        return Shape(columns, dialect), facts | {"blocks": 1, "block_rows": summary["rows"]}
+
+    def find(self, column: int, condition: str) -> str | None:
+        """The start of the column's value in the first row that meets a condition."""
+        value = f"left({self.fields[column]}, 60)"
+        found = self._engine.query(f"SELECT {value} FROM {self._rows} WHERE {condition} LIMIT 1")
+        return found[0][0].as_py() if len(found) else None
+
+    def _kept(self, i: int, chosen: Spelling, summary: Summary) -> Spelling:
+        """The spelling, or a DECIMAL in the place of a DOUBLE that would lose digits."""
+        name, field = self._shape.columns[i].name, self.fields[i]
+        if not summary[f"fits{i}"]:
+            is_odd = f"NOT {spelling.is_spelt(field, chosen)}"
+            value = self.find(i, is_odd) or self.find(i, f"contains({field}, ',')")
+            raise ValueError(
+                f"{name} is stated to be {chosen.type}, but has the value {value!r}. "
+                "See the options `decimal` and `date_format`"
+            )
+        if not summary.get(f"rounded{i}"):
+            return chosen
+        number = spelling.plain(field, chosen)
+        places = rf"max(length(regexp_extract({number}, '\.(\d*[1-9])', 1)))"
+        scale = min(DECIMAL_DIGITS + 1, self._one(places))
+        exact = chosen._replace(type=f"DECIMAL({DECIMAL_DIGITS},{scale})", pattern="[^eE]*")
+        if scale <= DECIMAL_DIGITS and self._one(fits(field, exact)):
+            return exact
+        raise ValueError(too_long(name, self.find(i, spelling.is_rounded(field, chosen))))
+
+    def _one(self, aggregate: str) -> int:
+        return int(self._engine.query(f"SELECT {aggregate} FROM {self._rows}")[0][0].as_py())
+
+    def _summarise(self, chosen: list[Spelling], options: list[list[Spelling]]) -> Summary:
+        outputs = ['count(*) AS "rows"']
+        for i, (field, one) in enumerate(zip(self.fields, chosen, strict=True)):
+            value = parsed(field, one)
+            outputs += [f"{fits(field, one)} AS fits{i}", f"count(*) - count({value}) AS nulls{i}"]
+            if one.type == "DOUBLE" and TEXT in options[i]:  # found, and not stated
+                outputs.append(f"bool_or({spelling.is_rounded(field, one)}) AS rounded{i}")
+            is_point = one.type == "DOUBLE" and not one.thousands
+            if is_point and any(other.needs_proof for other in options[i]):
+                has_point = f"bool_or(contains({field}, '.'))"
+                outputs.append(
+                    f"{has_point} AND NOT ({spelling.proves(field, '.')}) AS doubtful{i}"
+                )
+            if one.type in FLOATS:
+                outputs.append(f"bool_or(isnan({value})) IS true AS nan{i}")
+                value = f"nullif({value}, 'nan')"
+            if is_ordered(one.type):
+                outputs += [f"min({value}) AS min{i}", f"max({value}) AS max{i}"]
+        texts = [field for field, one in zip(self.fields, chosen, strict=True) if one == TEXT]
+        if self._is_csv and texts:
+            has_break = " OR ".join(f"contains({field}, chr(10))" for field in texts)
+            outputs.append(f"bool_or({has_break}) AS spans_lines")
+        found = self._engine.query(f"SELECT {', '.join(outputs)} FROM {self._rows}")
+        is_value = re.compile(r"min|max").match
+        return {n: found[n][0] if is_value(n) else found[n][0].as_py() for n in found.column_names}
 
 
-TEXT = Spelling("VARCHAR")
-NOTHING = Spelling(UNTYPED, NO_VALUE)
-TIMES = [
-    Spelling("DATE", DAY),
-    Spelling("TIMESTAMP", f"{DAY}([ T]{CLOCK})?"),
-    Spelling("TIMESTAMP WITH TIME ZONE", rf"{DAY}[ T]{CLOCK}(Z| UTC|[-+]\d\d(:?\d\d)?)"),
-    Spelling("TIME", CLOCK),
-]
-DECIMAL_POINT = Spelling(
-    "DOUBLE", rf"({WHOLE}(\.\d*)?|[-+]?\.\d+)([eE][-+]?\d+)?|[-+]?(?i:nan|inf|infinity)"
-)
-SCALARS = [
-    Spelling("BOOLEAN", "(?i:true|false|t|f|yes|no)"),
-    Spelling("BIGINT", WHOLE),
-    Spelling("DECIMAL(38,0)", WHOLE),
-    DECIMAL_POINT,
-]
-DECIMAL_COMMA = Spelling(
-    "DOUBLE", rf"({WHOLE}|[-+]?[1-9]\d?\d?(\.\d{{3}})+)(,\d+)?([eE][-+]?\d+)?", has_comma=True
-)
-THOUSANDS = r" *[-+]?[1-9]\d{0,2},\d{3} *"
-"""A comma that might as well part thousands."""
-
-
-def examine(
-    engine: Engine, path: Path, form: FileFormat, compression: str
-) -> tuple[Shape, dict[str, Any]]:
-    """The file's shape, and its row of summaries with its own columns numbered."""
-    verify_archive(path, compression)
-    if form == "jsonl":
-        shape, options = _propose_json(engine, path, Dialect(compression))
-        return _settle(engine, path, form, shape, options)
-    dialect, names = read_header(path, compression)
-    spellings = [NOTHING, *SCALARS, *TIMES]
-    spellings += [] if dialect.separator == "," else [DECIMAL_COMMA]
-    shape = Shape(tuple(Column(name, "VARCHAR") for name in names), dialect)
-    options = [[*spellings, TEXT]] * len(names)
-    try:
-        return _settle(engine, path, form, shape, options)
-    except QueryError:
-        # DuckDB's strict mode also rejects mixed line ends and lines of spaces. Its loose mode
-        # drops bad lines, so that is used only on a file that has been shown to have none.
-        rows = count_rows(path, dialect, len(names))
-        loose = replace(shape, dialect=replace(dialect, is_loose=True))
-        shape, summary = _settle(engine, path, form, loose, options)
-        if summary["rows"] != rows:
-            raise
-        return shape, summary
-
-
-def _propose_json(
-    engine: Engine, path: Path, dialect: Dialect
-) -> tuple[Shape, list[list[Spelling]]]:
-    """JSON tells numbers from strings itself. Only a string's meaning is left to find."""
-    files = f"{file_list([str(path)])}, compression = {literal(dialect.compression)}"
-    if not len(engine.query(f"FROM read_json_objects({files}, format = 'auto') LIMIT 1")):
-        return Shape((), dialect), []
-    found = engine.describe(
-        f"FROM read_json({files}, hive_partitioning = false, records = true, sample_size = -1, "
-        "field_appearance_threshold = 0, dateformat = 'iso', timestampformat = 'iso')"
+def too_long(name: str, value: str | None = None) -> str:
+    return (
+        f"{name} has {value or 'a number'}, with more digits than a DOUBLE keeps. State its type "
+        "in `types`: a DECIMAL or VARCHAR to keep them, or DOUBLE to round"
     )
-    names = {column.name.lower() for column in found}
-    columns, options = [], []
-    for column in found:
-        if (twin := re.fullmatch(r"(.*)_1", column.name)) and twin[1].lower() in names:
-            _refuse_twins(engine, files, twin[1])
-        is_string = column.type in ("VARCHAR", "JSON", "UUID") or is_temporal(column.type)
-        columns.append(Column(column.name, "VARCHAR" if is_string else column.type))
-        options.append([NOTHING, *TIMES, TEXT] if is_string else [Spelling(column.type)])
-    return Shape(tuple(columns), dialect), options
-
-
-def _refuse_twins(engine: Engine, files: str, name: str) -> None:
-    """DuckDB renames the second of two keys that differ only in case, and would then miss it."""
-    keys = f"SELECT unnest(json_keys(json)) AS key FROM read_json_objects({files}, format = 'auto')"
-    twins = engine.query(
-        f"SELECT DISTINCT key FROM ({keys}) WHERE lower(key) = lower({literal(name)})"
-    )
-    if len(twins) > 1:
-        raise ValueError(f"its keys {' and '.join(twins['key'].to_pylist())} differ only in case")
-
-
-def _settle(
-    engine: Engine, path: Path, form: FileFormat, shape: Shape, options: list[list[Spelling]]
-) -> tuple[Shape, dict[str, Any]]:
-    if not shape.columns:
-        return shape, {"rows": 0, "blocks": 1, "block_rows": 0}
-    rows = reader(form, [str(path)], shape)
-    names = [text_field(column.name, form, shape.dialect) for column in shape.columns]
-    chosen = _choose(engine, f"(FROM {rows} LIMIT {PROPOSING_ROWS})", names, options)
-    summary = _summarise(engine, rows, names, chosen)
-    if misfits := [i for i in range(len(names)) if not summary.pop(f"fits{i}")]:
-        narrowed = [options[i] if i in misfits else [one] for i, one in enumerate(chosen)]
-        chosen = _choose(engine, rows, names, narrowed)
-    if is_mixed := DECIMAL_COMMA in chosen and DECIMAL_POINT in chosen:
-        chosen = [TEXT if one == DECIMAL_POINT else one for one in chosen]  # 1.200 may be 1200
-    if misfits or is_mixed:
-        summary = _summarise(engine, rows, names, chosen)
-    pairs = list(zip(shape.columns, chosen, strict=True))
-    commas = tuple(column.name for column, spelling in pairs if spelling.has_comma)
-    return Shape(
-        tuple(Column(column.name, spelling.type) for column, spelling in pairs),
-        replace(shape.dialect, decimal_commas=commas),
-    ), summary | {"blocks": 1, "block_rows": summary["rows"]}
-
-
-def _fits(name: str, spelling: Spelling) -> str:
-    """An aggregate: whether every value of the column is spelt this way."""
-    if not spelling.pattern:
-        return "true"
-    is_absent = f"regexp_full_match({name}, {literal(f' *({NO_VALUE}) *')})"
-    if spelling is NOTHING:
-        return f"bool_and({is_absent}) IS NOT false"
-    looks = f"regexp_full_match({name}, {literal(f' *({spelling.pattern}) *')})"
-    value = parsed(name, spelling.type, spelling.has_comma)
-    fits = f"bool_and(if({value} IS NULL, {is_absent}, {looks})) IS NOT false"
-    if spelling.has_comma:
-        is_plain = f"contains({name}, ',') AND NOT regexp_full_match({name}, {literal(THOUSANDS)})"
-        fits += f" AND bool_or({is_plain}) IS true"
-    return fits
-
-
-def _choose(
-    engine: Engine, rows: str, names: Sequence[str], options: list[list[Spelling]]
-) -> list[Spelling]:
-    """For each column, the first of its options that fits. The last always does."""
-    lists = [
-        f"[{', '.join(_fits(name, spelling) for spelling in spellings[:-1])}]::BOOLEAN[] AS c{i}"
-        for i, (name, spellings) in enumerate(zip(names, options, strict=True))
-    ]
-    (fits,) = engine.query(f"SELECT count(*), {', '.join(lists)} FROM {rows}").to_pylist()
-    return [spellings[[*fits[f"c{i}"], True].index(True)] for i, spellings in enumerate(options)]
-
-
-def _summarise(
-    engine: Engine, rows: str, names: Sequence[str], chosen: list[Spelling]
-) -> dict[str, Any]:
-    outputs = ['count(*) AS "rows"']
-    for i, (name, spelling) in enumerate(zip(names, chosen, strict=True)):
-        value = parsed(name, spelling.type, spelling.has_comma)
-        outputs += [f"{_fits(name, spelling)} AS fits{i}", f"count(*) - count({value}) AS nulls{i}"]
-        if spelling.type == "DOUBLE":
-            outputs.append(f"bool_or(isnan({value})) IS true AS nan{i}")
-            value = f"nullif({value}, 'nan')"
-        if is_ordered(spelling.type):
-            outputs += [f"min({value}) AS min{i}", f"max({value}) AS max{i}"]
-    found = engine.query(f"SELECT {', '.join(outputs)} FROM {rows}")
-    is_value = re.compile(r"min|max").match
-    return {n: found[n][0] if is_value(n) else found[n][0].as_py() for n in found.column_names}

@@ -29,7 +29,7 @@ from foresum.model.errors import ChunkError, Error, TableError, Unavailable
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import Background
-from foresum.tables import ON_WORKERS, doubts
+from foresum.tables import ON_WORKERS
 
 MOST_WARNINGS = 10
 SUBMIT_WAIT_SECONDS = 5.0
@@ -102,7 +102,7 @@ class Refresher:
             size=size,
             sampled=False,
             problem=None,
-            warnings=tuple((await asyncio.to_thread(doubts, table))[:MOST_WARNINGS]),
+            warnings=tuple(note for _, note in table.layout.notes[:MOST_WARNINGS]),
         )
 
     async def note(self, entry: Entry, problem: str) -> None:

@@ -1,0 +1,120 @@
+"""What only a table's files together show: that one was read in a doubtful way.
+
+Where the doubt could change an answer, the table is refused with the option that settles it. Where
+it only left a column as text, there is a note, for the table's warnings and for queries that fail.
+"""
+
+import re
+from collections.abc import Mapping, Sequence
+
+import pyarrow as pa
+
+from foresum.engine import Engine
+from foresum.model.errors import TableError
+from foresum.model.table import Chunk, Layout, ReaderOptions, Shape
+from foresum.model.types import FLOATS, is_numeric
+from foresum.tables.conversion import DOUBLE_WHOLE, would_round
+from foresum.tables.dialect import STATE_HEADER
+from foresum.tables.schema import UNTYPED, type_at
+
+FIGURES = re.compile(r"\W{0,2}\d[\d\W]*|\d\d?\W[A-Za-z]{3,9}\W\d{2,4}\b.*")
+
+
+def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> None:
+    """`examples` has each shape, with the name of one file."""
+    if reader.header is None:
+        _refuse_lone_headers(examples)
+    commas = next((path for s, path in examples.items() if s.dialect.decimal_commas), None)
+    has_sure_points = any(
+        column.type == "DOUBLE" and column.name not in shape.dialect.doubtful_points
+        for shape in examples
+        for column in shape.columns
+    )
+    for shape, path in examples.items():
+        is_foreign = commas or (shape.dialect.separator == ";" and not has_sure_points)
+        if is_foreign and shape.dialect.doubtful_points:
+            why = f"{commas} has decimal commas" if commas else "semicolons part its fields"
+            raise TableError(
+                f"every point in {shape.dialect.doubtful_points[0]} of {path} has three digits "
+                f'after it, and {why}, so it may part thousands. State `decimal` as "," or "."'
+            )
+
+
+def _refuse_lone_headers(examples: Mapping[Shape, str]) -> None:
+    """A line of text above only text is known for a header by other files' having it too."""
+    headers = {
+        tuple(c.name.lower() for c in shape.columns): path for shape, path in examples.items()
+    }
+    for shape, path in examples.items():
+        names = tuple(column.name.lower() for column in shape.columns)
+        if any(column.type not in ("VARCHAR", UNTYPED) for column in shape.columns):
+            continue
+        for other, where in headers.items():
+            if len(other) == len(names) and set(other) != set(names):
+                raise TableError(
+                    f"the first line of {path} differs from that of {where}, and nothing shows "
+                    f"it to be a header. {STATE_HEADER}"
+                )
+
+
+def refuse_rounding(
+    engine: Engine, layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table
+) -> None:
+    """Refuse long numbers that another file's floats would make DOUBLE, where that is known."""
+    paths = {chunk.shape: chunk.path for chunk in reversed(chunks)}
+    for i, column in enumerate(layout.columns):
+        if "DOUBLE" not in column.type or column.name in layout.stated:
+            continue
+        kinds = _kinds(layout, column.name)
+        found = [
+            paths[number]
+            for number, shape in enumerate(layout.shapes)
+            for name, *route in shape.dialect.long_numbers
+            if (name or "").lower() == column.name.lower()
+            and type_at(engine, column.type, route) == "DOUBLE"
+        ]
+        if layout.format != "parquet":  # text is DECIMAL only if a DOUBLE would not do
+            found += [paths[n] for n, kind in enumerate(kinds) if kind.startswith("DECIMAL")]
+        if column.type == "DOUBLE" and any(map(is_numeric, set(kinds) - FLOATS)):
+            ends = (summaries[f"{end}{i}"].fill_null(0).to_pylist() for end in ("min", "max"))
+            for chunk, low, high in zip(chunks, *ends, strict=True):
+                if max(-low, high) >= DOUBLE_WHOLE and kinds[chunk.shape] not in FLOATS:
+                    found.append(chunk.path)
+        if found:
+            floats = [paths[n] for n, kind in enumerate(kinds) if re.search("DOUBLE|FLOAT", kind)]
+            raise TableError(
+                f"there are long numbers in {found[0]} and floats in {(floats or found)[0]}: "
+                + would_round(column.name, column.type)
+            )
+
+
+def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[str, str]:
+    """By name, for each column that is read as text but may not be meant so, the reason."""
+    found = {}
+    for i, column in enumerate(layout.columns):
+        if column.type != "VARCHAR" or column.name in layout.stated:
+            continue
+        kinds, opening = _kinds(layout, column.name), f"{column.name} is read as text, as"
+        if set(kinds) - {""} == {UNTYPED}:
+            found[column.name] = f"{opening} it has no values. State its type in `types`"
+        if layout.format == "parquet":
+            continue
+        is_typed_elsewhere = bool(set(kinds) - {"", "VARCHAR", UNTYPED})
+        facts = (summaries[f"{fact}{i}"].to_pylist() for fact in ("min", "max", "odd"))
+        for chunk, low, high, odd in zip(chunks, *facts, strict=True):
+            if low is not None and (is_typed_elsewhere or any(map(FIGURES.fullmatch, (low, high)))):
+                found[column.name] = (
+                    f"{opening} its values are not all plain numbers or all ISO dates: "
+                    f"{chunk.path} has {(odd or high)[:40]!r}. See the options `types`, `decimal` "
+                    "and `date_format`"
+                )
+                break
+    return found
+
+
+def _kinds(layout: Layout, name: str) -> list[str]:
+    """By shape, a column's type, or nothing where it is missing."""
+    return [
+        next((c.type for c in shape.columns if c.name.lower() == name.lower()), "")
+        for shape in layout.shapes
+    ]

@@ -1,0 +1,67 @@
+"""The shape and summaries of a CSV file, or the reason why it could be read in two ways."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from foresum.model.errors import QueryError
+from foresum.model.table import Column, ReaderOptions, Shape
+from foresum.tables import spelling
+from foresum.tables.dialect import count_rows, read_head
+from foresum.tables.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
+from foresum.tables.text import Summary, TextFile
+
+
+def examine(
+    engine: Engine, path: Path, compression: str, reader: ReaderOptions, stated: Mapping[str, str]
+) -> tuple[Shape, Summary]:
+    """`stated` has the types that the user gave, by lower-case name."""
+    dialect, names, quoted_numbers = read_head(path, compression, reader)
+    numbers = spelling.fractions(reader.decimal, dialect.separator)
+    options = [
+        spelling.of_type(stated[name.lower()], reader, numbers)
+        if name.lower() in stated
+        else [NOTHING, BOOLEAN, *WHOLES, *numbers, *TIMES, TEXT]
+        for name in names
+    ]
+    columns = tuple(Column(name, "VARCHAR") for name in names)
+    try:
+        file = TextFile(engine, path, "csv", Shape(columns, dialect))
+        shape, summary = file.settle(options)
+    except QueryError:
+        # DuckDB's strict mode also rejects mixed line ends and lines of spaces. Its loose mode
+        # drops bad lines, so that is used only on a file that has been shown to have none.
+        rows = count_rows(path, dialect, len(names))
+        file = TextFile(engine, path, "csv", Shape(columns, replace(dialect, is_loose=True)))
+        shape, summary = file.settle(options)
+        if summary["rows"] != rows or dialect.quoting == "backslash":  # loose, it drops those too
+            raise
+    if summary.pop("spans_lines", False) and reader.quoting is None and len(names) > 1:
+        _refuse_bare_quotes(path, shape, summary["rows"])
+    for i, column in enumerate(shape.columns):
+        if i in quoted_numbers and column.type == "DOUBLE" and column.name.lower() not in stated:
+            _refuse_quoted_numbers(file, i, column.name)
+    return shape, summary
+
+
+def _refuse_bare_quotes(path: Path, shape: Shape, rows: int) -> None:
+    """A field that spans lines is suspect if each of those lines would be a whole row."""
+    try:
+        lines = count_rows(path, replace(shape.dialect, quoting="none"), len(shape.columns))
+    except ValueError:
+        return
+    if lines != rows:
+        raise ValueError(
+            f"it has {lines} rows if quotes are only text, and {rows} if they enclose fields. "
+            'State `quoting` as "none" or "double"'
+        )
+
+
+def _refuse_quoted_numbers(file: TextFile, i: int, name: str) -> None:
+    if value := file.find(i, rf"regexp_matches({file.fields[i]}, '[.,]\d+0$|\d[eE]\d')"):
+        raise ValueError(
+            f'{name} has "{value}" in quotes, where other numbers have none, so it may be text '
+            "that a number would not keep. State its type in `types`: VARCHAR or DOUBLE"
+        )

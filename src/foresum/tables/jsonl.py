@@ -1,0 +1,186 @@
+"""The shape and summaries of a JSON Lines file.
+
+DuckDB's own detection is not used: it takes `23-10-4` for a date, rounds ids that share a field
+with fractions, and forgets the fields of large objects. Its `json_group_structure` only merges
+JSON's own types, so the types are built from that.
+
+A structure does not say how long its numbers are. So it is taken again with `true` written over
+each number that is too long for some type, and the fields whose type then changes hold such
+numbers. The same digits inside a string change nothing.
+"""
+
+import json
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from foresum.engine import Engine, literal, quote
+from foresum.model.table import Column, Dialect, ReaderOptions, Shape
+from foresum.tables import spelling
+from foresum.tables.conversion import DOUBLE_WHOLE
+from foresum.tables.relation import file_list, reader
+from foresum.tables.schema import UNTYPED, is_temporal, widest
+from foresum.tables.spelling import NOTHING, TEXT, TIMES, Spelling, choose
+from foresum.tables.text import PROPOSING_ROWS, Summary, TextFile, too_long
+
+Route = tuple[str | None, ...]
+"""The keys that lead to a value. None stands for the items of a list."""
+
+MAP_KEYS, MOST_KEYS = 200, 2000
+"""Past the first, an object is a MAP if its values have one type. Past the second, always."""
+INTEGERS = ("BIGINT", "UBIGINT", "HUGEINT")
+LONG_FRACTION = r"[1-9][\d.]{17,}[1-9]0*|0\.0*[1-9]\d{16,}[1-9]0*|\d{14,}\.\d+[1-9]0*"
+"""More digits than any DOUBLE is printed with, or cents where a DOUBLE is coarser."""
+
+
+def _above(limit: int) -> str:
+    """A pattern for the whole numbers above this one."""
+    digits = str(limit)
+    rest = len(digits) - 1
+    same = [
+        rf"{digits[:i]}[{int(d) + 1}-9]\d{{{rest - i}}}" for i, d in enumerate(digits) if d < "9"
+    ]
+    return "|".join([rf"\d{{{len(digits) + 1},}}", *same])
+
+
+TOO_LONG = {"DOUBLE": f"{_above(DOUBLE_WHOLE)}|{LONG_FRACTION}", "BIGINT": _above(2**63 - 1)}
+
+
+def examine(
+    engine: Engine, path: Path, compression: str, options: ReaderOptions, stated: Mapping[str, str]
+) -> tuple[Shape, Summary]:
+    """`stated` has the types that the user gave, by lower-case name."""
+    dialect = Dialect(compression)
+    structure, too_long_for = _structures(engine, path, compression)
+    if not isinstance(structure, dict):
+        if structure not in (None, "NULL"):
+            raise ValueError("its records must be objects")
+        structure = {}
+    if len(structure) > MOST_KEYS:
+        raise ValueError(f"its rows have {len(structure)} different keys, and {MOST_KEYS} may be")
+    _refuse_twins(structure)
+    found = {name: inner for name, inner in structure.items() if name.lower() not in stated}
+    leaves, long_numbers = {}, []
+    for route, kind in _leaves(found, ()):
+        if kind in (*INTEGERS, "DOUBLE") and route in too_long_for["DOUBLE"]:
+            if kind == "DOUBLE":
+                raise ValueError(too_long(".".join(key for key in route if key is not None)))
+            long_numbers.append(route)
+        if kind in INTEGERS:
+            kind = "HUGEINT" if route in too_long_for["BIGINT"] else "BIGINT"
+        leaves[route] = UNTYPED if kind == "NULL" else kind
+
+    def columns() -> tuple[Column, ...]:
+        return tuple(
+            Column(name, stated.get(name.lower()) or _type(engine, inner, (name,), leaves))
+            for name, inner in structure.items()
+        )
+
+    leaves |= _nested_times(engine, path, Shape(columns(), dialect), leaves)
+    typed = columns()
+    read = tuple(
+        Column(c.name, "VARCHAR") if c.type == "JSON" and c.name in found else c for c in typed
+    )
+    spellings = [_spellings(c, None if c.name in found else options) for c in read]
+    nested = tuple(route for route in long_numbers if len(route) > 1)
+    file = TextFile(engine, path, "jsonl", Shape(read, replace(dialect, long_numbers=nested)))
+    shape, summary = file.settle(spellings)
+    for i, column in enumerate(read):
+        if column.type == UNTYPED:
+            del summary[f"nulls{i}"]  # it may have empty objects, which are not null
+    return shape, summary
+
+
+def _spellings(column: Column, stated: ReaderOptions | None) -> list[Spelling]:
+    """JSON tells numbers from strings itself. Only a string's meaning is left to find."""
+    if stated is None:
+        return [NOTHING, *TIMES, TEXT] if column.type == "VARCHAR" else [Spelling(column.type)]
+    return (
+        spelling.of_type(column.type, stated, [])
+        if is_temporal(column.type)
+        else [Spelling(column.type)]
+    )
+
+
+def _structures(engine: Engine, path: Path, compression: str) -> tuple[Any, dict[str, set[Route]]]:
+    """The structure of all rows, and for some types, the fields with numbers that they lack."""
+    items = ["json_group_structure(row::JSON)"]
+    for pattern in TOO_LONG.values():
+        number = literal(rf"([:,\[]\s*)-?(?:{pattern})(\s*[,}}\]])")
+        marked = rf"regexp_replace(row, {number}, '\1true\2', 'g')"
+        items.append(
+            f"json_group_structure(if(regexp_matches(row, {number}), {marked}::JSON, NULL))"
+        )
+    found = engine.query(
+        f"SELECT {', '.join(items)} FROM (SELECT replace(json::VARCHAR, '{{}}', 'null') AS row "
+        f"FROM read_json_objects({file_list([str(path)])}, hive_partitioning = false, "
+        f"compression = {literal(compression)}, format = 'auto'))"
+    )
+    structure, *marks = (json.loads(column[0].as_py() or "null") for column in found.columns)
+    return structure, {
+        kind: {route for route, leaf in _leaves(marked, ()) if leaf in ("BOOLEAN", "JSON")}
+        for kind, marked in zip(TOO_LONG, marks, strict=True)
+    }
+
+
+def _leaves(structure: Any, route: Route) -> Iterator[tuple[Route, str]]:
+    if isinstance(structure, dict):
+        for key, inner in structure.items():
+            yield from _leaves(inner, (*route, key))
+    elif isinstance(structure, list):
+        yield from _leaves(structure[0], (*route, None))
+    else:
+        yield route, structure
+
+
+def _type(engine: Engine, structure: Any, route: Route, leaves: dict[Route, str]) -> str:
+    if isinstance(structure, list):
+        return f"{_type(engine, structure[0], (*route, None), leaves)}[]"
+    if not isinstance(structure, dict):
+        return leaves[route]
+    fields = {key: _type(engine, inner, (*route, key), leaves) for key, inner in structure.items()}
+    kinds = set(fields.values())
+    if len(fields) > (MAP_KEYS if len(kinds - {UNTYPED}) <= 1 else MOST_KEYS) or "" in fields:
+        return f"MAP(VARCHAR, {widest(engine, kinds, is_text=True)})"
+    _refuse_twins(fields)
+    spelt = ", ".join(f"{quote(key)} {kind}" for key, kind in fields.items())
+    return engine.describe(f"SELECT NULL::STRUCT({spelt})")[0].type
+
+
+def _refuse_twins(keys: Mapping[str, Any]) -> None:
+    first: dict[str, str] = {}
+    for key in keys:
+        if first.setdefault(key.lower(), key) != key:
+            raise ValueError(f"its keys {first[key.lower()]} and {key} differ only in case")
+
+
+def _nested_times(
+    engine: Engine, path: Path, shape: Shape, leaves: dict[Route, str]
+) -> dict[Route, str]:
+    """The types of the strings inside objects and lists, where all are ISO dates or times."""
+    flat = {column.name for column in shape.columns if "MAP(" not in column.type}
+    routes = [r for r, kind in leaves.items() if kind == "VARCHAR" and r[1:] and r[0] in flat]
+    rows, found = reader("jsonl", [str(path)], shape), {}
+    for source in (f"(FROM {rows} LIMIT {PROPOSING_ROWS})", rows):
+        if not routes:
+            break
+        # Nothing but null may stand for null here, as DuckDB parses these itself.
+        lists = ", ".join(f"unnest({_values(route)}) AS v{i}" for i, route in enumerate(routes))
+        fields = [f"if({spelling.is_absent(f'v{i}')}, '?', v{i})" for i in range(len(routes))]
+        chosen = choose(
+            engine, f"(SELECT {lists} FROM {source})", fields, [[*TIMES, TEXT]] * len(fields)
+        )
+        found = {route: one.type for route, one in zip(routes, chosen, strict=True) if one != TEXT}
+        routes = list(found)
+    return found
+
+
+def _values(route: Route) -> str:
+    """The list of one row's values at the end of a route."""
+    values = f"[{quote(route[0] or '')}]"
+    for key in route[1:]:
+        field = "" if key is None else f"lambda _v: struct_extract(_v, {literal(key)})"
+        values = f"list_transform({values}, {field})" if field else f"flatten({values})"
+    return values

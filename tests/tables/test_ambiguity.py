@@ -1,0 +1,215 @@
+"""Text that could be read in two ways is refused with its cause, and read once that is stated."""
+
+import gzip
+import json
+from datetime import UTC, date, datetime
+from decimal import Decimal
+
+import pytest
+
+import foresum
+from foresum.model.errors import ChunkError, TableError
+from tests.tables.rig import ask, contents, table_of, types
+
+HEADERLESS = {"header": False, "columns": ("k", "v")}
+CASES = {
+    "numbers": (["pt,3\n", "se,4\n"], "'3' looks like", HEADERLESS, [("pt", 3), ("se", 4)]),
+    "dates": (["a,2024-05-06\n"], "header", HEADERLESS, [("a", date(2024, 5, 6))]),
+    "codes": (["a,u17\nb,u9\n"], "'u17' looks like", HEADERLESS, [("a", "u17"), ("b", "u9")]),
+    "repeats": (["a,web\nb,web\n"], "'web' looks like", HEADERLESS, [("a", "web"), ("b", "web")]),
+    "words": (["a,b\n", "a,d\n"], "first line of", {"header": False}, [("a", "b"), ("a", "d")]),
+    "years": (["k,2023\na,1\n"], "header", {"header": True}, [("a", 1)]),
+    "title": (["Sales\nk;v\na;1\nb;2\n"], "`skip`", {"skip": 1}, [("a", 1), ("b", 2)]),
+    "twins": (["k,K\na,1\n"], "`columns`", {"header": True, "columns": ("k", "v")}, [("a", 1)]),
+    "thousands": (
+        ["v\tk\n2.000\ta\n", "v\tk\n0,5\tb\n"],
+        "thousands",
+        {"decimal": ","},
+        [(2000, "a"), (0.5, "b")],
+    ),
+    "semicolons": (["v;k\n2.500;a\n"], "thousands", {"decimal": "."}, [(2.5, "a")]),
+    "inches": (['k\tv\n"a\t1\nb"\t2\n'], "quoting", {"quoting": "none"}, [('"a', 1), ('b"', 2)]),
+    "lines": (['k\tv\n"a\t1\nb"\t2\n'], "quoting", {"quoting": "double"}, [("a\t1\nb", 2)]),
+    "open quote": (['k\tv\n"a\t1\n'], '"none"', {"quoting": "none"}, [('"a', 1)]),
+    "escapes": (['k,v\n"\\"a\\" b",1\n'], "backslash", {"quoting": "backslash"}, [('"a" b', 1)]),
+    "versions": (['k,v\n"2.20",1\n'], '"2.20" in quotes', {"types": {"k": "text"}}, [("2.20", 1)]),
+    "long ids": ([f"k\n{3**90}\n"], "more digits", {"types": {"k": "text"}}, [(str(3**90),)]),
+    "ids and floats": (
+        [f"v\n{2**53 + 1}\n", "v\n0.5\n"],
+        "would round",
+        {"types": {"v": "DECIMAL(20,1)"}},
+        [(2**53 + 1,), (0.5,)],
+    ),
+    "cents and floats": (
+        ["v\n0.1000000000000000001\n", "v\n0.5\n"],
+        "would round",
+        {"types": {"v": "DOUBLE"}},
+        [(0.1,), (0.5,)],
+    ),
+    "Latin-1": (["k\né\n".encode("latin-1")], "`encoding`", {"encoding": "latin-1"}, [("é",)]),
+}
+
+
+@pytest.mark.parametrize(("texts", "cause", "stated", "rows"), CASES.values(), ids=CASES)
+def test_ambiguous_csv_is_read_only_as_stated(engine, tmp_path, texts, cause, stated, rows):
+    with pytest.raises(TableError, match=cause):
+        table_of(engine, tmp_path, *texts)
+    assert contents(engine, table_of(engine, tmp_path, *texts, **stated)) == rows
+
+
+def test_columns_alone_must_be_the_header(engine, tmp_path):
+    assert contents(engine, table_of(engine, tmp_path, "K,v\na,1\n", columns=("k", "v"))) == [
+        ("a", 1)
+    ]
+    with pytest.raises(TableError, match="may be a row"):
+        table_of(engine, tmp_path, "a,b\n", columns=("k", "v"))
+    with pytest.raises(TableError, match="has 3 fields, but `columns` has 2"):
+        table_of(engine, tmp_path, "a,b,c\n", **HEADERLESS)
+
+
+@pytest.mark.parametrize(
+    ("value", "kind", "stated", "expected"),
+    [
+        ("007", "INTEGER", {}, 7),
+        ("1,500", "BIGINT", {"decimal": "."}, 1500),
+        ("1.500", "BIGINT", {"decimal": ","}, 1500),
+        ("1,234.5", "DECIMAL(9,2)", {"decimal": "."}, Decimal("1234.50")),
+        ("0,25", "FLOAT", {}, 0.25),
+        ("02/03/2024", "DATE", {"date_format": "%d/%m/%Y"}, date(2024, 3, 2)),
+        ("2024-03-02", "DATE", {"date_format": "%d/%m/%Y"}, date(2024, 3, 2)),
+        (
+            "2.3.24 +0100",
+            "TIMESTAMPTZ",
+            {"date_format": "%d.%m.%y %z"},
+            datetime(2024, 3, 1, 23, tzinfo=UTC),
+        ),
+    ],
+)
+def test_a_stated_type_reads_local_spellings(engine, tmp_path, value, kind, stated, expected):
+    table = table_of(engine, tmp_path, f"k|v\na|{value}\nb|NA\n", types={"V": kind}, **stated)
+    assert contents(engine, table) == [("a", expected), ("b", None)]
+
+
+@pytest.mark.parametrize(
+    ("value", "kind"),
+    [
+        ("1.5", "BIGINT"),
+        ("1.500", "BIGINT"),
+        ("300", "TINYINT"),
+        ("1,500", "DOUBLE"),
+        ("01/02/03", "DATE"),
+        ("2024-01-01 10:00", "TIMESTAMPTZ"),
+        ("oops", "UUID"),
+    ],
+)
+def test_a_value_that_a_stated_type_would_change_is_shown(engine, tmp_path, value, kind):
+    with pytest.raises(TableError, match=f"v is stated to be .* has the value '{value}'"):
+        table_of(engine, tmp_path, "k|v\n" + "a|\n" * 3000 + f"b|{value}\n", types={"v": kind})
+
+
+@pytest.mark.parametrize(
+    ("values", "kind"),
+    [
+        (["0.30000000000000004", "0.10000000000000001", "1.500000000000000000e+00"], "DOUBLE"),
+        (["98765432109876543.21", "1.5"], "DECIMAL(38,2)"),
+        (["9007199254740993", "-0.5"], "DECIMAL(38,1)"),
+        (["2024-01-01 00:00:00.0000001", "2024-01-01"], "TIMESTAMP_NS"),
+        (["2024-01-01T00:00:00.000000001Z", "2024-01-01T00:00:00Z"], "TIMESTAMPTZ_NS"),
+        (["2024-01-01 00:00:00.1234560"], "TIMESTAMP"),
+        (["10:00:00.000000001", "10:00:00"], "TIME_NS"),
+    ],
+)
+def test_csv_keeps_every_digit(engine, tmp_path, values, kind):
+    table = table_of(engine, tmp_path, "\n".join(["v", *values]))
+    assert types(table) == {"v": kind}
+    same = " + ".join(f"count_if(v = '{value}'::{kind})" for value in values)
+    assert ask(engine, table, f"SELECT count(DISTINCT v), {same} FROM t") == [(len(values),) * 2]
+
+
+def test_a_time_beyond_a_finer_type_fails_and_is_not_null(engine, tmp_path):
+    table = table_of(engine, tmp_path, "t\n2024-01-01 00:00:00.000000001\n", "t\n9999-12-31\n")
+    with pytest.raises(ChunkError, match=r"1\.csv"):
+        ask(engine, table, "SELECT count(t) FROM t")
+
+
+def test_a_padded_archive_is_named_as_such(engine, tmp_path):
+    with pytest.raises(TableError, match=r"gzip archive .* padding"):
+        table_of(engine, tmp_path, gzip.compress(b"v\n1\n") + bytes(99), suffix="csv.gz")
+
+
+def lines(*rows):
+    return "".join(json.dumps(row) + "\n" for row in rows)
+
+
+WIDE = {f"k{n}": 0.5 for n in range(300)}
+
+
+@pytest.mark.parametrize(
+    ("files", "value", "expected"),
+    [
+        ([[{"a": {"b": [{"N": 1}]}}], [{"a": {"B": [{"n": 2}]}}]], "a.b[1].n", [1, 2]),
+        ([[{"a": [{"v": "24-1-5"}]}]], "a[1].v", ["24-1-5"]),
+        ([[{"a": [{"v": "2024-01-05"}]}]], "a[1].v", [date(2024, 1, 5)]),
+        ([[{"a": {"v": "2024-01-05"}}, {"a": {"v": ""}}]], "a.v", ["2024-01-05", ""]),
+        ([[{"a": {"v": "2024-01-05"}}], [{"a": {"v": "soon"}}]], "a.v", ["2024-01-05", "soon"]),
+        ([[{"a": {"id": 2**61 + 1, **WIDE}}]], "a.id", [2**61 + 1]),
+        ([[{"a": [2**63]}, {"a": [-1]}]], "a[1]", [2**63, -1]),
+        ([[{"a": []}], [{"a": [{"n": 1}]}]], "a[1].n", [None, 1]),
+        ([[{"a": {"b": {}}}], [{"a": {"b": {"n": 1}}}]], "a.b.n", [None, 1]),
+        ([[{"a": {"b": None}}], [{"a": {"b": [2]}}]], "a.b[1]", [None, 2]),
+        ([[{"a": WIDE}], [{"a": {"k7": 2}}]], "a.k7", [0.5, 2]),
+        ([[WIDE], [{"k7": 2}]], "k7", [0.5, 2]),
+        ([[{"a": 0.1 + 0.2, "s": f"[{3**50}]"}]], "a", [0.1 + 0.2]),
+    ],
+)
+def test_nested_json_keeps_its_values(engine, tmp_path, files, value, expected):
+    table = table_of(engine, tmp_path, *(lines(*rows) for rows in files), suffix="jsonl")
+    assert ask(engine, table, f"SELECT {value} FROM t") == [(one,) for one in expected]
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        ['{"a": 9007199254740993}\n{"a": 0.5}'],
+        ['{"a": 9007199254740993}', '{"a": 0.5}'],
+        ['{"a": {"b": [1, 9007199254740993, 0.5]}}'],
+        ['{"a": [{"b": -9007199254740993}]}', '{"a": [{"B": 0.5}]}'],
+        ['{"a": {"k1": 9007199254740993}}', lines({"a": WIDE})],
+        ['{"a": 98765432109876543.21}'],
+        [lines({"a": 3**50})],
+    ],
+)
+def test_json_numbers_that_a_double_would_round_are_refused(engine, tmp_path, texts):
+    with pytest.raises(TableError, match="DOUBLE.*`types`"):
+        table_of(engine, tmp_path, *texts, suffix="jsonl")
+
+
+def test_json_is_read_as_its_stated_types(engine, tmp_path):
+    text = '{"a": 98765432109876543.21, "d": "2.3.2024", "s": {"n": 1}}'
+    stated = {"a": "DECIMAL(20,2)", "d": "DATE", "s": "STRUCT(n TINYINT, m DATE)"}
+    table = table_of(engine, tmp_path, text, suffix="jsonl", types=stated, date_format="%d.%m.%Y")
+    assert contents(engine, table) == [
+        (Decimal("98765432109876543.21"), date(2024, 3, 2), {"n": 1, "m": None})
+    ]
+
+
+@pytest.mark.filterwarnings("ignore:.*is read as text")
+def test_a_query_that_fails_on_text_says_why_it_is_text(db, tmp_path):
+    (tmp_path / "a.csv").write_text("price,tax\n1,\n2 each,\n3,\n")
+    db.add_table("prices", tmp_path, samples=False)
+    for column, cause in (("price", "a.csv has '2 each'"), ("tax", "has no values")):
+        with pytest.raises(foresum.Error, match=cause):
+            db.submit(f"SELECT sum({column}) FROM prices")
+
+
+def test_what_is_stated_holds_for_later_files(db, tmp_path):
+    (tmp_path / "part-0").write_text("a;1,5\n")
+    stated = {"format": "csv", "decimal": ",", "types": {"v": "DECIMAL(5,1)"}, **HEADERLESS}
+    db.add_table("parts", tmp_path, separator=";", **stated)
+    (tmp_path / "part-1").write_text("b;1.000\n")
+    db.add_table("parts", tmp_path, separator=";", **stated).wait()
+    assert db.submit("SELECT sum(v) AS v FROM parts").result()["v"].to_pylist() == [1001.5]
+    with pytest.raises(TableError, match="added differently"):
+        db.add_table("parts", tmp_path)
+    with pytest.raises(foresum.Error, match="heder"):
+        db.add_table("parts", tmp_path, heder=False)

@@ -180,7 +180,7 @@ def test_nested_json_keeps_its_values(engine, tmp_path, files, value, expected):
     ],
 )
 def test_json_numbers_that_a_double_would_round_are_refused(engine, tmp_path, texts):
-    with pytest.raises(TableError, match="DOUBLE.*`types`"):
+    with pytest.raises(TableError, match=r"DOUBLE.*`types`"):
         table_of(engine, tmp_path, *texts, suffix="jsonl")
 
 

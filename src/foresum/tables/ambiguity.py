@@ -41,13 +41,19 @@ def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> 
 
 
 def _refuse_lone_headers(examples: Mapping[Shape, str]) -> None:
-    """A line of text above only text is known for a header by other files' having it too."""
+    """A line of text above only text is known for a header by files that have other types."""
     headers = {
         tuple(c.name.lower() for c in shape.columns): path for shape, path in examples.items()
     }
+    known = {
+        column.name.lower()
+        for shape in examples
+        if any(column.type not in ("VARCHAR", UNTYPED) for column in shape.columns)
+        for column in shape.columns
+    }
     for shape, path in examples.items():
         names = tuple(column.name.lower() for column in shape.columns)
-        if any(column.type not in ("VARCHAR", UNTYPED) for column in shape.columns):
+        if known.issuperset(names):
             continue
         for other, where in headers.items():
             if len(other) == len(names) and set(other) != set(names):

@@ -15,7 +15,6 @@ from foresum.model.snapshot import Manifest
 from foresum.model.tasks import Failed, Gathered, Report, Scanned
 from foresum.planner import Planner
 from foresum.planner.job import RunningJob
-from foresum.planner.scans import MOST_TRIES
 from simulation.workload import Workload
 from simulation.world import World, require
 
@@ -49,8 +48,8 @@ class Checker:
         """After every event that can change a planner's jobs."""
         tasks = Counter[object]()
         for job in planner.jobs.values():
-            tasks.update(job._dispatcher.open.values())
-            if job.phase != "over":
+            tasks.update(job.dispatcher.open.values())
+            if not job.life.is_in("stopping", "over"):
                 _inspect_job(job)
         for machine in planner.pool.machines.values():
             require(machine.tasks == tasks.pop(machine, 0), "{} has a wrong task count", machine)
@@ -67,7 +66,7 @@ class Checker:
             elif isinstance(outcome, Failed) and outcome.chunk is not None:
                 chunk = self._load.table.by_id[outcome.chunk]
                 refusals = self._refusals.get(chunk.id, set())
-                is_tried = not chunk.holders and len(refusals) >= MOST_TRIES
+                is_tried = not chunk.holders and len(refusals) >= self._world.tuning.planner.tries
                 if is_tried or refusals.issuperset(chunk.holders or planner.pool.machines):
                     self._spent.add(f"cannot read {chunk.path}")
 
@@ -144,11 +143,11 @@ class Checker:
 
 
 def _fate(job: RunningJob, outcome: Gathered) -> str:
-    if (task := job._gathering.open.get(outcome.number)) is None:
+    if (task := job.finishing.gathering.open.get(outcome.number)) is None:
         return "came too late"
     if any(run.id not in job.accumulator.held for run in task.held):
         return "outlived a part"
-    if task.span < job._dispatcher.partitions:
+    if task.span < job.dispatcher.partitions:
         return "was of some partitions"
     return "was held" if outcome.held else "was sent"
 
@@ -165,7 +164,7 @@ def _inspect_job(job: RunningJob) -> None:
     for grant in scans.grants.values():
         if grant.is_trusted:
             runs |= grant.left
-    require(runs == job._wanted, "some chunks of {} are neither waiting nor granted", key)
-    tasks = len(scans.grants) + len(job._readings.open)
-    tasks += len(job._gathering.open) + len(job._reduction.open)
-    require(tasks == len(job._dispatcher.open), "{} has lost track of a task", key)
+    require(runs == job.wanted, "some chunks of {} are neither waiting nor granted", key)
+    tasks = len(scans.grants) + len(job.pack_tasks.open)
+    tasks += len(job.finishing.gathering.open) + len(job.finishing.reduction.open)
+    require(tasks == len(job.dispatcher.open), "{} has lost track of a task", key)

@@ -21,7 +21,7 @@ from foresum.model.snapshot import Answer, Manifest, Run
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.model.tasks import Probe, Read, Reduced
-from foresum.planner import job, planner
+from foresum.planner import checkpoint, computations
 from foresum.worker.work import Partition
 from simulation.patching import patched
 from simulation.world import require
@@ -72,6 +72,7 @@ class Cells(NamedTuple):
     states: list[State]
     sampled: tuple[int, ...] = ()
     """The chunks whose first layer or probe was used."""
+    nbytes: int = 0
 
 
 class Counting:
@@ -85,8 +86,8 @@ class Counting:
     @contextmanager
     def installed(self) -> Iterator[None]:
         with (
-            patched(planner, compile_query=self.compile),
-            patched(job, Estimator=self.estimator),
+            patched(computations, compile_query=self.compile, Estimator=self.estimator),
+            patched(checkpoint, save=_last, load=_last),
             patched(scan, fuse_key=lambda plan: plan.table),
             patched(fold, empty=self.empty, merge=self.merge, split=self.split, join=self.join),
             patched(fold, finish=self.finish, finish_digests=self.finish_digests),
@@ -94,7 +95,7 @@ class Counting:
             yield
 
     def use_time_zone(self, zone: str) -> None:
-        """The one method of an engine that a planner calls itself."""
+        """The one method of an engine that is called outside the stand-ins."""
 
     def compile(self, _: object, request: Any, table: str, *__: object) -> Plan:
         return Plan(table, (), request.sql, (), (), ())
@@ -240,6 +241,11 @@ class Guesser:
         names = _names(task)
         require(self._awaited.issuperset(names), "some of {} were sampled twice", names)
         self._awaited.difference_update(names)
+
+
+def _last(*arguments: object) -> object:
+    """A guesser is its own checkpoint."""
+    return arguments[-1]
 
 
 def _names(task: Read | Probe) -> list[Any]:

@@ -52,6 +52,12 @@ def slow_worker(cluster: Cluster, seconds: float) -> None:
 
 
 @fault
+def slow_executors(cluster: Cluster, seconds: float) -> None:
+    planner = cluster.world.nodes[cluster.world.random.choice(cluster.planners)]
+    planner.slow_until = cluster.world.now + seconds
+
+
+@fault
 def fill_disk(cluster: Cluster, seconds: float) -> None:
     _set(cluster, _worker(cluster).machine, "is_full", True, seconds, back=False)
 

@@ -1,8 +1,9 @@
 """A planner whose CPU time counts: it is measured, and it passes on the virtual clock too.
 
-The planner's own code, and the encoding of what it sends, are timed as they run. Links and DuckDB
-are charged at measured `Prices`. Events wait while the planner is busy, so one that is overloaded
-falls behind as a real one would. Unlike a schedule, such a run is not the same twice.
+The planner's own code, and the encoding of what it sends, are timed as they run. Links are charged
+at measured `Prices`, and so are its executors, which delay only their own job. Events wait while
+the planner is busy, so one that is overloaded falls behind as a real one would. Unlike a schedule,
+such a run is not the same twice.
 """
 
 import time
@@ -16,8 +17,8 @@ from foresum.model.codec import encode
 from foresum.model.control import Conclude, Publish
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import Assign, Forget, Measured, Recall, Report, Scanned
-from foresum.planner import Planner
+from foresum.model.tasks import Measured, Report, Scanned
+from foresum.planner import Order, Planner
 from simulation.checker import Checker
 from simulation.counting import Counting, Guesser
 from simulation.planners import PlannerNode
@@ -76,11 +77,9 @@ class MeteredPlanner(PlannerNode):
         self.later(PULSE, self._pulse)
 
     def clock(self) -> float:
-        return (
-            max(self._free, self.world.now) + time.thread_time() - self._began + self._priced.bill
-        )
+        return max(self._free, self.world.now) + time.thread_time() - self._began
 
-    def to_worker(self, name: str, message: Assign | Recall | Forget) -> None:
+    def to_worker(self, name: str, message: Order) -> None:
         encode(message)
         self._outbox.append(partial(self._links[name].send, message))
         self.messages[type(getattr(message, "task", message)).__name__] += 1
@@ -88,6 +87,11 @@ class MeteredPlanner(PlannerNode):
     def to_coordinator(self, message: Publish | Conclude) -> None:
         self._outbox.append(partial(super().to_coordinator, message))
         self.messages[type(message).__name__] += 1
+
+    def computing_time(self) -> float:
+        seconds, self._priced.bill = self._priced.bill, 0.0
+        self.spent["executors"] += seconds
+        return seconds
 
     def take(self, act: Act, details: Details) -> None:
         if self.pauses:
@@ -98,7 +102,7 @@ class MeteredPlanner(PlannerNode):
             act(*details)
             self._spend("heartbeats", prices.heartbeat)
             return
-        self._priced.bill, self._began = 0.0, time.thread_time()
+        self._began = time.thread_time()
         act(*details)
         seconds, links = time.thread_time() - self._began, prices.send * len(self._outbox)
         if isinstance(report, Report):
@@ -106,7 +110,7 @@ class MeteredPlanner(PlannerNode):
             links += prices.heartbeat + prices.outcome * tables
             self.messages.update(type(outcome).__name__ for outcome in report.outcomes)
         self._spend("planning", seconds)
-        self._spend("DuckDB", self._priced.bill)
+        self.computing_time()  # of a compile, which is not waited for
         self._spend("messages", links)
         outbox, self._outbox = self._outbox, []
         for place, send in enumerate(outbox, 1):

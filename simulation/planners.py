@@ -4,10 +4,12 @@ from math import inf
 from typing import Any, NamedTuple
 
 from foresum.coordinator.planners.process import PULSE
+from foresum.model.codec import ChunkSet
+from foresum.model.config import Limits
 from foresum.model.control import Conclude, Publish, Start, Stop
 from foresum.model.machine import Hello
-from foresum.model.tasks import Assign, Forget, Recall, Report
-from foresum.planner import Inputs, Planner
+from foresum.model.tasks import Report
+from foresum.planner import Computation, Inputs, Order, Planner, prepare
 from simulation.checker import Checker
 from simulation.workload import Workload
 from simulation.world import End, Node, World
@@ -25,23 +27,39 @@ class Acknowledged(NamedTuple):
 class PlannerNode(Node):
     def __init__(self, world: World, name: str, load: Workload, checker: Checker) -> None:
         super().__init__(world, name)
-        self.planner = Planner(load.engine, self, self.clock, world.tuning)
+        self.planner = Planner(self, self.clock, world.tuning, Limits())
         self.coordinator: End | None = None
         self._load, self._checker = load, checker
         self._links: dict[str, End] = {}
         self._due = inf
+        self.slow_until = 0.0
+        """No computation ends before this."""
         self.later(1.0, self._drop_silent)
 
     def clock(self) -> float:
         return self.world.now
 
-    def to_worker(self, name: str, message: Assign | Recall | Forget) -> None:
+    def to_worker(self, name: str, message: Order) -> None:
         self._links[name].send(message)
 
     def to_coordinator(self, message: Publish | Conclude) -> None:
         assert self.coordinator is not None
         self._checker.proposed(message)
         self.coordinator.send(message)
+
+    def to_executor(self, computation: Computation) -> None:
+        try:
+            result, error = computation.function(self._load.engine, *computation.args), None
+        except Exception as failure:
+            result, error = None, failure
+        self.later(self.computing_time(), self._computed, computation, result, error)
+
+    def withdraw(self, job: str) -> None:
+        """The planner ignores what it no longer awaits."""
+
+    def computing_time(self) -> float:
+        """Of the computation that has just been made."""
+        return self.world.latency() + max(0.0, self.slow_until - self.world.now)
 
     def receive(self, end: End, message: Any) -> None:
         planner, name = self.planner, end.far.node.name
@@ -59,7 +77,9 @@ class PlannerNode(Node):
                 planner.join(message)
             case Start(job, epoch, last):
                 age, load = self.world.now - job.submitted, self._load
-                planner.start(Inputs(job, epoch, last, load.table, load.synopsis, {}, age))
+                inputs = Inputs(job, epoch, last, load.table, load.synopsis, {}, age)
+                resumed = last.resume.chunks if last and last.resume else ChunkSet()
+                planner.start(inputs, prepare(load.engine, inputs.source, resumed))
             case Stop(job, epoch):
                 planner.stop(job, epoch)
             case Acknowledged(job, epoch, version):
@@ -81,6 +101,10 @@ class PlannerNode(Node):
         self.pause(seconds)
         if seconds > 2 * PULSE:
             self.later(0.0, self.planner.pool.forgive, seconds)
+
+    def _computed(self, computation: Computation, result: object, error: Exception | None) -> None:
+        self.planner.computed(computation, result, error)
+        self._changed(0.0)
 
     def _drop_silent(self) -> None:
         for name in self.planner.pool.lost(self.world.now):

@@ -13,10 +13,10 @@ from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.dispatch import Dispatcher
+from foresum.planner.finishing import Finishing
 from foresum.planner.gathering import Gathering
-from foresum.planner.job import RunningJob
+from foresum.planner.pack_tasks import Piece
 from foresum.planner.publisher import Publisher
-from foresum.planner.readings import Piece
 from foresum.planner.scans import Scans
 from foresum.worker.core import Core
 from simulation.patching import patched
@@ -54,7 +54,7 @@ PLANTS = {
     ),
     "a lost worker keeps its grants": Plant(Scans, "lose", "grant.machine is machine", "False"),
     "a missing run is asked for again": Plant(
-        RunningJob, "hear", "run.id in outcome.missing", "False"
+        Finishing, "hear", "run.id in outcome.missing", "False"
     ),
     "a late read and its duplicate both count": Plant(
         Piece, "results", "else:", "if self.duplicates:"

@@ -1,13 +1,14 @@
 """A planner whose workers and coordinator are played by the test, one message at a time."""
 
 from foresum.model.codec import ChunkSet
+from foresum.model.config import Limits
 from foresum.model.control import Conclude, Publish
 from foresum.model.job import Job, Request
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.snapshot import Manifest
 from foresum.model.tasks import Assign, Failed, Recall, Released, Report, Scan, Scanned
 from foresum.model.tuning import Tuning
-from foresum.planner import Inputs, Planner
+from foresum.planner import Computation, Inputs, Planner, prepare
 from simulation.cluster import table_of
 from simulation.counting import Counting, Query
 
@@ -22,8 +23,9 @@ class Rig:
         self.load = Counting(table, None, {"q": Query(needs=None)})
         self.now, self.backlogs = 0.0, dict.fromkeys(workers, 0.0)
         self.sent: list[tuple[str, object]] = []
+        self.computations: list[Computation] = []
         self.told: list[Publish | Conclude] = []
-        self.planner = Planner(self.load.engine, self, lambda: self.now, Tuning())
+        self.planner = Planner(self, lambda: self.now, Tuning(), Limits())
         for name, kind in workers.items():
             self.planner.join(Hello(name, name, CLASSES[kind]))
 
@@ -33,10 +35,18 @@ class Rig:
     def to_coordinator(self, message) -> None:
         self.told.append(message)
 
-    def start(self) -> "Rig":
+    def to_executor(self, computation) -> None:
+        self.computations.append(computation)
+
+    def withdraw(self, job) -> None:
+        self.computations.clear()
+
+    def start(self, last: Manifest | None = None) -> "Rig":
         job = Job("j", "ann", 0.0, Request("q"), "t", None)
         with self.load.installed():
-            self.planner.start(Inputs(job, 1, None, self.load.table, None, {}, 0.0))
+            inputs = Inputs(job, 1, last, self.load.table, None, {}, 0.0)
+            resumed = last.resume.chunks if last and last.resume else ChunkSet()
+            self.planner.start(inputs, prepare(self.load.engine, inputs.source, resumed))
         self.wait(0.05)
         return self
 
@@ -46,10 +56,19 @@ class Rig:
         with self.load.installed():
             while self.now < until:
                 self.planner.step()
-                self.planner.acknowledge("j", 1)
+                self.compute()
+                self.answer_snapshot()
                 self.now += 0.01
                 for name in self.planner.pool.machines.keys() - set(silent):
                     self.report(name)
+
+    def compute(self) -> None:
+        while self.computations:
+            asked = self.computations.pop(0)
+            self.planner.computed(asked, asked.function(self.load.engine, *asked.args), None)
+
+    def answer_snapshot(self) -> None:
+        self.planner.acknowledge("j", 1)
 
     def report(self, name: str, *outcomes) -> None:
         with self.load.installed():

@@ -1,6 +1,5 @@
 """Whole jobs on a simulated pool with one worker of each class."""
 
-import dataclasses
 from collections.abc import Callable
 
 import pytest
@@ -9,7 +8,7 @@ from msgspec.structs import replace
 from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
 from foresum.model.synopsis import Synopsis
-from foresum.planner import sweep
+from foresum.model.tuning import PlannerTuning, Tuning
 from simulation.checker import History
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
@@ -21,12 +20,16 @@ BROAD = Query(share=0.0)
 WIDE = Query(share=0.0, needs=None, rows=600_000, groups=10**7)
 
 
-def run(query: Query = BROAD, meddle: Callable[[Cluster], None] | None = None, **ask) -> History:
+def run(
+    query: Query = BROAD, meddle: Callable[[Cluster], None] | None = None, tuning=None, **ask
+) -> History:
     table = table_of([64_000_000] * CHUNKS)
     packs = [replace(pack, holders=("fast", "standard")) for pack in layer_of(table, 0, 2, 10_000)]
     load = Counting(table, Synopsis(table.summaries, None, packs), {"q": query})
     with load.installed():
-        cluster = Cluster(World(1), load, [Machine(kind.name, kind) for kind in STANDARD_POOL])
+        cluster = Cluster(
+            World(1, tuning), load, [Machine(kind.name, kind) for kind in STANDARD_POOL]
+        )
         history = cluster.submit(Request("q", **ask), after=0.1)
         if meddle:
             meddle(cluster)
@@ -67,7 +70,7 @@ def test_a_worker_lost_in_the_reduce_costs_a_rescan_and_not_the_answer():
     def kill_in_reduce(cluster: Cluster) -> None:
         cluster.world.run(0.2)
         [job] = cluster.world.nodes["c0.p0"].planner.jobs.values()
-        while len(job._reduction.done) < 10:
+        while len(job.finishing.reduction.done) < 10:
             cluster.world.run(cluster.world.now + 0.01)
         cluster.world.nodes["standard"].kill()
 
@@ -82,11 +85,10 @@ def test_the_less_state_the_workers_have_the_fewer_reduces_fetch_it(monkeypatch,
         jobs.extend(cluster.world.nodes["c0.p0"].planner.jobs.values())
 
     jobs = []
-    monkeypatch.setattr("foresum.planner.job.SENT_ROWS", 4 * 50_000)
     monkeypatch.setattr("foresum.planner.reduction.FETCH_ROWS", 6_000)
     query = Query(cpu=0.002, share=0.0, needs=None, rows=groups, groups=groups)
-    assert last(run(query, keep_job)).exact
-    assert len(jobs[0]._reduction.done) == reduces
+    assert last(run(query, keep_job, Tuning(PlannerTuning(sent_rows=4 * 50_000)))).exact
+    assert len(jobs[0].finishing.reduction.done) == reduces
 
 
 def test_a_loose_deadline_is_met_for_at_least_a_third_less():
@@ -120,30 +122,3 @@ def test_a_job_that_cannot_pay_for_probes_scans_instead_and_has_a_snapshot():
         cluster.settle(120)
     assert history.progress.state == "stopped"
     assert len(last(history).scanned) > 5 and last(history).cost <= 1.1 * 3e-4
-
-
-def test_a_planner_rests_between_placements_that_find_no_worker(monkeypatch):
-    def slow_spread(*details):
-        spent.append(0.1)
-        return spread(*details)
-
-    def lose_workers(cluster: Cluster) -> None:
-        planner = cluster.world.nodes["c0.p0"].planner
-        cluster.world.run(0.2)
-        [job] = planner.jobs.values()
-        job._shared = dataclasses.replace(job._shared, clock=lambda: now() + sum(spent))
-        now = planner._shared.clock
-        monkeypatch.setattr(sweep, "spread", slow_spread)
-        for name in list(planner.pool.machines):
-            planner.leave(name)
-        job._keep_scanning(job._shared.clock())
-        rests.append(job._next_placement - job._shared.clock())
-        monkeypatch.undo()
-        job._shared = planner._shared
-        cluster.world.nodes["c0.p0"].kill()
-        cluster.world.nodes["c0"].kill()
-        cluster.start("c0")
-
-    spread, spent, rests = sweep.spread, [], []
-    assert last(run(BROAD, lose_workers)).exact
-    assert rests == [pytest.approx(0.4)]

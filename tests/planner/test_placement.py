@@ -1,9 +1,9 @@
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tasks import Report
 from foresum.model.tuning import PlannerTuning
+from foresum.planner.affinity import Affinity
 from foresum.planner.placement import assign
 from foresum.planner.pool import Pool
-from foresum.planner.sweep import Affinity
 from simulation.cluster import table_of
 
 SILENCE = PlannerTuning().silence

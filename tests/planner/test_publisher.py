@@ -1,6 +1,7 @@
 from foresum.model.codec import ChunkSet
 from foresum.model.control import Conclude, Publish
 from foresum.model.snapshot import Answer, Manifest
+from foresum.model.tuning import PlannerTuning
 from foresum.planner.publisher import Publisher
 
 
@@ -20,7 +21,7 @@ def snapshot(scanned: int, at: float = 0.0, ready: bool = False, version: int = 
 
 def published(*offers: Manifest, last: Manifest | None = None) -> list[tuple[int, int]]:
     outlet = Outlet()
-    publisher = Publisher(outlet, 1, last)
+    publisher = Publisher(outlet, 1, last, PlannerTuning())
     for offer in offers:
         publisher.offer(offer)
         publisher.acknowledge()
@@ -47,7 +48,7 @@ def test_a_new_owner_carries_on_the_versions_once_it_has_caught_up():
 
 def test_one_is_sent_at_a_time_and_the_ending_comes_last():
     outlet, ending = Outlet(), Conclude("j", 1, "stopped", "why")
-    publisher = Publisher(outlet, 1, None)
+    publisher = Publisher(outlet, 1, None, PlannerTuning())
     for second in range(3):
         publisher.offer(snapshot(second, second))
     publisher.end(ending)
@@ -58,11 +59,13 @@ def test_one_is_sent_at_a_time_and_the_ending_comes_last():
 
 
 def test_an_estimate_that_can_wait_is_published_only_if_ready_or_the_job_stops():
-    publisher = Publisher(outlet := Outlet(), 1, None)
+    publisher = Publisher(outlet := Outlet(), 1, None, PlannerTuning())
     publisher.offer(snapshot(1), can_wait=True)
     assert outlet.published == []
     publisher.end(Conclude("j", 1, "stopped", "its deadline"))
     assert outlet.published == [(1, 1)]
 
-    Publisher(outlet := Outlet(), 1, None).offer(snapshot(2, ready=True), can_wait=True)
+    Publisher(outlet := Outlet(), 1, None, PlannerTuning()).offer(
+        snapshot(2, ready=True), can_wait=True
+    )
     assert outlet.published == [(1, 2)]

@@ -1,8 +1,11 @@
+from itertools import pairwise
+
 import pytest
 
 from foresum.model.control import Conclude
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tasks import Failed
+from foresum.planner.sweep import Sweep
 from tests.planner.rig import KEY, Rig
 
 
@@ -93,3 +96,17 @@ def test_a_bug_that_keeps_coming_fails_the_job_but_an_outage_does_not(kind, stat
         rig.wait(1.3)
     assert {told.state for told in rig.told if "TypeError()" in told.message} >= {state}
     assert (rig.told[-1].state == "failed") == (state == "failed")
+
+
+def test_a_job_rests_between_placements_that_find_no_worker(monkeypatch):
+    def slow_spread(sweep, now):
+        began.append(rig.now)
+        rig.now += 0.1
+        return spread(sweep, now)
+
+    spread, began = Sweep.spread, []
+    monkeypatch.setattr(Sweep, "spread", slow_spread)
+    rig = Rig(2, holders=("away",), a="fast")
+    rig.start().wait(3.0)
+    gaps = [later - earlier for earlier, later in pairwise(began)]
+    assert len(gaps) >= 3 and min(gaps) >= 0.1 + 0.4 - 1e-9

@@ -42,6 +42,11 @@ class Limits(Struct, frozen=True, forbid_unknown_fields=True):
     running_jobs: int = 2000
     running_jobs_per_user: int = 500
     worker_memory_mb: int = 2048
+    planner_memory_mb: int = 2048
+    """For each of the executors in which a planner compiles, estimates and finishes."""
+    compile_seconds: float = 20.0
+    finish_seconds: float = 600.0
+    """The most for one estimate or finish on a coordinator, such as an outer query."""
     kept_jobs: int = 10_000
     kept_mb: int = 32_768
     """Past either of these two, the jobs that ended longest ago are deleted."""

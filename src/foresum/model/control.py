@@ -36,6 +36,19 @@ class Start(Struct, frozen=True):
     last: Manifest | None = None
 
 
+class Compile(Struct, frozen=True):
+    """The reply is the job's `Plan`. Nothing is run, and the job need not be recorded."""
+
+    job: Job
+
+
+class NameTables(Struct, frozen=True):
+    """The reply lists the stored tables that a query names."""
+
+    user: str
+    sql: str
+
+
 class Stop(Struct, frozen=True):
     job: str
     epoch: int
@@ -44,7 +57,8 @@ class Stop(Struct, frozen=True):
 class Publish(Struct, frozen=True):
     """Make a snapshot durable and commit it. The reply is the acknowledgement.
 
-    The coordinator keeps trying until it knows the outcome, so the only failure is `Fenced`.
+    The coordinator keeps trying until it knows the outcome, so the only failure is `Fenced`,
+    but for a full disk or a bug.
     An exact snapshot ends the job in the same commit.
     """
 
@@ -67,10 +81,21 @@ class Describe(Struct, frozen=True):
     job: str
 
 
+class Event(Struct, frozen=True):
+    """One line of a job's log."""
+
+    age: float
+    """Seconds since submit."""
+    state: str
+    """The planner's, after the event."""
+    text: str
+
+
 class Story(Struct, frozen=True):
     chunks: pa.Table
     """By chunk: `id`, `significance` (null until ranked), `state` (pruned, waiting, running or
     scanned) and `machine` (the class that has or had it)."""
+    events: list[Event] = []
 
 
 class Census(Struct, frozen=True):

@@ -13,6 +13,8 @@ class Page(Struct, frozen=True, array_like=True):
 
     blob: str
     rows: int
+    size: int = 0
+    """In bytes, where that was recorded."""
 
 
 class Answer(Struct, frozen=True):

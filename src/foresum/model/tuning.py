@@ -52,11 +52,25 @@ class PlannerTuning(Section, frozen=True):
     """The least time between two estimation rounds, as a share of the job's age."""
     longest_pause: float = 1.0
     """The most that either of those two may put a job's planning off."""
+    demotion: float = 0.25
+    """The most that a ready job's planning waits behind that of jobs which are not ready."""
     head_start: float = 0.15
     """The most that a sweep waits for a first or ready answer, which may need the same cores."""
     crowd: int = 24
     """With more jobs on its planner, a job publishes no estimate that a deeper read will soon
     replace. Each snapshot costs the coordinators as much as a submit."""
+
+    # Executors
+    executors: int = 2
+    """The quick calls that a planner runs at once. As many executors are always kept."""
+    most_executors: int = 8
+    """All its calls, slow ones too. One user may have half."""
+    quick_call: float = 0.1
+    """A call that has run for longer no longer keeps others waiting."""
+    slow_call: float = 1.0
+    """One that has run for longer may be ended and put off, if no executor is left for others."""
+    cancel_grace: float = 0.3
+    """A call that is no longer wanted may end by itself in this time, which saves its executor."""
 
     # Snapshots
     snapshot_gap: float = 0.4
@@ -77,6 +91,16 @@ class PlannerTuning(Section, frozen=True):
     def bug_seconds(self) -> float:
         """For which a job's tasks may meet nothing but bugs: time for a worker's third try."""
         return (self.tries - 1) * self.failure_rest
+
+    @property
+    def longest_check_gap(self) -> float:
+        """Between straggler checks that cost little: about the slack, so as not to double it."""
+        return 1.25 * self.straggler_slack
+
+    @property
+    def last_estimate(self) -> float:
+        """The time that a job at its limit has for one: with the grace, it is over in a second."""
+        return 0.8 - self.cancel_grace
 
     @property
     def short_need(self) -> float:

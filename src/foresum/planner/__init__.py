@@ -1,8 +1,33 @@
-"""Jobs as state machines. Time is passed in and messages are passed out, so they run anywhere."""
+"""Jobs as state machines. Time is passed in and messages are passed out, so they run anywhere.
 
-from foresum.planner.dispatch import Outlet
-from foresum.planner.inputs import Inputs
+`planner` gives each job its turns. A `job` moves through the states of `lifecycle`, and drives one
+small part for each kind of work:
+
+    rounds     estimation rounds, whose reads go through `pack_tasks`
+    priority   scans of the top-ranked chunks    ┐ both grant chunks through `scans`,
+    sweep      scans of all the rest             ┘ whose runs the `accumulator` counts
+    finishing  the exact answer, by `gathering` and `reduction` if the state is large
+    publisher  snapshots; and `status`, the job's message
+
+Workers are reached through `dispatch`, and executors through `compute`. Only `computations` and
+`checkpoint` run in an executor, and only they touch a user's expressions.
+"""
+
+from foresum.planner.computations import Prepared, plan_of, prepare, tables_named, warm
+from foresum.planner.inputs import Inputs, Source
+from foresum.planner.outlet import Computation, Order, Outlet
 from foresum.planner.planner import Planner
-from foresum.planner.warming import warm
 
-__all__ = ["Inputs", "Outlet", "Planner", "warm"]
+__all__ = [
+    "Computation",
+    "Inputs",
+    "Order",
+    "Outlet",
+    "Planner",
+    "Prepared",
+    "Source",
+    "plan_of",
+    "prepare",
+    "tables_named",
+    "warm",
+]

@@ -1,33 +1,35 @@
 """The fold chain of one job, and the one place where a chunk is counted.
 
 A run is taken only if none of its chunks has been counted, so retries and duplicates are harmless
-whoever reports first. Small runs are folded here, once the new rows outweigh the folded ones, which
-keeps the total work linear. Large runs stay on their workers, and only their labels are kept.
+whoever reports first. Small runs are kept here, and merged once the new rows outweigh the merged
+ones, which keeps the total work linear. Large runs stay on their workers, and only their labels are
+kept.
 """
 
 from collections.abc import Callable
 
 from pyroaring import BitMap
 
-from foresum import fold
-from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Held
+from foresum.planner import computations
+from foresum.planner.compute import Compute
 
 FOLD_RUNS = 256
 FOLD_ROWS = 100_000
 
 
 class Accumulator:
-    def __init__(self, engine: Engine, plan: Plan, resume: Run | None) -> None:
-        self._engine, self._plan = engine, plan
-        self._folded = resume or fold.empty(engine, plan)
-        self._fresh: list[Run] = []
+    def __init__(self, compute: Compute, plan: Plan, resume: Run | None) -> None:
+        self._compute, self._plan = compute, plan
+        self.parts = [resume] if resume else []
+        """The runs that are here. The first holds all that has been merged."""
         self._fresh_rows = 0
+        self._is_merging = False
         self.held: dict[str, Held] = {}
-        self.inline = BitMap(self._folded.chunks)
+        self.inline = BitMap(resume.chunks if resume else ())
         """The chunks whose state is here. It never shrinks."""
         self.counted = BitMap(self.inline)
         """`inline` and the held runs' chunks, which are all disjoint."""
@@ -40,10 +42,10 @@ class Accumulator:
             self.held[run.id] = run
             return True
         self.inline |= run.chunks
-        self._fresh.append(run)
+        self.parts.append(run)
         self._fresh_rows += len(run.state) + FOLD_ROWS // FOLD_RUNS
-        if self._fresh_rows >= max(FOLD_ROWS, len(self._folded.state)):
-            self.run()
+        if self._fresh_rows >= max(FOLD_ROWS, len(self.parts[0].state)):
+            self._merge()
         return True
 
     def swap(self, parts: list[Held], whole: Run) -> None:
@@ -60,9 +62,26 @@ class Accumulator:
         self.counted -= chunks
         return chunks
 
-    def run(self) -> Run:
-        """The fold of all that is inline."""
-        if self._fresh:
-            self._folded = fold.merge(self._engine, self._plan, [self._folded, *self._fresh])
-            self._fresh, self._fresh_rows = [], 0
-        return self._folded
+    @property
+    def rows(self) -> int:
+        """Of the parts together. Merging may leave fewer."""
+        return sum(len(part.state) for part in self.parts)
+
+    def merge(self) -> bool:
+        """Whether all that is inline is one run at most. If not, that is seen to."""
+        self._merge()
+        return len(self.parts) <= 1
+
+    def replace(self, parts: list[Run], whole: Run) -> None:
+        """Keep the merge of the first parts in their place, unless another merge came first."""
+        if self.parts[0] is parts[0]:
+            self.parts[: len(parts)] = [whole]
+
+    def _merge(self) -> None:
+        def take_merged(whole: Run) -> None:
+            self._is_merging = False
+            self.replace(parts, whole)
+
+        if len(self.parts) > 1 and not self._is_merging:
+            parts, self._is_merging, self._fresh_rows = list(self.parts), True, 0
+            self._compute.call("merging", computations.merge, (self._plan, parts), take_merged)

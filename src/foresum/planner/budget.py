@@ -93,10 +93,14 @@ class Budget:
         work = sum(self._scans.cost(chunk.id) for chunk in task.chunks) / task.stride
         return work * _price_of_work(machines) <= FIRST_STAKE * (self._most - self.spent)
 
+    def lateness(self, now: float) -> str:
+        is_late = now - self._born > self._deadline
+        return f"it could not meet its deadline of {self._deadline:g} s" if is_late else ""
+
     def excuse(self, now: float, *, is_ready: bool, is_published: bool) -> str:
         """Why the job must stop now, if it must. `is_published`: no better snapshot is coming."""
-        if now - self._born > self._deadline:
-            return f"it could not meet its deadline of {self._deadline:g} s"
+        if why := self.lateness(now):
+            return why
         if self._most < inf and is_ready:
             self.sweepers(now)  # which brings the forecast up to date
             if self._is_too_dear:

@@ -1,21 +1,13 @@
-"""One job's side of the links to workers: task numbers, who has been briefed, and the bill."""
+"""One job's side of the links to workers: task numbers, and who has been briefed."""
 
 from collections.abc import Iterable
 from itertools import count
-from typing import Protocol
 
-from foresum.model.control import Conclude, Publish
 from foresum.model.tasks import Assign, Brief, Forget, Lane, Recall, Task
 from foresum.model.tuning import Tuning
+from foresum.planner.outlet import Outlet
 from foresum.planner.pool import Machine, Pool
-
-
-class Outlet(Protocol):
-    """Where a planner's decisions go. Neither method may call back into the planner."""
-
-    def to_worker(self, name: str, message: Assign | Recall | Forget) -> None: ...
-
-    def to_coordinator(self, message: Publish | Conclude) -> None: ...
+from foresum.planner.speculation import Speculation
 
 
 class Dispatcher:
@@ -23,6 +15,7 @@ class Dispatcher:
         self.pool, self.tuning = pool, tuning
         self.partitions, self.user = brief.partitions, brief.user
         self._key, self._brief, self._outlet = key, brief, outlet
+        self.speculation = Speculation(tuning.planner, brief.user)
         self._numbers = count()
         self._briefed: set[Machine] = set()
         self.open: dict[int, Machine] = {}

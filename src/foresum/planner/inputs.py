@@ -1,24 +1,33 @@
-"""What a running job is given."""
+"""What a job is given."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 
 import pyarrow as pa
 
-from foresum.engine import Engine
 from foresum.model.job import Job
 from foresum.model.snapshot import Manifest
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tuning import Tuning
-from foresum.planner import sweep
-from foresum.planner.dispatch import Outlet
-from foresum.planner.pool import Pool
+
+
+@dataclass(frozen=True)
+class Source:
+    """A job, and what its blob ids stand for. It is all that an executor knows of the job."""
+
+    job: Job
+    table: Table
+    synopsis: Synopsis | None
+    lookups: dict[str, pa.Table]
+
+    @property
+    def reused(self) -> tuple[object, ...]:
+        """What an executor need be sent only once, for all jobs."""
+        return self.table, *self.lookups.values(), *([self.synopsis] if self.synopsis else [])
 
 
 @dataclass(frozen=True)
 class Inputs:
-    """A job, and what its blob ids stand for."""
+    """One epoch of a job."""
 
     job: Job
     epoch: int
@@ -33,16 +42,6 @@ class Inputs:
     def key(self) -> str:
         return f"{self.job.id}/{self.epoch}"
 
-
-@dataclass(frozen=True)
-class Shared:
-    """What the jobs of one planner have in common."""
-
-    tuning: Tuning
-    engine: Engine
-    pool: Pool
-    affinity: sweep.Affinity
-    outlet: Outlet
-    clock: Callable[[], float]
-    crowd: Callable[[], int]
-    """How many they are."""
+    @property
+    def source(self) -> Source:
+        return Source(self.job, self.table, self.synopsis, self.lookups)

@@ -1,74 +1,80 @@
 """The jobs of one planner process, and the order in which they get its attention.
 
-Events only mark a job; `step` does the work, a slice at a time, so that reports are never left
-unread for long. Jobs that are not ready come first, and among them the analyst served least.
-Sweeps begin in the time that is left, and no analyst has more than so many at once.
+Events only mark a job; `step` does the work, a little at a time, so that reports are never left
+unread for long. The order is the workers' own: jobs that are not ready come first, and among them
+the analyst served least. A ready job that has waited long counts as one that is not.
 """
 
 import logging
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from math import inf
 
-from foresum.engine import Engine
+from foresum.model.config import Limits
 from foresum.model.control import Story
 from foresum.model.errors import Error, NotFound
 from foresum.model.machine import Hello
 from foresum.model.tasks import Report
 from foresum.model.tuning import Tuning
-from foresum.planner.dispatch import Outlet
-from foresum.planner.inputs import Inputs, Shared
+from foresum.planner.affinity import Affinity
+from foresum.planner.computations import Prepared
+from foresum.planner.context import Shared
+from foresum.planner.inputs import Inputs
 from foresum.planner.job import RunningJob
+from foresum.planner.outlet import Computation, Outlet
 from foresum.planner.pool import Pool
-from foresum.planner.story import tell
-from foresum.planner.sweep import Affinity
-from foresum.sql import compile_query
+from foresum.planner.story import Record
 
-SLICE = 0.004
-SWEEPS_PER_USER = 48
-SWEEP_DELAY = 0.25
-"""The longest that jobs which are not ready can keep the next sweep from beginning."""
-ENDED_KEPT = 16
+ENDED_KEPT = 128
 log = logging.getLogger(__name__)
 
 
 class Planner:
     def __init__(
-        self, engine: Engine, outlet: Outlet, clock: Callable[[], float], tuning: Tuning
+        self, outlet: Outlet, clock: Callable[[], float], tuning: Tuning, limits: Limits
     ) -> None:
-        self.pool = Pool(tuning.planner)
+        self.pool, self._tuning = Pool(tuning.planner), tuning.planner
         self.jobs: dict[str, RunningJob] = {}
         """By id and epoch."""
         self._shared = Shared(
-            tuning, engine, self.pool, Affinity(), outlet, clock, lambda: len(self.jobs)
+            tuning, limits, self.pool, Affinity(), outlet, clock, lambda: len(self.jobs)
         )
-        self._ended: OrderedDict[str, Story] = OrderedDict()
+        self._ended: OrderedDict[str, Record] = OrderedDict()
         self._served: dict[str, float] = {}
         """When each analyst last had a turn."""
-        self._swept = clock()
 
-    def start(self, inputs: Inputs) -> None:
-        """Raises `QueryError` if the SQL is refused."""
-        job, table, engine = inputs.job, inputs.table, self._shared.engine
-        if inputs.key in self.jobs:
-            return
-        engine.use_time_zone("UTC")
-        plan = compile_query(
-            engine, job.request, table.name, table.layout, inputs.lookups, job.submitted
-        )
-        engine.use_time_zone(plan.time_zone)
-        self.jobs[inputs.key] = RunningJob(self._shared, inputs, plan)
+    def start(self, inputs: Inputs, prepared: Prepared) -> None:
+        """`prepared` is what `prepare` gave for the job, in an executor."""
+        if inputs.key not in self.jobs:
+            self.jobs[inputs.key] = RunningJob(self._shared, inputs, prepared)
 
     def stop(self, job: str, epoch: int) -> None:
         """Drop a job that was cancelled or fenced."""
         if running := self.jobs.get(f"{job}/{epoch}"):
-            running.release()
+            running.release("it was cancelled, or has another owner")
             self._retire(running)
 
     def acknowledge(self, job: str, epoch: int) -> None:
         if running := self.jobs.get(f"{job}/{epoch}"):
             running.publisher.acknowledge()
+            if running.life.is_in("queued"):
+                running.wake = 0.0
+
+    def reject(self, job: str, epoch: int, error: BaseException) -> None:
+        """The job's snapshot could not be sent or stored."""
+        if running := self.jobs.get(f"{job}/{epoch}"):
+            running.life.note(f"a snapshot was not stored: {error}")
+            if not running.publisher.reject():
+                running.end("failed", f"its snapshot cannot be stored: {error}")
+
+    def computed(self, computation: Computation, result: object, error: Exception | None) -> None:
+        if (job := self.jobs.get(computation.job)) and computation in job.compute.open:
+            job.wake = 0.0
+            with self._turn(job):
+                if error is not None:
+                    raise error
+                job.compute.hear(computation, result)
 
     def join(self, hello: Hello) -> None:
         self.leave(hello.name)
@@ -77,15 +83,14 @@ class Planner:
     def leave(self, name: str) -> None:
         """The link to a worker has closed, and with it all its work is gone."""
         if machine := self.pool.leave(name):
-            for job in self.jobs.values():
-                if job.phase != "over":
-                    with self._turn(job):
-                        job.lose(machine)
+            for job in filter(_is_working, self.jobs.values()):
+                with self._turn(job):
+                    job.lose(machine)
 
     def hear(self, name: str, report: Report) -> None:
         machine = self.pool.machines[name]
         for outcome in report.outcomes:
-            if (job := self.jobs.get(outcome.job)) and job.phase != "over":
+            if (job := self.jobs.get(outcome.job)) and _is_working(job):
                 with self._turn(job):
                     job.hear(machine, outcome)
         self.pool.hear(name, report, self._shared.clock())
@@ -93,50 +98,39 @@ class Planner:
     def story(self, job_id: str) -> Story:
         for job in self.jobs.values():
             if job.inputs.job.id == job_id:
-                return tell(job)
+                return Record.of(job).tell()
         if job_id not in self._ended:
             raise NotFound(f"no planner remembers job {job_id}")
-        return self._ended[job_id]
+        return self._ended[job_id].tell()
 
     def step(self) -> float:
-        """Do a slice of what is due. Returns the time of the next step."""
+        """Do a little of what is due. Returns the time of the next step."""
         clock = self._shared.clock
         began = clock()
         self.pool.usable(began)  # before any job judges a machine to be silent
-        due = [job for job in self.jobs.values() if job.phase != "over" and job.wake <= began]
-        for job in sorted(due, key=self._priority):
+        due = [job for job in self.jobs.values() if job.wake <= began and job.life.state != "over"]
+        for job in sorted(due, key=lambda job: self._priority(job, began)):
             self._served[job.inputs.job.user] = clock()
             with self._turn(job):
                 job.step()
-            if clock() - began > SLICE:
+            if clock() - began > self._tuning.step:
                 break
-        sweep = self._next_sweep()
-        if sweep and (clock() - began <= SLICE or clock() - self._swept > SWEEP_DELAY):
-            self._swept = clock()
-            with self._turn(sweep):
-                sweep.begin_sweep()
-        for job in [j for j in self.jobs.values() if j.phase == "over" and j.publisher.is_idle()]:
-            self._retire(job)
-        wakes = (job.wake for job in self.jobs.values() if job.phase != "over")
-        return began if sweep else min(wakes, default=inf)
+        wake = inf
+        for job in list(self.jobs.values()):
+            if job.life.state != "over":
+                wake = min(wake, job.wake)
+            elif job.publisher.is_idle():
+                self._retire(job)
+        return wake
 
-    def _priority(self, job: RunningJob) -> tuple[bool, float, float]:
-        is_patient = job.phase in ("queued", "sweeping")
-        is_neglected = self._shared.clock() - job.stepped > SWEEP_DELAY
-        return is_patient and not is_neglected, self._served.get(job.inputs.job.user, 0.0), job.born
-
-    def _next_sweep(self) -> RunningJob | None:
-        queued = [job for job in self.jobs.values() if job.may_sweep()]
-        if not queued:
-            return None
-        load = Counter(j.inputs.job.user for j in self.jobs.values() if j.phase == "sweeping")
-        job = min(queued, key=lambda j: (load[j.inputs.job.user], j.publisher.is_ready, j.born))
-        return job if load[job.inputs.job.user] < SWEEPS_PER_USER else None
+    def _priority(self, job: RunningJob, now: float) -> tuple[bool, float, float]:
+        can_wait = job.publisher.is_ready and now - job.stepped <= self._tuning.demotion
+        return can_wait, self._served.get(job.inputs.job.user, 0.0), job.life.born
 
     def _retire(self, job: RunningJob) -> None:
         del self.jobs[job.inputs.key]
         self._served.pop(job.inputs.job.user, None)
-        self._ended[job.inputs.job.id] = tell(job)
+        self._ended[job.inputs.job.id] = Record.of(job)
         if len(self._ended) > ENDED_KEPT:
             self._ended.popitem(last=False)
 
@@ -144,7 +138,6 @@ class Planner:
     def _turn(self, job: RunningJob) -> Iterator[None]:
         """Whatever goes wrong in a job ends that job alone."""
         try:
-            self._shared.engine.use_time_zone(job.plan.time_zone)
             yield
         except Error as error:
             cause, _, _ = str(error).partition("\n\nLINE ")  # the SQL that DuckDB quotes is ours
@@ -152,3 +145,8 @@ class Planner:
         except Exception as error:
             log.exception("the job failed", extra={"job": job.inputs.job.id})
             job.end("failed", f"internal error: {error!r}")
+
+
+def _is_working(job: RunningJob) -> bool:
+    """Whether workers may still have its tasks."""
+    return not job.life.is_in("stopping", "over")

@@ -4,7 +4,7 @@ Other planners use the same workers, and nothing is agreed with them. The view i
 that each report corrects, so being wrong costs time and never an answer.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from foresum.model.machine import Hello
@@ -34,7 +34,8 @@ class Machine:
     owes_report: bool = False
     """Whether it has been given a task since it last reported."""
     draining: bool = False
-    over_quota: tuple[str, ...] = ()
+    late_until: dict[str, float] = field(default_factory=dict)
+    """By user, until when it counts as late with their work."""
 
     @property
     def name(self) -> str:
@@ -111,7 +112,9 @@ class Pool:
         machine.early_free = now + report.early_backlog
         machine.sweep_free = now + report.sweep_backlog
         machine.reads_free = min(machine.reads_free, machine.early_free)
-        machine.draining, machine.over_quota = report.draining, report.barred
+        machine.draining = report.draining
+        if machine.late_until and not machine.tasks:
+            machine.late_until.clear()
         if report.draining == (name in self._usable):
             self._usable_until = -inf
 

@@ -10,17 +10,18 @@ from msgspec.structs import replace
 from foresum.model.codec import ChunkSet
 from foresum.model.control import Conclude, Publish
 from foresum.model.snapshot import Manifest
-from foresum.planner.dispatch import Outlet
-
-LEAST_GAP, LONGEST_GAP = 0.25, 60.0
-GAP_GROWTH = 0.4
+from foresum.model.tuning import PlannerTuning
+from foresum.planner.outlet import Outlet
 
 
 class Publisher:
-    def __init__(self, outlet: Outlet, epoch: int, last: Manifest | None) -> None:
-        self._outlet, self._epoch = outlet, epoch
+    def __init__(
+        self, outlet: Outlet, epoch: int, last: Manifest | None, tuning: PlannerTuning
+    ) -> None:
+        self._outlet, self._epoch, self._tuning = outlet, epoch, tuning
         self._version = last.version if last else 0
-        self._is_sending = False
+        self._sending: Publish | None = None
+        self._rejections = 0
         self._next: Manifest | None = None
         self._withheld: Manifest | None = None
         self._ending: Conclude | None = None
@@ -35,15 +36,17 @@ class Publisher:
         """Publish it under the next version, if it may be and is worth it."""
         ready = manifest.answer.ready
         if ready < self.is_ready or not self.floor <= manifest.scanned:
+            if manifest.exact:  # no later snapshot would come
+                raise RuntimeError("the exact answer lacks chunks of an earlier snapshot")
             return
         is_due = not can_wait and (self.is_blank or manifest.elapsed >= self.due)
         if not (urgent or is_due or ready > self.is_ready):
             self._withheld = manifest
             return
         self.floor, self.is_ready, self.is_blank = manifest.scanned, ready, False
-        self.due = manifest.elapsed + min(
-            max(LEAST_GAP, GAP_GROWTH * manifest.elapsed), LONGEST_GAP
-        )
+        tuning = self._tuning
+        gap = max(tuning.least_snapshot_gap, tuning.snapshot_gap * manifest.elapsed)
+        self.due = manifest.elapsed + min(gap, tuning.longest_snapshot_gap)
         self._next, self._withheld = manifest, None
         self._flush()
 
@@ -55,20 +58,29 @@ class Publisher:
         self._flush()
 
     def acknowledge(self) -> None:
-        self._is_sending = False
+        self._sending, self._rejections = None, 0
         self._flush()
 
+    def reject(self) -> bool:
+        """The snapshot on its way was not committed. False if it is not tried again."""
+        self._rejections += 1
+        if self._sending is not None and self._rejections < self._tuning.tries:
+            self._outlet.to_coordinator(self._sending)
+            return True
+        self._sending = self._next = None
+        return False
+
     def is_idle(self) -> bool:
-        return not self._is_sending
+        return self._sending is None
 
     def _flush(self) -> None:
-        if self._is_sending:
+        if self._sending is not None:
             return
         if self._next is not None:
             self._version += 1
             manifest, self._next = replace(self._next, version=self._version), None
-            self._is_sending = True
-            self._outlet.to_coordinator(Publish(self._epoch, manifest))
+            self._sending = Publish(self._epoch, manifest)
+            self._outlet.to_coordinator(self._sending)
         elif self._ending is not None:
             ending, self._ending = self._ending, None
             self._outlet.to_coordinator(ending)

@@ -1,55 +1,173 @@
-"""When a job next estimates its answer.
+"""Estimation rounds: when a job next estimates its answer, and the steps that it takes.
 
-An estimation round freezes the folded run, has the samples read for all other chunks, and only then
-estimates, so an answer always rests on one exact set of scanned chunks. Rounds cost the planner
-time, so they come the more seldom the longer they take and the older the job is.
+A round freezes the runs that are in hand, has the samples read for all other chunks, and only then
+estimates, so an answer always rests on one exact set of scanned chunks. It goes back and forth
+between an executor, which says what to read, and the workers, until the estimate is as good as
+reading can make it. Rounds cost time, so they come the more seldom the longer they take and the
+older the job is.
 """
 
-from foresum.model.snapshot import Run
-from foresum.planner.accumulator import Accumulator
-from foresum.planner.priority import PriorityScan
+from collections.abc import Callable
+from typing import Protocol
 
-ROUND_GAP, LONGEST_ROUND_GAP = 0.05, 1.0
-"""The least time between rounds, as a share of the job's age. A wrong clock can make that huge."""
-REREAD_GAP = 1.0
-"""A round that must read the samples again waits up to this long for the chunks it needs."""
+import pyarrow as pa
+
+from foresum.estimate import Estimate, Ranking
+from foresum.model.codec import ChunkSet
+from foresum.model.snapshot import Run
+from foresum.model.tasks import Measured, Probe, Read
+from foresum.planner import computations
+from foresum.planner.accumulator import Accumulator
+from foresum.planner.budget import Budget
+from foresum.planner.computations import Progress, Round
+from foresum.planner.context import Context
+from foresum.planner.pack_tasks import PackTasks
+
+LEAST_REST, SWEEP_REST = 0.02, 3
+"""Outside a priority scan, a round is followed by a rest of so many times its own length."""
+
+
+class Listener(Protocol):
+    def on_estimate(self, estimate: Estimate, scanned: ChunkSet, run: Run | None) -> None: ...
+
+    def on_round_end(self, ranking: Ranking | None, scanned: int) -> None: ...
 
 
 class EstimationRounds:
-    def __init__(self, accumulator: Accumulator, born: float) -> None:
-        self._accumulator, self._born = accumulator, born
+    def __init__(
+        self,
+        context: Context,
+        accumulator: Accumulator,
+        pack_tasks: PackTasks,
+        budget: Budget,
+        listener: Listener,
+        first: Progress,
+    ) -> None:
+        """The first round is under way from the start, and `first` is how far it has got."""
+        self._context, self._tuning = context, context.shared.tuning.planner
+        self._accumulator, self._pack_tasks = accumulator, pack_tasks
+        self._budget, self._listener, self._progress = budget, listener, first
+        self._unsent = first.tasks
+        self._results: list[tuple[Read | Probe, pa.Table | None]] = []
+        self._unsettled = 0
+        """The packs and chunks that are being read."""
+        self._missed: set[str] = set()
+        """The holders of lost packs that were not there to be asked."""
         self._seen: int | None = None
         """How many chunks the last round had."""
-        self.frozen: Run | None = None
-        """The run of the round that is under way."""
-        self.began = self.next = 0.0
-        self.must_reread = False
+        self._must_regain = self._must_reread = False
+        self.is_computing = self.is_cold = False
+        """The second: the table has no stored sample for this job."""
+        self.next = 0.0
+        self._freeze(context.shared.clock())
+        if first.is_hopeless and not (first.tasks or self._scanned):  # there is nothing to show
+            self.is_open, self._seen = False, 0
+
+    @property
+    def is_hopeless(self) -> bool:
+        """No snapshot can be ready before the exact one."""
+        return self._progress.is_hopeless
+
+    @property
+    def is_wide(self) -> bool:
+        return self._progress.is_wide
 
     @property
     def is_current(self) -> bool:
-        """Whether the last round had all that has been folded."""
+        """Whether the last round had all the runs that are in hand."""
         return len(self._accumulator.inline) == self._seen
 
-    def is_due(self, now: float, priority_scan: PriorityScan | None, *, is_wanted: bool) -> bool:
-        """`priority_scan` is given while the job is in one, and `is_wanted` if a snapshot may
-        follow."""
-        if self._seen is None:
-            return True
-        if self.is_current or now < self.next:
+    @property
+    def is_reading(self) -> bool:
+        return bool(self._unsent or self._unsettled)
+
+    def is_due(self, now: float, is_enough: Callable[[int], bool] | None) -> bool:
+        """In a priority scan, `is_enough` says if so many new chunks may make the job ready."""
+        if self.is_open or self.is_current or now < self.next:
             return False
-        if priority_scan and self.must_reread and now < self.began + REREAD_GAP:
-            return priority_scan.is_nearly_done(len(self._accumulator.inline) - self._seen)
-        return is_wanted
+        if is_enough and self._must_reread and now < self.began + self._tuning.longest_pause:
+            return is_enough(len(self._accumulator.inline) - (self._seen or 0))
+        return True
 
-    def begin(self, now: float) -> Run:
-        self.frozen, self.began = self._accumulator.run(), now
-        return self.frozen
+    def begin(self, now: float) -> None:
+        self._freeze(now)
+        if self._missed and self._context.shared.pool.usable(now).keys() & self._missed:
+            self._missed, self._must_regain = set(), True
 
-    def end(self, run: Run) -> None:
-        self.frozen, self._seen = None, len(run.chunks)
+    def read(self, now: float) -> None:
+        """Send out the reads that the round wants, once there are workers."""
+        if not (self._unsent and self._context.shared.pool.usable(now)):
+            return
+        tasks, self._unsent = self._unsent, []
+        self._unsettled += sum(map(_items, tasks))
+        self.is_cold = not any(isinstance(task, Read) for task in tasks)
+        for task in tasks:
+            if isinstance(task, Probe) and not self._budget.can_probe(task, now):
+                self._settle(task, None)
+                continue
+            self._pack_tasks.start(task, self._settle, now)
+            if isinstance(task, Read) and task.predict is None:
+                self._must_reread = not task.by_chunk
+        self._context.life.note("; ".join(map(_describe, tasks)))
 
-    def rest(self, now: float, *, is_priority_scan: bool) -> None:
-        """Leave time for other work before the next round."""
-        rest = (now - self.began) * (1 if self._seen else 0)
-        rest = rest if is_priority_scan else max(3 * rest, 0.02)
-        self.next = now + max(rest, min(ROUND_GAP * (now - self._born), LONGEST_ROUND_GAP))
+    def estimate(self, now: float, *, may_rank: bool) -> None:
+        """Hand the round to an executor, if it waits for nothing else."""
+        if not self.is_open or self.is_reading or self.is_computing:
+            return
+        context, source = self._context, self._context.inputs.source
+        away = source.table.beyond(context.shared.pool.usable(now)) if may_rank else None
+        round = Round(self._progress.checkpoint, self._runs, self._results, self._must_regain, away)
+        self._results, self._must_regain, self.is_computing = [], False, True
+        args = source, context.plan, round, context.shared.limits.result_mb
+        context.compute.call("estimating", computations.advance, args, self._hear, source.reused)
+
+    def _freeze(self, now: float) -> None:
+        self._runs, self._scanned = (
+            list(self._accumulator.parts),
+            ChunkSet(self._accumulator.inline),
+        )
+        self.is_open, self.began = True, now
+
+    def _settle(self, task: Read | Probe, outcome: Measured | None) -> None:
+        self._results.append((task, None if outcome is None else outcome.moments))
+        self._unsettled -= _items(task)
+        if outcome is None:
+            self._context.life.note(f"gave up {_describe(task)}")
+            if isinstance(task, Read) and task.predict is None:
+                usable = self._context.shared.pool.usable(self._context.shared.clock())
+                self._missed.update(n for p in task.packs for n in p.holders if n not in usable)
+
+    def _hear(self, progress: Progress) -> None:
+        self._progress = progress._replace(estimate=None, merged=None)
+        self._unsent, self.is_computing = progress.tasks, False
+        if progress.merged is not None:
+            self._accumulator.replace(self._runs, progress.merged)
+            self._runs = [progress.merged]
+        if progress.estimate is not None:
+            self._listener.on_estimate(
+                progress.estimate, self._scanned, next(iter(self._runs), None)
+            )
+        if not progress.tasks:
+            self.is_open, self._seen, self._runs = False, len(self._scanned), []
+            self._listener.on_round_end(progress.ranking, self._seen)
+            self._rest()
+
+    def _rest(self) -> None:
+        now, life = self._context.shared.clock(), self._context.life
+        rest = now - self.began if self._seen else 0.0
+        if not life.is_in("ranked"):
+            rest = max(SWEEP_REST * rest, LEAST_REST)
+        # A wrong clock can make a job's age huge.
+        least = min(self._tuning.round_gap * life.age, self._tuning.longest_pause)
+        self.next = now + max(rest, least)
+
+
+def _items(task: Read | Probe) -> int:
+    return len(task.chunks if isinstance(task, Probe) else task.packs)
+
+
+def _describe(task: Read | Probe) -> str:
+    if isinstance(task, Probe):
+        return f"probing {len(task.chunks)} chunks"
+    sample = "estimating" if task.predict is None else "ranking"
+    return f"reading {len(task.packs)} packs of the {sample} sample at depth {task.depth}"

@@ -16,20 +16,17 @@ from math import ceil, inf
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.errors import ChunkError
-from foresum.model.table import BYTE_SECONDS, Table, bulk
+from foresum.model.table import BYTE_SECONDS, bulk
 from foresum.model.tasks import Failed, Lane, Released, Scan, Scanned
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.dispatch import Dispatcher
+from foresum.planner.context import Context
 from foresum.planner.placement import Placement, assign
 from foresum.planner.pool import NEARLY_IDLE, Machine
 
 MEASURED = 4
 """The reports after which a job's pace is taken as known."""
-MOST_TRIES = 3
-"""The workers that must fail to read a shared file before the job fails."""
-STRAGGLER_SLACK = 0.2
-REST = 1.0
-"""The seconds that a machine is left alone after a failure of its own."""
+BEGUN_SHARE = 0.75
+"""Of a batch that is found to have begun, about so much is taken to be left."""
 SHORTLIST = 64
 """A straggler check weighs at most so many grants to steal from, and machines to take a
 duplicate."""
@@ -62,9 +59,9 @@ class Grant:
 
 
 class Scans:
-    def __init__(
-        self, dispatcher: Dispatcher, accumulator: Accumulator, table: Table, skip: AbstractBitMap
-    ):
+    def __init__(self, context: Context, accumulator: Accumulator, wanted: AbstractBitMap) -> None:
+        dispatcher, table, self._life = context.dispatcher, context.inputs.table, context.life
+        self._tuning, self._speculation = dispatcher.tuning.planner, dispatcher.speculation
         self._dispatcher, self._accumulator, self._chunks = dispatcher, accumulator, table.by_id
         self._is_local = table.is_local
         self._pace, self._paces = BYTE_SECONDS, 0
@@ -74,7 +71,7 @@ class Scans:
         self._resting: dict[str, float] = {}
         self._lags: dict[Machine, float] = {}
         """How far behind its own forecast a machine has been for this job."""
-        self._wanted = BitMap(table.everything) - skip
+        self._wanted = BitMap(wanted)
         self.waiting = self.uncounted
         self.grants: dict[int, Grant] = {}
         self._watched: dict[int, Grant] = {}
@@ -140,7 +137,11 @@ class Scans:
             machine.book(reporting.lane, seconds, now)
             finish = machine.wait(reporting.lane, now)
             grant = Grant(
-                machine, reporting, left, now + 2 * finish + STRAGGLER_SLACK, now + seconds / 4
+                machine,
+                reporting,
+                left,
+                now + self._speculation.allowance(finish),
+                now + seconds / 4,
             )
             number = self._dispatcher.send(machine, reporting.lane, task, now)
             self.grants[number] = grant
@@ -168,14 +169,14 @@ class Scans:
             if len(done) < grant.asked:
                 grant.is_begun, self._watched[outcome.number] = True, grant
                 usual = self.work(grant.left - done) / machine.hello.machine.cpu
-                grant.due = now + 1.5 * usual + STRAGGLER_SLACK
+                grant.due = now + self._speculation.allowance(BEGUN_SHARE * usual)
             grant.asked = 0
         elif outcome.chunk is not None:
             done = BitMap([outcome.chunk])
             self._note_unreadable(machine, outcome.chunk, outcome.message)
         else:
             done = BitMap(grant.left)
-            self._resting[machine.name] = now + REST
+            self._resting[machine.name] = now + self._tuning.failure_rest
             self.setback = min(self.setback, (now, outcome.message))
             self.obstacle = outcome.message
         if grant is not None:
@@ -217,12 +218,18 @@ class Scans:
                 silent[grant.reporting].append(number)
             elif now > grant.due and (grant.is_begun or grant.reporting.lane == "early"):
                 late[grant.reporting.lane].append(number)
+                self._speculation.note_late(grant.machine, now)
         for reporting, numbers in silent.items():
             chunks = [chunk for number in numbers for chunk in self._distrust(number, now)]
             placement = self.assign(list(BitMap(chunks)), self.machines(now), reporting.lane, now)
             self.grant(placement.assignments, replace(reporting, report_every=0.0), now)
         for lane, numbers in late.items():
-            self._speculate(numbers, self.machines(now) if lane == "early" else idle, lane, now)
+            self._speculate(
+                numbers,
+                self._speculation.helpers(self.machines(now), now) if lane == "early" else idle,
+                lane,
+                now,
+            )
         if idle:
             self._steal_from_latest(idle, now)
 
@@ -252,9 +259,9 @@ class Scans:
             help_ = sum(machine.speed for machine in self._holders(grant.left, idle).values())
         wait = grant.machine.wait("sweep", now)
         if not help_ or (now < grant.due and wait * help_ < 1.5 * self.cost(grant.left.max())):
-            grant.due = min(grant.due, now + 2 * wait + STRAGGLER_SLACK)
+            grant.due = min(grant.due, now + self._speculation.allowance(wait))
             return False
-        grant.calm_until = now + min(wait / 4, STRAGGLER_SLACK)
+        grant.calm_until = now + min(wait / 4, self._speculation.slack)
         self._recall(number, ceil(len(grant.left) * help_ / (help_ + grant.machine.speed)))
         return True
 
@@ -278,13 +285,11 @@ class Scans:
             numbers = heapq.nsmallest(SHORTLIST, numbers, key=lambda n: self.grants[n].due)
         for number in numbers if machines else ():
             grant = self.grants[number]
-            if lane == "early" and self._dispatcher.user in grant.machine.over_quota:
-                continue  # it would be held back anywhere
             chunks = grant.left - self._accumulator.counted
             able = self._holders(chunks, machines) if self._is_local else machines
             others = {name: m for name, m in able.items() if m is not grant.machine}
             placement = self.assign(
-                list(chunks), others, lane, now, now - grant.due + STRAGGLER_SLACK
+                list(chunks), others, lane, now, self._speculation.horizon(grant.due, now)
             )
             if sum(map(len, placement.assignments.values())) == len(chunks):
                 self._distrust(number, now)
@@ -296,6 +301,8 @@ class Scans:
         chunks = grant.left - self._accumulator.counted
         grant.is_trusted, self._watched[number] = False, grant
         self._note_lag(grant, now)
+        why = "silent" if grant.machine.is_silent(now) else "late"
+        self._life.note(f"{grant.machine.name} is {why}: duplicating {len(chunks)} chunks")
         self._doubled |= chunks
         self.waiting |= chunks
         if not (grant.asked or grant.is_begun):
@@ -305,7 +312,7 @@ class Scans:
     def _note_lag(self, grant: Grant, now: float) -> None:
         """A machine that has slowed still reports a short queue, and would win its chunks back."""
         if now > grant.due:
-            self._lags[grant.machine] = now - grant.due + STRAGGLER_SLACK
+            self._lags[grant.machine] = self._speculation.horizon(grant.due, now)
 
     def _strike(self, number: int, chunks: AbstractBitMap) -> None:
         grant = self.grants[number]
@@ -329,7 +336,9 @@ class Scans:
         failed, holders = self._unreadable[chunk], self._chunks[chunk].holders
         failed.add(machine.name)
         everyone = holders or self._dispatcher.pool.machines
-        is_spent = failed.issuperset(everyone) or (not holders and len(failed) >= MOST_TRIES)
+        is_spent = failed.issuperset(everyone) or (
+            not holders and len(failed) >= self._tuning.tries
+        )
         if is_spent and chunk not in self._accumulator.counted:
             raise ChunkError(message)
         self.obstacle = message

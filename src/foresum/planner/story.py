@@ -1,35 +1,65 @@
 """How a job stands, chunk by chunk, for people to look at."""
 
-import numpy as np
-import pyarrow as pa
-from pyroaring import AbstractBitMap
+from dataclasses import dataclass
 
-from foresum.model.control import Story
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+from pyroaring import AbstractBitMap, BitMap
+
+from foresum.estimate import Ranking
+from foresum.model.control import Event, Story
 from foresum.planner.job import RunningJob
 
 
-def tell(job: RunningJob) -> Story:
-    ids = job.inputs.table.ids
-    significance = np.full(len(ids), np.nan)
-    state = np.full(len(ids), "waiting", object)
-    machine = np.full(len(ids), None, object)
+@dataclass(frozen=True)
+class Record:
+    """All that a story needs. It is small and quick to take, so one is kept of each ended job."""
 
-    def places(chunks: AbstractBitMap) -> np.ndarray:
-        return np.searchsorted(ids, chunks.to_array())
+    ids: npt.NDArray[np.uint32]
+    ranking: Ranking | None
+    running: list[tuple[str, BitMap]]
+    scanners: dict[str, BitMap]
+    """These two are by machine class."""
+    counted: AbstractBitMap
+    pruned: AbstractBitMap
+    events: list[Event]
 
-    if ranking := job.first_ranking:
-        significance[np.searchsorted(ids, ranking.order)] = ranking.significance
-    for grant in job.scans.grants.values():
-        at = places(grant.left)
-        state[at], machine[at] = "running", grant.machine.hello.machine.name
-    for kind, chunks in job.scans.scanners.items():
-        machine[places(chunks)] = kind
-    state[places(job.accumulator.counted)] = "scanned"
-    state[places(job.estimator.pruned)] = "pruned"
-    columns = {
-        "id": ids,
-        "significance": pa.array(significance, mask=np.isnan(significance)),
-        "state": pa.array(state, pa.string()),
-        "machine": pa.array(machine, pa.string()),
-    }
-    return Story(pa.table(columns))
+    @classmethod
+    def of(cls, job: RunningJob) -> "Record":
+        grants = job.scans.grants.values()
+        return cls(
+            job.inputs.table.ids,
+            job.first_ranking,
+            [(grant.machine.hello.machine.name, grant.left) for grant in grants],
+            job.scans.scanners,
+            job.accumulator.counted,
+            job.pruned,
+            job.life.events(),
+        )
+
+    def tell(self) -> Story:
+        ids = self.ids
+        significance = np.full(len(ids), np.nan)
+        state = np.full(len(ids), "waiting", object)
+        machine = np.full(len(ids), None, object)
+
+        def places(chunks: AbstractBitMap) -> np.ndarray:
+            return np.searchsorted(ids, chunks.to_array())
+
+        if ranking := self.ranking:
+            significance[np.searchsorted(ids, ranking.order)] = ranking.significance
+        for kind, chunks in self.running:
+            at = places(chunks)
+            state[at], machine[at] = "running", kind
+        for kind, chunks in self.scanners.items():
+            machine[places(chunks)] = kind
+        state[places(self.counted)] = "scanned"
+        state[places(self.pruned)] = "pruned"
+        columns = {
+            "id": ids,
+            "significance": pa.array(significance, mask=np.isnan(significance)),
+            "state": pa.array(state, pa.string()),
+            "machine": pa.array(machine, pa.string()),
+        }
+        return Story(pa.table(columns), self.events)

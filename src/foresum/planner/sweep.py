@@ -1,8 +1,8 @@
-"""Where the long tail of a job is scanned.
+"""The sweep: where and how the long tail of a job is scanned.
 
 On an idle pool, chunks are assigned so that all machines finish together. On a busy one each chunk
-goes to its usual machine, which is the same for every job and planner, so that a worker finds many
-jobs waiting on the same chunks and can scan for them all at once.
+goes to its usual machine, so that a worker finds many jobs waiting on the same chunks and can scan
+for them all at once. Until the job is ready, each worker's chunks are in the order of its ranking.
 """
 
 from collections import defaultdict
@@ -10,44 +10,17 @@ from statistics import median
 
 from pyroaring import BitMap
 
-from foresum.model.table import Chunk, Table, bulk
-from foresum.planner.placement import assign
+from foresum.estimate import Ranking
+from foresum.planner.budget import Budget
+from foresum.planner.context import Context
 from foresum.planner.pool import NEARLY_IDLE, Machine
+from foresum.planner.publisher import Publisher
+from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Reporting, Scans
 
-CACHED_TABLES = 8
-
-
-class Affinity:
-    """Each chunk's usual machine, in proportion to the classes' speeds."""
-
-    def __init__(self) -> None:
-        self._cache: dict[str, tuple[frozenset[str], dict[int, str]]] = {}
-
-    def of(self, version: str, table: Table, machines: dict[str, Machine]) -> dict[int, str]:
-        names, affinity = self._cache.get(version, (frozenset(), {}))
-        if names != machines.keys():
-            placement = assign(
-                table.chunks,
-                bulk,
-                machines,
-                lambda _: 0.0,
-                _holders if table.is_local else None,
-                speed=lambda machine: machine.hello.machine.cpu,
-            )
-            affinity = {
-                chunk.id: name
-                for name, assignment in placement.assignments.items()
-                for chunk in assignment
-            }
-            if len(self._cache) >= CACHED_TABLES:
-                self._cache.clear()
-            self._cache[version] = frozenset(machines), affinity
-        return affinity
-
-
-def _holders(chunk: Chunk) -> tuple[str, ...]:
-    return chunk.holders
+LEAST_SENT_ROWS, UNREADY_SENT_ROWS = 2_000, 50_000
+"""Any worker may send a run of so many rows; and of more, while readiness hangs on it, as only
+state that is sent counts towards that."""
 
 
 def usual_wait(machines: dict[str, Machine], now: float) -> float:
@@ -58,25 +31,64 @@ def is_busy(machines: dict[str, Machine], now: float) -> bool:
     return usual_wait(machines, now) > NEARLY_IDLE
 
 
-def grant_by_affinity(
-    scans: Scans, order: list[int], affinity: dict[int, str], reporting: Reporting, now: float
-) -> None:
-    """Grant those of `order` whose usual machine can take them. The others keep waiting."""
-    assignments: dict[str, list[int]] = defaultdict(list)
-    machines = scans.machines(now)
-    for chunk in order:
-        if (name := affinity.get(chunk)) in machines and scans.has_never_failed(chunk):
-            assignments[name].append(chunk)
-    scans.grant(assignments, reporting, now)
+class Sweep:
+    def __init__(
+        self,
+        context: Context,
+        scans: Scans,
+        budget: Budget,
+        rounds: EstimationRounds,
+        publisher: Publisher,
+    ) -> None:
+        self._context, self._scans, self._budget = context, scans, budget
+        self._rounds, self._publisher = rounds, publisher
+        self.ranking: Ranking | None = None
+        """The job's latest."""
 
+    def begin(self, now: float) -> None:
+        """On a busy pool, grant the chunks whose usual machine can take them. The others wait."""
+        scans, shared, inputs = self._scans, self._context.shared, self._context.inputs
+        scans.recall("early")
+        chosen = self._budget.sweepers(now)
+        if not chosen or self._budget.is_set or not is_busy(chosen, now):
+            return
+        affinity = shared.affinity.of(inputs.job.table, inputs.table, shared.pool.machines)
+        assignments: dict[str, list[int]] = defaultdict(list)
+        for chunk in self._order():
+            if (name := affinity.get(chunk)) in chosen and scans.has_never_failed(chunk):
+                assignments[name].append(chunk)
+        scans.grant(assignments, self._reporting(chosen, now), now)
 
-def spread(
-    scans: Scans, order: list[int], chosen: dict[str, Machine], reporting: Reporting, now: float
-) -> BitMap:
-    """Grant `order` to `chosen` or, where they hold no copy, to others. Returns what is left."""
-    for machines in (chosen, scans.machines(now)):
-        placement = scans.assign(order, machines, "sweep", now)
-        scans.grant(placement.assignments, reporting, now)
-        if not (order := placement.stranded):
-            break
-    return BitMap(order)
+    def spread(self, now: float) -> BitMap:
+        """Grant what waits, where it should end soonest. Returns what no machine can take."""
+        scans, chosen = self._scans, self._budget.sweepers(now)
+        order, reporting = self._budget.afford(self._order(), chosen), self._reporting(chosen, now)
+        for machines in (chosen, scans.machines(now)):  # the chosen classes may hold no copy
+            placement = scans.assign(order, machines, "sweep", now)
+            scans.grant(placement.assignments, reporting, now)
+            if not (order := placement.stranded):
+                break
+        return BitMap(order)
+
+    def _order(self) -> list[int]:
+        waiting = self._scans.waiting
+        if self.ranking is None or self._publisher.is_ready:
+            return list(waiting)
+        ranked = [chunk for chunk in self.ranking.order.tolist() if chunk in waiting]
+        return ranked + list(waiting - BitMap(ranked))
+
+    def _reporting(self, machines: dict[str, Machine], now: float) -> Reporting:
+        """Report often while readiness hangs on it, but the more seldom the more workers do."""
+        speed = sum(machine.speed for machine in machines.values()) or 1.0
+        seconds = self._scans.work(self._scans.waiting) / speed
+        until_done = seconds + usual_wait(machines, now)
+        sent_rows = self._context.shared.tuning.planner.sent_rows
+        rows = max(LEAST_SENT_ROWS, sent_rows // max(1, len(machines)))
+        if self._rounds.is_hopeless:
+            gap, rows = max(10.0, until_done), 0 if self._rounds.is_wide else rows
+        elif self._publisher.is_ready:
+            gap = max(1.0, until_done * min(max(1 / 3, len(machines) / 500), 2))
+        else:
+            gap = max(0.05, seconds * min(max(1 / 10, len(machines) / 5000), 1 / 3))
+            rows = max(rows, UNREADY_SENT_ROWS)
+        return Reporting("sweep", min(gap, self._budget.report_every), rows)

@@ -35,6 +35,8 @@ T = TypeVar("T")
 TICK = 0.1
 RETRY_SECONDS = 0.2
 MOST_RESTARTS = 25
+LONGEST_TURN = 1.0
+"""A job that takes longer to compile no longer keeps others from starting."""
 log = logging.getLogger(__name__)
 
 
@@ -124,7 +126,11 @@ class Ownership:
             tenure = self._tenure(order.job, order.epoch)
             async with tenure.turn:
                 facts = order.job, order.epoch, order.state, order.message[:4000]
-                await self._commit(tenure, lambda view: rules.conclude(view, *facts, time.time()))
+                try:
+                    await self._commit(tenure, lambda v: rules.conclude(v, *facts, time.time()))
+                except Exception:  # its planner will not say so again
+                    self._drop(tenure)
+                    raise
 
     async def run(self) -> None:
         try:
@@ -193,7 +199,10 @@ class Ownership:
         async with planner.turn_to_start(tenure.job.user):
             self._require(tenure)
             reply = planner.link.begin_call(Start(tenure.job, tenure.epoch, last), type(None))
-            await asyncio.wait([reply, tenure.dropped], return_when=asyncio.FIRST_COMPLETED)
+            ends = [reply, tenure.dropped]
+            await asyncio.wait(ends, timeout=LONGEST_TURN, return_when=asyncio.FIRST_COMPLETED)
+        if not reply.done():
+            await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
         if reply.cancel():
             raise Fenced(f"a planner of {self._me} stopped answering")
         reply.result()

@@ -12,6 +12,7 @@ from msgspec import json
 
 from foresum.coordinator.planners.process import run_planner
 from foresum.coordinator.planners.supervisor import TICK
+from foresum.executors import Executors
 from foresum.model.config import Config, Member
 from foresum.system import log_as_json
 
@@ -31,9 +32,11 @@ def tick() -> None:
 if __name__ == "__main__":
     config, member, number = json.decode(sys.argv[1], type=tuple[Config, Member, int])
     log_as_json(f"{member.name}/planner-{number}")
+    memory_mb, spare = config.limits.planner_memory_mb, config.tuning.planner.executors
+    executors = Executors(Path(sys.argv[2]), memory_mb, memory_mb // 2, spare=spare)
     threading.Thread(target=tick, daemon=True).start()
     try:
-        uvloop.run(run_planner(config, member, number, Path(sys.argv[2])))
+        uvloop.run(run_planner(config, member, number, executors))
     except Exception:
         log.exception("the planner has failed")
         sys.exit(1)

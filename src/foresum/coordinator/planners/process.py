@@ -1,48 +1,63 @@
 """A planner process: the sockets and the clock around `foresum.planner`.
 
-It keeps nothing on disk but what a large sort spills. Its coordinator gives it jobs and makes its
-snapshots durable, and if that link closes the process ends, since its jobs will be given to
-another under a new epoch.
+It runs no SQL: its executors do, and they keep nothing on disk but what a large sort spills. Its
+coordinator gives it jobs and makes its snapshots durable, and if that link closes the process ends,
+since its jobs will be given to another under a new epoch.
 """
 
 import asyncio
 import gc
-import shutil
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from math import inf
-from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import pyarrow as pa
 from async_lru import alru_cache
 
+from foresum.coordinator.planners.calls import CallQueue
 from foresum.coordinator.planners.outbox import Outbox
-from foresum.engine import Engine
-from foresum.model.codec import decode, table_from_bytes
+from foresum.executors import Executors
+from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config, Member
 from foresum.model.control import (
     Attach,
     Census,
+    Compile,
     Conclude,
     Describe,
     GetBlob,
     Load,
+    NameTables,
     Preload,
     Publish,
     Start,
     Stop,
     Story,
 )
-from foresum.model.errors import Error
+from foresum.model.errors import Error, Fenced
+from foresum.model.job import Job
 from foresum.model.machine import Hello
+from foresum.model.plan import Plan
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Assign, Forget, Probe, Read, Recall, Report
-from foresum.model.tuning import Tuning
-from foresum.planner import Inputs, Planner, warm
+from foresum.model.tasks import Assign, Probe, Read, Report
+from foresum.planner import (
+    Computation,
+    Inputs,
+    Order,
+    Planner,
+    Source,
+    plan_of,
+    prepare,
+    tables_named,
+    warm,
+)
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
+
+T = TypeVar("T")
 
 CACHED_BLOBS, CACHED_SYNOPSES = 32, 6
 """A synopsis takes about 3 KB a chunk."""
@@ -50,13 +65,13 @@ PULSE = 0.1
 
 
 class PlannerProcess:
-    def __init__(self, outbox: Outbox, spill: Path, tuning: Tuning) -> None:
-        self._loop = asyncio.get_running_loop()
-        shutil.rmtree(spill, ignore_errors=True)
-        engine = Engine(spill=spill)
-        warm(engine)
-        self._planner = Planner(engine, self, time.monotonic, tuning)
-        self._outbox = outbox
+    def __init__(self, config: Config, executors: Executors) -> None:
+        self._loop, self._config = asyncio.get_running_loop(), config
+        self._planner = Planner(self, time.monotonic, config.tuning, config.limits)
+        self._outbox = Outbox(config.planners)
+        self._calls = CallQueue(executors, config.tuning.planner)
+        self._starting: set[str] = set()
+        """The jobs that are being compiled, by id and epoch."""
         self._links: dict[str, Link] = {}
         self._names: dict[Link, str] = {}
         self._blob = alru_cache(CACHED_BLOBS)(self._fetch)
@@ -65,7 +80,9 @@ class PlannerProcess:
         self._timer_due = inf
         self._pulse = time.monotonic()
 
-    async def run(self, config: Config, member: Member, number: int) -> None:
+    async def run(self, member: Member, number: int) -> None:
+        config = self._config
+        await self._warm()
         server_tls = node_context(config.certificates, server=True)
         from_workers: Handlers = {Hello: self._greet, Report: self._hear}
         server = await listen(member.planner_address(number), from_workers, server_tls)
@@ -73,6 +90,8 @@ class PlannerProcess:
             Preload: self._preload,
             Start: self._start,
             Stop: self._stop,
+            Compile: self._plan,
+            NameTables: self._name_tables,
             Describe: self._describe,
             Census: self._census,
         }
@@ -87,7 +106,7 @@ class PlannerProcess:
                 self._links[name].close()
         server.close()
 
-    def to_worker(self, name: str, message: Assign | Recall | Forget) -> None:
+    def to_worker(self, name: str, message: Order) -> None:
         is_read = isinstance(message, Assign) and isinstance(message.task, Read | Probe)
         self._outbox.send(self._links[name], message, is_urgent=is_read)
 
@@ -95,14 +114,36 @@ class PlannerProcess:
         if isinstance(message, Conclude):
             self._coordinator.send(message)
             return
-        reply = self._coordinator.begin_call(message, type(None))
         job, epoch = message.manifest.job, message.epoch
 
         def settle(done: "asyncio.Future[None]") -> None:
-            (self._planner.stop if done.exception() else self._planner.acknowledge)(job, epoch)
+            if (error := done.exception()) is None:
+                self._planner.acknowledge(job, epoch)
+            elif isinstance(error, Fenced):
+                self._planner.stop(job, epoch)
+            else:
+                self._planner.reject(job, epoch, error)
             self._wake(0.0)
 
+        try:
+            reply = self._coordinator.begin_call(message, type(None))
+        except Exception as error:  # it cannot be encoded, or is too large for a frame
+            reply = self._loop.create_future()
+            reply.set_exception(error)
         reply.add_done_callback(settle)
+
+    def to_executor(self, computation: Computation) -> None:
+        def settle(done: "asyncio.Future[object]") -> None:
+            if not done.cancelled():
+                error = cast(Exception | None, done.exception())
+                self._planner.computed(computation, None if error else done.result(), error)
+                self._wake(0.0)
+
+        seconds = self._config.limits.finish_seconds
+        self._calls.submit(computation, seconds).add_done_callback(settle)
+
+    def withdraw(self, job: str) -> None:
+        self._calls.withdraw(job)
 
     def _greet(self, link: Link, hello: Hello) -> None:
         if old := self._links.get(hello.name):
@@ -127,21 +168,66 @@ class PlannerProcess:
 
     async def _preload(self, _: Link, order: Preload) -> None:
         with suppress(Error):  # the first job will try again
-            await self._load(order.table, order.synopsis)
+            await self._warm(*await self._load(order.table, order.synopsis))
+
+    async def _warm(self, *reused: object) -> None:
+        """Have the executors that are always kept be running, and hold these."""
+        computation = Computation("", "", "loading", warm, reused, tuple(filter(None, reused)))
+        seconds, count = self._config.limits.finish_seconds, self._config.tuning.planner.executors
+        await asyncio.gather(*(self._calls.submit(computation, seconds) for _ in range(count)))
 
     async def _load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
         listed = await self._blob(table, Table)
         return listed, await self._synopsis(synopsis, Synopsis) if synopsis else None
 
-    async def _start(self, _: Link, order: Start) -> None:
-        job = order.job
+    async def _source(self, job: Job) -> Source:
         table, synopsis = await self._load(job.table, job.synopsis)
         lookups = {name: await self._blob(blob, pa.Table) for name, blob in job.lookups.items()}
-        age = max(time.time() - job.submitted, order.last.elapsed if order.last else 0.0)
-        self._planner.start(Inputs(job, order.epoch, order.last, table, synopsis, lookups, age))
+        return Source(job, table, synopsis, lookups)
+
+    async def _start(self, _: Link, order: Start) -> None:
+        job, last, key = order.job, order.last, f"{order.job.id}/{order.epoch}"
+        self._starting.add(key)
+        try:
+            source = await self._source(job)
+            resumed = last.resume.chunks if last and last.resume else ChunkSet()
+            prepared = await self._compile(key, job.user, prepare, (source, resumed), source.reused)
+            if key not in self._starting:
+                raise Fenced(f"job {job.id} was stopped")
+        finally:
+            self._starting.discard(key)
+        age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
+        inputs = Inputs(job, order.epoch, last, source.table, source.synopsis, source.lookups, age)
+        self._planner.start(inputs, prepared)
         self._wake(0.0)
 
+    async def _plan(self, _: Link, order: Compile) -> Plan:
+        source = await self._source(order.job)
+        return await self._compile("", order.job.user, plan_of, (source,), source.reused)
+
+    async def _name_tables(self, _: Link, order: NameTables) -> list[str]:
+        return await self._compile("", order.user, tables_named, (order.sql,))
+
+    async def _compile(
+        self,
+        key: str,
+        user: str,
+        function: Callable[..., T],
+        args: tuple[object, ...],
+        reused: tuple[object, ...] = (),
+    ) -> T:
+        computation = Computation(key, user, "compiling", function, args, reused)
+        result = self._calls.submit(computation, self._config.limits.compile_seconds)
+        await asyncio.wait([result])
+        if result.cancelled():
+            raise Fenced("the job was stopped")
+        return cast(T, result.result())
+
     def _stop(self, _: Link, order: Stop) -> None:
+        key = f"{order.job}/{order.epoch}"
+        if key in self._starting:
+            self._starting.remove(key)
+            self._calls.withdraw(key)
         self._planner.stop(order.job, order.epoch)
 
     def _describe(self, _: Link, order: Describe) -> Story:
@@ -183,5 +269,8 @@ class PlannerProcess:
         self._wake(self._planner.step())
 
 
-async def run_planner(config: Config, member: Member, number: int, spill: Path) -> None:
-    await PlannerProcess(Outbox(config.planners), spill, config.tuning).run(config, member, number)
+async def run_planner(config: Config, member: Member, number: int, executors: Executors) -> None:
+    try:
+        await PlannerProcess(config, executors).run(member, number)
+    finally:
+        executors.close()

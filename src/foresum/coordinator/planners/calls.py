@@ -1,0 +1,156 @@
+"""The queue before a planner's executors, in which no job's call can hold up another's.
+
+Most calls take milliseconds, so only a few run at once: those that jobs need to be ready first, and
+users in turn. One that runs for longer stops counting, and another executor starts beside it.
+Memory limits how many there can be, so when none is left the newest slow call is ended and put off.
+It starts again, never to be put off again, when the slow calls leave room for the quick ones.
+
+A call that ends its executor is tried a few times, and then fails with the cause.
+"""
+
+import asyncio
+from collections import Counter
+from dataclasses import dataclass
+from math import inf
+from typing import Any
+
+from foresum.executors import Call, Executors
+from foresum.model.errors import Crashed, OutOfMemory, QueryError, Unavailable
+from foresum.model.tuning import PlannerTuning
+from foresum.planner import Computation
+
+
+@dataclass(eq=False)
+class Ticket:
+    computation: Computation
+    seconds: float
+    """For which it may run."""
+    result: "asyncio.Future[Any]"
+    queued: float
+    began: float = inf
+    ends: float = inf
+    tries: int = 0
+    is_slow: bool = False
+    """Whether it has been put off."""
+
+    @property
+    def user(self) -> str:
+        return self.computation.user
+
+
+class CallQueue:
+    def __init__(self, executors: Executors, tuning: PlannerTuning) -> None:
+        self._executors, self._tuning = executors, tuning
+        self._loop = asyncio.get_running_loop()
+        self._waiting: list[Ticket] = []
+        self._running: dict[Ticket, Call[Any]] = {}
+        self._served: dict[str, float] = {}
+        """When each user's last call began."""
+        self._timer: asyncio.TimerHandle | None = None
+
+    def submit(self, computation: Computation, seconds: float) -> "asyncio.Future[Any]":
+        """Cancel the result to withdraw the call."""
+        ticket = Ticket(computation, seconds, self._loop.create_future(), self._loop.time())
+        ticket.result.add_done_callback(lambda _: self._abandon(ticket))
+        self._waiting.append(ticket)
+        self._dispatch()
+        return ticket.result
+
+    def withdraw(self, job: str) -> None:
+        for ticket in [*self._waiting, *self._running]:
+            if ticket.computation.job == job:
+                ticket.result.cancel()
+
+    def _abandon(self, ticket: Ticket) -> None:
+        if ticket in self._running:
+            ticket.ends = min(ticket.ends, self._loop.time() + self._tuning.cancel_grace)
+
+    def _dispatch(self) -> None:
+        now = self._loop.time()
+        for ticket in [ticket for ticket in self._running if now > ticket.ends]:
+            self._running.pop(ticket).cancel()
+            purpose = ticket.computation.purpose
+            why = f"the query took over the limit of {ticket.seconds:g} s while {purpose}"
+            _fail(ticket, QueryError(why))
+        self._waiting = [ticket for ticket in self._waiting if not ticket.result.done()]
+        while self._start_next(now):
+            pass
+        if not (self._running or self._waiting):
+            self._served.clear()
+        elif self._timer is None:
+            self._timer = self._loop.call_later(self._tuning.quick_call / 2, self._tick)
+
+    def _tick(self) -> None:
+        self._timer = None
+        self._dispatch()
+
+    def _start_next(self, now: float) -> bool:
+        quick = sum(now - ticket.began < self._tuning.quick_call for ticket in self._running)
+        if quick >= self._tuning.executors:
+            return False
+        refused: set[tuple[str, bool]] = set()
+        for ticket in sorted(self._waiting, key=self._place):
+            if (ticket.user, ticket.is_slow) not in refused:
+                if self._make_room(ticket, now):
+                    self._start(ticket, now)
+                    return True
+                refused.add((ticket.user, ticket.is_slow))
+        return False
+
+    def _place(self, ticket: Ticket) -> tuple[float, float]:
+        turn = max(ticket.queued, self._served.get(ticket.user, 0.0))
+        return turn + (
+            0.0 if ticket.computation.is_urgent else self._tuning.demotion
+        ), ticket.queued
+
+    def _make_room(self, ticket: Ticket, now: float) -> bool:
+        most, running = self._tuning.most_executors, list(self._running)
+        own = [other for other in running if other.user == ticket.user]
+        if ticket.is_slow:
+            return len(running) < most - self._tuning.executors and len(own) < most // 2 - 1
+        if len(running) < most and len(own) < most // 2:
+            return True
+        rivals = own if len(own) >= most // 2 else running
+        slow = [t for t in rivals if not t.is_slow and now - t.began > self._tuning.slow_call]
+        if slow:
+            counts = Counter(other.user for other in running)
+            victim = max(slow, key=lambda other: (counts[other.user], other.began))
+            self._running.pop(victim).cancel()
+            victim.is_slow = True
+            self._waiting.append(victim)
+        return bool(slow)
+
+    def _start(self, ticket: Ticket, now: float) -> None:
+        self._waiting.remove(ticket)
+        if ticket.result.done():
+            return
+        ticket.began, ticket.ends, self._served[ticket.user] = now, now + ticket.seconds, now
+        wanted = ticket.computation
+        try:
+            call = self._executors.start(wanted.function, *wanted.args, reused=wanted.reused)
+        except OSError as error:
+            _fail(ticket, Unavailable(f"cannot start an executor: {error}"))
+            return
+        self._running[ticket] = call
+        call.result.add_done_callback(lambda _: self._end(ticket, call))
+
+    def _end(self, ticket: Ticket, call: Call[Any]) -> None:
+        error = None if call.result.cancelled() else call.result.exception()
+        if self._running.get(ticket) is not call:
+            return
+        del self._running[ticket]
+        ticket.tries += 1
+        if isinstance(error, Crashed | Unavailable) and ticket.tries < self._tuning.tries:
+            self._waiting.append(ticket)
+        elif isinstance(error, Crashed | OutOfMemory | Unavailable):
+            _fail(ticket, type(error)(f"while {ticket.computation.purpose}, {error}"))
+        elif error is not None:
+            _fail(ticket, error)
+        elif not ticket.result.done():
+            ticket.result.set_result(call.result.result())
+        self._dispatch()
+
+
+def _fail(ticket: Ticket, error: BaseException) -> None:
+    if not ticket.result.done():
+        ticket.result.set_exception(error)

@@ -1,0 +1,170 @@
+"""What a job has its executors do: all that runs a user's expression on a coordinator.
+
+Each function does as much as it can before workers are needed again, as every call is a round trip.
+A job that samples make ready takes two calls, `prepare` and `advance`.
+"""
+
+import zlib
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+import pyarrow as pa
+
+from foresum import fold
+from foresum.engine import Engine
+from foresum.estimate import Estimate, Estimator, Ranking
+from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
+from foresum.model.job import Job, Request
+from foresum.model.plan import Plan
+from foresum.model.snapshot import Answer, Run
+from foresum.model.table import Chunk, Column, Layout, Table
+from foresum.model.tasks import Probe, Read
+from foresum.planner import checkpoint
+from foresum.planner.checkpoint import Checkpoint
+from foresum.planner.inputs import Source
+from foresum.sql import compile_query, table_names
+
+T = TypeVar("T")
+
+
+class Progress(NamedTuple):
+    """How far an estimation round has got. It is over when no task is wanted."""
+
+    checkpoint: Checkpoint
+    tasks: list[Read | Probe]
+    is_hopeless: bool
+    """No snapshot can be ready before the exact one."""
+    is_wide: bool
+    """The groups are too many and too small to estimate."""
+    estimate: Estimate | None = None
+    """The latest, if the call made any."""
+    ranking: Ranking | None = None
+    merged: Run | None = None
+    """The round's runs as one, if they were several."""
+
+
+class Prepared(NamedTuple):
+    plan: Plan
+    pruned: ChunkSet
+    progress: Progress
+    """Of the first round."""
+
+
+class Round(NamedTuple):
+    """What the planner has for an estimation round, since the checkpoint was made."""
+
+    checkpoint: Checkpoint
+    runs: list[Run]
+    """Disjoint, and together the scanned set."""
+    results: list[tuple[Read | Probe, pa.Table | None]]
+    """Each task's moments, or None if it was lost."""
+    regain: bool
+    """Whether to want lost packs again."""
+    away: ChunkSet | None
+    """If a ranking is wanted unless the job is ready: the chunks that cannot be scanned now."""
+
+
+def in_time_zone(engine: Engine, zone: str, function: Callable[..., T], *args: object) -> T:
+    engine.use_time_zone(zone)
+    return function(engine, *args)
+
+
+def tables_named(_: Engine, sql: str) -> list[str]:
+    return table_names(sql)
+
+
+def plan_of(engine: Engine, source: Source) -> Plan:
+    """Raises `QueryError` if the SQL is refused."""
+    job, table = source.job, source.table
+    engine.use_time_zone("UTC")
+    return compile_query(
+        engine, job.request, table.name, table.layout, source.lookups, job.submitted
+    )
+
+
+def prepare(engine: Engine, source: Source, scanned: ChunkSet) -> Prepared:
+    """Compile and prune, and begin the first round, with these chunks scanned already."""
+    job, plan = source.job, plan_of(engine, source)
+    engine.use_time_zone(plan.time_zone)
+    seed = zlib.crc32(job.id.encode()) if job.request.seed is None else job.request.seed
+    estimator = Estimator(
+        engine, plan, job.request, source.table, source.synopsis, source.lookups, seed
+    )
+    progress = _progress(engine, source, estimator, estimator.wants(scanned))
+    return Prepared(plan, estimator.pruned, progress)
+
+
+def advance(engine: Engine, source: Source, plan: Plan, round: Round, most_mb: int) -> Progress:
+    """Estimate, until that needs more to be read or is as good as it will get."""
+    estimator = checkpoint.load(engine, source, round.checkpoint)
+    for task, moments in round.results:
+        if moments is None:
+            estimator.lose(task)
+        else:
+            estimator.receive(task, moments)
+    if round.regain:
+        estimator.regain()
+    run, estimate, ranking = merge(engine, plan, round.runs), None, None
+    while not (tasks := estimator.wants(run.chunks)):
+        estimate = estimator.estimate(run)
+        if _size(estimate.answer) > most_mb << 20:  # the exact one may yet be smaller
+            estimate, estimator.is_hopeless = None, True
+        if estimate is None or estimate.answer.ready:
+            break
+        if not estimate.deepen:
+            if round.away is not None and not estimator.is_hopeless:
+                ranking = estimator.rank(run, round.away)
+            break
+    merged = run if len(round.runs) > 1 else None
+    progress = _progress(engine, source, estimator, tasks)
+    return progress._replace(estimate=estimate, ranking=ranking, merged=merged)
+
+
+def merge(engine: Engine, plan: Plan, runs: list[Run]) -> Run:
+    if len(runs) == 1:
+        return runs[0]
+    return fold.merge(engine, plan, runs) if runs else fold.empty(engine, plan)
+
+
+def finish(
+    engine: Engine,
+    plan: Plan,
+    runs: list[Run],
+    request: Request,
+    lookups: dict[str, pa.Table],
+) -> Answer:
+    return fold.finish(engine, plan, merge(engine, plan, runs), request, lookups)
+
+
+def within_limit(
+    engine: Engine, most_mb: int, function: Callable[..., Answer], *args: object
+) -> Answer:
+    """Every exact answer passes through here, so one that is too large stays in the executor."""
+    answer = function(engine, *args)
+    if _size(answer) > most_mb << 20:
+        raise QueryError(f"the answer is larger than the limit of {most_mb} MB")
+    return answer
+
+
+def warm(engine: Engine, *_: object) -> None:
+    """A toy job, so that no analyst's job waits for libraries or for the arguments to load."""
+    layout = Layout("parquet", (Column("k", "VARCHAR"), Column("x", "BIGINT")))
+    table = Table("t", layout, [Chunk(0, "", "", 1)], pa.table({"rows": [1]}))
+    request = Request("SELECT k, sum(x) AS s FROM t WHERE x > 0 GROUP BY k ORDER BY s LIMIT 1")
+    source = Source(Job("", "", 0.0, request, "", None), table, None, {})
+    plan, progress = (prepared := prepare(engine, source, ChunkSet())).plan, prepared.progress
+    advance(engine, source, plan, Round(progress.checkpoint, [], [], False, None), 1)
+    finish(engine, plan, [], request, {})
+    fold.empty(engine, plan).state.group_by("k0").aggregate([])
+
+
+def _progress(
+    engine: Engine, source: Source, estimator: Estimator, tasks: list[Read | Probe]
+) -> Progress:
+    saved = checkpoint.save(engine, source, estimator)
+    return Progress(saved, tasks, estimator.is_hopeless, estimator.is_wide)
+
+
+def _size(answer: Answer) -> int:
+    return int(answer.cells.nbytes) + sum(page.size for page in answer.pages)

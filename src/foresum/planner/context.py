@@ -1,0 +1,37 @@
+"""What the jobs of one planner share, and what the parts of one job share."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from foresum.model.config import Limits
+from foresum.model.plan import Plan
+from foresum.model.tuning import Tuning
+from foresum.planner.affinity import Affinity
+from foresum.planner.compute import Compute
+from foresum.planner.dispatch import Dispatcher
+from foresum.planner.inputs import Inputs
+from foresum.planner.lifecycle import Lifecycle
+from foresum.planner.outlet import Outlet
+from foresum.planner.pool import Pool
+
+
+@dataclass(frozen=True)
+class Shared:
+    tuning: Tuning
+    limits: Limits
+    pool: Pool
+    affinity: Affinity
+    outlet: Outlet
+    clock: Callable[[], float]
+    crowd: Callable[[], int]
+    """How many jobs the planner has."""
+
+
+@dataclass(frozen=True)
+class Context:
+    shared: Shared
+    inputs: Inputs
+    plan: Plan
+    life: Lifecycle
+    dispatcher: Dispatcher
+    compute: Compute

@@ -1,0 +1,42 @@
+"""All that a planner asks of the world around it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from foresum.model.control import Conclude, Publish
+from foresum.model.tasks import Assign, Forget, Recall
+
+Order = Assign | Recall | Forget
+
+
+@dataclass(eq=False)
+class Computation:
+    """A call of `function(engine, *args)` in an executor. It has no effects, so may be retried."""
+
+    job: str
+    """The job's id and epoch."""
+    user: str
+    purpose: str
+    """In words that follow "while", such as "estimating"."""
+    function: Callable[..., Any]
+    args: tuple[object, ...]
+    reused: tuple[object, ...] = ()
+    """The large immutable objects within `args`, which other jobs have too."""
+    is_urgent: bool = True
+    """Whether the job needs it to be ready."""
+
+
+class Outlet(Protocol):
+    """No method may call back into the planner."""
+
+    def to_worker(self, name: str, message: Order) -> None: ...
+
+    def to_coordinator(self, message: Publish | Conclude) -> None:
+        """A snapshot is answered by `Planner.acknowledge`, `reject` or `stop`."""
+
+    def to_executor(self, computation: Computation) -> None:
+        """It is answered by `Planner.computed`, unless it is withdrawn."""
+
+    def withdraw(self, job: str) -> None:
+        """Drop the computations of a job, running or not."""

@@ -1,0 +1,30 @@
+"""The one budget for the time that a job spends on planning.
+
+Placing chunks and checking for stragglers weigh every machine or task, and can always be done again
+to some gain. So each rests afterwards, for long enough that all the planner's jobs together would
+keep to its `planning_share`. The rest of its time is left for hearing workers.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from foresum.planner.context import Shared
+
+
+class Pace:
+    def __init__(self, shared: Shared) -> None:
+        self._shared = shared
+        self.next = 0.0
+        """When the activity may next be done."""
+
+    @contextmanager
+    def spending(self) -> Iterator[None]:
+        shared, began = self._shared, self._shared.clock()
+        yield
+        self._ended = shared.clock()
+        share = shared.tuning.planner.planning_share
+        self.next = self._ended + (self._ended - began) * shared.crowd() * (1 - share) / share
+
+    def keep_within(self, least: float, most: float) -> None:
+        """Bound the rest that has just begun."""
+        self.next = self._ended + max(least, min(self.next - self._ended, most))

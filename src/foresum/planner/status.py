@@ -1,0 +1,74 @@
+"""A running job's message: why it waits or, where no snapshot can show it, how far it has got.
+
+Each change is a commit to the ledger. So a reason to wait is given at once, but progress only at
+intervals that grow with the job's age.
+"""
+
+from pyroaring import AbstractBitMap, BitMap
+
+from foresum.model.control import Conclude
+from foresum.planner.accumulator import Accumulator
+from foresum.planner.budget import Budget
+from foresum.planner.context import Context
+from foresum.planner.finishing import Finishing
+from foresum.planner.scans import Scans
+
+LEAST_PROGRESS_GAP = 2.0
+
+
+class Status:
+    def __init__(
+        self,
+        context: Context,
+        accumulator: Accumulator,
+        scans: Scans,
+        budget: Budget,
+        finishing: Finishing,
+    ) -> None:
+        self._context, self._tuning = context, context.shared.tuning.planner
+        self._accumulator, self._scans = accumulator, scans
+        self._budget, self._finishing = budget, finishing
+        self._said = self._progress = ""
+        self._next_progress = context.shared.clock() + LEAST_PROGRESS_GAP
+        self.stranded: AbstractBitMap = BitMap()
+        """The chunks that no machine could take, when they were last placed."""
+
+    def scanned(self) -> str:
+        counted = len(self._accumulator.counted)
+        return f"{counted} of {counted + len(self._scans.uncounted)} chunks were scanned"
+
+    def update(self, now: float) -> None:
+        context, tuning = self._context, self._tuning
+        if now >= self._next_progress:
+            gap = min(tuning.snapshot_gap * context.life.age, tuning.longest_snapshot_gap) / 2
+            self._progress = self._describe_progress(now)
+            self._next_progress = now + max(LEAST_PROGRESS_GAP, gap if self._progress else 0.0)
+        message = self._obstacle(now) or self._budget.warning or self._progress
+        if message != self._said:
+            self._said, inputs = message, context.inputs
+            if message and message != self._progress:
+                context.life.note(message)
+            context.shared.outlet.to_coordinator(
+                Conclude(inputs.job.id, inputs.epoch, "running", message)
+            )
+
+    def _obstacle(self, now: float) -> str:
+        scans = self._scans
+        if self.stranded and (stranded := self.stranded & scans.waiting):
+            chunk = self._context.inputs.table.by_id[stranded.min()]
+            where = f"one of {', '.join(chunk.holders)}" if chunk.holders else "a worker"
+            note = f"waiting for {where} to read {chunk.path}"
+            note += f" and {len(stranded) - 1} more chunks" if len(stranded) > 1 else ""
+            return note + (f" ({scans.obstacle})" if scans.obstacle else "")
+        if now > scans.setback[0] + self._tuning.failure_rest:
+            return f"trying again: {scans.setback[1]}"
+        return ""
+
+    def _describe_progress(self, now: float) -> str:
+        if not self._context.shared.pool.usable(now):
+            return "waiting for a worker"
+        for computation, awaited in self._context.compute.open.items():
+            if now > awaited.since + LEAST_PROGRESS_GAP:
+                return f"{computation.purpose} on the coordinator"
+        is_unseen = self._accumulator.held and self._context.life.is_in("sweeping")
+        return f"so far {self.scanned()}" if is_unseen else self._finishing.progress()

@@ -8,7 +8,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.job import Job, Request
+from foresum.model.job import EDITION, Job, Request
 from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk, Layout, Table
 from simulation.checker import Checker, History
@@ -69,7 +69,8 @@ class Cluster:
 
     def submit(self, request: Request, user: str = "ann", after: float = 0.0) -> History:
         id = f"j{len(self.checker.jobs)}"
-        job = self.quorum.jobs[id] = Job(id, user, self.world.now + after, request, "t", None)
+        job = Job(id, user, self.world.now + after, request, "t", None, edition=EDITION)
+        self.quorum.jobs[id] = job
         history = self.checker.jobs[id] = History(job)
         self.world.after(after, None, self._try_to_submit, history)
         return history

@@ -17,8 +17,8 @@ from foresum.model.codec import encode
 from foresum.model.control import Conclude, Publish
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import Measured, Report, Scanned
-from foresum.planner import Order, Planner
+from foresum.model.tasks import Measured, Order, Report, Scanned
+from foresum.planner import Planner
 from simulation.checker import Checker
 from simulation.counting import Counting, Guesser
 from simulation.planners import PlannerNode

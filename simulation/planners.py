@@ -8,8 +8,8 @@ from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits
 from foresum.model.control import Conclude, Publish, Start, Stop
 from foresum.model.machine import Hello
-from foresum.model.tasks import Report
-from foresum.planner import Computation, Inputs, Order, Planner, prepare
+from foresum.model.tasks import Order, Report
+from foresum.planner import Computation, Inputs, Planner, prepare
 from simulation.checker import Checker
 from simulation.workload import Workload
 from simulation.world import End, Node, World
@@ -78,7 +78,7 @@ class PlannerNode(Node):
             case Start(job, epoch, last):
                 age, load = self.world.now - job.submitted, self._load
                 inputs = Inputs(job, epoch, last, load.table, load.synopsis, {}, age)
-                resumed = last.resume.chunks if last and last.resume else ChunkSet()
+                resumed = inputs.resume.chunks if inputs.resume else ChunkSet()
                 planner.start(inputs, prepare(load.engine, inputs.source, resumed))
             case Stop(job, epoch):
                 planner.stop(job, epoch)

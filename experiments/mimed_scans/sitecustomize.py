@@ -22,7 +22,6 @@ from foresum.model import table
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Read
-from foresum.planner import readings
 from foresum.samples import executor, holders
 from foresum.worker import costs
 from foresum.worker.threads import SlotThread
@@ -35,7 +34,6 @@ SCALE = 10
 for size in ("shallowest_rows", "pack_rows"):
     force_setattr(executor.DEFAULT_SIZES, size, getattr(executor.DEFAULT_SIZES, size) // SCALE)
 holders.LAYER_ROWS_EACH //= SCALE
-readings.ROW_SECONDS *= SCALE
 costs.SAMPLE_ROW_CPU *= SCALE
 run, empty, engine = SlotThread._run, {}, cache(Engine)
 

@@ -3,7 +3,7 @@
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits
 from foresum.model.control import Conclude, Publish
-from foresum.model.job import Job, Request
+from foresum.model.job import EDITION, Job, Request
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.snapshot import Manifest
 from foresum.model.tasks import Assign, Failed, Recall, Released, Report, Scan, Scanned
@@ -42,10 +42,10 @@ class Rig:
         self.computations.clear()
 
     def start(self, last: Manifest | None = None) -> "Rig":
-        job = Job("j", "ann", 0.0, Request("q"), "t", None)
+        job = Job("j", "ann", 0.0, Request("q"), "t", None, edition=EDITION)
         with self.load.installed():
             inputs = Inputs(job, 1, last, self.load.table, None, {}, 0.0)
-            resumed = last.resume.chunks if last and last.resume else ChunkSet()
+            resumed = inputs.resume.chunks if inputs.resume else ChunkSet()
             self.planner.start(inputs, prepare(self.load.engine, inputs.source, resumed))
         self.wait(0.05)
         return self

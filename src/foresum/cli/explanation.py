@@ -40,6 +40,8 @@ def show(job: Job, top: int) -> None:
             earlier = job.snapshot(manifest.version - 1)
             lines += [f"before that it was waiting on: {earlier.waiting_on}"]
     _section("Readiness", lines or ["there is no snapshot yet"])
+    events = [f"{event.age:9.3f} s  {event.state:<10}{event.text}" for event in job.log()]
+    _section("Events", events or ["none are on record: the job took another's results, or is old"])
 
 
 def _section(title: str, lines: list[str]) -> None:

@@ -21,6 +21,7 @@ from foresum.client.snapshot import Snapshot, Store
 from foresum.client.transport import Reply, route
 from foresum.model.api import Compiled, JobInfo, Update
 from foresum.model.codec import decode
+from foresum.model.control import Event
 from foresum.model.errors import Error, JobStopped, Unavailable
 from foresum.model.job import Progress, Request
 from foresum.model.plan import Plan
@@ -134,6 +135,10 @@ class Job:
     def story(self) -> pa.Table:
         """A running job's chunks: `id`, `path`, `significance`, `state`, `machine`."""
         return pa.table(self._call("GET", "/story").json(dict[str, list[Any]]))
+
+    def log(self) -> list[Event]:
+        """What its planner did and met, each with an `age`, `state` and `text`."""
+        return self._call("GET", "/log").json(list[Event])
 
     def plan(self) -> Plan:
         return self._call("GET", "/plan").json(Compiled).plan

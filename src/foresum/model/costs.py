@@ -7,6 +7,8 @@ from foresum.model.machine import MachineClass
 
 QUERY_CPU = 0.003
 """For any task, however small."""
+ITEM_CPU = 0.001
+"""For each pack or chunk that a short task opens."""
 SAMPLE_ROW_CPU = 2e-8
 STATE_ROW_CPU = 2e-7
 """For each row of a run that is folded."""

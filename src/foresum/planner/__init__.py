@@ -14,20 +14,20 @@ Workers are reached through `dispatch`, and executors through `compute`. Only `c
 """
 
 from foresum.planner.computations import Prepared, plan_of, prepare, tables_named, warm
-from foresum.planner.inputs import Inputs, Source
-from foresum.planner.outlet import Computation, Order, Outlet
+from foresum.planner.inputs import Inputs, Source, resume_of
+from foresum.planner.outlet import Computation, Outlet
 from foresum.planner.planner import Planner
 
 __all__ = [
     "Computation",
     "Inputs",
-    "Order",
     "Outlet",
     "Planner",
     "Prepared",
     "Source",
     "plan_of",
     "prepare",
+    "resume_of",
     "tables_named",
     "warm",
 ]

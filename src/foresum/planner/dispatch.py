@@ -1,9 +1,9 @@
-"""One job's side of the links to workers: task numbers, and who has been briefed."""
+"""One job's side of the links to workers: task numbers, briefs and urgency."""
 
 from collections.abc import Iterable
 from itertools import count
 
-from foresum.model.tasks import Assign, Brief, Forget, Lane, Recall, Task
+from foresum.model.tasks import Assign, Brief, Forget, Lane, Recall, Task, Urgency
 from foresum.model.tuning import Tuning
 from foresum.planner.outlet import Outlet
 from foresum.planner.pool import Machine, Pool
@@ -18,6 +18,8 @@ class Dispatcher:
         self.speculation = Speculation(tuning.planner, brief.user)
         self._numbers = count()
         self._briefed: set[Machine] = set()
+        self.is_urgent, self.need = True, 0.0
+        """As in `Urgency`. Every task carries both."""
         self.open: dict[int, Machine] = {}
         """The machine of each task that is still awaited."""
 
@@ -28,7 +30,18 @@ class Dispatcher:
         brief = None if machine in self._briefed else self._brief
         addresses = {name: known[name].hello.address for name in sorted(peers) if name in known}
         self._outlet.to_worker(
-            machine.name, Assign(self._key, number, lane, task, brief, addresses, self.pool.stretch)
+            machine.name,
+            Assign(
+                self._key,
+                number,
+                lane,
+                task,
+                brief,
+                addresses,
+                self.pool.stretch,
+                self.is_urgent,
+                self.need,
+            ),
         )
         machine.take_task(now, self.pool.silence)
         self._briefed.add(machine)
@@ -37,6 +50,12 @@ class Dispatcher:
 
     def recall(self, number: int, chunks: int) -> None:
         self._outlet.to_worker(self.open[number].name, Recall(self._key, number, chunks))
+
+    def demote(self, need: float) -> None:
+        """The job is ready, so the work that it has out yields to that of jobs which are not."""
+        self.is_urgent, self.need = False, need
+        for name in sorted({m.name for m in self.open.values() if self._is_linked(m)}):
+            self._outlet.to_worker(name, Urgency(self._key, False, need))
 
     def close(self, number: int) -> None:
         self.open.pop(number).tasks -= 1

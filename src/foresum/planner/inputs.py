@@ -4,10 +4,15 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
-from foresum.model.job import Job
-from foresum.model.snapshot import Manifest
+from foresum.model.job import EDITION, Job
+from foresum.model.snapshot import Manifest, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
+
+
+def resume_of(job: Job, last: Manifest | None) -> Run | None:
+    """The state that a job's last snapshot carries, unless another edition may have made it."""
+    return last.resume if last and job.edition == EDITION else None
 
 
 @dataclass(frozen=True)
@@ -41,6 +46,10 @@ class Inputs:
     @property
     def key(self) -> str:
         return f"{self.job.id}/{self.epoch}"
+
+    @property
+    def resume(self) -> Run | None:
+        return resume_of(self.job, self.last)
 
     @property
     def source(self) -> Source:

@@ -57,7 +57,7 @@ class RunningJob:
         self.pruned = prepared.pruned - publisher.floor
         """A chunk that an earlier owner listed as scanned stays so, though it could be pruned."""
         self.wanted = table.everything - self.pruned
-        self.accumulator = runs = Accumulator(self.compute, plan, last.resume if last else None)
+        self.accumulator = runs = Accumulator(self.compute, plan, inputs.resume)
         self.scans = scans = Scans(context, runs, self.wanted)
         self.pack_tasks = PackTasks(self.dispatcher)
         self._budget = budget = Budget(job.request, life.born, last.cost if last else 0.0, scans)
@@ -130,11 +130,13 @@ class RunningJob:
         self.release("the answer is exact")
 
     def _judge_failure(self, machine: Machine, outcome: Failed, now: float) -> None:
-        """A pack can be done without, but a scan or a fold that keeps meeting a bug cannot."""
+        """A pack can be done without, and may hold rows that no scan would evaluate."""
         self.life.note(f"a task failed on {machine.name} ({outcome.kind}): {outcome.message}")
+        if self.pack_tasks.has_sent(outcome.number):
+            return
         if outcome.kind == "query":
             raise QueryError(outcome.message)
-        if outcome.kind == "internal" and outcome.number not in self.pack_tasks.open:
+        if outcome.kind == "internal":
             self._first_bug = min(self._first_bug, now)
             if now > self._first_bug + self._tuning.bug_seconds:
                 raise Error(f"internal error on a worker: {outcome.message}")
@@ -166,8 +168,9 @@ class RunningJob:
 
     def _heed_readiness(self) -> None:
         """Leave the states that only serve to be ready early, once that is done or cannot be."""
-        if self.publisher.is_ready:
+        if self.publisher.is_ready and self.compute.is_urgent:
             self.compute.is_urgent = False
+            self.dispatcher.demote(self._sweep.need(self._shared.clock()))
         if self.life.is_in("sampling", "ranked"):
             if self.publisher.is_ready:
                 self.life.move("queued", "it is ready")

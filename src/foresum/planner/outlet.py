@@ -5,9 +5,7 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from foresum.model.control import Conclude, Publish
-from foresum.model.tasks import Assign, Forget, Recall
-
-Order = Assign | Recall | Forget
+from foresum.model.tasks import Order
 
 
 @dataclass(eq=False)

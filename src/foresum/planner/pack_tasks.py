@@ -13,16 +13,15 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
+from foresum.model import costs
 from foresum.model.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, Chunk
 from foresum.model.tasks import Failed, Outcome, Probe, Read
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.placement import Placement, assign
 from foresum.planner.pool import Machine
-
-ROW_SECONDS = 30e-9
-PACK_SECONDS = 0.001
 
 PackTask = Read | Probe
 Item = Pack | Chunk
@@ -70,6 +69,11 @@ class PackTasks:
         self._dispatcher, self._speculation = dispatcher, dispatcher.speculation
         self._tuning = dispatcher.tuning.planner
         self.open: dict[int, Piece] = {}
+        self._sent = BitMap()
+
+    def has_sent(self, number: int) -> bool:
+        """Whether that task is one of these, awaited or not."""
+        return number in self._sent
 
     def start(self, task: PackTask, settle: Settle, now: float) -> None:
         whole = Piece(task, settle, None, frozenset())
@@ -80,6 +84,10 @@ class PackTasks:
         piece = self.open[outcome.number]
         if not isinstance(outcome, Failed):
             piece.outcome = outcome
+        elif outcome.kind == "query":  # it would fail anywhere
+            self._stop(piece, is_running=False)
+            self._settle(piece)
+            return
         self._end(piece, now)
 
     def lose(self, machine: Machine, now: float) -> None:
@@ -146,8 +154,8 @@ class PackTasks:
 
         def cost(item: Item) -> float:
             if isinstance(item, Pack):
-                return PACK_SECONDS + item.rows * ROW_SECONDS
-            return PACK_SECONDS + item.size * BYTE_SECONDS / stride
+                return costs.ITEM_CPU + item.rows * costs.SAMPLE_ROW_CPU
+            return costs.ITEM_CPU + item.size * BYTE_SECONDS / stride
 
         def holders(item: Item) -> Iterable[str]:
             return item.holders
@@ -170,6 +178,7 @@ class PackTasks:
             piece.number = self._dispatcher.send(machine, "early", piece.task, now, keepers)
             piece.due = now + self._speculation.allowance(finish)
             self.open[piece.number] = piece
+            self._sent.add(piece.number)
             pieces.append(piece)
         return pieces
 

@@ -5,7 +5,6 @@ and the workers put short jobs first. That takes many small grants and reports. 
 much of the table is swept instead, in the order of its ranking, and just as urgently.
 """
 
-from dataclasses import replace
 from math import inf
 
 from foresum.estimate import Ranking
@@ -20,6 +19,7 @@ REPORTING = Reporting("early", report_every=0.02, inline_rows=200_000)
 class PriorityScan:
     def __init__(self, context: Context, scans: Scans, budget: Budget) -> None:
         self._scans, self._budget, self._tuning = scans, budget, context.shared.tuning.planner
+        self._dispatcher = context.dispatcher
         self._chunks = len(context.inputs.table.chunks)
         self._best: list[int] = []
         self._needed = 0
@@ -59,5 +59,6 @@ class PriorityScan:
         placement = scans.assign(chunks, machines, "early", now, horizon)
         if not (placement.assignments or scans.grants):  # its holders may never come so near
             placement = scans.assign(chunks[:1], machines, "early", now)
-        scans.grant(placement.assignments, replace(REPORTING, need=need), now)
+        self._dispatcher.need = need
+        scans.grant(placement.assignments, REPORTING, now)
         return bool(scans.grants or not placement.stranded)

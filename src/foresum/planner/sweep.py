@@ -45,11 +45,21 @@ class Sweep:
         self.ranking: Ranking | None = None
         """The job's latest."""
 
+    def need(self, now: float) -> float:
+        """About how many seconds of the pool the job needs to be ready or, if it is, exact."""
+        chunks = self._scans.uncounted
+        speed = sum(machine.speed for machine in self._scans.machines(now).values()) or 1.0
+        is_near = self.ranking and not (self._publisher.is_ready or self._rounds.is_hopeless)
+        share = (
+            min(1.0, self.ranking.needed / max(1, len(chunks))) if self.ranking and is_near else 1
+        )
+        return share * self._scans.work(chunks) / speed
+
     def begin(self, now: float) -> None:
         """On a busy pool, grant the chunks whose usual machine can take them. The others wait."""
         scans, shared, inputs = self._scans, self._context.shared, self._context.inputs
         scans.recall("early")
-        chosen = self._budget.sweepers(now)
+        chosen, self._context.dispatcher.need = self._budget.sweepers(now), self.need(now)
         if not chosen or self._budget.is_set or not is_busy(chosen, now):
             return
         affinity = shared.affinity.of(inputs.job.table, inputs.table, shared.pool.machines)

@@ -1,12 +1,11 @@
 """The routes behind `foresum explain` and `foresum verify`.
 
 Whoever verifies a snapshot does the folding, so that a large one costs the coordinator nothing.
-The coordinator only hands single tasks to workers. It compiles the job's plan itself and checks
-that a task names just the job's own chunks and samples and holds no SQL (`Read.clues` is), so a
-caller can reach no other file.
+The coordinator only hands single tasks to workers. It has the job's plan compiled itself, and
+checks that a task names just the job's own chunks and samples and holds no SQL (`Read.clues` is),
+so a caller can reach no other file.
 """
 
-import asyncio
 import random
 from typing import NamedTuple
 
@@ -18,7 +17,7 @@ from async_lru import alru_cache
 from foresum.blobs import Blobs
 from foresum.coordinator.http.calls import NODE, binary, reply
 from foresum.coordinator.http.jobs import JOB
-from foresum.engine import Engine
+from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.api import Compiled
 from foresum.model.codec import decode, encode, table_from_bytes
 from foresum.model.errors import Denied, QueryError, Unavailable
@@ -27,7 +26,6 @@ from foresum.model.plan import Plan
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import Probe, Read, Recount, Scan
-from foresum.sql import compile_query
 
 routes = web.RouteTableDef()
 
@@ -80,19 +78,13 @@ def _checked(body: bytes, inputs: Inputs) -> Scan | Read | Probe:
 async def _load(request: web.Request) -> tuple[Job, Inputs]:
     node = request.app[NODE]
     job = (await node.jobs.status(request.match_info["id"])).job
-    return job, await _inputs(node.blobs, encode(job))
+    return job, await _inputs(node.blobs, node.planners, encode(job))
 
 
 @alru_cache(maxsize=4, ttl=60)
-async def _inputs(blobs: Blobs, encoded: bytes) -> Inputs:
+async def _inputs(blobs: Blobs, planners: Planners, encoded: bytes) -> Inputs:
     job = decode(encoded, Job)
     table = decode(await blobs.get(job.table), Table)
     packs = decode(await blobs.get(job.synopsis), Synopsis).packs if job.synopsis else []
     lookups = {name: table_from_bytes(await blobs.get(id)) for name, id in job.lookups.items()}
-
-    def compile() -> Plan:
-        return compile_query(
-            Engine(), job.request, table.name, table.layout, lookups, job.submitted
-        )
-
-    return Inputs(await asyncio.to_thread(compile), table, packs, lookups)
+    return Inputs(await planners.plan(job), table, packs, lookups)

@@ -111,6 +111,11 @@ async def get_story(request: web.Request) -> web.Response:
     return reply(columns | {"path": [paths[chunk] for chunk in columns["id"]]})
 
 
+@routes.get(JOB + "/log")
+async def get_log(request: web.Request) -> web.Response:
+    return reply((await request.app[NODE].jobs.story(request.match_info["id"])).events)
+
+
 @routes.get(f"{JOB}/snapshots/{VERSION}")
 async def get_snapshot(request: web.Request) -> web.Response:
     window = options_of(request, Window)

@@ -73,7 +73,7 @@ class Ownership:
     ) -> None:
         self.tenures: dict[str, Tenure] = {}
         self._me, self._store, self._blobs = me.name, store, blobs
-        self._planners, self._detector = planners, detector
+        self.planners, self._detector = planners, detector
         names = sorted(member.name for member in config.coordinators)
         self._seat = names.index(me.name), len(names)
         self._spent = 0
@@ -137,7 +137,7 @@ class Ownership:
             while True:
                 await asyncio.sleep(TICK)
                 self._leave_lost_planners()
-                if self._planners.answering and (fit := self._detector.fit):
+                if self.planners.answering and (fit := self._detector.fit):
                     for id, status in self._store.running.items():
                         if id not in self.tenures and self._falls_to_me(status, fit):
                             tenure = self._open(status.job, status.progress.epoch)
@@ -194,7 +194,7 @@ class Ownership:
 
     async def _start(self, tenure: Tenure, last: Manifest | None) -> None:
         self._require(tenure)
-        tenure.planner = planner = self._planners.least_busy()
+        tenure.planner = planner = self.planners.least_busy()
         planner.jobs.add(tenure.job.id)
         async with planner.turn_to_start(tenure.job.user):
             self._require(tenure)

@@ -27,7 +27,6 @@ from foresum.model.control import PutPage, Story
 from foresum.model.entry import FENCE, Entry
 from foresum.model.errors import Fenced, QueryError, Refused, Unavailable
 from foresum.model.job import EDITION, Job, Progress, Request
-from foresum.sql import table_names
 from foresum.system import Background
 from foresum.tables.storage import CHANGED
 
@@ -77,7 +76,7 @@ class Jobs:
             raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
         if len(request.sql.encode()) > self._limits.query_bytes:
             raise Refused(f"a query may take {self._limits.query_bytes} bytes at most")
-        names = table_names(request.sql)
+        names = await self._ownership.planners.table_names(user, request.sql)
         with self._in_line():
             for _ in range(SUBMIT_TRIES):
                 await self._store.mirror.sync()

@@ -14,6 +14,7 @@ from foresum.coordinator.planners.process import run_planner
 from foresum.coordinator.planners.supervisor import TICK
 from foresum.executors import Executors
 from foresum.model.config import Config, Member
+from foresum.planner import warm
 from foresum.system import log_as_json
 
 log = logging.getLogger(__package__)
@@ -33,7 +34,7 @@ if __name__ == "__main__":
     config, member, number = json.decode(sys.argv[1], type=tuple[Config, Member, int])
     log_as_json(f"{member.name}/planner-{number}")
     memory_mb, spare = config.limits.planner_memory_mb, config.tuning.planner.executors
-    executors = Executors(Path(sys.argv[2]), memory_mb, memory_mb // 2, spare=spare)
+    executors = Executors(Path(sys.argv[2]), memory_mb, memory_mb // 2, spare=spare, warm=warm)
     threading.Thread(target=tick, daemon=True).start()
     try:
         uvloop.run(run_planner(config, member, number, executors))

@@ -42,15 +42,15 @@ from foresum.model.machine import Hello
 from foresum.model.plan import Plan
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Assign, Probe, Read, Report
+from foresum.model.tasks import Assign, Order, Probe, Read, Report
 from foresum.planner import (
     Computation,
     Inputs,
-    Order,
     Planner,
     Source,
     plan_of,
     prepare,
+    resume_of,
     tables_named,
     warm,
 )
@@ -190,7 +190,7 @@ class PlannerProcess:
         self._starting.add(key)
         try:
             source = await self._source(job)
-            resumed = last.resume.chunks if last and last.resume else ChunkSet()
+            resumed = run.chunks if (run := resume_of(job, last)) else ChunkSet()
             prepared = await self._compile(key, job.user, prepare, (source, resumed), source.reused)
             if key not in self._starting:
                 raise Fenced(f"job {job.id} was stopped")

@@ -16,8 +16,11 @@ from weakref import WeakValueDictionary
 from msgspec import json
 
 from foresum.model.config import Config, Member
-from foresum.model.control import Preload
+from foresum.model.control import Compile, NameTables, Preload
 from foresum.model.errors import Unavailable
+from foresum.model.job import Job
+from foresum.model.plan import Plan
+from foresum.sql import table_names
 from foresum.system import child
 from foresum.wire import Link, Ping
 
@@ -27,6 +30,7 @@ STALLED = 1.0
 HUNG = 60.0
 STARTS, STARTS_A_USER = 8, 2
 PRELOADED = 4
+SHORT_TEXT = 2000
 log = logging.getLogger(__name__)
 
 
@@ -66,6 +70,16 @@ class Planners:
         if not (choices := self.answering):
             raise Unavailable(f"{self._member.name} has no planner running")
         return min(choices, key=lambda planner: len(planner.jobs))
+
+    async def table_names(self, user: str, sql: str) -> list[str]:
+        """Parsing evaluates nothing, but is slow for a long text, or one with CTEs to expand."""
+        if len(sql) <= SHORT_TEXT and "with" not in sql.lower():
+            return table_names(sql)
+        return await self.least_busy().link.call(NameTables(user, sql), list[str])
+
+    async def plan(self, job: Job) -> Plan:
+        """Compile a job in an executor, and run nothing. Raises `QueryError` if it is refused."""
+        return await self.least_busy().link.call(Compile(job), Plan)
 
     def attach(self, link: Link, number: int) -> None:
         self.attached[number] = Planner(link)

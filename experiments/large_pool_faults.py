@@ -51,7 +51,7 @@ def gather(_, machine, lane, task, now, peers=()):
 def outcome(_, o, now):
     return "gather " + ("failed" if type(o).__name__ == "Failed" else "held" if o.held else "sent")
 
-trace(Dispatcher, "assign", gather)
+trace(Dispatcher, "send", gather)
 trace(Gathering, "hear", outcome)
 trace(Gathering, "_abandon", lambda *_: "gather given up")
 trace(Estimator, "lose", lambda *_: "read lost")

@@ -38,12 +38,20 @@ def naive(runs: list[Run]) -> int:
     return len(total.state)
 
 
+class AtOnce:
+    """In place of a planner's executors."""
+
+    def call(self, _, function, args, then) -> None:
+        then(function(ENGINE, *args))
+
+
 def tiered(runs: list[Run]) -> int:
     """The planner's chain, for small state."""
-    accumulator = Accumulator(ENGINE, PLAN, None)
+    accumulator = Accumulator(AtOnce(), PLAN, None)
     for run in runs:
         accumulator.take(run)
-    return len(accumulator.run().state)
+    accumulator.merge()
+    return accumulator.rows
 
 
 def partitioned(runs: list[Run]) -> int:

@@ -3,6 +3,7 @@ from pathlib import Path
 
 import foresum
 from foresum.bench.oracle import is_same
+from foresum.model.tuning import PlannerTuning, Tuning
 from tests.waiting import eventually
 
 REACH = "SELECT region, count(DISTINCT user_id) AS users, count(*) AS n FROM events GROUP BY 1"
@@ -13,7 +14,11 @@ def test_a_job_is_exact_though_a_gatherer_and_another_groups_holder_are_killed(
 ):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("gated")), prepend=os.pathsep)
     monkeypatch.setenv("GATE", str(tmp_path))
-    with foresum.LocalCluster(workers=9, planners=1) as cluster, foresum.connect(cluster.url) as db:
+    tuning = Tuning(PlannerTuning(sent_rows=0))
+    with (
+        foresum.LocalCluster(workers=9, planners=1, tuning=tuning) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
         db.add_table("events", ad_log, samples=False)
         job = db.submit(REACH)
         eventually(lambda: len(list(tmp_path.glob("*.group"))) >= 2)

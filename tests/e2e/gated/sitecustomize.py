@@ -8,7 +8,7 @@ import os
 from pathlib import Path
 
 from foresum.model.tasks import Gather
-from foresum.planner import gathering, job
+from foresum.planner import gathering
 from foresum.worker.transfers import Transfers
 
 gate, prepare = Path(os.environ["GATE"]), Transfers.prepare
@@ -25,4 +25,4 @@ async def prepare_at_gate(self, work):
 
 
 Transfers.prepare = prepare_at_gate
-gathering.FEW_HOLDERS = job.SENT_ROWS = 0
+gathering.FEW_HOLDERS = 0

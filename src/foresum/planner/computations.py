@@ -110,7 +110,7 @@ def advance(engine: Engine, source: Source, plan: Plan, round: Round, most_mb: i
         estimate = estimator.estimate(run)
         if _size(estimate.answer) > most_mb << 20:  # the exact one may yet be smaller
             estimate, estimator.is_hopeless = None, True
-        if estimate is None or estimate.answer.ready:
+        if estimate is None or (estimate.answer.ready and (run.chunks or estimate.sampled)):
             break
         if not estimate.deepen:
             if round.away is not None and not estimator.is_hopeless:

@@ -118,7 +118,10 @@ class RunningJob:
 
     def on_round_end(self, ranking: Ranking | None, scanned: int) -> None:
         self._heed_readiness()
-        if ranking is None or not self.life.is_in("sampling", "ranked"):
+        if not self.life.is_in("sampling", "ranked"):
+            return
+        if ranking is None:
+            self.life.move("queued", "it must scan again what its last snapshot listed")
             return
         self._sweep.ranking, self.first_ranking = ranking, self.first_ranking or ranking
         needs = f"it needs about {ranking.needed} more chunks to be ready"

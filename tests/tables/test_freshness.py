@@ -2,6 +2,8 @@
 
 import secrets
 import shutil
+import subprocess
+import sys
 
 import pytest
 import urllib3
@@ -53,6 +55,8 @@ def test_every_interface_tells_of_a_failed_refresh(shared_cluster, db, name, tmp
         job.result()
     view = urllib3.request("GET", f"{shared_cluster.url}/v1/jobs/{job.id}/snapshots/newest").json()
     assert view["stale"] == list(job.snapshot().stale)
+    words = [sys.executable, "-m", "foresum", "query", "--url", shared_cluster.url, job.request.sql]
+    assert view["stale"][0] in subprocess.run(words, capture_output=True, text=True).stderr
 
 
 def test_a_job_that_meets_a_changed_file_makes_those_that_skip_it_say_so(db, name, tmp_path):

@@ -99,6 +99,13 @@ def reach(page):
     return 1 - 2 * left / gauge.size["width"]
 
 
+def test_an_answer_from_a_stale_table_says_so(page, coordinator):
+    page.get(coordinator.url)
+    coordinator.events.put(snapshot(1, 0.01, stale=["t may differ from its files: <b>a</b>"]))
+    page.expect("#grade", "Ready")
+    assert page.texts("#stale") == ["t may differ from its files: <b>a</b>"]
+
+
 def test_error_bars_tighten_from_estimate_to_ready(page, coordinator):
     page.get(coordinator.url)
     page.expect("#grade", "Starting")

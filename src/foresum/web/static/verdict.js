@@ -14,6 +14,7 @@ export function showVerdict({ request, progress }, snapshot, ready, isBroken) {
   say($("meaning"), snapshot ? meaning(request, snapshot) : "");
   say($("waiting"), isBroken ? "The connection broke. Resuming…" : outlook(progress, snapshot));
   $("waiting").classList.toggle("problem", progress.state === "failed");
+  say($("stale"), (snapshot?.stale ?? []).map(visible).join("\n"));
   $("cancel").hidden = !isRunning;
   $("tools").hidden = $("progress").hidden = $("facts").hidden = !snapshot;
   list($("notes"), snapshot && !snapshot.exact ? notes(snapshot) : [], (note) =>

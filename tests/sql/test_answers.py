@@ -71,6 +71,12 @@ def test_the_clock_stops_at_submit(messy):
     ]
 
 
+def test_the_time_of_day_stops_too_even_in_a_subquery(messy):
+    sql = "SELECT (SELECT localtime)::TEXT, (SELECT current_time)::TEXT, count(*) FROM events"
+    answer = messy.answer(sql, time_zone="America/New_York")
+    assert [column[0].as_py() for column in answer.columns[:2]] == ["21:30:00", "21:30:00-05"]
+
+
 def test_the_clock_stops_in_filters_and_outer_queries(messy):
     sql = """SELECT max(c), {now} > '2026-11-04' AS late FROM (
         SELECT count(*) AS c FROM events WHERE tz > {now} - INTERVAL 1 DAY GROUP BY n)"""

@@ -103,8 +103,8 @@ def test_parameters_in_use(messy, sql, params):
     ("params", "complaint"),
     [
         ([2**128], "128 bits"),
-        ([object()], "a object cannot be a parameter"),
-        ("text", "must be a list or a dict"),
+        ([object()], "of type object"),
+        ("text", "is a list or a dict"),
         ([Typed("DATE", [1])], "Parameter 1 is malformed"),
     ],
 )

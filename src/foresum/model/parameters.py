@@ -52,7 +52,7 @@ def portable(params: Iterable[Any] | Mapping[str, Any] | None) -> Parameters | N
     if isinstance(params, Mapping):
         return {name: _parameter(value) for name, value in params.items()}
     if isinstance(params, str | bytes | set | frozenset) or not isinstance(params, Iterable):
-        raise QueryError(f"params must be a list or a dict, not a {type(params).__name__}")
+        raise QueryError(f"bad option: params is a list or a dict, not a {type(params).__name__}")
     return [_parameter(value) for value in params]
 
 
@@ -60,7 +60,7 @@ def integer_type(value: int) -> str:
     for name, values in _INTEGER_RANGES.items():
         if value in values:
             return name
-    raise QueryError("an integer parameter may have 128 bits at most")
+    raise QueryError("bad option: an integer parameter may have 128 bits at most")
 
 
 def _parameter(value: object) -> Parameter:
@@ -89,7 +89,7 @@ def _parameter(value: object) -> Parameter:
         case Iterable():
             items = map(_parameter, value)
             return [Typed("LIST", list(i)) if isinstance(i, list) else i for i in items]
-    raise QueryError(f"a {type(value).__name__} cannot be a parameter")
+    raise QueryError(f"bad option: no parameter can be of type {type(value).__name__}")
 
 
 def _are_lists(values: Iterable[object]) -> bool:

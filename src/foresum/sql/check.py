@@ -81,6 +81,8 @@ def stop_clock(engine: Engine, query: Node, now: float, columns: Container[str])
             continue
         if name in CLOCKS:
             moment = f"TIMESTAMPTZ '{datetime.fromtimestamp(now, UTC)}'"
+            if CLOCKS[name] == "TIME":
+                moment = f"CAST({moment} AS TIMESTAMP)"
             constant = parse(engine, f"SELECT CAST({moment} AS {CLOCKS[name]})")["select_list"][0]
             constant["alias"] = node["alias"]
             node.clear()

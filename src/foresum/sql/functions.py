@@ -91,5 +91,7 @@ CLOCKS = {
     ),
     **dict.fromkeys(_names("today current_date"), "DATE"),
     **dict.fromkeys(_names("localtimestamp current_localtimestamp"), "TIMESTAMP"),
+    **dict.fromkeys(_names("current_time get_current_time"), "TIMETZ"),
+    **dict.fromkeys(_names("localtime current_localtime"), "TIME"),
 }
 """The type of each name for the present moment."""

@@ -175,8 +175,10 @@ class Analysts(Writer):
             (self.pick("n::FLOAT", "cash::INT", "ratio::DOUBLE", "won"), self._number_constant),
         )
         a, b, negation = constant(), constant(), self.pick("", "", "NOT")
-        if constant == self._time_constant:  # an open end, as `now()` is
-            b = self.pick(b, "TIMESTAMPTZ '2030-01-01'")
+        if constant == self._time_constant:  # or a local time, and an open end such as `now()`
+            local = f"'{self._moment()}{self.pick('+14', '+09', '-11')}'"
+            past, future = "TIMESTAMPTZ '2020-01-01'", "TIMESTAMPTZ '2030-01-01'"
+            a, b = self.pick((a, b), (a, b), (local, future), (past, local))
         where = self.pick(
             f"{term} {negation} BETWEEN {a} AND {b}",
             f"{term} {negation} BETWEEN {a} AND {b}",

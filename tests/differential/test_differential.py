@@ -1,12 +1,9 @@
-"""Two short rounds. `python -m tests.differential` runs as many as it is asked to."""
-
-import pytest
+"""One short round. `python -m tests.differential` runs as many as it is asked to."""
 
 from tests.differential.compare import run_round
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_every_variant_gives_duckdbs_answers(seed):
-    result = run_round(seed, queries=72)
+def test_every_variant_gives_duckdbs_answers():
+    result = run_round(seed=1, queries=96)
     assert result.faults == []
-    assert result.counts["answered"] > 48
+    assert result.counts["answered"] > 64

@@ -41,8 +41,8 @@ class Rig:
     def withdraw(self, job) -> None:
         self.computations.clear()
 
-    def start(self, last: Manifest | None = None) -> "Rig":
-        job = Job("j", "ann", 0.0, Request("q"), "t", None, edition=EDITION)
+    def start(self, last: Manifest | None = None, **ask) -> "Rig":
+        job = Job("j", "ann", 0.0, Request("q", **ask), "t", None, edition=EDITION)
         with self.load.installed():
             inputs = Inputs(job, 1, last, self.load.table, None, {}, 0.0)
             resumed = inputs.resume.chunks if inputs.resume else ChunkSet()

@@ -3,10 +3,11 @@
 from msgspec.structs import replace
 
 from foresum.model.job import Request
-from foresum.model.machine import STANDARD_POOL
+from foresum.model.machine import CLASSES, STANDARD_POOL
 from foresum.model.synopsis import Synopsis
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
+from simulation.meter import Lenient
 from simulation.workers import Machine
 from simulation.world import World
 
@@ -15,6 +16,10 @@ QUERIES = {
     "short": Query(share=0.0, needs=10, rereads=False),
     "long": Query(share=0.0, needs=100, rereads=False),
 }
+
+
+class LenientCluster(Cluster):
+    checker_kind = Lenient
 
 
 def ready_in(sql: str, at: float, others: list[tuple[str, str]]) -> float:
@@ -45,3 +50,23 @@ def test_a_short_job_passes_long_ones():
 def test_a_flood_that_has_spent_its_allowance_hardly_delays_another_analyst():
     flood = [("flooder", "short")] * 150
     assert ready_in("long", 4.0, flood) < 1.6 * ready_in("long", 4.0, [])
+
+
+def test_jobs_that_wait_for_a_lost_chunk_do_not_starve_their_users_next():
+    holders = iter([("gone",)] + [("fast",)] * 9)
+    table = table_of([64_000_000] * 10, lambda: next(holders))
+    load = Counting(
+        table, None, {"stuck": Query(0.001, 0.0, needs=None), "free": Query(needs=None, pruned=1)}
+    )
+    with load.installed():
+        cluster = LenientCluster(World(1), load, [Machine("fast", CLASSES["fast"])])
+        stuck = [cluster.submit(Request("stuck"), after=0.1) for _ in range(60)]
+        free = cluster.submit(Request("free"), after=1.0)
+        while free.progress is None or (
+            free.progress.state == "running" and cluster.world.now < 60
+        ):
+            cluster.world.run(cluster.world.now + 0.25)
+    assert free.progress.state == "exact"
+    assert {history.progress.message for history in stuck} == {
+        "waiting for one of gone to read 0.parquet"
+    }

@@ -1,0 +1,95 @@
+"""The queue before a planner's executors, with real executors and calls that wait at gates."""
+
+import asyncio
+import os
+import signal
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+from foresum.coordinator.planners.calls import CallQueue
+from foresum.executors import Executors
+from foresum.model.errors import Crashed, QueryError
+from foresum.model.tuning import PlannerTuning
+from foresum.planner import Computation
+
+TUNING = PlannerTuning(most_executors=4, quick_call=0.02, slow_call=0.1, cancel_grace=0.05)
+
+
+def wait_at(_, gate: Path) -> str:
+    with gate.with_suffix(".pids").open("a") as pids:
+        pids.write(f"{os.getpid()}\n")
+    while not gate.exists():
+        time.sleep(0.005)
+    return gate.name
+
+
+def echo(_, value):
+    return value
+
+
+def crash(_, gate: Path) -> None:
+    gate.touch()
+    wait_at(_, gate)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def pids_at(gate: Path) -> list[int]:
+    listed = gate.with_suffix(".pids")
+    return [int(pid) for pid in listed.read_text().split()] if listed.exists() else []
+
+
+async def until(condition) -> None:
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
+@pytest.fixture
+async def queue(tmp_path):
+    executors = Executors(tmp_path / "spill", 512, 128)
+    yield CallQueue(executors, TUNING)
+    executors.close()
+
+
+def ask(queue, user, function, *args, seconds=600.0, job="j/1"):
+    return queue.submit(Computation(job, user, "finishing", function, args), seconds)
+
+
+@pytest.mark.parametrize("users", ["aaaaaaaa", "aabbccdd"])
+async def test_endless_calls_leave_room_for_quick_ones_and_all_end_once_they_can(
+    queue, tmp_path, users
+):
+    gate = tmp_path / "gate"
+    slow = [ask(queue, user, wait_at, gate) for user in users]
+    await until(lambda: len(pids_at(gate)) >= 2)
+    for user in "az":
+        assert await asyncio.wait_for(ask(queue, user, echo, user), 60) == user
+    assert not any(call.done() for call in slow)
+    gate.touch()
+    assert await asyncio.gather(*slow) == ["gate"] * len(users)
+    assert len(pids_at(gate)) <= 2 * len(users)  # none was put off twice
+
+
+async def test_a_withdrawn_call_loses_its_process_and_no_other_does(queue, tmp_path):
+    doomed, spared = tmp_path / "doomed", tmp_path / "spared"
+    first, second = ask(queue, "a", wait_at, doomed), ask(queue, "a", wait_at, spared, job="k/1")
+    await until(lambda: pids_at(doomed) and pids_at(spared))
+    queue.withdraw("j/1")
+    await until(lambda: not psutil.pid_exists(*pids_at(doomed)))
+    spared.touch()
+    assert (first.cancelled(), await second, len(pids_at(spared))) == (True, "spared", 1)
+
+
+async def test_a_call_that_ends_its_executor_fails_by_name_after_a_few_tries(queue, tmp_path):
+    with pytest.raises(Crashed, match=r"while finishing, .*Killed"):
+        await ask(queue, "a", crash, tmp_path / "gate")
+    assert len(pids_at(tmp_path / "gate")) == TUNING.tries
+    assert await ask(queue, "a", echo, 1) == 1
+
+
+async def test_a_call_fails_at_its_time_limit(queue, tmp_path):
+    with pytest.raises(QueryError, match=r"limit of 0\.2 s while finishing"):
+        await ask(queue, "a", wait_at, tmp_path / "gate", seconds=0.2)

@@ -24,7 +24,7 @@ class Coordinator(ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), partial(Handler, directory=STATIC.parent))
         self.url = f"http://127.0.0.1:{self.server_port}/#j"
-        self.events, self.resumed_after = Queue(), []
+        self.events, self.resumed_after, self.problem = Queue(), [], ""
         job = {"id": "j", "user": "ann", "request": REQUEST, "progress": RUNNING}
         self.replies = {"/v1/jobs/j": job, "/v1/jobs/j/story": story(4)}
 
@@ -35,13 +35,17 @@ class Handler(SimpleHTTPRequestHandler):
         if not url.path.startswith("/v1/"):
             self.path = "/static/" if url.path == "/" else url.path
             return super().do_GET()
-        self.send_response(200)
+        self.send_response(503 if (problem := self.server.problem) else 200)
         self.end_headers()
+        if problem:
+            failure = {"error": "Unavailable", "message": problem}
+            return self.wfile.write(json.dumps(failure).encode())
         if not url.path.endswith("/snapshots"):
             return self.wfile.write(json.dumps(self.server.replies.get(url.path, [])).encode())
         self.server.resumed_after += parse_qs(url.query)["after"]
         while (snapshot := self.server.events.get()) is not BREAK:
-            self.wfile.write(f"event: snapshot\ndata: {json.dumps(snapshot)}\n\n".encode())
+            event = "end" if "state" in snapshot else "snapshot"
+            self.wfile.write(f"event: {event}\ndata: {json.dumps(snapshot)}\n\n".encode())
         return self.wfile.write(b'event: snapshot\ndata: {"version": 99, "cut sh')
 
     def log_message(self, *_: object) -> None:
@@ -146,6 +150,48 @@ def test_a_silent_stream_is_dropped_and_resumed(page, coordinator):
     coordinator.events.put(snapshot(1, 0.5))
     page.until(lambda: coordinator.resumed_after[:2] == ["0", "1"])
     assert page.texts("#grade") == ["Estimate"]
+
+
+def test_a_reload_starts_from_the_newest_version_and_fetches_the_history(page, coordinator):
+    coordinator.replies["/v1/jobs/j"]["progress"] = RUNNING | {"version": 4, "first_ready": 2}
+    for version, error in enumerate((0.5, 0.02, 0.015), 1):
+        coordinator.replies[f"/v1/jobs/j/snapshots/{version}"] = snapshot(version, error)
+    page.get(coordinator.url)
+    coordinator.events.put(snapshot(4, 0.01))
+    page.until(lambda: len(page.texts("#plot circle")) == 4)
+    assert coordinator.resumed_after[0] == "3"
+    assert page.texts("#version-name") == ["Snapshot 4 of 4"]
+    assert "ready at 200 ms" in page.texts("#facts")[0]
+
+
+def test_a_page_that_is_loaded_while_the_cluster_starts_opens_its_job_later(page, coordinator):
+    coordinator.problem = "main is starting"
+    page.get(coordinator.url)
+    page.expect("#trouble", "main is starting")
+    coordinator.problem = ""
+    coordinator.events.put(snapshot(1, 0.5))
+    page.expect("#grade", "Estimate")
+    assert not any(page.texts("#trouble"))
+
+
+def test_no_chunk_of_a_cancelled_job_is_running_or_waiting(page, coordinator):
+    page.get(coordinator.url)
+    page.expect("#map-legend", "running 1")
+    coordinator.events.put(RUNNING | {"state": "cancelled"})
+    page.until(lambda: page.texts("#map-legend li") == ["fast 1", "not scanned 2", "pruned 1"])
+
+
+def test_an_answer_never_stands_bare_under_another_querys_text(page, coordinator):
+    page.get(coordinator.url.removesuffix("#j"))
+    page.find("#sql").send_keys("SELECT 'a draft'")
+    page.execute_script("location.hash = 'j'")
+    page.expect("#answered", REQUEST["sql"])
+    assert page.find("#sql").get_property("value") == "SELECT 'a draft'"
+    page.find("#sql").clear()
+    page.find("#sql").send_keys(REQUEST["sql"])
+    assert page.texts("#answered") == []
+    page.find("#sql").send_keys(" LIMIT 1")
+    assert page.texts("#answered") == [REQUEST["sql"]]
 
 
 @pytest.mark.parametrize("chunks", [64, 20_000])

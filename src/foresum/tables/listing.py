@@ -16,9 +16,9 @@ from pathlib import Path, PurePosixPath
 
 from msgspec import Struct
 
-from foresum.model.errors import TableError
+from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import FileFormat
-from foresum.tables import managed, s3
+from foresum.tables import managed, s3, storage
 
 ON_WORKERS = "workers:"
 WILDCARD = re.compile(r"[*?\[]")
@@ -111,7 +111,8 @@ def list_files(source: str, folder: Path) -> list[Listed]:
             found = list(_walk(folder, Path(root), pattern))
             managed.refuse_local(folder / file.path for file in found)
         except OSError as error:
-            raise TableError(f"cannot list {source}: {error}") from error
+            kind = Unavailable if storage.is_passing(error, str(folder / root)) else TableError
+            raise kind(f"cannot list {source}: {error}") from error
     return sorted(found, key=lambda file: file.path)
 
 

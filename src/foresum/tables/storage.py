@@ -24,6 +24,7 @@ from functools import lru_cache
 from pathlib import Path
 
 import duckdb
+import psutil
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -41,6 +42,7 @@ PASSING = (
     *(errno.EAGAIN, errno.EMFILE, errno.ENFILE),
 )
 """A network file system that is away, or a machine that is short of something."""
+REMOTE = re.compile(r"nfs4?|cifs|smb3|ceph|lustre|beegfs|gpfs|afs|9p|virtiofs|fuse(\..*)?")
 CHANGED = "it has changed since the table was added or refreshed"
 
 
@@ -58,19 +60,31 @@ def blame(path: str, chunk: int | None = None) -> Iterator[None]:
 def failure(path: str, chunk: int | None, error: Exception) -> ChunkError | Unavailable:
     cause = error.__cause__ if isinstance(error, QueryError) else error
     message = explain(path, error)
-    return Unavailable(message) if is_passing(cause) else ChunkError(message, chunk)
+    return Unavailable(message) if is_passing(cause, path) else ChunkError(message, chunk)
 
 
-def is_passing(error: BaseException | None) -> bool:
+def is_passing(error: BaseException | None, path: str = "") -> bool:
     """Whether the way to a file failed, and not the file.
 
     Arrow and DuckDB tell only in words. Their other kinds of error may quote the data.
     """
+    if isinstance(error, OSError) and error.errno == errno.EIO:
+        return _is_remote(str(error.filename or path))
     if isinstance(error, OSError) and error.errno:
         return error.errno in (*PASSING, errno.ENOSPC)  # an object's local copy needs room
     if isinstance(error, duckdb.IOException):
+        if str(error).endswith(os.strerror(errno.EIO)):
+            return _is_remote(quoted[1] if (quoted := re.search('"(/.*)"', str(error))) else path)
         return str(error).endswith(tuple(map(os.strerror, PASSING)))
     return isinstance(error, OSError) and bool(s3.OUTAGE.search(str(error)))
+
+
+def _is_remote(path: str) -> bool:
+    """From a disk, EIO means a bad sector. A soft NFS mount and its like give it for a timeout."""
+    kinds = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
+    real = Path(os.path.realpath(path))
+    kind = next((kinds[place] for place in (real, *real.parents) if place in kinds), "")
+    return bool(REMOTE.fullmatch(kind))
 
 
 def explain(path: str, error: Exception) -> str:

@@ -47,6 +47,8 @@ from foresum.model.table import Chunk
 VERSION = "{version:newest|[0-9]{1,9}}"
 STREAMS = ("events", "download")
 """The routes that write their reply as they go."""
+WRITE_BYTES, STALL_SECONDS = 1 << 20, 120.0
+"""A client must take that much in that time."""
 routes = web.RouteTableDef()
 Count = Annotated[int, Meta(ge=0)]
 
@@ -141,9 +143,9 @@ async def download(request: web.Request) -> web.StreamResponse:
         await response.prepare(request)
         async for prepared in _prepared(request.app[NODE].blobs, manifest, exporter):
             encoding = asyncio.to_thread(exporter.add, prepared)
-            piece, _ = await asyncio.gather(encoding, response.write(piece))
-        await response.write(piece)
-        await response.write(exporter.finish())
+            piece, _ = await asyncio.gather(encoding, _write(request, response, piece))
+        await _write(request, response, piece)
+        await _write(request, response, exporter.finish())
     except (Error, ConnectionError):
         if request.transport:
             request.transport.abort()  # a download cut short must not look whole
@@ -162,10 +164,25 @@ async def stream(request: web.Request) -> web.StreamResponse:
         await response.prepare(request)
         try:
             async for event in _events(request, max(window.after, int(resumed)), window):
-                await response.write(event)
+                await _write(request, response, event)
         except Error as error:
             await response.write(b"event: failure\ndata: %b\n\n" % to_json(failure(error)))
     return response
+
+
+async def _write(
+    request: web.Request, response: web.StreamResponse, data: bytes | memoryview
+) -> None:
+    """A client that has stopped reading is dropped, or it would hold its pages here for ever."""
+    view = memoryview(data)
+    try:
+        for start in range(0, len(view), WRITE_BYTES):
+            async with asyncio.timeout(STALL_SECONDS):
+                await response.write(view[start : start + WRITE_BYTES])
+    except TimeoutError:
+        if request.transport:
+            request.transport.abort()
+        raise ConnectionResetError("the client has stopped reading") from None
 
 
 async def _events(request: web.Request, after: int, window: Window) -> AsyncIterator[bytes]:

@@ -4,6 +4,8 @@ from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from foresum.blobs import Blobs
 from foresum.coordinator.jobs.store import JobStore, Status
@@ -29,7 +31,8 @@ class Stories:
     async def tell(self, status: Status) -> Story:
         if owner := self._owners.get(status.progress.owner):
             with suppress(NotFound, Unavailable):
-                return await owner.call(Describe(status.job.id), Story, SECONDS)
+                story = await owner.call(Describe(status.job.id), Story, SECONDS)
+                return story if status.progress.state == "running" else _at_rest(story)
         return await self._from_snapshot(status)
 
     async def ask_planners(self, question: Describe) -> Story:
@@ -54,3 +57,12 @@ class Stories:
             "machine": pa.nulls(len(ids), pa.string()),
         }
         return Story(pa.table(chunks))
+
+
+def _at_rest(story: Story) -> Story:
+    """Nothing runs for a job that has ended, whatever was in hand at the time."""
+    columns = {name: story.chunks[name] for name in story.chunks.column_names}
+    was_running = pc.equal(columns["state"], "running")
+    columns["state"] = pc.if_else(was_running, "waiting", columns["state"])
+    columns["machine"] = pc.if_else(was_running, None, columns["machine"])
+    return replace(story, chunks=pa.table(columns))

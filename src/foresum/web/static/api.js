@@ -3,6 +3,7 @@
 import { $, say } from "./dom.js";
 
 const SILENCE_MS = 5000; // a stream that is well speaks each second
+const HUNG_MS = 10_000;
 const RETRY_MS = 500;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
@@ -28,6 +29,20 @@ async function request(path, options = {}) {
 
 /** `options` may have a `signal` that aborts the call, or the `patience` to give it, in ms. */
 export const get = async (path, options) => (await request(path, options)).json();
+
+/** Waits for a coordinator that is starting or away, and calls `onWait` with each reason. */
+export async function getWhenUp(path, signal, onWait) {
+  for (;;) {
+    try {
+      return await get(path, { signal: AbortSignal.any([signal, AbortSignal.timeout(HUNG_MS)]) });
+    } catch (error) {
+      signal.throwIfAborted();
+      if (!["Unavailable", "TimeoutError"].includes(error.name)) throw error;
+      onWait(error);
+    }
+    await pause(RETRY_MS);
+  }
+}
 
 export const post = async (path, body) =>
   (await request(path, { method: "POST", body: JSON.stringify(body) })).json();
@@ -55,11 +70,12 @@ function parseSnapshot(json) {
 }
 
 /**
- * Follows a job to its end. After a break it resumes from the last version that it saw.
+ * Follows a job from where it stands to its end, resuming after a break. It starts at the newest
+ * version because another page, or this one before a reload, may have shown that already.
  * `on` has the callbacks `snapshot`, `progress` and `broken`.
  */
-export async function follow(id, limit, signal, on) {
-  let after = 0;
+export async function follow({ id, progress }, limit, signal, on) {
+  let after = Math.max(0, progress.version - 1);
   for (;;) {
     try {
       const path = `jobs/${id}/snapshots?after=${after}&limit=${limit}`;

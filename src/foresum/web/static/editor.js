@@ -13,6 +13,7 @@ const EXCERPT = /\nLINE (\d+): ([^\n]*)\n( *)\^\s*$/;
 
 const box = $("sql");
 let kept = ""; // text that can be had again from the job list, and so may be replaced
+let answered = ""; // the open job's query
 
 function kindOf(token) {
   if (/^(--|\/\*)/.test(token)) return "comment";
@@ -26,6 +27,7 @@ function paint(fault = -1) {
     return kind ? html("span", { class: kind }, token) : token;
   });
   $("painted").replaceChildren(...parts, "\n");
+  $("other-query").hidden = box.value === answered;
 }
 
 /** The offset in the query that a message's caret is under, or -1. */
@@ -50,10 +52,13 @@ export function showMistake(message) {
   box.setSelectionRange(place, place);
 }
 
-/** Shows a job's query, unless that would lose something that was typed and never run. */
+/**
+ * Shows a job's query, unless that would lose something that was typed and never run. For as long
+ * as the editor holds anything else, the answer is headed by its own query.
+ */
 export function offer(sql) {
-  if (![kept, sql, ""].includes(box.value)) return;
-  box.value = kept = sql;
+  say($("answered"), (answered = sql));
+  if ([kept, sql, ""].includes(box.value)) box.value = kept = sql;
   showMistake("");
 }
 

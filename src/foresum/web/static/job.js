@@ -3,7 +3,7 @@
 // The stream brings the first page of each snapshot. Any other page or version is fetched, so the
 // page holds no more of a large answer than of a small one.
 
-import { follow, get, getFile, getSnapshot, pause, post } from "./api.js";
+import { follow, get, getFile, getSnapshot, getWhenUp, pause, post } from "./api.js";
 import { $, html, report, reporting, say } from "./dom.js";
 import { count, plural } from "./format.js";
 import { showMap } from "./map.js";
@@ -50,7 +50,7 @@ export class OpenJob {
   /** Resolves when the job has ended. */
   async follow() {
     this.#watchChunks();
-    await follow(this.job.id, PAGE, this.#closing.signal, {
+    await follow(this.job, PAGE, this.#closing.signal, {
       snapshot: (snapshot) => this.#receive(snapshot),
       progress: (progress) => {
         [this.job.progress, this.#isBroken] = [progress, false];
@@ -61,7 +61,8 @@ export class OpenJob {
         this.#draw();
       },
     });
-    await this.#fetchChunks();
+    const path = `jobs/${this.job.id}/story`;
+    showMap(await getWhenUp(path, this.#closing.signal, () => showMap(null)), true);
   }
 
   #receive(snapshot) {
@@ -77,7 +78,8 @@ export class OpenJob {
   async #fetchSkipped(from, to) {
     for (let version = from; version < to; version++) {
       this.#history.set(version, await this.#fetch(version, 0, 0));
-      this.#drawPlot();
+      if (this.#closing.signal.aborted) return;
+      this.#draw();
     }
   }
 
@@ -112,13 +114,9 @@ export class OpenJob {
       disabled: newest < 2,
     });
     say($("version-name"), `Snapshot ${this.#shown?.version ?? 0} of ${newest}`);
-    const ready = [...this.#history.values()].find((snapshot) => snapshot.ready);
-    showVerdict(this.job, this.#shown, ready, this.#isBroken);
-    this.#drawPlot();
-  }
-
-  #drawPlot() {
     const history = [...this.#history.values()].sort((a, b) => a.version - b.version);
+    const ready = history.find((snapshot) => snapshot.ready);
+    showVerdict(this.job, this.#shown, ready, this.#isBroken);
     drawPlot(history, this.job.request.error, this.#shown?.version);
   }
 
@@ -132,9 +130,8 @@ export class OpenJob {
   }
 
   async #fetchChunks() {
-    const { state } = this.job.progress;
     const story = await get(`jobs/${this.job.id}/story`, { signal: this.#closing.signal });
-    if (state === this.job.progress.state) showMap(story); // or else the last one is on its way
+    if (this.job.progress.state === "running") showMap(story); // or else the last is on its way
     return story.id.length;
   }
 

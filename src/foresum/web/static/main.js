@@ -3,16 +3,18 @@
 // editor.js takes the query, job.js follows the open job and has verdict.js, rows.js, plot.js and
 // map.js draw it, and cluster.js keeps the side panel. api.js makes every call.
 
-import { get, post } from "./api.js";
+import { getWhenUp, post } from "./api.js";
 import { refreshCluster, watchCluster } from "./cluster.js";
-import { $, reporting } from "./dom.js";
+import { $, report, reporting } from "./dom.js";
 import { asked, offer, showMistake } from "./editor.js";
 import { OpenJob } from "./job.js";
 
 let current = null;
+let opening = new AbortController();
 
 /** Shows that job, or none, and resolves when it has ended. */
 const show = reporting(async (job) => {
+  opening.abort();
   current?.close();
   $("welcome").hidden = Boolean(job);
   $("job").hidden = !job;
@@ -24,10 +26,11 @@ const show = reporting(async (job) => {
 });
 
 const navigate = reporting(async () => {
-  const { hash } = location;
+  const id = location.hash.slice(1);
   show(null);
-  const job = hash ? await get(`jobs/${encodeURIComponent(hash.slice(1))}`) : null;
-  if (hash === location.hash) await show(job);
+  if (!id) return;
+  opening = new AbortController();
+  await show(await getWhenUp(`jobs/${encodeURIComponent(id)}`, opening.signal, report));
 });
 
 $("query").addEventListener("submit", async (event) => {

@@ -8,7 +8,8 @@ import { count, digits, visible } from "./format.js";
 
 const LARGEST_SIDE = 26;
 const SHAPE = 0.55; // the height of the map, over its width
-const STATES = ["scanned", "running", "waiting", "pruned"];
+const [OPEN, UNSCANNED] = [["running", "waiting"], "not scanned"];
+const STATES = ["scanned", ...OPEN, UNSCANNED, "pruned"];
 const CLASSES = ["fast", "standard", "slow", "cheap"];
 const TIERS = [
   [10, "over 10 × the mean"],
@@ -19,7 +20,9 @@ const TIERS = [
 
 /** Each gives a chunk's bin: its place in the legend, its name and its CSS colour. */
 const COLOURINGS = {
-  state: ({ state }) => [10 + STATES.indexOf(state), state, `var(--${state})`],
+  state({ state }) {
+    return [10 + STATES.indexOf(state), state, `var(--${state === UNSCANNED ? "waiting" : state})`];
+  },
   machine(chunk) {
     if (chunk.state !== "scanned" || !chunk.machine) return COLOURINGS.state(chunk);
     const known = CLASSES.indexOf(chunk.machine);
@@ -39,14 +42,15 @@ let layout = { shown: [], side: 1, across: 1 };
 
 export const classColour = (name) => `var(--${CLASSES.includes(name) ? name : "scanned"})`;
 
-/** `story` is the reply of `/story`, or null for none. */
-export function showMap(story) {
+/** `story` is the reply of `/story`, or null for none. Once a job has ended, no chunk waits. */
+export function showMap(story, hasEnded = false) {
+  const stateOf = (state) => (hasEnded && OPEN.includes(state) ? UNSCANNED : state);
   const sizes = story?.significance ?? [];
   const finite = sizes.filter(Number.isFinite);
   const mean = finite.reduce((sum, size) => sum + size, 0) / finite.length || 1;
   chunks = sizes.map((size, at) => ({
     path: story.path[at],
-    state: story.state[at],
+    state: stateOf(story.state[at]),
     machine: story.machine[at],
     weight: size === null ? null : Number(size) / mean,
   }));

@@ -13,9 +13,9 @@ from collections import defaultdict, deque
 import numpy as np
 
 from foresum.model.codec import encode
+from foresum.model.costs import machine_seconds
 from foresum.model.job import Request
 from foresum.model.tasks import Scan
-from foresum.worker.throttle import machine_seconds
 from simulation.prices import measure_prices
 from simulation.scale import WARM_UP, Setting
 from simulation.world import World

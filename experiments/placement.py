@@ -24,10 +24,10 @@ from foresum.bench.oracle import Oracle, is_same
 from foresum.bench.suite import queries
 from foresum.bench.trial import run_trial
 from foresum.engine import Engine
+from foresum.model.costs import machine_seconds
 from foresum.model.job import Request
 from foresum.scan.source import ChunkSource
 from foresum.sql import compile_query
-from foresum.worker.throttle import machine_seconds
 
 WORKERS, REPEATS, LOOSE = 16, 5, 600
 CONCENTRATED = [query for query in queries() if query.kind == "concentrated"]

@@ -14,13 +14,16 @@ from foresum.worker.core import Core
 from foresum.worker.links import BUSY_BEAT, IDLE_BEAT
 from foresum.worker.transfers import FETCH_TIMEOUT
 from foresum.worker.work import (
+    Abort,
     Discard,
     Inputs,
     Job,
     Missing,
+    Pause,
     Prepare,
     Product,
     Result,
+    Resume,
     Send,
     Slice,
     Store,
@@ -61,12 +64,15 @@ class Line:
 class Worker(Node):
     def __init__(self, world: World, machine: Machine, load: Workload, planners: list[str]) -> None:
         super().__init__(world, machine.name)
-        self.machine, self.core = machine, Core(machine.kind)
+        self.machine, self.core = machine, Core(machine.kind, world.tuning.worker)
         self.held: dict[str, tuple[Job, dict[int, Run]]] = {}
         self.is_draining = False
         self._load = load
         self._lines: dict[End, Line] = {}
         self._origins: dict[int, Line] = {}
+        self._computing: dict[Slice, tuple[float, Result]] = {}
+        self._paused: dict[Slice, tuple[float, Result]] = {}
+        """With each slice's result, when it will finish, and for how long it has yet to run."""
         self._wake_at = inf
         for planner in planners:
             self.later(world.latency(), self._connect, planner)
@@ -101,8 +107,7 @@ class Worker(Node):
 
     def _report(self, line: Line, due: float) -> None:
         if due == line.due and line.end.is_open:
-            barred = tuple(sorted(self.core.over_quota))
-            line.end.send(Report(line.outcomes, *self.core.backlogs(), self.is_draining, barred))
+            line.end.send(Report(line.outcomes, *self.core.backlogs(), self.is_draining))
             line.outcomes, line.due = [], inf
             self._hasten(line, line.busy_beat if self.core.has_work(line.origin) else IDLE_BEAT)
 
@@ -111,8 +116,16 @@ class Worker(Node):
         for instruction in event(*details, now):
             match instruction:
                 case Slice():
-                    cpu, result = self._perform(instruction)
-                    self.later(cpu, self._tell, self.core.finished, instruction.slot, result)
+                    self._compute(instruction, *self._perform(instruction))
+                case Pause(paused):
+                    due, result = self._computing.pop(paused)
+                    self._paused[paused] = due - now, result
+                case Resume(resumed):
+                    self._compute(resumed, *self._paused.pop(resumed))
+                case Abort(aborted):
+                    slices = self._paused if aborted in self._paused else self._computing
+                    _, result = slices.pop(aborted)
+                    self._compute(aborted, 0.0, result)
                 case Send(origin, outcome):
                     self._origins[origin].outcomes.append(outcome)
                     self._hasten(self._origins[origin], 0.0)
@@ -125,6 +138,14 @@ class Worker(Node):
         if (wake_at := self.core.wake_at()) < self._wake_at:
             self._wake_at = wake_at
             self.later(max(0.0, wake_at - now) + 0.0005, self._wake, wake_at)
+
+    def _compute(self, begun: Slice, seconds: float, result: Result) -> None:
+        stint = self._computing[begun] = self.world.now + seconds, result
+        self.later(max(seconds, 0.0), self._finish, begun, stint)
+
+    def _finish(self, ended: Slice, stint: tuple[float, Result]) -> None:
+        if self._computing.get(ended) is stint:
+            self._tell(self.core.finished, ended, self._computing.pop(ended)[1])
 
     def _wake(self, due: float) -> None:
         if due == self._wake_at:

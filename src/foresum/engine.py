@@ -7,6 +7,7 @@ folder costs a new connection.
 """
 
 import os
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import pairwise
@@ -22,6 +23,7 @@ import pyarrow as pa
 from foresum.model.errors import OutOfMemory, QueryError
 from foresum.model.table import Column
 
+WILDCARDS = re.compile(r"[*?\[].*", re.DOTALL)
 MOST_FOLDERS = 8
 """Past this, neighbours give way to their parent, so a table of many folders reconnects seldom."""
 
@@ -63,7 +65,9 @@ class Engine:
         if not self._is_confined:
             return
         allowed = (*self.readable, f"{self._spill}/")
-        files = (os.path.realpath(path) for path in paths)
+        # DuckDB finds a name that holds a wildcard by listing the folders from there on.
+        names = {name for path in map(str, paths) for name in (path, WILDCARDS.sub("_", path))}
+        files = map(os.path.realpath, names)
         if fresh := {_folder_of(file) for file in files if not file.startswith(allowed)}:
             self.readable = _fewest_folders({*self.readable, *fresh})
             if self._is_locked:

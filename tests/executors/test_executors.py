@@ -14,9 +14,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from foresum.engine import MOST_FOLDERS, literal
-from foresum.executors import Executors, pool
+from foresum.engine import MOST_FOLDERS
+from foresum.executors import Executors, Shared, known, pool
 from foresum.model.errors import ChunkError, Crashed, OutOfMemory, QueryError, Unavailable
+from foresum.tables.relation import file_list
 
 ENDLESS = "SELECT max(hash(range)) FROM range(1e15::BIGINT)"
 
@@ -31,6 +32,14 @@ def pid(_):
 
 def identity(_, holder):
     return id(holder[0]), len(holder[0])
+
+
+def share(_, count):
+    return [Shared.of(pa.table({"n": [n]})) for n in range(count)]
+
+
+def total(_, shared):
+    return sum(each.table[0][0].as_py() for each in shared)
 
 
 def ask(engine, sql, allowed=()):
@@ -76,12 +85,29 @@ async def test_tables_and_bytes_cross_whole(executors, rows):
 
 
 async def test_a_reused_object_is_sent_once_and_again_after_it_is_forgotten(executors, monkeypatch):
-    monkeypatch.setattr(pool, "KNOWN_OBJECTS", 2)
+    monkeypatch.setattr(known, "MOST_OBJECTS", 2)
     tables = [pa.table({"n": range(n)}) for n in range(1, 7)]
     first = await executors.run(identity, [tables[0]], reused=tables[:1])
     assert await executors.run(identity, [tables[0]], reused=tables[:1]) == first
     for table in tables * 2:
         assert (await executors.run(identity, [table], reused=[table]))[1] == len(table)
+
+
+@pytest.mark.parametrize("count", [1, 300])
+async def test_shared_tables_outlive_the_executor_that_made_them(executors, count):
+    made = await executors.run(share, count)
+    with pytest.raises(Crashed):
+        await executors.run(abort)
+    for _ in range(2):
+        assert await executors.run(total, made, reused=made) == sum(range(count))
+
+
+async def test_an_executor_forgets_what_the_node_has_let_go(executors):
+    for n in range(20):
+        made = [Shared.of(pa.table({"n": [n]}))]
+        assert await executors.run(total, made, reused=made) == n
+        del made
+    assert psutil.Process(await executors.run(pid)).num_fds() < 10
 
 
 async def test_an_error_keeps_its_class_and_its_executor(executors):
@@ -149,15 +175,16 @@ async def test_idle_executors_go_but_for_a_spare(executors, monkeypatch):
 async def test_the_engine_opens_only_allowed_folders_and_keeps_its_settings(executors, tmp_path):
     paths = [tmp_path / "logs" / str(day) / "a.parquet" for day in range(MOST_FOLDERS + 2)]
     secret, link = tmp_path / "private" / "a.parquet", tmp_path / "link.parquet"
-    for path in [*paths, secret]:
+    wild = tmp_path / "logs" / "[a]*" / "b" / "?.parquet"
+    for path in [*paths, secret, wild]:
         path.parent.mkdir(parents=True)
         pq.write_table(pa.table({"n": [1]}), path)
     link.symlink_to(paths[0])
 
     async def read(path: Path, allowed):
-        return await executors.run(ask, f"FROM read_parquet({literal(str(path))})", allowed)
+        return await executors.run(ask, f"FROM read_parquet({file_list([str(path)])})", allowed)
 
-    for path in [link, *paths]:
+    for path in [link, wild, *paths]:
         assert await read(path, [path]) == 1
     with pytest.raises(QueryError, match="Permission"):
         await read(secret, [])

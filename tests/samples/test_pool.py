@@ -64,9 +64,9 @@ class Host:
             link.close()
         await self._joined.closed
 
-    async def background(self, fn, reads=0):
+    async def background(self, fn, *args, reads=0):
         async with self._turn:
-            return await asyncio.to_thread(fn, self._engine)
+            return await asyncio.to_thread(fn, self._engine, *args)
 
     async def peer(self, address):
         self._links.add(link := await dial(address, {}, None))
@@ -206,7 +206,7 @@ async def test_a_draw_that_outlives_its_build_is_no_bug(pool, drawing, monkeypat
         draws.append(asyncio.run_coroutine_threadsafe(end(), loop).result())
         return real_draw(*what)
 
-    async def step(*chore):
+    async def step(*chore, reads):
         if not has_begun:
             await end()
         try:

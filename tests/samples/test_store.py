@@ -55,8 +55,9 @@ def test_threads_read_right_with_no_room_to_cache(lab, packs):
 
 
 def test_only_the_columns_read_are_charged(lab, packs):
-    lab.store.warm(packs[0])
-    kind, order_id = (lab.store.stored_bytes(packs[0], [name]) for name in ("kind", "order_id"))
+    loan = lab.store.lend_whole(packs[0])
+    loan.warm(packs[0], room=0)
+    kind, order_id = (loan.stored_bytes(packs[0], [name]) for name in ("kind", "order_id"))
     assert kind < 2 * packs[0].rows < 8 * packs[0].rows < order_id < packs[0].size
 
 

@@ -1,4 +1,4 @@
-"""Drives a worker's core through made-up time, with steps that cost what a test says."""
+"""Drives a worker's core through made-up time, with slices that cost what a test says."""
 
 import heapq
 from collections.abc import Callable, Iterable
@@ -13,9 +13,23 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk, Layout
-from foresum.model.tasks import Assign, Brief, Forget, Held, Lane, Outcome, Read, Recall, Scan, Task
+from foresum.model.tasks import Assign, Brief, Held, Lane, Order, Outcome, Read, Reduce, Scan, Task
+from foresum.model.tuning import WorkerTuning
 from foresum.worker.core import Core
-from foresum.worker.work import Inputs, Instruction, Prepare, Result, Send, Slice, Work
+from foresum.worker.work import (
+    Abort,
+    Inputs,
+    Instruction,
+    Partition,
+    Pause,
+    Prepare,
+    Result,
+    Resume,
+    Send,
+    Slice,
+    Store,
+    Work,
+)
 
 NOTHING = pa.table({})
 PLAN = Plan("events", ("x",), None, (), (), ())
@@ -30,15 +44,20 @@ def read(rows: int = 1000) -> Read:
 
 
 class Rig:
-    def __init__(self, machine: MachineClass = UNTHROTTLED) -> None:
-        self.core, self.now = Core(machine), 0.0
+    def __init__(self, machine: MachineClass = UNTHROTTLED, **tuning: float) -> None:
+        self.core, self.now = Core(machine, WorkerTuning(**tuning)), 0.0
         self.chunk_cpu, self.chunk_bytes, self.read_cpu = 0.025, 0, 0.004
+        self.slow: dict[str, float] = {}
+        """By job, the CPU that a chunk or any other task takes, where it is not the usual."""
         self.held_chunks = 0
         """For each chunk. At 0, runs are small."""
         self.held_rows = 1
         self.fault: Callable[[Slice], Exception | None] = lambda _: None
         self.sent: list[tuple[float, Outcome]] = []
         self.given: list[Instruction] = []
+        self.computing: dict[Slice, tuple[float, Result]] = {}
+        self.paused: dict[Slice, tuple[float, Result]] = {}
+        """With each result, when it will be ready, and how long it has yet to take."""
         self._events: list[tuple[float, int, Callable, tuple]] = []
         self._numbers = count()
 
@@ -50,13 +69,15 @@ class Rig:
         user: str = "ann",
         plan: Plan = PLAN,
         origin: int = 0,
+        urgent: bool | None = None,
+        need: float = 0.0,
     ) -> int:
         number = next(self._numbers)
         brief = Brief(user, float(number), plan, Layout("parquet", ()), {}, 2)
-        self.send(Assign(job, number, lane, task, brief), origin)
+        self.send(Assign(job, number, lane, task, brief, urgent=urgent, need=need), origin)
         return number
 
-    def send(self, order: Assign | Recall | Forget, origin: int = 0) -> None:
+    def send(self, order: Order, origin: int = 0) -> None:
         self.tell(self.core.receive, origin, order)
 
     def tell(self, event: Callable, *details: object) -> None:
@@ -67,15 +88,26 @@ class Rig:
                     self.sent.append((self.now, outcome))
                 case Prepare(work):
                     self._later(0.0, self.core.prepared, work, Inputs({}, []))
+                case Store():
+                    self._later(0.0, self.core.stored, instruction, [])
                 case Slice():
                     result = self._result(instruction)
-                    self._later(result.cpu, self.core.finished, instruction.slot, result)
+                    self._compute(instruction, result.cpu, result)
+                case Pause(paused):
+                    due, result = self.computing.pop(paused)
+                    self.paused[paused] = due - self.now, result
+                case Resume(resumed):
+                    self._compute(resumed, *self.paused.pop(resumed))
+                case Abort(aborted):
+                    _, result = self.computing.pop(aborted, None) or self.paused.pop(aborted)
+                    self._later(0.0, self.core.finished, aborted, result)
+        assert len(self.computing) <= 1 and len(self.paused) + len(self.computing) <= 4
 
     def run(self, until: float = inf) -> None:
         while True:
             due = self._events[0][0] if self._events else inf
             soonest = min(due, self.core.wake_at())
-            if soonest == inf or soonest > until:
+            if soonest == inf or soonest > until or (until == inf and self.core.is_idle):
                 self.now = self.now if until == inf else until
                 return
             self.now = max(self.now, soonest)
@@ -95,19 +127,32 @@ class Rig:
     def ended(self, job: str) -> float:
         return max(at for at, outcome in self.sent if outcome.job == job)
 
+    def _compute(self, begun: Slice, seconds: float, result: Result) -> None:
+        stint = self.computing[begun] = self.now + seconds, result
+
+        def finish(now: float) -> list[Instruction]:
+            if self.computing.get(begun) is not stint:
+                return []
+            return self.core.finished(begun, self.computing.pop(begun)[1], now)
+
+        self._later(seconds, finish)
+
     def _later(self, seconds: float, event: Callable, *details: object) -> None:
         heapq.heappush(self._events, (self.now + seconds, next(self._numbers), event, details))
 
     def _result(self, step: Slice) -> Result:
         if not step.chunks:
-            return Result(self.read_cpu, 0, [NOTHING], self.fault(step))
+            cpu = self.slow.get(step.works[0].job.name) if step.works else None
+            is_reduce = step.works and isinstance(step.works[0].task, Reduce)
+            product = Partition(NOTHING, []) if is_reduce else NOTHING
+            return Result(cpu or self.read_cpu, 0, [product], self.fault(step))
         products = [_run(work, step) for work in step.works]
         chunks = len(step.chunks)
         if self.held_chunks:  # the most that fit in memory
             chunks = min(chunks, self.held_chunks)
             done = ChunkSet(chunk.id for chunk in step.chunks[:chunks])
             products = [Held("id", "w", done, self.held_rows) for _ in products]
-        cpu = self.chunk_cpu * chunks * len(step.works)
+        cpu = chunks * sum(self.slow.get(work.job.name, self.chunk_cpu) for work in step.works)
         return Result(cpu, self.chunk_bytes * chunks, products, self.fault(step))
 
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 from pytest import approx
 
-from foresum.model.errors import ChunkError, OutOfMemory, QueryError
+from foresum.model.errors import ChunkError, Crashed, OutOfMemory, QueryError
 from foresum.model.machine import CLASSES
 from foresum.model.tasks import (
     Failed,
@@ -16,10 +16,11 @@ from foresum.model.tasks import (
     Recall,
     Reduce,
     Released,
-    Scan,
     Scanned,
+    Urgency,
 )
-from foresum.worker.work import Chore, Discard, Interrupt, Prepare, Resolve
+from foresum.worker.queue import Demand
+from foresum.worker.work import Abort, Chore, Discard, Prepare, Resolve
 from tests.worker.rig import PLAN, Rig, read, scan
 
 CHEAP, FAST = CLASSES["cheap"], CLASSES["fast"]
@@ -62,66 +63,6 @@ def test_a_result_waits_until_its_cpu_and_its_bytes_are_paid(size, seconds):
     assert at == outcome.seconds == approx(seconds)
 
 
-@pytest.mark.parametrize("lane", ["early", "sweep"])
-def test_a_read_passes_a_long_scan_and_its_debt(lane):
-    rig = Rig(CHEAP)
-    rig.chunk_cpu = 1.0
-    rig.assign("long", lane, scan([1]))
-    rig.run(until=0.5)
-    rig.assign("broad", "early", read())
-    rig.run()
-    assert rig.ended("broad") < 0.5 + 1.3 * rig.read_cpu / CHEAP.cpu
-    assert rig.ended("long") == approx((1.0 + rig.read_cpu) / CHEAP.cpu)
-
-
-def test_the_sweep_keeps_its_floor_under_endless_early_work():
-    rig = Rig(CHEAP)
-    rig.assign("early", "early", scan(range(1000), report_every=0))
-    rig.assign("tail", "sweep", scan(range(6)))
-    rig.run(until=20)
-    assert rig.ended("tail") == approx(6 * rig.chunk_cpu / CHEAP.cpu / 0.15)
-
-
-def test_a_users_reads_go_cheapest_first_and_before_their_scans():
-    rig = Rig()
-    rig.assign("running", "early", scan([0]))
-    rig.assign("scan", "early", scan([1]))
-    rig.assign("dearest", "early", read(rows=9_000_000))
-    rig.assign("dear", "early", read(rows=5_000_000))
-    rig.run()
-    assert [outcome.job for _, outcome in rig.sent] == ["running", "dear", "dearest", "scan"]
-
-
-@pytest.mark.parametrize(("lane", "longest_wait"), [("early", 0.1), ("sweep", 0.7)])
-def test_a_flood_delays_another_user_by_one_turn(lane, longest_wait):
-    rig = Rig()
-    for n in range(100):
-        rig.assign(f"flood{n}", lane, scan([2 * n, 2 * n + 1], report_every=0), user="flooder")
-    rig.run(until=1.0)
-    rig.assign("mine", lane, scan([1000]), user="bob")
-    rig.run()
-    assert rig.ended("mine") < 1.0 + longest_wait
-
-
-def test_a_flood_of_early_work_leaves_another_users_sweep_most_of_the_machine():
-    rig = Rig(FAST)
-    for n in range(400):
-        rig.assign(f"flood{n}", "early", scan([n]), user="flooder")
-    rig.run(until=3.0)
-    rig.assign("mine", "sweep", scan(range(40)), user="bob")
-    rig.run()
-    assert rig.ended("mine") < 3.0 + 1.3
-    assert rig.now == approx(11.0)
-
-
-def test_short_sweeps_finish_one_by_one_oldest_first():
-    rig = Rig()
-    for n in range(5):
-        rig.assign(f"j{n}", "sweep", scan(range(8 * n, 8 * n + 8)), user=f"user{n}")
-    rig.run()
-    assert [rig.ended(f"j{n}") for n in range(5)] == approx([0.2, 0.4, 0.6, 0.8, 1.0])
-
-
 def test_jobs_that_wait_for_the_same_chunks_share_steps_and_pay_for_bytes_once():
     rig = Rig(CHEAP)
     rig.chunk_cpu, rig.chunk_bytes = 0.001, 25_000_000
@@ -145,15 +86,6 @@ def test_scans_of_other_files_or_in_other_zones_are_not_shared():
     assert [len(step.works) for step in rig.steps] == [1, 1, 1, 1]
 
 
-def test_a_flood_does_not_ride_on_another_users_turns():
-    rig = Rig()
-    for n in range(50):
-        rig.assign(f"flood{n}", "sweep", scan(range(16)), user="flooder")
-    rig.assign("mine", "sweep", scan(range(16)), user="bob")
-    rig.run()
-    assert rig.ended("mine") < 3 < 20 < rig.now
-
-
 def test_a_recall_is_answered_at_once_from_the_unstarted_end():
     rig = Rig()
     number = rig.assign("j", "sweep", scan(range(10)))
@@ -165,15 +97,15 @@ def test_a_recall_is_answered_at_once_from_the_unstarted_end():
     assert counted(rig, "j") == [[0]]
 
 
-def test_forgetting_a_job_interrupts_it_and_forgives_its_debt():
+def test_forgetting_a_job_kills_its_slice_and_forgives_its_debt():
     rig = Rig(CHEAP)
     rig.chunk_cpu = 1.0
     rig.assign("j", "sweep", scan(range(10)))
     rig.send(Forget("j"))
-    rig.run()
-    assert Interrupt("sweep") in rig.given
+    rig.run(until=0.0)
+    assert Abort(rig.steps[0]) in rig.given
     assert isinstance(rig.given[-1], Discard)
-    assert (rig.sent, rig.now, rig.core.is_idle) == ([], 1.0, True)
+    assert (rig.sent, rig.computing, rig.core.is_idle) == ([], {}, True)
 
 
 def test_a_closed_link_ends_only_its_own_work():
@@ -235,9 +167,51 @@ def test_one_bad_query_does_not_stop_the_others_sharing():
     assert sum(len(step.chunks) for step in rig.steps) < 3 * 50
 
 
+def test_a_file_that_crashes_its_executor_is_named_and_the_rest_is_scanned():
+    rig = Rig()
+    rig.fault = lambda step: Crashed("Aborted") if 2 in [c.id for c in step.chunks] else None
+    rig.assign("j", "sweep", scan(range(6)))
+    rig.run()
+    [failure] = rig.outcomes("j", Failed)
+    assert (failure.kind, failure.chunk) == ("chunk", 2)
+    assert "2.parquet" in failure.message and "Aborted" in failure.message
+    assert counted(rig, "j") == [[0, 1, 3, 4, 5]]
+
+
+@pytest.mark.parametrize("task", [scan(range(500)), read()], ids=["scan", "read"])
+def test_a_query_that_always_crashes_fails_within_a_few_tries(task):
+    rig = Rig()
+    rig.fault = lambda _: Crashed("Segmentation fault")
+    rig.assign("j", "early", task)
+    rig.run()
+    last = rig.outcomes("j")[-1]
+    assert last.kind == "query" and "Segmentation fault" in last.message
+    assert len(rig.steps) <= 10
+
+
+def test_an_executor_that_dies_once_costs_only_time():
+    rig = Rig()
+    rig.fault = lambda _: Crashed("Killed") if len(rig.steps) in (1, 3) else None
+    rig.assign("j", "early", read())
+    rig.assign("j", "sweep", scan(range(6)))
+    rig.run()
+    assert [type(outcome) for outcome in rig.outcomes("j")] == [Measured, Scanned]
+
+
 def test_table_work_is_throttled():
     rig = Rig(CHEAP)
-    rig.tell(rig.core.add_chore, Chore(lambda _: None, 0.0))
+    rig.tell(
+        rig.core.add_chore,
+        Chore(
+            user="",
+            demand=Demand(0.0),
+            is_urgent=False,
+            order=(),
+            is_runnable=True,
+            function=id,
+            args=(),
+        ),
+    )
     rig.run()
     assert isinstance(rig.given[-1], Resolve)
     assert rig.now == approx(rig.read_cpu / CHEAP.cpu)
@@ -286,6 +260,8 @@ def test_every_chunk_is_accounted_for_exactly_once(seed):
         rig.assign(f"r{n}", "early", read(), user)
         job = chance.choice(list(granted))
         rig.send(Recall(job, granted[job][0], chance.randint(1, 10)))
+        rig.send(Urgency(chance.choice(list(granted)), chance.random() < 0.5, chance.random()))
+        rig.slow[f"j{n}"] = chance.choice([0.001, 0.025, 0.025, 3.0])
         rig.run(until=rig.now + chance.expovariate(5))
     rig.run()
     for n, (job, (_, ids)) in enumerate(granted.items()):
@@ -297,7 +273,7 @@ def test_every_chunk_is_accounted_for_exactly_once(seed):
     assert rig.core.is_idle
 
 
-@pytest.mark.parametrize(("fit", "sizes"), [(99, [1, 60, 9]), (30, [1, 30, 30, 9])])
+@pytest.mark.parametrize(("fit", "sizes"), [(99, [1, 30, 30, 9]), (25, [1, 25, 25, 19])])
 def test_large_state_is_scanned_in_long_batches_that_fit_in_memory(fit, sizes):
     rig = Rig()
     rig.chunk_cpu, rig.held_chunks = 0.1, fit
@@ -305,24 +281,6 @@ def test_large_state_is_scanned_in_long_batches_that_fit_in_memory(fit, sizes):
     rig.run()
     assert [len(outcome.held.chunks) for outcome in rig.outcomes("j")] == sizes
     assert [chunk for o in rig.outcomes("j") for chunk in o.held.chunks] == list(range(70))
-
-
-def test_a_job_that_needs_little_passes_one_that_needs_much():
-    rig = Rig(FAST)
-    rig.assign("long", "early", Scan(scan(range(40)).chunks, 0, 1000, need=2.0), user="bob")
-    rig.assign("short", "early", Scan(scan(range(40, 50)).chunks, 0, 1000, need=0.25))
-    rig.run()
-    assert rig.ended("short") == approx(11 * rig.chunk_cpu)
-
-
-def test_a_flood_of_reads_yields_both_early_slots_to_another_users_scan():
-    rig = Rig(FAST)
-    for n in range(1000):
-        rig.assign(f"flood{n}", "early", read(), user="flooder")
-    rig.run(until=0.1)
-    rig.assign("mine", "early", scan(range(20)), user="bob")
-    rig.run()
-    assert rig.ended("mine") < 0.1 + 22 * rig.chunk_cpu
 
 
 @pytest.mark.parametrize(("rows", "cuts_first"), [(60_000, False), (2_000_000, True)])

@@ -189,7 +189,7 @@ async def test_a_query_that_exhausts_memory_fails_alone(boss):
     boss.assign("w", greedy, Scan(boss.table.chunks, 100.0, 1000))
     failure = await boss.outcomes.get()
     assert failure.kind == "query"
-    assert "more memory than a worker has" in failure.message
+    assert "more memory than it may have" in failure.message
     assert boss.is_right(BY_COUNTRY, await boss.answer("w", BY_COUNTRY))
 
 
@@ -206,6 +206,6 @@ async def test_a_draining_worker_stays_while_it_holds_runs(boss):
 
 
 async def test_it_will_not_listen_beyond_loopback_in_the_clear(tmp_path):
-    worker = Worker(Config((Member("c"),)), "w", tmp_path, UNTHROTTLED, tmp_path)
+    worker = Worker(Config((Member("c"),)), "w", tmp_path, UNTHROTTLED, tmp_path, executors=None)
     with pytest.raises(Denied, match="certificates"):
         await worker.run("0.0.0.0:0")

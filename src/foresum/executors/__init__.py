@@ -8,5 +8,6 @@ caches. So the most that a query or file can cost a node is one call, which fail
 """
 
 from foresum.executors.pool import Call, Executors
+from foresum.executors.shared import Shared
 
-__all__ = ["Call", "Executors"]
+__all__ = ["Call", "Executors", "Shared"]

@@ -1,15 +1,16 @@
 """The program of an executor: take a call, run it, reply, and again until it is killed."""
 
 import pickle
-import resource
 import socket
-import sys
 import tempfile
 import time
 import traceback
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
+
+import psutil
 
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
@@ -36,7 +37,7 @@ class Reply(NamedTuple):
     is_spent: bool = True
     """Whether the process must not be given another call."""
     readable: tuple[str, ...] = ()
-    peak_mb: int = 0
+    private_mb: int = 0
 
 
 def serve(end: socket.socket, engine: Engine, scratch: Path, memory_mb: int) -> NoReturn:
@@ -55,11 +56,11 @@ def _answer(end: socket.socket, engine: Engine, known: dict[int, object]) -> Non
     began, reply = time.process_time(), Message()
     try:
         preface: Preface = message.load()
+        for key in preface.forget:
+            del known[key]
         known |= preface.remember
         function, args = message.load()
         del message
-        for key in preface.forget:
-            del known[key]
         engine.expect(preface.readable)
         reply.add(_reply(engine, began, function(engine, *args), None))
         reply.send(end)
@@ -70,11 +71,16 @@ def _answer(end: socket.socket, engine: Engine, known: dict[int, object]) -> Non
 
 
 def _reply(engine: Engine, began: float, value: object, error: Exception | None) -> Reply:
-    peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
-    peak_mb = peak >> 20 if sys.platform == "darwin" else peak >> 10
+    memory = _this_process().memory_info()
+    private_mb = (memory.rss - getattr(memory, "shared", 0)) >> 20
     is_unexpected = error is not None and not isinstance(error, Error | OSError)
     is_spent = is_unexpected or isinstance(error, OutOfMemory) or _is_machine_fault(error)
-    return Reply(value, error, time.process_time() - began, is_spent, engine.readable, peak_mb)
+    return Reply(value, error, time.process_time() - began, is_spent, engine.readable, private_mb)
+
+
+@cache
+def _this_process() -> psutil.Process:
+    return psutil.Process()
 
 
 def _is_machine_fault(error: Exception | None) -> bool:

@@ -23,7 +23,8 @@ from typing import IO, NamedTuple
 
 from foresum.engine import Engine
 from foresum.executors.executor import Reply, serve
-from foresum.executors.messages import Message, memory_file
+from foresum.executors.messages import Message
+from foresum.executors.shared import memory_file
 from foresum.model.errors import Crashed, Unavailable
 from foresum.system import die_with
 
@@ -128,7 +129,7 @@ class _Server:
             del self._children[number]
             with child.stderr as stderr:
                 stderr.seek(max(0, stderr.seek(0, os.SEEK_END) - 4 * LAST_WORDS))
-                said = stderr.read().decode(errors="replace")
+                said = (stderr.read() or b"").decode(errors="replace")
             _send_failure(child.end, _crash(os.waitstatus_to_exitcode(status), said))
             shutil.rmtree(child.scratch, ignore_errors=True)
 

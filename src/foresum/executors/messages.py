@@ -11,14 +11,18 @@ import os
 import pickle
 import socket
 import struct
-import tempfile
 from collections.abc import Callable, Container, Mapping
-from typing import IO, Any
+from typing import Any
 
 import pyarrow as pa
 
+from foresum.executors.shared import Shared, mapped, memory_file, write_to, writer_to
+
 INLINE_BYTES = 96 << 10
 ALIGNMENT = 64
+MOST_FILES = 250
+"""About what one datagram can carry. Further `Shared` data is copied."""
+IN_A_FILE = b"."
 FOOTER = struct.Struct("<Q")
 """Where the list of a message's parts begins."""
 
@@ -31,13 +35,6 @@ def channel() -> tuple[socket.socket, socket.socket]:
     return ends
 
 
-def memory_file() -> IO[bytes]:
-    """It has no name, and goes with its last descriptor or mapping."""
-    if hasattr(os, "memfd_create"):
-        return os.fdopen(os.memfd_create("foresum"), "r+b")
-    return tempfile.TemporaryFile()
-
-
 class Message(pickle.Pickler):
     """Some values, which are pickled as they are added. Bulk data is not copied until `send`."""
 
@@ -45,6 +42,7 @@ class Message(pickle.Pickler):
         self._pickle = io.BytesIO()
         super().__init__(self._pickle, pickle.HIGHEST_PROTOCOL)
         self._bulk: list[pa.Table | memoryview] = []
+        self._shared: list[Shared] = []
         self._known: Container[int] = ()
         self.size = 0
         """About how many bytes it will be."""
@@ -58,6 +56,11 @@ class Message(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if id(value) in self._known:
             return _known, (id(value),)
+        if isinstance(value, Shared):
+            if len(self._shared) == MOST_FILES:
+                return Shared.of, (value.data,)
+            self._shared.append(value)
+            return _shared, (len(self._shared) - 1,)
         if not isinstance(value, pa.Table | memoryview):
             return NotImplemented
         self._bulk.append(value)
@@ -65,26 +68,23 @@ class Message(pickle.Pickler):
         return _table if isinstance(value, pa.Table) else _bytes, (len(self._bulk) - 1,)
 
     def send(self, end: socket.socket) -> None:
+        files = [shared.file.fileno() for shared in self._shared]
         if self.size <= INLINE_BYTES:
             self._write(sink := pa.BufferOutputStream())
             if sink.tell() <= INLINE_BYTES:
-                end.send(sink.getvalue())
+                socket.send_fds(end, [sink.getvalue()], files)
                 return
         with memory_file() as file:
-            with pa.OSFile(f"/dev/fd/{file.fileno()}", "w") as sink:
+            with writer_to(file) as sink:
                 self._write(sink)
-            socket.send_fds(end, [b"."], [file.fileno()])
+            socket.send_fds(end, [IN_A_FILE], [*files, file.fileno()])
 
     def _write(self, sink: pa.NativeFile) -> None:
         spans = []
         for part in [*self._bulk, self._pickle.getbuffer()]:
             sink.write(bytes(-sink.tell() % ALIGNMENT))
             start = sink.tell()
-            if isinstance(part, pa.Table):
-                with pa.ipc.new_stream(sink, part.schema) as writer:
-                    writer.write_table(part)
-            else:
-                sink.write(part)
+            write_to(sink, part)
             spans.append((start, sink.tell() - start))
         sink.write(pickle.dumps(spans) + FOOTER.pack(sink.tell()))
 
@@ -93,12 +93,12 @@ class Received(pickle.Unpickler):
     """The next message. Each `load` gives one of its values."""
 
     def __init__(self, end: socket.socket, known: Mapping[int, object] = {}) -> None:
-        datagram, files, flags, _ = socket.recv_fds(end, INLINE_BYTES, 1)
+        datagram, numbers, flags, _ = socket.recv_fds(end, INLINE_BYTES, MOST_FILES + 1)
+        files = [Shared(os.fdopen(number, "rb", buffering=0)) for number in numbers]
         if flags & socket.MSG_CTRUNC:
             raise OSError("this process has too many open files")
-        if files:
-            with os.fdopen(files[0]), pa.memory_map(f"/dev/fd/{files[0]}") as mapped:
-                data = mapped.read_buffer()
+        if datagram == IN_A_FILE:
+            data = mapped(files[-1].file)
         else:
             data = pa.allocate_buffer(len(datagram))  # which is aligned, as Arrow's readers expect
             memoryview(data).cast("B")[:] = datagram
@@ -108,6 +108,7 @@ class Received(pickle.Unpickler):
         super().__init__(io.BytesIO(pickled))
         self._sources: dict[str, Callable[[int], object]] = {
             "_known": known.__getitem__,
+            "_shared": files.__getitem__,
             "_table": lambda place: pa.ipc.open_stream(bulk[place]).read_all(),
             "_bytes": lambda place: memoryview(bulk[place]).cast("B"),
         }
@@ -117,7 +118,10 @@ class Received(pickle.Unpickler):
 
 
 def _known(key: int) -> None:
-    """This and the next two only give a pickle names, which `Received` resolves."""
+    """This and the next three only give a pickle names, which `Received` resolves."""
+
+
+def _shared(place: int) -> None: ...
 
 
 def _table(place: int) -> None: ...

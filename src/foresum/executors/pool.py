@@ -8,7 +8,6 @@ when it has been idle for a while, so that an idle node stays small.
 import asyncio
 import logging
 import signal
-from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from itertools import count
@@ -16,19 +15,19 @@ from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 from foresum.engine import Engine
-from foresum.executors.executor import Preface, Reply
+from foresum.executors.executor import Reply
 from foresum.executors.fork_server import ForkServer, Settings
-from foresum.executors.messages import Message, Received, channel
+from foresum.executors.known import Known
+from foresum.executors.messages import Received, channel
 from foresum.model.errors import Crashed, Error, Unavailable
 
 T = TypeVar("T")
 
-IDLE_SECONDS = 10.0
-SPARE_MB = 512
-"""An executor that has ever been larger is not kept as a spare, as its allocators keep much."""
+IDLE_SECONDS = 20.0
+SPARE_MB = 384
+"""A larger executor is not kept as a spare. Allocators keep much of what a large query frees."""
 GRACE = 0.05
 """A cancelled call may end by itself in this time, which saves its executor's caches."""
-KNOWN_OBJECTS, KNOWN_BYTES = 4096, 128 << 20
 THREADED_BYTES = 1 << 20
 """A larger call is copied on a thread."""
 log = logging.getLogger(__name__)
@@ -104,6 +103,12 @@ class Executors:
             executor = self._spawn()
         return executor.begin(function, args, reused, self._readable)
 
+    def fill(self) -> None:
+        """Start the spares, so that no call waits for a new executor's first query."""
+        for _ in range(self._spare - len(self._all)):
+            warming = self._spawn().begin(Engine.warm, (), (), self._readable).result
+            warming.add_done_callback(lambda done: done.cancelled() or done.exception())
+
     def close(self) -> None:
         """Kill every executor. A later call starts afresh."""
         server, self._server = self._server, None
@@ -128,11 +133,14 @@ class Executors:
     def _rest(self, executor: "_Executor", reply: Reply) -> None:
         self._readable = reply.readable or self._readable
         loop = asyncio.get_running_loop()
-        self._idle[executor] = loop.call_later(IDLE_SECONDS, self._retire, executor, reply.peak_mb)
+        self._idle[executor] = loop.call_later(
+            IDLE_SECONDS, self._retire, executor, reply.private_mb
+        )
 
-    def _retire(self, executor: "_Executor", peak_mb: int) -> None:
-        if len(self._idle) > self._spare or peak_mb > SPARE_MB:
+    def _retire(self, executor: "_Executor", private_mb: int) -> None:
+        if len(self._idle) > self._spare or private_mb > SPARE_MB:
             executor.end()
+            self.fill()
 
     def _forget(self, executor: "_Executor") -> None:
         self._all.discard(executor)
@@ -153,9 +161,7 @@ class _Executor:
         self._call: Call[Any] | None = None
         self._is_paused = self._is_ended = False
         self._sending: asyncio.Future[None] | None = None
-        self._known: OrderedDict[int, tuple[object, int]] = OrderedDict()
-        """By `id`, what it remembers, and about how large that is. Holding it keeps the id."""
-        self._known_bytes = 0
+        self._known = Known()
         self._socket, theirs = channel()
         self._socket.setblocking(False)
         with theirs, suppress(OSError):  # if the server has died, the pool is about to hear of it
@@ -172,7 +178,7 @@ class _Executor:
         call = self._call = Call[T](self)
         call.result.add_done_callback(lambda _: self._abandon(call))
         try:
-            message = self._compose(function, args, {id(each): each for each in reused}, readable)
+            message = self._known.compose((function, args), reused, readable)
             if message.size < THREADED_BYTES:
                 message.send(self._socket)
             else:
@@ -199,33 +205,8 @@ class _Executor:
             self._loop.remove_reader(self._socket)
         if self._sending is None:
             self._socket.close()
-        self._known.clear()
+        self._known = Known()
         self._on_end(self)
-
-    def _compose(
-        self,
-        function: Callable[..., object],
-        args: tuple[object, ...],
-        reused: dict[int, object],
-        readable: tuple[str, ...],
-    ) -> Message:
-        fresh = {key: value for key, value in reused.items() if key not in self._known}
-        for key in reused.keys() - fresh.keys():
-            self._known.move_to_end(key)
-        stale: list[int] = []
-        while len(self._known) > len(reused) - len(fresh) and (
-            len(self._known) > KNOWN_OBJECTS or self._known_bytes > KNOWN_BYTES
-        ):
-            key, (_, size) = self._known.popitem(last=False)
-            self._known_bytes -= size
-            stale.append(key)
-        message = Message()
-        message.add(Preface(fresh, stale, readable))
-        for key, value in fresh.items():
-            self._known[key] = value, message.size // len(fresh)
-            self._known_bytes += message.size // len(fresh)
-        message.add((function, args), reused.keys())
-        return message
 
     def _sent(self, sending: asyncio.Future[None]) -> None:
         if sending is self._sending:

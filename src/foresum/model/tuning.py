@@ -113,5 +113,51 @@ class PlannerTuning(Section, frozen=True):
         return self.horizon / 2
 
 
+class WorkerTuning(Section, frozen=True):
+    """Times that end in `_cpu` are of a full core, and so last longer on a throttled machine."""
+
+    # The queue
+    half_life: float = 30.0
+    """Of the time that a user has been given, and of the time that their waiting work will need."""
+    short_cpu: float = 0.05
+    """The top of the smallest size class. A task under it that scans nothing is short."""
+    light: float = 1.0
+    """Urgent work whose burden is under this goes ahead of the floor, and counts as backlog."""
+    floor: float = 0.15
+    """The share of the machine that exact work keeps while urgent work waits."""
+    floor_delay: float = 2.0
+    """Urgent work may have the whole machine for so long before the floor is owed."""
+    sharing_factor: float = 4.0
+    """A job may join a scan if its burden is at most so many times that of the scan's leader."""
+
+    # Slices
+    slice_cpu: float = 0.1
+    slice_seconds: float = 0.3
+    """A scan's slice ends at either: the first is of computing, the second of machine time."""
+    first_stretch: float = 0.25
+    early_stretch: float = 0.5
+    wide_stretch: float = 30.0
+    """Multiples of those: while a job's speed is unknown; for ranked chunks, whose results steer
+    the next ranking; and for large state, where groups that meet in a slice are sent only once."""
+    quantum: float = 0.1
+    """How often the queue is looked at again while a slice runs."""
+
+    # Executors
+    executors: int = 4
+    """The most slices that are computing or paused at once. At least three."""
+    evict_after: float = 0.5
+    """When all executors are taken, a slice that has run so long may be killed for shorter work."""
+    overdue: float = 2.0
+    overdue_factor: float = 8.0
+    """A shared scan that has run for both so long and so many times its prediction is split."""
+    cancel_delay: float = 0.5
+    """A shared scan may run so long after one of its jobs has ended. Then it starts again."""
+    tries: int = 3
+    """Of a task or chunk that ends its executor, even when it has one to itself."""
+    open_reduces: int = 3
+    """One is fetched, one folded and one stored."""
+
+
 class Tuning(Section, frozen=True):
     planner: PlannerTuning = PlannerTuning()
+    worker: WorkerTuning = WorkerTuning()

@@ -36,6 +36,10 @@ class Staging:
     def begin(self, build: str) -> None:
         self._path(build).mkdir(parents=True, exist_ok=True)
 
+    def has_begun(self, build: str) -> bool:
+        """And has not ended."""
+        return self._path(build).is_dir()
+
     def end(self, build: str) -> Callable[[], None]:
         """Returns the slow part, which is safe beside a late `put` or the same build's `begin`."""
         ended = self._folder / f"ended-{uuid4().hex}"

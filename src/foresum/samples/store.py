@@ -2,7 +2,7 @@
 
 Memory has one limit. Packs' own bytes may take half of it and decoded columns take the rest, so
 decoding never pushes out a pack's second copy. Of each kind, what was used longest ago goes first.
-Any thread may call any method.
+Both are in shared memory, and are read by way of a `PackLoan`. Any thread may call any method.
 """
 
 import threading
@@ -10,24 +10,20 @@ from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
-import pyarrow as pa
-
-from foresum.engine import Engine, quote
+from foresum.engine import Engine
+from foresum.executors import Shared
 from foresum.model.errors import NotFound
 from foresum.model.rows import Rows
 from foresum.model.synopsis import Pack
-from foresum.samples.packfile import OWN_TYPES, PackFile
+from foresum.samples.loan import Decoded, Outline, PackLoan, UnreadablePack, load, with_own
+from foresum.samples.packfile import PackFile
 from foresum.system import DRAFT, drafted
 
 SUFFIX = ".pack"
-DECODED_CELL_BYTES = 8
-
-
-class _Outline(NamedTuple):
-    types: dict[str, str]
-    sizes: dict[str, int]
+MOST_COLUMNS = 8192
+"""That are kept decoded. Each takes a file descriptor."""
 
 
 class _Cache:
@@ -50,7 +46,7 @@ class _Cache:
         self.size -= self.entries.pop(key, (None, 0))[1]
 
     def trim(self, limit: int) -> None:
-        while self.size > limit and len(self.entries) > 1:
+        while len(self.entries) > (1 if self.size > limit else MOST_COLUMNS):
             self.drop(next(iter(self.entries)))
 
 
@@ -62,7 +58,7 @@ class PackStore:
             unfinished.unlink()
         self._lock = threading.Lock()
         self._on_disk = {path.stem for path in folder.glob(f"*{SUFFIX}")}
-        self._outlines: dict[str, _Outline] = {}
+        self._outlines: dict[str, Outline] = {}
         self._kept, self._decoded = _Cache(), _Cache()
 
     def has(self, pack_id: str) -> bool:
@@ -81,13 +77,15 @@ class PackStore:
 
     def fetch_bytes(self, pack_id: str) -> memoryview:
         """Raises `NotFound` if the pack is absent or damaged."""
-        return self._load(pack_id)[0]
+        with self._removing_if_unreadable():
+            return load(pack_id, self._source(pack_id))[0]
 
     def keep(self, pack_id: str, data: bytes | memoryview) -> None:
         """Hold a pack in memory. Raises `NotFound` if the bytes are damaged."""
-        self._outline(pack_id, PackFile(data))
+        file, kept = PackFile(data), Shared.of(data)
         with self._lock:
-            self._kept.put(pack_id, data, len(data))
+            self._outlines.setdefault(pack_id, Outline(file.types, file.sizes()))
+            self._kept.put(pack_id, kept, kept.size)
             self._trim()
 
     def save(self, pack_id: str, data: bytes | memoryview) -> None:
@@ -104,64 +102,66 @@ class PackStore:
         with self._lock:
             self._on_disk.discard(pack_id)
             self._kept.drop(pack_id)
-            for name in self._outlines.pop(pack_id, _Outline({}, {})).types:
+            for name in self._outlines.pop(pack_id, Outline({}, {})).types:
                 self._decoded.drop((pack_id, name))
 
     def can_keep(self, pack: Pack) -> bool:
         """Whether it is here, or fits without pushing another out."""
         return self.has(pack.id) or self._kept.size + pack.size <= self._limit // 2
 
-    def warm(self, pack: Pack) -> None:
-        """Check a pack, and decode it ahead of its first read if nothing has to make way."""
-        names = list(self._outline(pack.id, self._load(pack.id)[1]).types)
-        room = self._limit - self._kept.size - self._decoded.size
-        if DECODED_CELL_BYTES * pack.rows * len(names) <= room:
-            self._columns(pack.id, names)
+    @property
+    def room(self) -> int:
+        """The bytes that can be decoded before anything has to make way."""
+        return self._limit - self._kept.size - self._decoded.size
 
-    def stored_bytes(self, pack: Pack, columns: Iterable[str]) -> int:
-        outline = self._outlines.get(pack.id)
-        return sum(outline.sizes[name] for name in _with_own(columns)) if outline else pack.size
+    def lend(self, packs: Sequence[Pack], columns: Iterable[str]) -> PackLoan:
+        """For reading these columns. Hand what the loan then has `fresh` to `take_back`."""
+        loan, names = PackLoan(), with_own(columns)
+        for pack in packs:
+            source = self._source(pack.id)
+            with self._lock:
+                found = {(pack.id, name): self._decoded.get((pack.id, name)) for name in names}
+                if outline := self._outlines.get(pack.id):
+                    loan.lent.outlines[pack.id] = outline
+            loan.lent.columns.update((key, each) for key, each in found.items() if each)
+            if not (outline and all(found.values())):
+                loan.sources[pack.id] = source
+        return loan
+
+    def lend_whole(self, pack: Pack) -> PackLoan:
+        """For checking a pack, and decoding it afresh."""
+        return PackLoan({pack.id: self._source(pack.id)})
+
+    def take_back(self, fresh: Decoded) -> None:
+        with self._lock:
+            for pack_id, outline in fresh.outlines.items():
+                if self.has(pack_id):
+                    self._outlines.setdefault(pack_id, outline)
+            for key, column in fresh.columns.items():
+                if self.has(key[0]):
+                    self._decoded.put(key, column, column.size)
+            self._trim()
 
     @contextmanager
-    def open(self, engine: Engine, packs: Sequence[Pack], columns: Iterable[str]) -> Iterator[Rows]:
-        """`columns`, `_chunk` and `_weight`, over one or more packs. Raises `NotFound`."""
-        names = _with_own(columns)
-        tables, types = zip(*(self._columns(pack.id, names) for pack in packs), strict=True)
-        casts = ", ".join(f"c{i}::{types[0][n]} AS {quote(n)}" for i, n in enumerate(names))
-        yield Rows(f"(SELECT {casts} FROM _packs)", {"_packs": pa.concat_tables(tables)})
+    def open(self, engine: Engine, packs: Sequence[Pack], columns: Sequence[str]) -> Iterator[Rows]:
+        """As `PackLoan.open`, in this process."""
+        loan = self.lend(packs, columns)
+        with self._removing_if_unreadable(), loan.open(engine, packs, columns) as rows:
+            self.take_back(loan.fresh)
+            yield rows
 
-    def _columns(self, pack_id: str, names: list[str]) -> tuple[pa.Table, dict[str, str]]:
+    def _source(self, pack_id: str) -> Path | Shared:
         with self._lock:
-            self._kept.get(pack_id)  # counts as a use
-            outline = self._outlines.get(pack_id)
-            found = {name: self._decoded.get((pack_id, name)) for name in names}
-        lacking = [name for name in names if found[name] is None]
-        if lacking or outline is None:
-            file = self._load(pack_id)[1]
-            outline = self._outline(pack_id, file)
-            found |= zip(lacking, file.read(lacking, keep_dictionaries=True).columns, strict=True)
-            with self._lock:
-                for name in lacking:
-                    self._decoded.put((pack_id, name), found[name], found[name].nbytes)
-                self._trim()
-        table = pa.Table.from_arrays(list(found.values()), [f"c{i}" for i in range(len(names))])
-        return table, outline.types
+            kept: Shared | None = self._kept.get(pack_id)  # which counts as a use
+        return kept or self._path(pack_id)
 
-    def _load(self, pack_id: str) -> tuple[memoryview, PackFile]:
-        with self._lock:
-            kept = self._kept.get(pack_id)
+    @contextmanager
+    def _removing_if_unreadable(self) -> Iterator[None]:
         try:
-            data = memoryview(self._path(pack_id).read_bytes() if kept is None else kept)
-            return data, PackFile(data)
-        except (OSError, NotFound) as error:
-            self.remove(pack_id)
-            raise NotFound(f"pack {pack_id} cannot be read here: {error}") from error
-
-    def _outline(self, pack_id: str, file: PackFile) -> _Outline:
-        outline = self._outlines.get(pack_id) or _Outline(file.types, file.sizes())
-        with self._lock:
-            self._outlines[pack_id] = outline
-        return outline
+            yield
+        except UnreadablePack as error:
+            self.remove(error.pack_id)
+            raise NotFound(str(error)) from error
 
     def _trim(self) -> None:
         self._kept.trim(self._limit // 2)
@@ -171,7 +171,3 @@ class PackStore:
         if not pack_id.isalnum():
             raise NotFound(f"{pack_id!r} is no pack's id")
         return self._folder / f"{pack_id}{SUFFIX}"
-
-
-def _with_own(columns: Iterable[str]) -> list[str]:
-    return list(dict.fromkeys([*columns, *OWN_TYPES]))

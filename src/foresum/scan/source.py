@@ -69,6 +69,7 @@ class ChunkSource:
                     chosen = _blocks(path, choose, is_divisible) if choose else None
                 if chosen != {}:
                     parts.append(Part(chunk, path, chosen))
+            engine.allow(part.path for part in parts)
             try:
                 yield Rows(relation(layout, parts, columns), {})
             except QueryError as error:

@@ -1,26 +1,71 @@
-"""A worker's share in adding or refreshing a table: it lists, inspects and reads files."""
+"""A worker's share in adding or refreshing a table: it lists, inspects and reads files.
+
+Someone is waiting for each of these, so they are urgent. A file can crash the library that reads
+it. So a batch whose executor dies is inspected again file by file, to find the one to blame.
+"""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.tables import HashWhole, Inspect, ListFiles, ReadWhole, hash_whole, inspect, list_files
+from foresum.model.errors import Crashed, OutOfMemory
+from foresum.scan.source import ChunkSource
+from foresum.tables import (
+    Findings,
+    HashWhole,
+    Inspect,
+    ListFiles,
+    ReadWhole,
+    hash_whole,
+    inspect,
+    list_files,
+    s3,
+)
 from foresum.tables.mounts import CheckFolders, check_folders
 from foresum.wire import Handlers
 from foresum.worker.host import WorkerHost
 
+T = TypeVar("T")
+
 
 def handlers(host: WorkerHost) -> Handlers:
-    def read_whole(engine: Engine, order: ReadWhole) -> pa.Table:
-        names = [column.name for column in order.layout.columns]
-        with host.source.open(engine, order.layout, order.chunks, names) as rows:
-            return engine.query(f"SELECT * EXCLUDE (_chunk) FROM {rows.sql}", **rows.tables)
+    def run(function: Callable[..., T], *args: object) -> Awaitable[T]:
+        return host.background(function, *args, is_urgent=True)
+
+    async def inspect_all(order: Inspect, is_retry: bool = False) -> Findings:
+        try:
+            return await run(_inspect, order, host.data)
+        except (Crashed, OutOfMemory) as error:
+            if is_retry:
+                return Findings([], {path: f"cannot read {path}: {error}" for path in order.paths})
+        each = [await inspect_all(replace(order, paths=[path]), True) for path in order.paths]
+        problems = {path: why for found in each for path, why in found.problems.items()}
+        return Findings([group for found in each for group in found.groups], problems)
 
     return {
-        ListFiles: lambda _, order: asyncio.to_thread(list_files, order.source, host.data),
-        Inspect: lambda _, order: host.background(lambda e: inspect(e, order, host.data)),
+        ListFiles: lambda _, order: run(_call, list_files, order.source, host.data),
+        Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
-        HashWhole: lambda _, order: asyncio.to_thread(hash_whole, order.path, host.data),
-        ReadWhole: lambda _, order: host.background(lambda e: read_whole(e, order)),
+        HashWhole: lambda _, order: run(_call, hash_whole, order.path, host.data),
+        ReadWhole: lambda _, order: run(_read_whole, host.source, order),
     }
+
+
+def _call(_: Engine, function: Callable[..., T], *args: object) -> T:
+    return function(*args)
+
+
+def _inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
+    engine.allow(folder / path for path in order.paths if not s3.is_url(path))
+    return inspect(engine, order, folder)
+
+
+def _read_whole(engine: Engine, source: ChunkSource, order: ReadWhole) -> pa.Table:
+    names = [column.name for column in order.layout.columns]
+    with source.open(engine, order.layout, order.chunks, names) as rows:
+        return engine.query(f"SELECT * EXCLUDE (_chunk) FROM {rows.sql}", **rows.tables)

@@ -4,10 +4,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol, TypeVar
 
-from foresum.engine import Engine
 from foresum.samples import PackStore
+from foresum.samples.loan import PackLoan
 from foresum.scan.source import ChunkSource
 from foresum.wire import Link
+from foresum.worker.kinds import Context
 
 T = TypeVar("T")
 
@@ -20,8 +21,14 @@ class WorkerHost(Protocol):
     source: ChunkSource
     packs: PackStore
 
-    async def background(self, fn: Callable[[Engine], T], reads: int = 0) -> T:
-        """Run `fn` on the sweep lane's thread, in its turn, throttled as if it `reads` bytes."""
+    async def background(
+        self, function: Callable[..., T], *args: object, reads: int = 0, is_urgent: bool = False
+    ) -> T:
+        """Run `function(engine, *args)` in an executor, in its turn, throttled as if it `reads`
+        bytes. The function must be importable, and the rest picklable."""
+
+    def context(self, packs: PackLoan) -> Context:
+        """For a task's kind to perform it in."""
 
     async def peer(self, address: str) -> Link:
         """An open link to another worker. Raises `Unavailable`."""

@@ -1,6 +1,6 @@
 """The worker process: a shell that feeds events to the core and carries out its instructions.
 
-The event loop only moves messages. Queries run on the slots' threads, and the throttle is a timer.
+The event loop only moves messages. Queries run in executors, and the throttle is a timer.
 SIGTERM drains the worker: it tells planners so, and exits once it has no tasks or held runs. A
 second SIGTERM, or SIGINT, stops it at once.
 """
@@ -21,11 +21,15 @@ import pyarrow as pa
 import uvloop
 
 from foresum.engine import Engine
+from foresum.executors import Executors
 from foresum.model.config import Config
 from foresum.model.control import Drain
+from foresum.model.costs import machine_seconds
 from foresum.model.machine import Hello, MachineClass
+from foresum.model.table import BYTE_SECONDS
 from foresum.model.tasks import Assign, Order, Recount, Report
 from foresum.samples import PackStore
+from foresum.samples.loan import PackLoan
 from foresum.scan.source import ChunkSource
 from foresum.system import Background
 from foresum.wire import Handlers, Link, listen
@@ -33,20 +37,23 @@ from foresum.wire.tls import node_context, require_tls
 from foresum.worker import files, sampling
 from foresum.worker.core import Core
 from foresum.worker.held import FetchRuns, HeldRuns
+from foresum.worker.kinds import Context
 from foresum.worker.links import BUSY_BEAT, Links, Reporter
-from foresum.worker.memory import ENGINE_SHARES, HELD_SHARE, PACK_SHARE, cap_memory
+from foresum.worker.queue import Demand
 from foresum.worker.recount import recount
-from foresum.worker.steps import Steps
-from foresum.worker.threads import SlotThread
+from foresum.worker.running import HELD_SHARE, PACK_SHARE, Runner, start_executors
 from foresum.worker.transfers import Transfers
 from foresum.worker.work import (
+    TABLE_WORK,
+    Abort,
     Chore,
     Discard,
     Instruction,
-    Interrupt,
+    Pause,
     Prepare,
     Resolve,
     Result,
+    Resume,
     Send,
     Slice,
     Store,
@@ -57,6 +64,8 @@ T = TypeVar("T")
 
 DRAIN_SECONDS = 60.0
 TIMER_GRAIN = 0.001
+CHORE_CPU = 0.1
+"""A guess. It keeps table work out of the executor that is for short tasks."""
 log = logging.getLogger(__name__)
 
 # Arrow imports pandas, if it is installed, for its first array. Done now, that delays no query,
@@ -75,42 +84,47 @@ def serve_worker(
     """Run a worker until it is stopped. `data` is the folder of its own chunks."""
 
     async def main() -> None:
-        worker = Worker(config, name, folder, machine, data or folder / "chunks")
+        worker = Worker(config, name, folder, machine, data or folder / "chunks", executors)
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGTERM, worker.drain)
         loop.add_signal_handler(signal.SIGINT, worker.stop)
         await worker.run(listen)
 
-    cap_memory(config.limits.worker_memory_mb)
+    pa.set_memory_pool(pa.system_memory_pool())  # the default pool keeps what it frees
+    executors = start_executors(folder, config.limits.worker_memory_mb)
     uvloop.run(main())
+
+
+def _in_utc(engine: Engine, function: Callable[..., T], *args: object) -> T:
+    engine.use_time_zone("UTC")
+    return function(engine, *args)
 
 
 class Worker:
     """Also the `WorkerHost` of the table and sample calls."""
 
     def __init__(
-        self, config: Config, name: str, folder: Path, machine: MachineClass, data: Path
+        self,
+        config: Config,
+        name: str,
+        folder: Path,
+        machine: MachineClass,
+        data: Path,
+        executors: Executors,
     ) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         memory_mb = config.limits.worker_memory_mb
         self.name, self.folder, self.data = name, folder, data
         self.source = ChunkSource(data)
         self.packs = PackStore(folder / "packs", int(memory_mb * PACK_SHARE))
-        self._config, self._machine = config, machine
+        self._config, self._machine, self._executors = config, machine, executors
         self._loop = asyncio.get_running_loop()
-        self._core = Core(machine)
+        self._core = Core(machine, config.tuning.worker)
         self._links = Links(config)
         self._held = HeldRuns(folder / "held", int(memory_mb * HELD_SHARE) << 20)
         self._transfers = Transfers(self, self._held)
-        self._threads = {
-            slot: SlotThread(
-                int(memory_mb * share),
-                folder / "spill" / slot,
-                Steps(self, self._held).perform,
-                partial(self._loop.call_soon_threadsafe, self._tell, self._core.finished, slot),
-            )
-            for slot, share in ENGINE_SHARES.items()
-        }
+        finished = partial(self._tell, self._core.finished)
+        self._runner = Runner(self, executors, self._held, finished)
         self._reporters: dict[int, Reporter] = {}
         self._chores: dict[Chore, asyncio.Future[Result]] = {}
         self._errands = Background()
@@ -136,14 +150,14 @@ class Worker:
         hello = Hello(self.name, f"{host}:{port}", self._machine)
         orders: Handlers = dict.fromkeys(get_args(Order), self._receive)
         try:
+            self._executors.fill()
             async with asyncio.TaskGroup() as group:
                 links = group.create_task(self._links.run(hello, calls, orders, self._serve))
                 await self._stopped.wait()
                 links.cancel()
         finally:
             server.close()
-            for thread in self._threads.values():
-                thread.close(timeout=1.0)
+            self._executors.close()
 
     def drain(self) -> None:
         if self._draining:
@@ -161,14 +175,37 @@ class Worker:
     def stop(self) -> None:
         self._stopped.set()
 
-    async def background(self, fn: Callable[[Engine], T], reads: int = 0) -> T:
-        chore = Chore(fn, time.time(), reads)
+    async def background(
+        self, function: Callable[..., T], *args: object, reads: int = 0, is_urgent: bool = False
+    ) -> T:
+        now = time.monotonic()
+        chore = Chore(
+            user=TABLE_WORK,
+            demand=Demand(now),
+            is_urgent=is_urgent,
+            order=(now,),
+            is_runnable=True,
+            left=machine_seconds(self._machine, CHORE_CPU + reads * BYTE_SECONDS, reads),
+            function=_in_utc,
+            args=(function, *args),
+            reads=reads,
+        )
         waiting = self._chores[chore] = self._loop.create_future()
-        self._tell(self._core.add_chore, chore)
-        result = await waiting
+        try:
+            self._tell(self._core.add_chore, chore)
+            result = await waiting
+        except asyncio.CancelledError:
+            self._tell(self._core.drop_chore, chore)
+            raise
+        finally:
+            del self._chores[chore]
         if result.error is not None:
             raise result.error
         return cast(T, result.products[0])
+
+    def context(self, packs: PackLoan) -> Context:
+        memory_mb = self._config.limits.worker_memory_mb
+        return Context(self.name, self.folder, memory_mb, self.source, packs)
 
     async def peer(self, address: str) -> Link:
         return await self._links.peer(address)
@@ -194,9 +231,7 @@ class Worker:
         reporter.hasten(reporter.busy_beat)
 
     def _build_report(self, outcomes: list[Any]) -> Report:
-        return Report(
-            outcomes, *self._core.backlogs(), self._draining, tuple(self._core.over_quota)
-        )
+        return Report(outcomes, *self._core.backlogs(), self._draining)
 
     def _tell(self, event: Callable[..., list[Instruction]], *details: object) -> None:
         now = time.monotonic()
@@ -216,8 +251,14 @@ class Worker:
 
     def _obey(self, instruction: Instruction) -> None:
         match instruction:
-            case Slice(slot=slot):
-                self._threads[slot].start(instruction)
+            case Slice():
+                self._runner.start(instruction)
+            case Pause(paused):
+                self._runner.calls[paused].pause()
+            case Resume(resumed):
+                self._runner.calls[resumed].resume()
+            case Abort(aborted):
+                self._runner.calls[aborted].cancel()
             case Send(origin, outcome):
                 self._reporters[origin].add(outcome)
             case Prepare(work):
@@ -226,12 +267,10 @@ class Worker:
             case Store(work):
                 then_stored = partial(self._core.stored, instruction)
                 self._run_errand(work, self._transfers.store(instruction), then_stored)
-            case Interrupt(slot):
-                self._threads[slot].interrupt()
             case Discard(job):
                 self._held.discard(job)
             case Resolve(chore, result):
-                if not (waiting := self._chores.pop(chore)).cancelled():
+                if not (waiting := self._chores[chore]).cancelled():
                     waiting.set_result(result)
 
     def _run_errand(

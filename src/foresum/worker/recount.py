@@ -1,33 +1,34 @@
 """Does one task of a job over again, outside the job, for someone who is verifying a snapshot."""
 
-import pyarrow as pa
+import sys
 
-from foresum import estimate, fold, scan
-from foresum.engine import Engine
-from foresum.model.codec import ChunkSet
+import pyarrow as pa
+from msgspec.structs import replace
+
 from foresum.model.errors import NotFound
-from foresum.model.tasks import Read, Recount, Scan
+from foresum.model.snapshot import Run
+from foresum.model.tasks import Brief, Recount, Scan
+from foresum.samples.loan import UnreadablePack
 from foresum.worker import sampling
 from foresum.worker.host import WorkerHost
+from foresum.worker.kinds import Order, kind_of, perform
+from foresum.worker.work import Inputs
+
+GONE = "the samples that this snapshot used are no longer stored"
 
 
-async def recount(host: WorkerHost, order: Recount) -> pa.Table:
-    task = order.task
-    if isinstance(task, Read) and await sampling.ensure_packs(host, task.packs, order.peers):
-        raise NotFound("the samples that this snapshot used are no longer stored")
-    return await host.background(lambda engine: _compute(engine, host, order))
-
-
-def _compute(engine: Engine, host: WorkerHost, order: Recount) -> pa.Table:
-    plan, layout, lookups, task = order.plan, order.layout, order.lookups, order.task
-    engine.use_time_zone(plan.time_zone)
+async def recount(host: WorkerHost, call: Recount) -> pa.Table:
+    task, kind = call.task, kind_of(call.task)
     if isinstance(task, Scan):
-        raw = scan.scan(engine, plan, layout, task.chunks, lookups, host.source)
-        return fold.run_of(engine, plan, ChunkSet(chunk.id for chunk in task.chunks), raw).state
-    if isinstance(task, Read):
-        opened = host.packs.open(engine, task.packs, plan.columns)
-    else:
-        blocks = estimate.choose_blocks(task)
-        opened = host.source.open(engine, layout, task.chunks, plan.columns, blocks)
-    with opened as rows:
-        return estimate.measure(engine, plan, rows, task, lookups)
+        task = replace(task, inline_rows=sys.maxsize)
+    if await sampling.ensure_packs(host, kind.packs(task), call.peers):
+        raise NotFound(GONE)
+    brief = Brief("", 0.0, call.plan, call.layout, {}, partitions=1)
+    context = host.context(host.packs.lend(kind.packs(task), kind.columns(task, brief)))
+    order = Order("", brief, task, Inputs(call.lookups, []))
+    try:
+        [made], _, _ = await host.background(perform, context, [order])
+    except UnreadablePack as error:
+        host.packs.remove(error.pack_id)
+        raise NotFound(GONE) from error
+    return made.state if isinstance(made, Run) else made

@@ -1,6 +1,6 @@
 """A worker's part in building and holding samples.
 
-It summarises and draws chunks on the sweep thread, serves the drawn rows to the peers that pack
+It summarises and draws chunks in executors, serves the drawn rows to the peers that pack
 them, and writes packs of its own. Rows and packs pass only between workers.
 """
 
@@ -9,22 +9,28 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from time import monotonic
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.errors import Error, NotFound, Unavailable
-from foresum.model.synopsis import Pack
+from foresum.model.errors import ChunkError, Crashed, Error, NotFound, Unavailable
+from foresum.model.synopsis import Pack, Recipe
+from foresum.model.table import Chunk, Layout
 from foresum.samples import calls
 from foresum.samples.draw import Trial, draw, profile, try_out
+from foresum.samples.loan import Decoded, PackLoan, UnreadablePack
 from foresum.samples.packfile import rows_of, write_pack
 from foresum.samples.staging import Staging
 from foresum.samples.summary import summarise
+from foresum.scan.source import ChunkSource
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 from foresum.worker.retrying import insist
+
+T = TypeVar("T")
 
 PEERS_AT_ONCE, CHUNKS_AT_ONCE = 32, 64
 """A peer opens a file for each chunk, and may have thousands: too many for one timeout."""
@@ -81,6 +87,35 @@ async def _download(host: WorkerHost, pack: Pack, peers: Mapping[str, str]) -> b
     raise NotFound(f"no holder gave pack {pack.id}")
 
 
+def _draw(
+    engine: Engine,
+    source: ChunkSource,
+    layout: Layout,
+    chunk: Chunk,
+    recipe: Recipe,
+    staging: Staging,
+    build: str,
+) -> list[float]:
+    if not staging.has_begun(build):
+        raise Unavailable("the build has ended")
+    drawn = draw(engine, source, layout, chunk, recipe)
+    try:
+        staging.put(build, chunk.id, drawn, recipe)
+    except OSError as error:
+        raise Unavailable(f"a worker cannot store samples: {error}") from error
+    return profile(drawn, recipe)
+
+
+def _encode(_: Engine, layout: Layout, gather: Callable[[], pa.Table]) -> tuple[int, memoryview]:
+    rows = gather().sort_by("_chunk")
+    return len(rows), memoryview(write_pack(layout, rows))
+
+
+def _warm(_: Engine, loan: PackLoan, pack: Pack, room: int) -> Decoded:
+    loan.warm(pack, room)
+    return loan.fresh
+
+
 class _Sampler:
     def __init__(self, host: WorkerHost) -> None:
         self._host = host
@@ -91,27 +126,28 @@ class _Sampler:
         self._holding = asyncio.Lock()
 
     async def summarise(self, _: Link, call: calls.Summarise) -> pa.Table:
-        source = self._host.source
-        return await self._host.background(
-            lambda e: summarise(e, source, call.layout, call.chunk), call.chunk.size
-        )
+        return await self._read(summarise, call)
 
     async def try_out(self, _: Link, call: calls.TryOut) -> Trial:
-        return await self._host.background(
-            lambda engine: try_out(engine, self._host.source, call.layout, call.chunk, call.recipe),
-            call.chunk.size,
-        )
+        return await self._read(try_out, call, call.recipe)
 
     async def draw(self, link: Link, call: calls.Draw) -> list[float]:
-        def work(engine: Engine) -> list[float]:
-            self._check_under_way(call.build, written)
-            drawn = draw(engine, self._host.source, call.layout, call.chunk, call.recipe)
-            with self._disk():
-                self._staging.put(call.build, call.chunk.id, drawn, call.recipe)
-            return profile(drawn, call.recipe)
+        self._join(link, call.build)
+        return await self._read(_draw, call, call.recipe, self._staging, call.build)
 
-        written = self._join(link, call.build)
-        return await self._host.background(work, call.chunk.size)
+    async def _read(
+        self,
+        function: Callable[..., T],
+        call: calls.Summarise | calls.TryOut | calls.Draw,
+        *args: object,
+    ) -> T:
+        host, chunk = self._host, call.chunk
+        try:
+            return await host.background(
+                function, host.source, call.layout, chunk, *args, reads=chunk.size
+            )
+        except Crashed as error:
+            raise ChunkError(f"cannot read {chunk.path}: {error}", chunk.id) from error
 
     async def take_rows(self, _: Link, call: calls.TakeRows) -> pa.Table:
         return await asyncio.to_thread(self._staging.take, call)
@@ -139,11 +175,11 @@ class _Sampler:
         await asyncio.gather(*map(gather, call.sources))
         if failed:
             return calls.Written(failed=failed)
-        return await self._write(call, written, lambda: pa.concat_tables(parts))
+        return await self._write(call, written, partial(pa.concat_tables, parts))
 
     async def merge_packs(self, link: Link, call: calls.MergePacks) -> calls.Written:
         written = self._join(link, call.build)
-        parts = [await _download(self._host, part, call.peers) for part in call.parts]
+        parts = [memoryview(await _download(self._host, part, call.peers)) for part in call.parts]
         return await self._write(call, written, partial(rows_of, parts, call.chunks))
 
     async def adopt(self, link: Link, call: calls.Adopt) -> None:
@@ -162,10 +198,6 @@ class _Sampler:
     async def hold(self, _: Link, call: calls.Hold) -> None:
         store = self._host.packs
 
-        def warm(pack: Pack, _: Engine) -> None:
-            with suppress(NotFound):
-                store.warm(pack)
-
         async with self._holding:
             for pack in call.packs:
                 is_warm = store.has(pack.id) and pack.id in store.met()
@@ -174,7 +206,11 @@ class _Sampler:
                     and store.can_keep(pack)
                     and not await ensure_packs(self._host, [pack], call.peers)
                 ):
-                    await self._host.background(partial(warm, pack))
+                    try:
+                        loan = store.lend_whole(pack)
+                        store.take_back(await self._host.background(_warm, loan, pack, store.room))
+                    except UnreadablePack:
+                        store.remove(pack.id)
 
     def take_stock(self, _: Link, __: calls.TakeStock) -> calls.Stock:
         store = self._host.packs
@@ -192,13 +228,9 @@ class _Sampler:
         self,
         call: calls.WritePack | calls.MergePacks,
         written: set[str],
-        gathered: Callable[[], pa.Table],
+        gather: Callable[[], pa.Table],
     ) -> calls.Written:
-        def encode(_: Engine) -> tuple[int, bytes]:
-            rows = gathered().sort_by("_chunk")
-            return len(rows), write_pack(call.layout, rows)
-
-        rows, data = await self._host.background(encode)
+        rows, data = await self._host.background(_encode, call.layout, gather)
         await self._save(call.build, written, call.id, data)
         return calls.Written(rows, len(data))
 
@@ -214,10 +246,6 @@ class _Sampler:
             written.add(pack_id)
         if self._builds.get(build) is not written:
             self._discard(written)
-        self._check_under_way(build, written)
-
-    def _check_under_way(self, build: str, written: set[str]) -> None:
-        if self._builds.get(build) is not written:
             raise Unavailable("the build has ended")
 
     @contextmanager

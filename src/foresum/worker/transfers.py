@@ -10,11 +10,12 @@ from foresum.model.codec import table_from_bytes
 from foresum.model.control import GetBlob, PutPage
 from foresum.model.errors import Error
 from foresum.model.snapshot import Page, Run
-from foresum.model.tasks import Gather, Held, Read, Reduce
+from foresum.model.tasks import Gather, Held, Reduce
 from foresum.wire import Link, Ping
 from foresum.worker import sampling
 from foresum.worker.held import FetchRuns, HeldRuns
 from foresum.worker.host import WorkerHost
+from foresum.worker.kinds import kind_of
 from foresum.worker.retrying import insist
 from foresum.worker.work import Inputs, Missing, Store, Work
 
@@ -54,8 +55,8 @@ class Transfers:
         task = work.task
         if isinstance(task, Gather | Reduce):
             return Inputs({}, await self._fetch_runs(task, work.peers))
-        if isinstance(task, Read):
-            lacking = await sampling.ensure_packs(self._host, task.packs, work.peers)
+        if packs := kind_of(task).packs(task):
+            lacking = await sampling.ensure_packs(self._host, packs, work.peers)
             if lacking:
                 raise Missing("some sample packs cannot be had", lacking)
         blobs = work.job.brief.lookups

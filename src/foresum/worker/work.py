@@ -1,35 +1,39 @@
-"""The words that the core and its shell share: queued work, steps, and instructions.
+"""The words that the core and its shell share: queued work, slices, and instructions.
 
-`Work` is a task as the worker holds it. A `Slice` is one turn of a slot, which does a whole task
-or one batch of a scan. The core never looks inside a run, a table or a chore.
+`Work` is a planner's task as the worker holds it, and a `Chore` is a coordinator's. A `Slice` is
+one call in an executor, which does a whole task or one batch of a scan. The core never looks inside
+a run, a table or a chore.
 """
 
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from functools import cached_property
+from math import inf
 from typing import Any, Literal, TypeAlias
 
 import pyarrow as pa
 
 from foresum import scan
-from foresum.engine import Engine
 from foresum.model.errors import Error
 from foresum.model.snapshot import Run
 from foresum.model.table import BYTE_SECONDS, Chunk
-from foresum.model.tasks import Brief, Held, Lane, Outcome, Scan, Task
-from foresum.worker.throttle import Slot
+from foresum.model.tasks import Brief, Held, Outcome, Scan, Task
+from foresum.worker.queue import Demand, Item
 
-MOST_JOBS = 1024
+MOST_JOBS, MOST_CHUNKS = 1024, 256
+"""In one slice."""
 CACHED_GROUPS = 250_000
 """DuckDB groups so many quicker than the rows can be listed and cut."""
+TABLE_WORK = "\0tables"
+"""All chores count as this user's."""
 
 
 class Missing(Error):
     """Packs or held runs cannot be had."""
 
-    def __init__(self, message: str, ids: list[str]) -> None:
+    def __init__(self, message: str, ids: list[str] | None = None) -> None:
         super().__init__(message)
-        self.ids = ids
+        self.ids = ids or []
 
 
 @dataclass(eq=False)
@@ -40,14 +44,18 @@ class Job:
     """Names the link."""
     name: str
     brief: Brief
+    demand: Demand
+    """Its pass over the table: its scans and folds."""
+    is_urgent: bool | None = None
+    """None until its planner says."""
     works: dict[int, "Work"] = field(default_factory=dict)
     cpu_rate: float = BYTE_SECONDS
     time_rate: float = 0.0
     """These two are the CPU and machine seconds that scanning takes for each unit of `bulk`."""
     held_rows: int | None = None
     """Of its largest run that was too large to send, if there has been one."""
-    need: float = 0.0
-    """From its latest scan."""
+    crashed_chunks: int = 0
+    """Since it last scanned one."""
     is_forgotten: bool = False
 
     @property
@@ -61,11 +69,20 @@ class Job:
         return None if key is None else (key, self.brief.layout)
 
 
-@dataclass(eq=False)
-class Work:
+@dataclass(eq=False, kw_only=True)
+class Turn(Item):
+    """Anything that waits for the machine."""
+
+    slice: "Slice | None" = None
+    """While it is in one."""
+    least_length: float = 0.0
+    """For which its last slice ran, if that was evicted."""
+
+
+@dataclass(eq=False, kw_only=True)
+class Work(Turn):
     job: Job
     number: int
-    lane: Lane
     task: Task
     peers: dict[str, str]
     state: Literal["new", "preparing", "queued", "running", "storing", "over"] = "new"
@@ -73,17 +90,24 @@ class Work:
     queue: dict[int, Chunk] = field(default_factory=dict)
     """A scan's unstarted chunks, in order."""
     bulk: int = 0
-    """Of `queue`."""
+    """Of those, and of the chunks in its slice."""
     run: Run | None = None
     """What has been scanned and paid for, but not reported."""
     seconds: float = 0.0
     """Machine time not yet reported."""
     report_at: float = 0.0
-    most_chunks: int = 256
-    """In one batch. It falls when a batch fails."""
+    most_chunks: int = MOST_CHUNKS
+    """In one slice. It falls when a batch fails."""
     most_jobs: int = MOST_JOBS
-    """In one step. It falls when a shared step fails, and is restored by success unless it is 1."""
-    memory_failures: int = 0
+    """In one slice. It falls when a shared scan fails, and is restored by success."""
+    is_suspect: bool = False
+    """Whether it was in a shared scan that failed quickly, and has not been cleared."""
+    is_loner: bool = False
+    """Whether it never shares again, as it or one other job made a shared scan fail."""
+    was_restarted: bool = False
+    """Whether its last slice was killed to be rid of another job."""
+    failures: int = 0
+    """The executors in a row that have died of it, when it had each to itself."""
 
     @property
     def is_scan(self) -> bool:
@@ -98,6 +122,15 @@ class Work:
         return is_vast and self.run is None
 
 
+@dataclass(eq=False, kw_only=True)
+class Chore(Turn):
+    """Table work: `function(engine, *args)`, in an executor."""
+
+    function: Callable[..., Any]
+    args: tuple[object, ...]
+    reads: int = 0
+
+
 @dataclass(frozen=True)
 class Inputs:
     """What a task needs from other nodes."""
@@ -107,23 +140,26 @@ class Inputs:
 
 
 @dataclass(eq=False)
-class Chore:
-    """Table work for a coordinator."""
-
-    fn: Callable[[Engine], Any]
-    submitted: float
-    reads: int = 0
-
-
-@dataclass(frozen=True, eq=False)
 class Slice:
-    """Instruction: run this on the slot's thread, then tell `Core.finished`."""
+    """Instruction: start this in an executor, then tell `Core.finished`, even if it is aborted."""
 
-    slot: Slot
     works: list[Work]
     """Several only for scans that share `chunks`. None for a chore."""
+    predicted: float
     chunks: list[Chunk] = field(default_factory=list)
     chore: Chore | None = None
+    paid: float = 0.0
+    charged: float = 0.0
+    owed: float = 0.0
+    look_at: float = 0.0
+    """In machine seconds: what it has had; how much of that the queue has been told of; what its
+    result costs; and when the queue is next looked at."""
+    abort_at: float = inf
+    result: "Result | None" = None
+
+    @property
+    def turns(self) -> "list[Work] | list[Chore]":
+        return [self.chore] if self.chore else self.works
 
 
 @dataclass(frozen=True)
@@ -145,8 +181,23 @@ class Result:
     size: int
     """The bytes read."""
     products: list[Product]
-    """One for each of the step's works, or for its chore, unless it failed."""
+    """One for each of the slice's works, or for its chore, unless it failed."""
     error: Exception | None = None
+
+
+@dataclass(frozen=True)
+class Pause:
+    slice: Slice
+
+
+@dataclass(frozen=True)
+class Resume:
+    slice: Slice
+
+
+@dataclass(frozen=True)
+class Abort:
+    slice: Slice
 
 
 @dataclass(frozen=True)
@@ -162,13 +213,6 @@ class Store:
 
     work: Work
     partition: Partition
-
-
-@dataclass(frozen=True)
-class Interrupt:
-    """Instruction: abort the slot's step. `Core.finished` must still be told."""
-
-    slot: Slot
 
 
 @dataclass(frozen=True)
@@ -192,4 +236,4 @@ class Resolve:
     result: Result
 
 
-Instruction = Slice | Prepare | Store | Interrupt | Send | Discard | Resolve
+Instruction = Slice | Pause | Resume | Abort | Prepare | Store | Send | Discard | Resolve

@@ -1,0 +1,100 @@
+"""Some packs, lent to the process that reads them.
+
+The store lends the columns that it has already decoded, and says where the packs' bytes are. The
+reader decodes what else it needs, and the store takes those columns back for the next reader. All
+of it is in shared memory, so no reader has a copy of its own, and none takes anything with it.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from foresum.engine import Engine, quote
+from foresum.executors import Shared
+from foresum.model.errors import NotFound
+from foresum.model.rows import Rows
+from foresum.model.synopsis import Pack
+from foresum.samples.packfile import OWN_TYPES, PackFile
+
+DECODED_CELL_BYTES = 8
+
+
+class UnreadablePack(NotFound):
+    """It is absent or damaged."""
+
+    def __init__(self, message: str, pack_id: str = "") -> None:
+        super().__init__(message)
+        self.pack_id = pack_id
+
+
+@dataclass(frozen=True)
+class Outline:
+    types: dict[str, str]
+    sizes: dict[str, int]
+
+
+class Decoded(NamedTuple):
+    outlines: dict[str, Outline]
+    columns: dict[tuple[str, str], Shared]
+    """By pack and name."""
+
+
+@dataclass
+class PackLoan:
+    sources: dict[str, Path | Shared] = field(default_factory=dict)
+    """Of the packs that something may have to be decoded from."""
+    lent: Decoded = field(default_factory=lambda: Decoded({}, {}))
+    fresh: Decoded = field(default_factory=lambda: Decoded({}, {}))
+
+    @contextmanager
+    def open(self, engine: Engine, packs: Sequence[Pack], columns: Iterable[str]) -> Iterator[Rows]:
+        """`columns`, `_chunk` and `_weight`, over one or more packs. Raises `UnreadablePack`."""
+        names = with_own(columns)
+        numbered = [f"c{i}" for i in range(len(names))]
+        tables = [pa.Table.from_arrays(self.columns(pack.id, names), numbered) for pack in packs]
+        types = self.lent.outlines[packs[0].id].types
+        casts = ", ".join(f"c{i}::{types[n]} AS {quote(n)}" for i, n in enumerate(names))
+        yield Rows(f"(SELECT {casts} FROM _packs)", {"_packs": pa.concat_tables(tables)})
+
+    def columns(self, pack_id: str, names: list[str]) -> list[pa.ChunkedArray]:
+        outlines, columns = self.lent
+        lacking = [name for name in names if (pack_id, name) not in columns]
+        if lacking or pack_id not in outlines:
+            file = load(pack_id, self.sources[pack_id])[1]
+            outlines[pack_id] = self.fresh.outlines[pack_id] = Outline(file.types, file.sizes())
+            for name in lacking:
+                decoded = Shared.of(file.read([name], keep_dictionaries=True))
+                columns[pack_id, name] = self.fresh.columns[pack_id, name] = decoded
+        return [columns[pack_id, name].table[0] for name in names]
+
+    def stored_bytes(self, pack: Pack, columns: Iterable[str]) -> int:
+        """Of a pack that has been opened."""
+        return sum(self.lent.outlines[pack.id].sizes[name] for name in with_own(columns))
+
+    def warm(self, pack: Pack, room: int) -> None:
+        """Check a pack, and decode it ahead of its first read if that should fit in `room`."""
+        self.columns(pack.id, [])
+        names = list(self.lent.outlines[pack.id].types)
+        if DECODED_CELL_BYTES * pack.rows * len(names) <= room:
+            self.columns(pack.id, names)
+
+    @property
+    def reused(self) -> list[object]:
+        """What an executor should keep from one loan to the next."""
+        return [*self.lent.outlines.values(), *self.lent.columns.values()]
+
+
+def load(pack_id: str, source: Path | Shared) -> tuple[memoryview, PackFile]:
+    try:
+        data = source.data if isinstance(source, Shared) else memoryview(source.read_bytes())
+        return data, PackFile(data)
+    except (OSError, NotFound) as error:
+        raise UnreadablePack(f"pack {pack_id} cannot be read here: {error}", pack_id) from error
+
+
+def with_own(columns: Iterable[str]) -> list[str]:
+    return list(dict.fromkeys([*columns, *OWN_TYPES]))

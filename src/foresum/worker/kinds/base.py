@@ -1,0 +1,96 @@
+"""What a kind of task tells the worker, and what it is given in an executor."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Generic, TypeAlias, TypeVar
+
+from foresum import fold
+from foresum.engine import Engine
+from foresum.model.snapshot import Run
+from foresum.model.synopsis import Pack
+from foresum.model.tasks import Brief, Outcome
+from foresum.samples.loan import PackLoan
+from foresum.scan.source import ChunkSource
+from foresum.worker.work import Inputs, Job, Product
+
+T = TypeVar("T")
+
+
+@dataclass
+class Context:
+    """The worker, as one slice sees it."""
+
+    name: str
+    folder: Path
+    memory_mb: int
+    source: ChunkSource
+    packs: PackLoan
+    bytes_read: int = 0
+    """A kind adds what it reads from storage, and the throttle bills it."""
+
+
+@dataclass(frozen=True)
+class Order(Generic[T]):
+    """One job's part in a slice. A scan's task has only the slice's chunks."""
+
+    job: str
+    brief: Brief
+    task: T
+    inputs: Inputs
+    run: Run | None = None
+    """A scan's unreported run, which its product must include."""
+    cuts_first: bool = False
+
+
+@dataclass(frozen=True)
+class Split:
+    """A run, by key partition, that is too large to send. The worker holds it."""
+
+    parts: list[Run]
+
+
+Made: TypeAlias = Product | Split
+
+
+class Kind(Generic[T]):
+    """`perform` runs in an executor. The rest runs in the worker's own process, and is cheap."""
+
+    is_bulk = False
+    """Whether it is part of the job's pass over its table, and is ranked by the size of all that.
+    Otherwise it is ranked by its own size, and so passes long scans."""
+    fetches_runs = False
+    is_optional = False
+    """Whether the job can do without it, so that its failure is never the query's."""
+
+    def cost(self, task: T, job: Job) -> tuple[float, float]:
+        """About how many seconds of CPU it takes, and how many bytes it reads."""
+        raise NotImplementedError
+
+    def packs(self, task: T) -> Sequence[Pack]:
+        """What must be fetched to this worker first. `Context.packs` then has them."""
+        return ()
+
+    def columns(self, task: T, brief: Brief) -> Sequence[str]:
+        """Those that it reads of its packs."""
+        return brief.plan.columns
+
+    def describe(self, task: T) -> str:
+        """For a message: "the query failed in ..."."""
+        return f"a {type(task).__name__.lower()}"
+
+    def perform(self, engine: Engine, context: Context, order: Order[T]) -> Made:
+        raise NotImplementedError
+
+    def perform_all(self, engine: Engine, context: Context, orders: list[Order[T]]) -> list[Made]:
+        return [self.perform(engine, context, order) for order in orders]
+
+    def outcome(self, product: Product) -> Callable[..., Outcome]:
+        """Its report to the planner, but for the fields that every outcome has."""
+        raise NotImplementedError
+
+
+def sent_or_held(engine: Engine, brief: Brief, run: Run, inline_rows: int) -> Run | Split:
+    if len(run.state) <= inline_rows:
+        return run
+    return Split(fold.split(engine, brief.plan, run, brief.partitions))

@@ -1,0 +1,65 @@
+"""Estimating from a sample: a stored one, or random blocks of the chunks themselves."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from foresum import estimate
+from foresum.engine import Engine
+from foresum.model import costs
+from foresum.model.synopsis import Pack
+from foresum.model.table import OPENING_BYTES, Chunk
+from foresum.model.tasks import Measured, Outcome, Probe, Read
+from foresum.worker.kinds.base import Context, Kind, Made, Order
+from foresum.worker.work import Job, Product
+
+
+class ReadKind(Kind[Read]):
+    def cost(self, task: Read, job: Job) -> tuple[float, float]:
+        rows, size = sum(p.rows for p in task.packs), sum(p.size for p in task.packs)
+        return rows * costs.SAMPLE_ROW_CPU, size * costs.SHARE_READ
+
+    def packs(self, task: Read) -> Sequence[Pack]:
+        return task.packs
+
+    def describe(self, task: Read) -> str:
+        return "a read of the table's samples"
+
+    def perform(self, engine: Engine, context: Context, order: Order[Read]) -> Made:
+        plan, task, loan = order.brief.plan, order.task, context.packs
+        with loan.open(engine, task.packs, plan.columns) as rows:
+            context.bytes_read += sum(loan.stored_bytes(pack, plan.columns) for pack in task.packs)
+            return estimate.measure(engine, plan, rows, task, order.inputs.lookups)
+
+    def outcome(self, product: Product) -> Callable[..., Outcome]:
+        return partial(Measured, product)
+
+
+class ProbeKind(Kind[Probe]):
+    def cost(self, task: Probe, job: Job) -> tuple[float, float]:
+        stored = sum(chunk.size for chunk in task.chunks) / task.stride
+        return (stored + len(task.chunks) * OPENING_BYTES) * job.cpu_rate, stored * costs.SHARE_READ
+
+    def describe(self, task: Probe) -> str:
+        others = len(task.chunks) - 1
+        return f"a probe of {task.chunks[0].path}" + (f" and {others} more files" if others else "")
+
+    def perform(self, engine: Engine, context: Context, order: Order[Probe]) -> Made:
+        plan, layout, task, source = (
+            order.brief.plan,
+            order.brief.layout,
+            order.task,
+            context.source,
+        )
+        choose = estimate.choose_blocks(task)
+
+        def blocks(chunk: Chunk, count: int) -> Sequence[int]:
+            chosen: Sequence[int] = choose(chunk, count)
+            size = source.stored_bytes(layout, chunk, plan.columns)
+            context.bytes_read += size * len(chosen) // count
+            return chosen
+
+        with source.open(engine, layout, task.chunks, plan.columns, blocks) as rows:
+            return estimate.measure(engine, plan, rows, task, order.inputs.lookups)
+
+    def outcome(self, product: Product) -> Callable[..., Outcome]:
+        return partial(Measured, product)

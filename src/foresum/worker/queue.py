@@ -1,0 +1,198 @@
+"""The queueing rule: whose turn it is, among urgent work and among exact work.
+
+Work is ranked by its *burden*: the machine time that its user has lately been given, and is still
+waiting for, for things no larger than it. The least burden goes first. A thing's size is the time
+that it has used and will need, in classes that grow fourfold; a job's pass over its table is one
+thing, and any other task is one by itself. So:
+
+- Short work passes long work, its own user's too, and a job sinks as it outruns its forecast.
+- A flood ranks by its total from the moment it arrives, behind the users who ask for less.
+- Serving a job turns time awaited into time given, which leaves its burden as it was. So jobs
+  finish one after another, where equal shares would finish them all together at the end.
+- Both kinds of time fade with one half-life. So nothing waits for ever, and users who always have
+  work get equal shares.
+
+As everything fades alike, the order changes only when something happens. A rank is therefore kept
+as the logarithm of the burden plus the half-lives gone by, and is worked out again only for a user
+whose work has changed.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import accumulate
+from math import log2
+
+from foresum.model.machine import MachineClass
+from foresum.model.tuning import WorkerTuning
+
+CLASSES = 8
+LEAST_BURDEN = 1e-4
+FORGOTTEN_HALF_LIVES = 16
+
+
+@dataclass(eq=False)
+class Demand:
+    """A thing that is sized as a whole. Times are this machine's seconds."""
+
+    since: float
+    need: float = 0.0
+    """What it is said to need still. Its queued items count instead if they come to more."""
+    used: float = 0.0
+    size_class: int = 0
+
+
+@dataclass(eq=False, kw_only=True)
+class Item:
+    """What the queue knows of a task."""
+
+    user: str
+    demand: Demand
+    is_urgent: bool
+    order: tuple[float, ...]
+    """Among its user's items of one size class, the least goes first."""
+    is_early: bool = False
+    is_runnable: bool = False
+    left: float = 0.0
+    """The predicted machine seconds of what it has not been charged for."""
+
+
+@dataclass(eq=False)
+class _Account:
+    """One user's urgent work, or their exact work."""
+
+    is_urgent: bool
+    at: float
+    given: list[float] = field(default_factory=lambda: [0.0] * CLASSES)
+    """By size class, faded to the time `at`."""
+    items: dict[Item, None] = field(default_factory=dict)
+    ranks: list[float] = field(default_factory=list)
+    first: Item | None = None
+
+
+class Queue:
+    def __init__(self, machine: MachineClass, tuning: WorkerTuning) -> None:
+        self._tuning, self._smallest = tuning, tuning.short_cpu / machine.cpu
+        self.now = 0.0
+        self._accounts: dict[tuple[bool, str], _Account] = {}
+        self._account_of: dict[Item, _Account] = {}
+        self._changed: dict[_Account, None] = {}
+        self._firsts: dict[bool, dict[_Account, tuple[float, ...]]] = {True: {}, False: {}}
+        self._ahead: dict[_Account, float] = {}
+        self._total: dict[_Account, float] = {}
+        self._next_purge = 0.0
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._account_of
+
+    @property
+    def has_exact_work(self) -> bool:
+        self._refresh()
+        return bool(self._firsts[False])
+
+    def put(self, item: Item) -> None:
+        """Add an item, or note that it has changed."""
+        key = item.is_urgent, item.user
+        if (account := self._accounts.get(key)) is None:
+            account = self._accounts[key] = _Account(item.is_urgent, self.now)
+        if self._account_of.get(item) is not account:
+            self.remove(item)
+            self._account_of[item], account.items[item] = account, None
+        self._changed[account] = None
+
+    def remove(self, item: Item) -> None:
+        if account := self._account_of.pop(item, None):
+            del account.items[item]
+            self._changed[account] = None
+
+    def charge(self, item: Item, seconds: float) -> None:
+        """It has been given so much. A user pays even for an item that has since been removed."""
+        demand = item.demand
+        demand.used, demand.need = demand.used + seconds, max(0.0, demand.need - seconds)
+        item.left = max(0.0, item.left - seconds)
+        if account := self._accounts.get((item.is_urgent, item.user)):
+            self._fade(account)
+            account.given[max(demand.size_class, self._class_of(demand.used))] += seconds
+            self._changed[account] = None
+
+    def first(self, *, is_urgent: bool) -> Item | None:
+        self._refresh()
+        firsts = self._firsts[is_urgent]
+        return min(firsts, key=firsts.__getitem__).first if firsts else None
+
+    def runnable(self, *, is_urgent: bool) -> Iterator[Item]:
+        self._refresh()
+        return (i for account in self._firsts[is_urgent] for i in account.items if i.is_runnable)
+
+    def place(self, item: Item) -> tuple[float, ...]:
+        """What items of one urgency are sorted by. It starts with the rank."""
+        self._refresh()
+        return _place(self._account_of[item], item)
+
+    def burden(self, item: Item) -> float:
+        return float(2 ** (self.place(item)[0] - self.now / self._tuning.half_life))
+
+    def backlogs(self) -> tuple[float, float]:
+        """The seconds of work that a new small job would wait for, and of all the rest."""
+        self._refresh()
+        ahead = sum(self._ahead.values())
+        return ahead, max(0.0, sum(self._total.values()) - ahead)
+
+    def is_ahead(self, item: Item) -> bool:
+        """Whether it counts in the first of the `backlogs`."""
+        return item in self._account_of and self._is_ahead(item, self.burden(item))
+
+    def _is_ahead(self, item: Item, burden: float) -> bool:
+        """A large job's few ranked chunks do count, as its planner tops them up by this figure."""
+        own = 4 * self._smallest * 4**item.demand.size_class if item.is_early else 0.0
+        return item.is_urgent and burden <= max(self._tuning.light, own)
+
+    def _refresh(self) -> None:
+        while self._changed:
+            self._rank(self._changed.popitem()[0])
+        if self.now > self._next_purge:
+            horizon = FORGOTTEN_HALF_LIVES * self._tuning.half_life
+            accounts, self._next_purge = self._accounts.items(), self.now + horizon
+            self._accounts = {k: a for k, a in accounts if a.items or a.at > self.now - horizon}
+
+    def _rank(self, account: _Account) -> None:
+        for figures in (self._firsts[account.is_urgent], self._ahead, self._total):
+            figures.pop(account, None)
+        account.first = None
+        if not account.items:
+            return
+        self._fade(account)
+        now, half_life = self.now, self._tuning.half_life
+        queued: dict[Demand, float] = {}
+        for item in account.items:
+            queued[item.demand] = queued.get(item.demand, 0.0) + item.left
+        by_class = account.given.copy()
+        for demand, left in queued.items():
+            awaited = max(left, demand.need)
+            demand.size_class = self._class_of(demand.used + awaited)
+            by_class[demand.size_class] += awaited * 2 ** ((demand.since - now) / half_life)
+        burdens = list(accumulate(by_class))
+        account.ranks = [log2(burden + LEAST_BURDEN) + now / half_life for burden in burdens]
+        self._total[account] = sum(queued.values())
+        if account.is_urgent:
+            ahead = (i for i in account.items if self._is_ahead(i, burdens[i.demand.size_class]))
+            self._ahead[account] = sum(item.left for item in ahead)
+        runnable = (item for item in account.items if item.is_runnable)
+        account.first = min(runnable, key=lambda i: (i.demand.size_class, i.order), default=None)
+        if account.first is not None:
+            self._firsts[account.is_urgent][account] = _place(account, account.first)
+
+    def _fade(self, account: _Account) -> None:
+        if self.now > account.at:
+            kept = 2 ** ((account.at - self.now) / self._tuning.half_life)
+            account.given, account.at = [kept * seconds for seconds in account.given], self.now
+
+    def _class_of(self, seconds: float) -> int:
+        if seconds <= self._smallest:
+            return 0
+        return min(int(log2(seconds / self._smallest) / 2) + 1, CLASSES - 1)
+
+
+def _place(account: _Account, item: Item) -> tuple[float, ...]:
+    size_class = item.demand.size_class
+    return account.ranks[size_class], size_class, *item.order

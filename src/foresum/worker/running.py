@@ -1,0 +1,98 @@
+"""Slices in executors: what is sent to one, and what the worker keeps of its reply."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from foresum.executors import Call, Executors
+from foresum.executors.pool import GRACE
+from foresum.model.errors import Unavailable
+from foresum.model.tasks import Held, Scan
+from foresum.samples.loan import PackLoan, UnreadablePack
+from foresum.system import Background
+from foresum.worker.held import HeldRuns
+from foresum.worker.host import WorkerHost
+from foresum.worker.kinds import Made, Order, Split, kind_of, perform
+from foresum.worker.work import Missing, Product, Result, Slice, Work
+
+ENGINE_SHARE, HELD_SHARE, PACK_SHARE = 0.5, 0.125, 0.375
+"""Of a worker's memory: for DuckDB in an executor, for held runs, and for stored samples."""
+SPARE_EXECUTORS = 2
+"""One for a scan, and one for the read that passes it."""
+
+
+def start_executors(folder: Path, memory_mb: int) -> Executors:
+    engine_mb = int(memory_mb * ENGINE_SHARE)
+    return Executors(folder / "spill", memory_mb, engine_mb, spare=SPARE_EXECUTORS)
+
+
+class Runner:
+    def __init__(
+        self,
+        host: WorkerHost,
+        executors: Executors,
+        held: HeldRuns,
+        finished: Callable[[Slice, Result], object],
+    ) -> None:
+        self._host, self._executors, self._held, self._finished = host, executors, held, finished
+        self.calls: dict[Slice, Call[Any]] = {}
+        """Of the slices that have not finished."""
+        self._waits = Background()
+
+    def start(self, begun: Slice) -> None:
+        if chore := begun.chore:
+            call = self._executors.start(chore.function, *chore.args)
+        else:
+            work, loan = begun.works[0], PackLoan()
+            if packs := (kind := kind_of(work.task)).packs(work.task):
+                loan = self._host.packs.lend(packs, kind.columns(work.task, work.job.brief))
+            orders = [_order(each, begun) for each in begun.works]
+            reused = [*loan.reused, *(o.brief for o in orders), *work.inputs.lookups.values()]
+            call = self._executors.start(perform, self._host.context(loan), orders, reused=reused)
+        self.calls[begun] = call
+        self._waits.start(self._await(begun, call))
+
+    async def _await(self, begun: Slice, call: Call[Any]) -> None:
+        await asyncio.wait([call.result])
+        try:
+            if call.result.cancelled():
+                await asyncio.sleep(4 * GRACE)  # until then, the executor could still write files
+                raise Unavailable("the slice was aborted")
+            products, size = await self._take(begun, call.result.result())
+            result = Result(call.cpu, size, products)
+        except Exception as error:
+            result = Result(call.cpu, 0, [], self._explain(begun, error))
+        del self.calls[begun]
+        self._finished(begun, result)
+
+    async def _take(self, ended: Slice, reply: Any) -> tuple[list[Product], int]:
+        if ended.chore is not None:
+            return [reply], ended.chore.reads
+        made, size, decoded = reply
+        self._host.packs.take_back(decoded)
+        return [await self._keep(*pair) for pair in zip(ended.works, made, strict=True)], size
+
+    async def _keep(self, work: Work, made: Made) -> Product:
+        if not isinstance(made, Split):
+            return made
+        name = await asyncio.to_thread(self._held.put, work.job, made.parts)
+        states = [part.state for part in made.parts]
+        rows, size = sum(map(len, states)), sum(state.nbytes for state in states)
+        return Held(name, self._host.name, made.parts[0].chunks, rows, size)
+
+    def _explain(self, failed: Slice, error: Exception) -> Exception:
+        if not (isinstance(error, UnreadablePack) and failed.works):
+            return error
+        store, task = self._host.packs, failed.works[0].task
+        store.remove(error.pack_id)
+        return Missing(str(error), [p.id for p in kind_of(task).packs(task) if not store.has(p.id)])
+
+
+def _order(work: Work, begun: Slice) -> Order[Any]:
+    if isinstance(work.task, Scan):
+        task = replace(work.task, chunks=begun.chunks)
+        return Order(work.job.name, work.job.brief, task, work.inputs, work.run, work.cuts_first)
+    return Order(work.job.name, work.job.brief, work.task, work.inputs)

@@ -1,0 +1,141 @@
+"""One machine's time, given to one slice at a time.
+
+The machine goes to whatever the queue puts first: urgent work before exact work, but for the floor
+that exact work keeps. A slice that loses its turn is paused where it is, so nothing waits for the
+end of a longer one. A paused slice keeps its executor, and those are few. When none is free, a
+slice that has run far longer than the newcomer should is killed, and done again later.
+
+A slice computes at the host's full speed. It then owes what it would have taken on a machine of the
+worker's class, and its result is held back until it has had the machine for that long.
+"""
+
+from math import inf
+
+from foresum.model.costs import machine_seconds
+from foresum.model.machine import MachineClass
+from foresum.model.tuning import WorkerTuning
+from foresum.worker.queue import Queue
+from foresum.worker.work import Abort, Instruction, Pause, Result, Resume, Slice, Turn
+
+ROUNDING = 1e-6
+MUCH_LONGER = 4
+
+
+class Timeshare:
+    def __init__(
+        self, machine: MachineClass, tuning: WorkerTuning, queue: Queue, out: list[Instruction]
+    ) -> None:
+        """Instructions are appended to `out`."""
+        self._machine, self._tuning, self._queue, self._out = machine, tuning, queue, out
+        self._is_throttled = machine.cpu < 1 or machine.read_mb_s is not None
+        self.slices: dict[Slice, None] = {}
+        """All that have begun, and are neither settled nor aborted."""
+        self._current: Slice | None = None
+        self._is_passing_exact_work = self._is_floors_turn = False
+        self._floor_owed = 0.0
+        self._floor_due = tuning.floor * tuning.floor_delay
+
+    def advance(self, now: float) -> None:
+        seconds, self._queue.now = now - self._queue.now, now
+        share = self._tuning.floor if self._is_passing_exact_work else self._tuning.floor - 1
+        self._floor_owed = min(max(0.0, self._floor_owed + share * seconds), 2 * self._floor_due)
+        if (current := self._current) is not None:
+            current.paid += seconds
+            if current.paid >= current.look_at - ROUNDING:
+                current.look_at = current.paid + self._tuning.quantum
+                if current.paid > current.predicted:  # until then, a charge would move no rank
+                    self._charge(current, current.paid)
+
+    def first(self) -> Turn | None:
+        """What should have the machine now."""
+        urgent, exact = (self._queue.first(is_urgent=each) for each in (True, False))
+        if self._floor_owed >= self._floor_due:
+            self._is_floors_turn = True
+        elif self._floor_owed <= self._floor_due - self._tuning.quantum / 2:
+            self._is_floors_turn = False
+        assert isinstance(urgent, Turn | None) and isinstance(exact, Turn | None)
+        if urgent is None or exact is None or not self._is_floors_turn:
+            return urgent or exact
+        is_light = self._queue.burden(urgent) <= self._tuning.light
+        return urgent if is_light and self._floor_owed < 1.5 * self._floor_due else exact
+
+    def has_room(self, length: float, *, is_scan: bool) -> bool:
+        """One executor is kept for short tasks, and one more for slices that are not long."""
+        cpu, tuning = length * self._machine.cpu, self._tuning
+        kept = (is_scan or cpu > tuning.short_cpu) + (cpu >= tuning.evict_after)
+        return len(self._computing()) < tuning.executors - kept
+
+    def evictable(self, length: float) -> Slice | None:
+        """What may be killed for a slice of this length. The youngest, so that the others end."""
+        least = max(self._tuning.evict_after, MUCH_LONGER * length)
+        able = (each for each in self._computing() if each.paid >= least)
+        return min(able, key=lambda each: each.paid, default=None)
+
+    def best_computing(self) -> Slice:
+        """What runs while the first in the queue waits for an executor."""
+
+        def place(each: Slice) -> tuple[float, ...]:
+            live = (turn for turn in each.turns if turn.slice is each)
+            return min((not turn.is_urgent, *self._queue.place(turn)) for turn in live)
+
+        return min(self._computing(), key=place)
+
+    def run(self, chosen: Slice | None) -> None:
+        """Give it the machine. One that has not begun does so."""
+        before, self._current = self._current, chosen
+        if chosen is not before:
+            if before is not None and before.result is None:
+                self._out.append(Pause(before))
+            if chosen is not None and chosen not in self.slices:
+                self.slices[chosen], chosen.look_at = None, self._tuning.quantum
+                self._out.append(chosen)
+            elif chosen is not None and chosen.result is None:
+                self._out.append(Resume(chosen))
+        is_urgent = chosen is not None and chosen.turns[0].is_urgent
+        self._is_passing_exact_work = is_urgent and self._queue.has_exact_work
+
+    def bill(self, ended: Slice, result: Result) -> None:
+        ended.result, ended.abort_at = result, inf
+        ended.owed = machine_seconds(self._machine, result.cpu, result.size)
+
+    def is_paid(self, each: Slice) -> bool:
+        is_covered = not self._is_throttled or each.owed <= each.paid + ROUNDING
+        return each.result is not None and is_covered
+
+    def is_overdue(self, each: Slice) -> bool:
+        limit = max(self._tuning.overdue, self._tuning.overdue_factor * each.predicted)
+        return each.result is None and each.paid > limit
+
+    def end(self, ended: Slice) -> float:
+        """Settle or abort a slice, and give the machine time that it took."""
+        del self.slices[ended]
+        if ended is self._current:
+            self._current = None
+        if ended.result is None:
+            self._out.append(Abort(ended))
+        seconds = max(ended.paid, ended.owed) if self.is_paid(ended) else ended.paid
+        self._charge(ended, seconds)
+        return seconds
+
+    def wake_at(self) -> float:
+        wake_at = min((each.abort_at for each in self.slices), default=inf)
+        if (current := self._current) is not None:
+            due = min(current.look_at, current.owed) if current.result else current.look_at
+            wake_at = min(wake_at, self._queue.now + due - current.paid)
+        return wake_at
+
+    def backlogs(self) -> tuple[float, float]:
+        """The queue's, less what slices have done since they were charged."""
+        seconds = list(self._queue.backlogs())
+        for each in self.slices:
+            done = max(0.0, min(each.paid, each.predicted) - each.charged)
+            seconds[not self._queue.is_ahead(each.turns[0])] -= done
+        return max(0.0, seconds[0]), max(0.0, seconds[1])
+
+    def _computing(self) -> list[Slice]:
+        return [each for each in self.slices if each.result is None]
+
+    def _charge(self, each: Slice, total: float) -> None:
+        part, each.charged = (total - each.charged) / len(each.turns), total
+        for turn in each.turns:
+            self._queue.charge(turn, part)

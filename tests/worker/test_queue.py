@@ -1,0 +1,198 @@
+"""Whose turn it is on a worker, in made-up time."""
+
+from itertools import count
+
+import pytest
+from pytest import approx
+
+from foresum.model.machine import CLASSES
+from foresum.model.tasks import Forget, Reduce, Scanned, Urgency
+from foresum.worker.work import Abort, Prepare
+from tests.worker.rig import Rig, read, scan
+
+CHEAP, FAST = CLASSES["cheap"], CLASSES["fast"]
+ENDLESS = 1e6
+_ids = count(1000)
+
+
+def unshared(chunks, report_every=100.0):
+    return scan([next(_ids) for _ in range(chunks)], report_every)
+
+
+def scanned(rig, job):
+    return sum(len(outcome.run.chunks) for outcome in rig.outcomes(job, Scanned))
+
+
+@pytest.mark.parametrize("user", ["ann", "bob"])
+@pytest.mark.parametrize("lane", ["early", "sweep"])
+@pytest.mark.parametrize("arrival", [0.5, 3.0], ids=["computing", "owing"])
+def test_a_read_passes_a_long_scan_and_its_debt(lane, user, arrival):
+    rig = Rig(CHEAP)
+    rig.chunk_cpu = 1.0
+    rig.assign("long", lane, scan([1]))
+    rig.run(until=arrival)
+    rig.assign("broad", "early", read(), user)
+    rig.run()
+    assert rig.ended("broad") == approx(arrival + rig.read_cpu / CHEAP.cpu)
+    assert rig.ended("long") == approx((1.0 + rig.read_cpu) / CHEAP.cpu)
+
+
+def test_a_sweep_that_a_job_needs_to_be_ready_passes_exact_work_until_it_is_ready():
+    rig = Rig()
+    rig.assign("ready", "sweep", unshared(20), "bob", urgent=False)
+    rig.assign("distinct", "sweep", unshared(400, 0), urgent=True)
+    rig.run(until=1.0)
+    assert (scanned(rig, "distinct"), scanned(rig, "ready")) == (approx(40, abs=1), 0)
+    rig.send(Urgency("distinct", False, 9.0))
+    rig.run()
+    assert rig.ended("ready") < 1.6
+
+
+@pytest.mark.parametrize("task", [lambda: unshared(8), read], ids=["scans", "reads"])
+def test_exact_work_keeps_its_floor_under_endless_urgent_work(task):
+    rig = Rig(FAST)
+    rig.assign("tail", "sweep", unshared(1000, 0), "bob")
+    for n in range(400):
+        rig.slow[f"j{n}"] = 0.04
+        rig.assign(f"j{n}", "early", task(), f"user{n}")
+    rig.run(until=15)
+    assert scanned(rig, "tail") * rig.chunk_cpu == approx(0.15 * 12.5, rel=0.1)
+
+
+def test_a_users_reads_go_before_their_scans_and_ranked_chunks_before_the_sweep():
+    rig = Rig()
+    numbers = [
+        rig.assign("j", lane, task, urgent=True)
+        for lane, task in [("sweep", unshared(9)), ("early", unshared(9)), ("early", read())]
+    ]
+    rig.run()
+    assert [outcome.number for _, outcome in rig.sent] == numbers[::-1]
+
+
+def test_a_job_that_needs_little_passes_one_that_needs_much():
+    rig = Rig(FAST)
+    rig.assign("long", "early", unshared(10), "bob", urgent=True, need=2.0)
+    rig.assign("short", "early", unshared(12), urgent=True, need=0.3)
+    rig.run()
+    assert rig.ended("short") == approx(12 * rig.chunk_cpu)
+
+
+def test_a_users_large_job_does_not_count_against_their_small_one():
+    rig = Rig()
+    rig.assign("huge", "early", unshared(2000))
+    rig.run(until=20)
+    rig.assign("medium", "early", unshared(80), "bob")
+    rig.assign("small", "early", unshared(8))
+    rig.run()
+    assert rig.ended("small") == approx(20 + 8 * rig.chunk_cpu)
+
+
+@pytest.mark.parametrize("lane", ["early", "sweep"])
+@pytest.mark.parametrize("flood", [lambda: unshared(2), lambda: scan(range(20)), read])
+def test_a_flood_neither_delays_another_user_nor_joins_their_scans(lane, flood):
+    rig = Rig()
+    for n in range(500):
+        rig.assign(f"flood{n}", lane, flood(), "flooder")
+    rig.assign("mine", lane, scan(range(20)), "bob")
+    rig.run()
+    assert rig.ended("mine") == approx(20 * rig.chunk_cpu)
+
+
+def test_a_flood_is_no_backlog_to_others():
+    rig = Rig()
+    for n in range(500):
+        rig.assign(f"flood{n}", "early", unshared(2), "flooder")
+    rig.assign("mine", "early", unshared(8), "bob")
+    assert rig.core.backlogs() == (approx(0.2, rel=0.2), approx(25, rel=0.2))
+
+
+def test_like_jobs_finish_one_by_one_oldest_first():
+    rig = Rig()
+    for n in range(5):
+        rig.assign(f"j{n}", "sweep", unshared(8), user=f"user{n}")
+    rig.run()
+    assert [rig.ended(f"j{n}") for n in range(5)] == approx([0.2, 0.4, 0.6, 0.8, 1.0])
+
+
+def test_users_who_always_have_work_get_equal_shares_however_many_jobs():
+    rig = Rig()
+    rig.chunk_cpu = 0.25
+    rig.assign("one", "sweep", unshared(5000, 0), "bob")
+    for n in range(10):
+        rig.assign(f"many{n}", "sweep", unshared(2000, 0))
+    rig.run(until=400)
+    before = scanned(rig, "one")
+    rig.run(until=600)
+    assert (scanned(rig, "one") - before) * rig.chunk_cpu == approx(100, rel=0.1)
+
+
+def test_a_large_job_is_not_starved_by_a_stream_of_small_ones():
+    rig = Rig()
+    rig.assign("large", "early", unshared(100, 0))
+    for n in range(600):
+        rig.assign(f"small{n}", "early", unshared(20), f"user{n}")
+        rig.run(until=0.5 * (n + 1))
+    assert scanned(rig, "large") == 100
+
+
+@pytest.mark.parametrize("hogs", [1, 10])
+def test_slices_that_never_end_do_not_hold_the_machine(hogs):
+    rig = Rig()
+    for n in range(hogs):
+        rig.slow[f"hog{n}"] = ENDLESS
+        rig.assign(f"hog{n}", "early", read(), f"hog{n}")
+        rig.assign(f"hog{n}", "early", unshared(5), f"hog{n}")
+    rig.run(until=60)
+    rig.assign("read", "early", read(), "bob")
+    rig.assign("scan", "early", unshared(20), "bob")
+    rig.assign("sweep", "sweep", unshared(20), "bob")
+    rig.run(until=70)
+    assert rig.ended("read") < 60.01 and rig.ended("scan") < 60.6 and rig.ended("sweep") < 66
+
+
+def test_slow_slices_all_end_though_there_are_more_than_executors():
+    rig = Rig()
+    for n in range(10):
+        rig.slow[f"slow{n}"] = 5.0
+        rig.assign(f"slow{n}", "early", unshared(2), f"user{n}")
+    for n in range(100):
+        rig.assign(f"small{n}", "early", unshared(2), f"other{n}")
+        rig.run(until=n + 1.0)
+    rig.run()
+    assert [scanned(rig, f"slow{n}") for n in range(10)] == [2] * 10
+    assert rig.now < 1.3 * (10 * 2 * 5.0 + 100 * 2 * rig.chunk_cpu)
+
+
+def share_with_a_slow_job():
+    rig = Rig()
+    rig.slow["slow"] = ENDLESS
+    rig.assign("running", "sweep", scan([99]))
+    for job in ("slow", "a", "b", "c"):
+        rig.assign(job, "sweep", scan(range(8)), job)
+    rig.run(until=0.1)
+    assert [len(step.works) for step in rig.computing] == [4]
+    return rig
+
+
+def test_jobs_get_away_from_a_slow_one_that_shares_their_scan():
+    rig = share_with_a_slow_job()
+    rig.run(until=6)
+    assert [scanned(rig, job) for job in "abc"] == [8, 8, 8]
+
+
+def test_a_cancelled_job_stops_within_a_second_even_in_a_shared_scan():
+    rig = share_with_a_slow_job()
+    [shared] = rig.computing
+    rig.send(Forget("slow"))
+    rig.run(until=1.0)
+    assert Abort(shared) in rig.given
+    rig.run()
+    assert [scanned(rig, job) for job in "abc"] == [8, 8, 8]
+
+
+def test_a_jobs_reduces_do_not_wait_for_another_jobs():
+    rig = Rig()
+    for partition in range(9):
+        rig.assign("huge", "sweep", Reduce(partition, [], None))
+    rig.assign("small", "sweep", Reduce(0, [], None), "bob")
+    assert "small" in [each.work.job.name for each in rig.given if isinstance(each, Prepare)]

@@ -7,24 +7,26 @@ planners, coordinators and messages. Early scans are real. So are the samples, w
 made small so as to be many, and whose rows each count for ten.
 """
 
+import asyncio
 import os
 
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 from dataclasses import replace
 from functools import cache
+from unittest.mock import Mock
 
 from msgspec.structs import force_setattr
 
 from foresum import fold
 from foresum.engine import Engine
-from foresum.model import table
+from foresum.model import costs, table
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Read
 from foresum.samples import executor, holders
-from foresum.worker import costs
-from foresum.worker.threads import SlotThread
+from foresum.worker.core import Core
+from foresum.worker.running import Runner
 from foresum.worker.work import Result
 
 CHUNK_BYTES, CPU, SHARE_READ = 64_000_000, 0.025, 0.15
@@ -35,7 +37,7 @@ for size in ("shallowest_rows", "pack_rows"):
     force_setattr(executor.DEFAULT_SIZES, size, getattr(executor.DEFAULT_SIZES, size) // SCALE)
 holders.LAYER_ROWS_EACH //= SCALE
 costs.SAMPLE_ROW_CPU *= SCALE
-run, empty, engine = SlotThread._run, {}, cache(Engine)
+start, finished, empty, engine = Runner.start, Core.finished, {}, cache(Engine)
 
 
 def state(plan):
@@ -45,18 +47,28 @@ def state(plan):
 
 
 def mime(self, step):
-    if not step.chunks:
-        result, reads = run(self, step), [w.task for w in step.works if isinstance(w.task, Read)]
-        rows = sum(pack.rows for read in reads for pack in read.packs)
-        return replace(result, cpu=result.cpu + rows * costs.SAMPLE_ROW_CPU)
-    jobs, count = len(step.works), len(step.chunks)
-    cpu = count * min(CPU * jobs, FUSED_CPU + FUSED_CPU_EACH * jobs)
-    size = int(count * CHUNK_BYTES * min(SHARE_READ * jobs, 0.6))
-    if step.slot != "sweep":
-        return replace(run(self, step), cpu=cpu, size=size)
+    if not step.chunks or step.works[0].is_early:
+        return start(self, step)
     ids = ChunkSet(chunk.id for chunk in step.chunks)
     runs = [Run(ids | w.run.chunks if w.run else ids, state(w.job.brief.plan)) for w in step.works]
-    return Result(cpu, size, runs)
+
+    def finish():
+        del self.calls[step]
+        self._finished(step, Result(0.0, 0, runs))
+
+    self.calls[step] = Mock()
+    return asyncio.get_running_loop().call_soon(finish)
 
 
-SlotThread._run = mime
+def bill(self, step, result, now):
+    jobs, count = len(step.works), len(step.chunks)
+    if count:
+        cpu = count * min(CPU * jobs, FUSED_CPU + FUSED_CPU_EACH * jobs)
+        size = int(count * CHUNK_BYTES * min(SHARE_READ * jobs, 0.6))
+        return finished(self, step, replace(result, cpu=cpu, size=size), now)
+    reads = [work.task for work in step.works if isinstance(work.task, Read)]
+    cpu = sum(pack.rows for read in reads for pack in read.packs) * costs.SAMPLE_ROW_CPU
+    return finished(self, step, replace(result, cpu=result.cpu + cpu), now)
+
+
+Runner.start, Core.finished = mime, bill

@@ -40,8 +40,6 @@ class Scan(Struct, frozen=True, tag=True):
     """The seconds that results may wait to be combined. At 0, each chunk is a run of its own."""
     inline_rows: int
     """A run with more rows than this is held on the worker. At 0, all are expected to be."""
-    need: float = 0.0
-    """In the early lane: about how many seconds of the whole pool the job needs to be ready."""
 
 
 class Read(Struct, frozen=True, tag=True):
@@ -227,7 +225,6 @@ class Report(Struct, frozen=True):
     outcomes: list[Scanned | Released | Measured | Gathered | Reduced | Failed]
     early_backlog: float
     sweep_backlog: float
-    """These two are the predicted seconds of queued work, from all planners."""
+    """These two are the predicted seconds of queued work, from all planners: what a new small job
+    would wait for, and the rest."""
     draining: bool = False
-    barred: tuple[str, ...] = ()
-    """The users who have used up their allowance of early work."""

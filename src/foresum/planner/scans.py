@@ -131,9 +131,7 @@ class Scans:
         for name, assignment in assignments.items():
             machine, left = self._dispatcher.pool.machines[name], BitMap(assignment)
             chunks = [self._chunks[c] for c in assignment]
-            task = Scan(
-                chunks, reporting.report_every, reporting.inline_rows, self._dispatcher.need
-            )
+            task = Scan(chunks, reporting.report_every, reporting.inline_rows)
             seconds = sum(map(self.cost, assignment)) / machine.speed
             machine.book(reporting.lane, seconds, now)
             finish = machine.wait(reporting.lane, now)

@@ -20,6 +20,7 @@ os.environ.setdefault("DUCKDB_JE_MALLOC_CONF", "retain:false")
 import duckdb
 import pyarrow as pa
 
+from foresum.model import macros
 from foresum.model.errors import OutOfMemory, QueryError
 from foresum.model.table import Column
 
@@ -92,6 +93,7 @@ class Engine:
         self._db.execute("SET enable_progress_bar = false; SET TimeZone = 'UTC'")
         # Several writers have made page indexes that hide rows, and a footer does not tell which.
         self._db.execute("SET parquet_use_page_index = false")
+        self._db.execute(macros.ALWAYS)
         self._time_zone = "UTC"
 
     def _lock(self) -> None:
@@ -107,6 +109,7 @@ class Engine:
         if name != self._time_zone:
             self._time_zone = ""  # unknown, if this is interrupted
             self.execute(f"SET TimeZone = {literal(name)}")
+            self.execute(macros.IN_UTC if name == "UTC" else macros.IN_A_ZONE)
             self._time_zone = name
 
     def query(self, sql: str, /, **tables: pa.Table) -> pa.Table:

@@ -106,6 +106,15 @@ def write_messy(
         )
 
 
+TRUE_HOURS = """
+    CREATE OR REPLACE MACRO date_trunc(unit, x) AS CASE
+        WHEN unit = 'hour' AND typeof(x) = 'TIMESTAMP WITH TIME ZONE' THEN cast_to_type(
+            time_bucket(INTERVAL 1 HOUR, x::TIMESTAMPTZ, TIMESTAMPTZ '2026-01-01'),
+            system.main.date_trunc(unit, x))
+        ELSE system.main.date_trunc(unit, x) END"""
+"""DuckDB's date_trunc merges the hour that repeats when clocks go back. time_bucket does not."""
+
+
 class Oracle:
     """DuckDB over a copy of the rows, with its optimizer off, so that it takes no shortcut."""
 
@@ -119,7 +128,7 @@ class Oracle:
             self._db.register(lookup, rows)
 
     def answer(self, sql: str, time_zone: str = "UTC", params=None) -> pa.Table:
-        self._db.execute(f"SET TimeZone = {literal(time_zone)}")
+        self._db.execute(f"SET TimeZone = {literal(time_zone)}; {TRUE_HOURS}")
         return self._db.sql(sql, params=params).to_arrow_table()
 
 

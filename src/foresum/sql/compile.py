@@ -23,6 +23,7 @@ from foresum.sql.flatten import Flattener
 from foresum.sql.inline import inline
 from foresum.sql.join import Lookups, absorb
 from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
+from foresum.sql.nanoseconds import cut_nanoseconds
 from foresum.sql.parameters import fill, has_marks
 from foresum.sql.parse import Node, is_table, parse, place, table_key, unparse, walk
 from foresum.sql.series import is_series
@@ -67,6 +68,7 @@ def compile_query(
             n for t in lookups.values() for n in t.column_names
         ]
         stop_clock(engine, query, now, {name.lower() for name in known})
+        cut_nanoseconds(engine, query, layout, lookups)
         untangle(query)
         flattener = Flattener(table, layout, Lookups(engine, lookups))
         block, outer = _flat(flattener, query), None

@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import Engine
+from foresum.model import macros
 from foresum.model.errors import QueryError
 from foresum.model.plan import Key, Plan
 from foresum.model.table import Layout
@@ -34,6 +35,7 @@ MOST_PAIRS = 500_000
 
 _DAY, _ZONE_STEP = 86_400, 900
 """Time zones differ from UTC by whole quarters of an hour."""
+_ZONED = ("ZONE", "TZ_NS")
 _DAY_PARTS = """date day dayofmonth dayofweek dayofyear dayname dow doy isodow weekday week
     weekofyear yearweek month monthname last_day quarter year isoyear decade"""
 _UNITS = {"second": 1, "minute": 60, "hour": 3600} | dict.fromkeys(_DAY_PARTS.split(), _DAY)
@@ -109,7 +111,7 @@ class _Finder:
             if not step:
                 return None
             first, last = (f"make_timestamp({s})" for s in _microseconds(step))
-            if type.endswith("ZONE"):
+            if type.endswith(_ZONED):
                 first, last = (f"timezone('UTC', {end})" for end in (first, last))
             span = known.seconds(name)
             ends = (f"CAST({first} AS DATE)",) * 2 if type == "DATE" else (first, last)
@@ -208,8 +210,10 @@ class _Finder:
         """If `x` is the time column in some zone: what its offset is a multiple of."""
         match x.kind, x.text, x.args:
             case "field", name, _ if x.is_column():
-                is_zoned = self._summaries.types[name].endswith("ZONE")
+                is_zoned = self._summaries.types[name].endswith(_ZONED)
                 return _ZONE_STEP if is_zoned and self._plan.time_zone != "UTC" else 0
+            case "call", macros.WHOLE_MICROS, (inner,):
+                return self._shift(inner)
             case "call", "timezone", (zone, inner) if zone.string is not None:
                 return None if self._shift(inner) is None else _ZONE_STEP
             case "cast", type, (inner,) if is_moment(type):

@@ -7,6 +7,7 @@ is built of the forms listed here, over operands that need no cast from one fami
 
 from collections.abc import Mapping
 
+from foresum.model.macros import WHOLE_MICROS
 from foresum.model.types import is_moment, is_numeric
 from foresum.sql.expression import BETWEEN, NULL, Expr
 from foresum.sql.probe import MIRRORS
@@ -22,7 +23,7 @@ _RESULTS = {
         ("text", "text", "split_part replace"),
         ("text", "number", "length len strlen"),
         ("number", "flag", "isnan isinf isfinite"),
-        ("moment", "moment", "date date_trunc datetrunc"),
+        ("moment", "moment", f"date date_trunc datetrunc {WHOLE_MICROS}"),
         ("moment", "number", "date_part datepart year quarter month week day hour minute"),
         ("moment", "number", "dayofweek isodow dayofmonth dayofyear epoch epoch_ms epoch_us"),
     ]

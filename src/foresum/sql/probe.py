@@ -16,6 +16,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
+from foresum.model.macros import WHOLE_MICROS
 from foresum.model.types import FLOATS, is_moment, is_numeric
 from foresum.sql.expression import BETWEEN, Expr, column
 from foresum.sql.span import Flags
@@ -30,7 +31,7 @@ Test = tuple[Expr, bool]
 _MOST_ITEMS = 100
 """Of an IN list that is held against a range."""
 _TRUNCATIONS = {"date_trunc", "datetrunc"}
-_RISING = {"date", "year", "epoch", "epoch_ms", "epoch_us"}
+_RISING = {"date", "year", "epoch", "epoch_ms", "epoch_us", WHOLE_MICROS}
 _MAKERS = {"+", "-", "*", "/", "make_date", "make_timestamp", "to_timestamp", *_TRUNCATIONS}
 
 

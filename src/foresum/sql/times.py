@@ -4,6 +4,7 @@ A duration is bounded by the ranges of its two ends. Each end is widened by enou
 zone and any cast to a date, so none of them needs to be followed exactly.
 """
 
+from foresum.model.macros import WHOLE_MICROS
 from foresum.model.types import is_moment
 from foresum.sql import span
 from foresum.sql.expression import Expr
@@ -59,6 +60,8 @@ def _duration(start: Expr, end: Expr, unit: float, summaries: Summaries) -> Span
 
 
 def _seconds(x: Expr, summaries: Summaries) -> Span | None:
+    if (x.kind, x.text) == ("call", WHOLE_MICROS):
+        return _seconds(x.args[0], summaries)
     if not is_moment(_type(x, summaries)):
         return None
     inner = summaries.seconds(x.text) if x.is_column() else _seconds(x.args[0], summaries)

@@ -1,0 +1,53 @@
+"""Macros that mend two faults of DuckDB's, each of which puts a row in the wrong span of time.
+
+They are not typed, since DuckDB picks among typed macros by implicit casts. Each tests `typeof`,
+which is folded away, and casts so that it binds whatever it is given.
+"""
+
+WHOLE_MICROS = "whole_micros"
+"""A time with its nanoseconds cut off, and anything else as it is.
+
+DuckDB rounds them, so that it puts 23:59:59.999999999 in the next day.
+"""
+TRUNCATIONS = ("date_trunc", "datetrunc")
+_MICROSECONDS = {
+    3600 * 10**6: "hour hours h hr hrs",
+    60 * 10**6: "minute minutes m min mins",
+    10**6: "second seconds s sec secs",
+    10**3: "millisecond milliseconds ms msec msecs msecond mseconds",
+    1: "microsecond microseconds us usec usecs usecond useconds",
+}
+
+
+def _remainder(number: str, divisor: object) -> str:
+    return f"({number} % {divisor} + {divisor}) % {divisor}"
+
+
+def _whole_micros() -> str:
+    branches = []
+    for kind, make in (("TIMESTAMP_NS", "make_timestamp"), ("TIMESTAMPTZ_NS", "make_timestamptz")):
+        nanos = f"epoch_ns(x::{kind})"
+        cut = f"{make}(({nanos} - {_remainder(nanos, 1000)}) // 1000)"
+        branches.append(f"WHEN '{kind}' THEN coalesce(cast_to_type({cut}, x), x)")
+    return f"CASE typeof(x) {' '.join(branches)} ELSE x END"
+
+
+def _truncation() -> str:
+    own = "system.main.date_trunc(unit, x)"
+    sizes = (f"WHEN lower(unit) IN {tuple(u.split())} THEN {n}" for n, u in _MICROSECONDS.items())
+    size, instant = f"(CASE {' '.join(sizes)} END)", f"{WHOLE_MICROS}(x)::TIMESTAMPTZ"
+    past = _remainder(f"epoch_us({instant}::TIMESTAMP)", size)
+    cut = f"cast_to_type(make_timestamptz(epoch_us({instant}) - {past}), {own})"
+    is_zoned = f"typeof({own}) = 'TIMESTAMP WITH TIME ZONE'"
+    return f"CASE WHEN {is_zoned} AND {size} IS NOT NULL THEN coalesce({cut}, {own}) ELSE {own} END"
+
+
+ALWAYS = f"CREATE TEMP MACRO {WHOLE_MICROS}(x) AS {_whole_micros()}"
+IN_A_ZONE = "; ".join(
+    f"CREATE OR REPLACE TEMP MACRO {name}(unit, x) AS {_truncation()}" for name in TRUNCATIONS
+)
+"""Truncation to an hour or less keeps a time's offset from UTC, as in PostgreSQL.
+
+DuckDB makes one hour of the two that share a name when the clocks go back.
+"""
+IN_UTC = "; ".join(f"DROP MACRO IF EXISTS temp.main.{name}" for name in TRUNCATIONS)

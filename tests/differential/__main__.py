@@ -5,6 +5,7 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from multiprocessing import get_context
+from traceback import format_exception
 
 import click
 
@@ -23,18 +24,25 @@ def main(
     queries: int, seed: int, size: int, processes: int, kinds: tuple[str, ...], others: int
 ) -> None:
     counts, began = Counter(), time.monotonic()
-    with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
-        rounds = [
-            pool.submit(run_round, seed + n, min(size, queries - start), kinds, others)
-            for n, start in enumerate(range(0, queries, size))
-        ]
-        for result in (future.result() for future in as_completed(rounds)):
+    pool = ProcessPoolExecutor(processes, get_context("spawn"))
+    seeds = {
+        pool.submit(run_round, seed + n, min(size, queries - start), kinds, others): seed + n
+        for n, start in enumerate(range(0, queries, size))
+    }
+    try:
+        for future in as_completed(seeds):
+            if error := future.exception():
+                counts["wrong round"] += 1
+                click.echo(f"seed {seeds[future]}: {''.join(format_exception(error))}")
+                continue
+            result = future.result()
             counts += result.counts + Counter(f"wrong {f.query.kind}" for f in result.faults)
             for fault in result.faults:
                 click.echo(f"seed {result.seed}: {fault}")
-            click.echo(
-                f"{time.monotonic() - began:.0f} s, after seed {result.seed}: {dict(counts)}"
-            )
+            seconds = time.monotonic() - began
+            click.echo(f"{seconds:.0f} s, after seed {result.seed}: {dict(counts)}")
+    finally:
+        pool.shutdown(cancel_futures=True)
     sys.exit(any(name.startswith("wrong") for name in counts))
 
 

@@ -55,13 +55,22 @@ class Binder:
 
     def check_constants(self, conditions: list[Expr]) -> None:
         """Raise now for a constant such as a malformed date. DuckDB waits until a row meets it."""
-        if conditions:
+        if conditions := [c for c in conditions if not self._has_plain_constants(c)]:
             nulls = (f"unnest([CAST(NULL AS {c.type})]) AS {quote(c.name)}" for c in self._columns)
             items = ", ".join(condition.sql for condition in conditions)
             try:
                 self._engine.query(f"SELECT {items} FROM (SELECT {', '.join(nulls) or 1}) AS t")
             except QueryError as error:  # the place that it shows is in our text
                 raise Mistake(str(error).partition("\n\nLINE")[0]) from None
+
+    def _has_plain_constants(self, condition: Expr) -> bool:
+        """Whether it only compares columns with numbers, or text with text. Most need no call."""
+        parts = list(condition.walk())
+        is_plain = all(
+            p.kind in ("name", "field", "literal") or p.text in _PREDICATES for p in parts
+        )
+        is_text = all(Column(name, "VARCHAR") in self._columns for name in condition.columns())
+        return is_plain and (is_text or all(part.string is None for part in parts))
 
     def _is_plainly_boolean(self, x: Expr) -> bool:
         if x.is_column():

@@ -114,12 +114,15 @@ def outcome(days, where, summaries):
     [
         ("code::INT > 2", "fails"),
         ("code = 2", "fails"),
+        ("code::INT > 2 AND shop = 1", "fails"),
+        ("code::INT > 2 OR shop = 2", "fails"),
         ("code::INT > 2 AND shop = 2", 16),
         ("code::INT > 2 AND (shop = 2 OR n = 0)", 16),
-        ("code::INT > 2 AND abs(shop) = 2", "fails"),
+        ("code::INT > 2 AND abs(shop) = 2", 16),
         ("abs(shop) = 2 AND code::INT > 2", 16),
-        ("code::INT + n > 2 AND abs(shop) = 2", "fails"),
-        ("code::INT > 2 OR shop = 2", "fails"),
+        ("code::INT + n > 2 AND abs(shop) = 2", 24),
+        ("code::INT > 2 AND abs(shop) IN (SELECT 2)", 16),
+        ("code::INT > 2 AND list_sum(list_transform([1], lambda v: v * shop)) = 2", 16),
     ],
 )
 def test_samples_do_not_decide_whether_a_filter_fails(days, where, expected):
@@ -128,7 +131,7 @@ def test_samples_do_not_decide_whether_a_filter_fails(days, where, expected):
 
 
 def test_fusing_hides_no_failure(days):
-    plans = [days.plan(count(f"{more} abs(n) < 5")) for more in ("code::INT + n > 2 AND", "")]
+    plans = [days.plan(count(f"{more} abs(n) > 3")) for more in ("code::INT + n > 2 AND", "")]
     with pytest.raises(QueryError, match="n/a"):
         scan.scan_many(days.engine, plans, days.layout, days.table.chunks, days.source)
 

@@ -14,8 +14,7 @@ from foresum.model.table import Chunk, Layout
 from foresum.model.types import is_moment
 from foresum.scan.source import ChunkSource
 from foresum.sql import Expr, read_expressions
-from foresum.sql.expression import BETWEEN, TRUE, conjoin, conjuncts, verbatim
-from foresum.sql.fallible import partition
+from foresum.sql.expression import BETWEEN, TRUE, conjuncts, verbatim
 
 _CONVEX = ("<", "<=", ">", ">=", "=", BETWEEN)
 
@@ -24,21 +23,12 @@ def time_columns(layout: Layout) -> set[str]:
     return {c.name for c in layout.columns if is_moment(c.type)}
 
 
-def read_conditions(engine: Engine, plans: list[Plan], layout: Layout) -> list[list[Expr]]:
-    """Each plan's conjuncts. Those that may fail stay in one piece, as one may guard the next.
-
-    So does a whole filter that would not print back as it was.
-    """
-    types = {column.name: column.type for column in layout.columns}
-
-    def split(tree: Expr) -> list[Expr]:
-        safe, fallible = partition(conjuncts(tree), types)
-        return [*safe, conjoin(fallible)]
-
+def read_conditions(engine: Engine, plans: list[Plan]) -> list[list[Expr]]:
+    """Each plan's conjuncts. A filter that would not print back as it was stays in one piece."""
     texts = list({plan.filter for plan in plans if plan.filter})
     trees = read_expressions(engine, texts) if texts else []
     parts: dict[str | None, list[Expr]] = {
-        text: split(tree) if tree.sql == text else [Expr("form", verbatim(text))]
+        text: conjuncts(tree) if tree.sql == text else [Expr("form", verbatim(text))]
         for text, tree in zip(texts, trees, strict=True)
     }
     return [[c for c in parts.get(plan.filter, []) if c != TRUE] for plan in plans]

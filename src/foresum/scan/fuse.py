@@ -21,6 +21,7 @@ from foresum.model.table import Chunk, Layout
 from foresum.scan.columns import is_inexact, value_numbers
 from foresum.scan.conditions import always_true, read_conditions, time_columns
 from foresum.scan.cube import Cube, Member, column_key, pinned_column
+from foresum.scan.guard import sparing_excluded_rows
 from foresum.scan.query import aggregate
 from foresum.scan.source import ChunkSource
 
@@ -42,6 +43,7 @@ def fuse_key(plan: Plan) -> Hashable | None:
     return plan.time_zone if FUSING.applies_to(plan) else None
 
 
+@sparing_excluded_rows
 def scan(
     engine: Engine,
     plan: Plan,
@@ -68,7 +70,7 @@ def scan_many(
     if (keys := set(map(fuse_key, plans))) != {plans[0].time_zone}:
         raise ValueError(f"plans with the fusion keys {keys} cannot share a scan")
     engine.use_time_zone(plans[0].time_zone)
-    conditions = read_conditions(engine, plans, layout)
+    conditions = read_conditions(engine, plans)
     idle = set()
     if plans[0].time_zone == "UTC":
         idle = always_true(engine, set().union(*conditions), layout, chunks, source)

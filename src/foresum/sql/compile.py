@@ -148,13 +148,13 @@ def _below(
     columns = [column for column in layout.columns if column.name in read]
     joins, where = absorb(block.joins, [part for c in block.filter for part in conjuncts(c)])
     binder = Binder(engine, columns, joins, lookups)
-    safe, fallible = partition(binder.booleans(where), {c.name: c.type for c in columns})
-    binder.check_constants(safe)
+    where = binder.booleans(where)
+    binder.check_constants(partition(where, {c.name: c.type for c in columns})[0])
     keys, aggregates = binder.aggregation(cut)
     return Plan(
         table=table,
         columns=tuple(column.name for column in columns),
-        filter=_condition(safe + fallible),
+        filter=_condition(where),
         keys=keys,
         aggregates=aggregates,
         outputs=(),

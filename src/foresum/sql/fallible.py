@@ -1,8 +1,8 @@
 """Which conditions can raise an error on some row, as a cast of text or an overflow does.
 
-A filter runs its infallible parts first. Skipping the rows that fail one of those, by pruning or
-by fusing, then hides no error that a plain scan would raise. A condition is infallible only if it
-is built of the forms listed here, over operands that need no cast from one family to another.
+Skipping the rows that an infallible part of a filter excludes hides no error that a scan would
+raise. A condition is infallible only if it is built of the forms listed here, over operands that
+need no cast from one family of types to another.
 """
 
 from collections.abc import Mapping

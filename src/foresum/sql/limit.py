@@ -86,7 +86,8 @@ def limits(
     safe, fallible = partition(conjuncts(written[0]), known.types)
     if fallible and footers is not None and footers is not summaries and pruned.any():
         reached = inference.assume(simplify(conjoin(safe)), True, inference.all_rows)
-        for may_pass in probe(engine, known, [(fallible[0], True)], plan.time_zone, False).values():
+        whole = [(condition, True) for condition in fallible]
+        for may_pass in probe(engine, known, whole, plan.time_zone, ends=False).values():
             reached = reached.only(may_pass)
         pruned = np.isinf(reached.weight) | prune(engine, plan, layout, footers)
         matching = matching.only(~pruned)

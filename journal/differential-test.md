@@ -1,0 +1,62 @@
+# Shortcuts list what they are right for, and a differential test holds them to it
+
+## Problem
+
+0.1.0 called wrong answers exact in three ways. Fusing left out plans that named a lookup, and a join
+to `VALUES` names none, so its join went to every job in the scan. Parameters went as text. Pruning
+split `BETWEEN` into two comparisons, though DuckDB casts all three operands to one type. The random
+tests of the time ran one query at a time, in one process, with literals of one type.
+
+## Allow-lists
+
+| Option | Outcome |
+| --- | --- |
+| Add `plan.joins` to the condition | Mends this case. The next field is fused by default again. |
+| Put every field in the fusion key | Right, but plans that differ in `LIMIT` would never share a scan. |
+| **List the safe fields, found by reflection** | A new field turns the shortcut off for queries that use it, and a test fails until it is classified. |
+
+Reuse also compares a job's edition, so results that 0.1.0 stored stay readable and are never copied.
+`FORESUM_WITHOUT` turns a shortcut off by name. The test needs it, and so would an operator who
+doubts an answer.
+
+## Parameters
+
+Binding values in DuckDB itself was rejected: plans are SQL text that pruning, fusing and the
+estimator all read. So a value becomes a cast of a literal. The types were read off DuckDB 2.0.1's
+driver for about 100 values. One guess was wrong: an integer is not a literal there. `tiny * ?` is an
+INTEGER, where `tiny * 100` overflows. Integers stay bare only in comparisons and counts.
+
+## Whether a query fails
+
+Samples sharpen the summaries, so they prune chunks whose rows would have failed a cast.
+
+| Option | Outcome |
+| --- | --- |
+| Prune nothing under a condition that can fail | `a + b > 3 AND ts > x` would read the whole table. |
+| Run infallible conditions first, and prune by those | Built first. One random failing query in 1,440 still differed: in a batch of one file, DuckDB saw from the footer that a later condition was null, and never ran the cast. |
+| **A row fails only if no condition excludes it** | Order cannot matter. A scan that meets an error is tried again with such rows left out, so others pay nothing. |
+
+Conditions that can fail still prune by footers, which a table has with or without samples. Constants
+are tried at submit, which adds one call to DuckDB, about 1.5 ms, where a filter has a date in it.
+
+## The test
+
+`python -m tests.differential` asks each query of DuckDB, with its optimizer off, and of real clusters.
+A job on the tiny table costs about 100 ms of CPU, half of it in the planner. So asking 100,000 queries
+in all five variants would take 14 CPU hours. The long run asks each by default and in one other
+variant, in turn. The short one uses them all.
+
+At first scans were hardly ever fused, as the planner is slower than the worker on such a table. With
+workers stopped for 0.3 s in every 0.5 s, 43% to 48% of chunk scans are. Looser targets, no samples or
+longer stops gave at most 53%.
+
+Against 0.1.0 (`PYTHONPATH=0.1.0/src:.`, `--others 0`):
+
+| Options | Wrong | Example |
+| --- | --- | --- |
+| `--queries 500 --kind join --kind drilldown` | 11, all right when asked again alone | `count(*)` with no join gave 1, not 3 |
+| `--queries 2000 --round 500` | 243 with parameters: 208 errors, 33 column names, 2 with wrong rows | `ts::DATE BETWEEN ? AND ?` with datetimes |
+| `--queries 500 --round 250 --kind mixed` | 5, all wrong alone too | `ts BETWEEN '2026-11-03 23:00:00+14' AND TIMESTAMPTZ '2030-01-01'` gave 38, not 55 |
+
+The first generator met the last fault 3 times in 2,000 queries, and not at all in another 500, so
+ranges with an offset at one end and a typed time at the other were made more common.

@@ -37,7 +37,7 @@ Samples sharpen the summaries, so they prune chunks whose rows would have failed
 | **A row fails only if no condition excludes it** | Order cannot matter. A scan that meets an error is tried again with such rows left out, so others pay nothing. |
 
 Conditions that can fail still prune by footers, which a table has with or without samples. Constants
-are tried at submit, which adds one call to DuckDB, about 1.5 ms, where a filter has a date in it.
+are tried at submit, which adds one call to DuckDB, 1 to 2 ms, where a filter has a date in it.
 
 ## The test
 
@@ -46,9 +46,10 @@ A job on the tiny table costs about 100 ms of CPU, half of it in the planner. So
 in all five variants would take 14 CPU hours. The long run asks each by default and in one other
 variant, in turn. The short one uses them all.
 
-At first scans were hardly ever fused, as the planner is slower than the worker on such a table. With
-workers stopped for 0.3 s in every 0.5 s, 43% to 48% of chunk scans are. Looser targets, no samples or
-longer stops gave at most 53%.
+The planner is slower than the worker on such a table, so scans may never queue, and the first version
+met the fusing fault once in 960 queries. With workers stopped for 0.3 s in every 0.5 s it met it 6
+times in 2,000, and 43% to 48% of chunk scans are fused. Looser targets, no samples or longer stops
+fused at most 53%.
 
 Against 0.1.0 (`PYTHONPATH=0.1.0/src:.`, `--others 0`):
 

@@ -6,6 +6,7 @@ what was sampled. Nothing here refuses a double count, so one reaches the snapsh
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from copy import copy
 from dataclasses import dataclass
 from itertools import chain
 from math import inf
@@ -87,7 +88,7 @@ class Counting:
     def installed(self) -> Iterator[None]:
         with (
             patched(computations, compile_query=self.compile, Estimator=self.estimator),
-            patched(checkpoint, save=_last, load=_last),
+            patched(checkpoint, save=_copy_of_last, load=_copy_of_last),
             patched(scan, fuse_key=lambda plan: plan.table),
             patched(fold, empty=self.empty, merge=self.merge, split=self.split, join=self.join),
             patched(fold, finish=self.finish, finish_digests=self.finish_digests),
@@ -243,9 +244,11 @@ class Guesser:
         self._awaited.difference_update(names)
 
 
-def _last(*arguments: object) -> object:
-    """A guesser is its own checkpoint."""
-    return arguments[-1]
+def _copy_of_last(*arguments: object) -> object:
+    """A copy of a guesser is its checkpoint."""
+    guesser = copy(arguments[-1])
+    vars(guesser).update({k: copy(v) for k, v in vars(guesser).items() if type(v) in (list, set)})
+    return guesser
 
 
 def _names(task: Read | Probe) -> list[Any]:

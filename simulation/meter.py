@@ -13,7 +13,8 @@ from functools import partial
 from typing import Any
 
 from foresum.coordinator.planners.process import PULSE
-from foresum.model.codec import encode
+from foresum.estimate import Estimate, Ranking
+from foresum.model.codec import ChunkSet, encode
 from foresum.model.control import Conclude, Publish
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
@@ -36,11 +37,7 @@ class Priced(Counting):
 
     def estimator(self, _: object, plan: Plan, *__: object) -> Guesser:
         self.bill += self.prices.start
-        guesser = super().estimator(_, plan)
-        for method in ("estimate", "rank"):
-            price = getattr(self.prices, method)
-            setattr(guesser, method, partial(self._charge, price, getattr(guesser, method)))
-        return guesser
+        return PricedGuesser(self, plan)
 
     def merge(self, _: object, plan: Plan, runs: list[Run]) -> Run:
         self.bill += self.prices.fold * len(runs)
@@ -50,9 +47,19 @@ class Priced(Counting):
         self.bill += self.prices.finish
         return super().finish(_, __, run)
 
-    def _charge(self, price: float, method: Callable[..., object], *arguments: object) -> object:
-        self.bill += price
-        return method(*arguments)
+
+class PricedGuesser(Guesser):
+    def __init__(self, load: Priced, plan: Plan) -> None:
+        super().__init__(load.query(plan), load.table, load.synopsis)
+        self._load = load
+
+    def estimate(self, run: Run) -> Estimate:
+        self._load.bill += self._load.prices.estimate
+        return super().estimate(run)
+
+    def rank(self, run: Run, away: ChunkSet) -> Ranking:
+        self._load.bill += self._load.prices.rank
+        return super().rank(run, away)
 
 
 class Lenient(Checker):

@@ -47,7 +47,7 @@ def test_a_short_job_passes_long_ones():
     assert ready_in("short", 0.5, crowd) < ready_in("short", 0.5, []) + 0.3
 
 
-def test_a_flood_that_has_spent_its_allowance_hardly_delays_another_analyst():
+def test_a_flood_hardly_delays_another_analyst():
     flood = [("flooder", "short")] * 150
     assert ready_in("long", 4.0, flood) < 1.6 * ready_in("long", 4.0, [])
 

@@ -5,34 +5,39 @@ loses only the call in hand. The engine and the job's source, which every call h
 stored as references. An estimator may hold anything else that can be pickled.
 """
 
-import io
+import os
 import pickle
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import IO, Any
 
 import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.estimate import Estimator
+from foresum.executors.shared import Shared, memory_file
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.planner.inputs import Source
 
-Checkpoint = memoryview
+Checkpoint = bytes | Shared
+SHARED_BYTES = 64 << 10
+"""A larger one stays in a file in memory, which the planner only passes on."""
 FRAMES_A_LEVEL = 8
 """Pickling one level of an expression takes more frames than reading it did."""
 
 
 def save(engine: Engine, source: Source, estimator: Estimator) -> Checkpoint:
-    file = io.BytesIO()
+    file = memory_file()
     with _deeper_stack():
         _Saver(file, _fixtures(engine, source)).dump(estimator)
-    return file.getbuffer()
+    saved = Shared(file)
+    return saved if saved.size > SHARED_BYTES else os.pread(file.fileno(), saved.size, 0)
 
 
 def load(engine: Engine, source: Source, checkpoint: Checkpoint) -> Estimator:
-    estimator: Estimator = _Loader(io.BytesIO(checkpoint), _fixtures(engine, source)).load()
+    file = pa.BufferReader(checkpoint.data if isinstance(checkpoint, Shared) else checkpoint)
+    estimator: Estimator = _Loader(file, _fixtures(engine, source)).load()
     return estimator
 
 
@@ -53,7 +58,7 @@ def _fixture(place: int) -> None:
 
 
 class _Saver(pickle.Pickler):
-    def __init__(self, file: io.BytesIO, fixtures: list[object]) -> None:
+    def __init__(self, file: IO[bytes], fixtures: list[object]) -> None:
         super().__init__(file, pickle.HIGHEST_PROTOCOL)
         self._places = {id(fixture): place for place, fixture in enumerate(fixtures)}
 
@@ -61,12 +66,12 @@ class _Saver(pickle.Pickler):
         if (place := self._places.get(id(value))) is not None:
             return _fixture, (place,)
         if isinstance(value, pa.Table):  # Arrow's own pickle has an object for every buffer
-            return table_from_bytes, (bytes(table_to_bytes(value)),)
+            return table_from_bytes, (pickle.PickleBuffer(table_to_bytes(value).toreadonly()),)
         return NotImplemented
 
 
 class _Loader(pickle.Unpickler):
-    def __init__(self, file: io.BytesIO, fixtures: list[object]) -> None:
+    def __init__(self, file: IO[bytes], fixtures: list[object]) -> None:
         super().__init__(file)
         self._fixtures = fixtures
 

@@ -31,7 +31,8 @@ T = TypeVar("T")
 class Progress(NamedTuple):
     """How far an estimation round has got. It is over when no task is wanted."""
 
-    checkpoint: Checkpoint
+    checkpoint: Checkpoint | None
+    """None if the answer could not wait for it. The next call then follows this one's `Round`."""
     tasks: list[Read | Probe]
     is_hopeless: bool
     """No snapshot can be ready before the exact one."""
@@ -52,9 +53,9 @@ class Prepared(NamedTuple):
 
 
 class Round(NamedTuple):
-    """What the planner has for an estimation round, since the checkpoint was made."""
+    """What the planner has for an estimation round, since the last call."""
 
-    checkpoint: Checkpoint
+    after: "Checkpoint | Round"
     runs: list[Run]
     """Disjoint, and together the scanned set."""
     results: list[tuple[Read | Probe, pa.Table | None]]
@@ -63,6 +64,7 @@ class Round(NamedTuple):
     """Whether to want lost packs again."""
     away: ChunkSet | None
     """If a ranking is wanted unless the job is ready: the chunks that cannot be scanned now."""
+    is_urgent: bool = False
 
 
 def in_time_zone(engine: Engine, zone: str, function: Callable[..., T], *args: object) -> T:
@@ -91,13 +93,27 @@ def prepare(engine: Engine, source: Source, scanned: ChunkSet) -> Prepared:
     estimator = Estimator(
         engine, plan, job.request, source.table, source.synopsis, source.lookups, seed
     )
-    progress = _progress(engine, source, estimator, estimator.wants(scanned))
+    tasks, saved = estimator.wants(scanned), checkpoint.save(engine, source, estimator)
+    progress = Progress(saved, tasks, estimator.is_hopeless, estimator.is_wide)
     return Prepared(plan, estimator.pruned, progress)
 
 
 def advance(engine: Engine, source: Source, plan: Plan, round: Round, most_mb: int) -> Progress:
+    estimator, progress = _play(engine, source, plan, round, most_mb)
+    is_first_ready = round.is_urgent and progress.estimate and progress.estimate.answer.ready
+    if is_first_ready and not isinstance(round.after, Round):  # many jobs need no other round
+        return progress
+    return progress._replace(checkpoint=checkpoint.save(engine, source, estimator))
+
+
+def _play(
+    engine: Engine, source: Source, plan: Plan, round: Round, most_mb: int
+) -> tuple[Estimator, Progress]:
     """Estimate, until that needs more to be read or is as good as it will get."""
-    estimator = checkpoint.load(engine, source, round.checkpoint)
+    if isinstance(round.after, Round):
+        estimator, _ = _play(engine, source, plan, round.after, most_mb)
+    else:
+        estimator = checkpoint.load(engine, source, round.after)
     for task, moments in round.results:
         if moments is None:
             estimator.lose(task)
@@ -117,8 +133,8 @@ def advance(engine: Engine, source: Source, plan: Plan, round: Round, most_mb: i
                 ranking = estimator.rank(run, round.away)
             break
     merged = run if len(round.runs) > 1 else None
-    progress = _progress(engine, source, estimator, tasks)
-    return progress._replace(estimate=estimate, ranking=ranking, merged=merged)
+    outlook = estimator.is_hopeless, estimator.is_wide
+    return estimator, Progress(None, tasks, *outlook, estimate, ranking, merged)
 
 
 def merge(engine: Engine, plan: Plan, runs: list[Run]) -> Run:
@@ -154,16 +170,10 @@ def warm(engine: Engine, *_: object) -> None:
     request = Request("SELECT k, sum(x) AS s FROM t WHERE x > 0 GROUP BY k ORDER BY s LIMIT 1")
     source = Source(Job("", "", 0.0, request, "", None), table, None, {})
     plan, progress = (prepared := prepare(engine, source, ChunkSet())).plan, prepared.progress
+    assert progress.checkpoint is not None
     advance(engine, source, plan, Round(progress.checkpoint, [], [], False, None), 1)
     finish(engine, plan, [], request, {})
     fold.empty(engine, plan).state.group_by("k0").aggregate([])
-
-
-def _progress(
-    engine: Engine, source: Source, estimator: Estimator, tasks: list[Read | Probe]
-) -> Progress:
-    saved = checkpoint.save(engine, source, estimator)
-    return Progress(saved, tasks, estimator.is_hopeless, estimator.is_wide)
 
 
 def _size(answer: Answer) -> int:

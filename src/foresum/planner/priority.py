@@ -11,7 +11,6 @@ from foresum.estimate import Ranking
 from foresum.planner.budget import Budget
 from foresum.planner.context import Context
 from foresum.planner.scans import Reporting, Scans
-from foresum.planner.sweep import is_busy
 
 REPORTING = Reporting("early", report_every=0.02, inline_rows=200_000)
 
@@ -33,8 +32,7 @@ class PriorityScan:
         most = self._tuning.priority_share * self._chunks
         is_near = (self._is_begun or ranking.needed <= most) and scanned <= 2 * most
         self._is_begun, self._needed = True, ranking.needed
-        machines = self._scans.machines(now)
-        return is_near or bool(machines and is_busy(machines, now))
+        return is_near
 
     def is_nearly_done(self, fresh: int) -> bool:
         """Whether so many chunks, scanned since the last ranking, may well be enough."""

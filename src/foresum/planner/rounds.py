@@ -19,6 +19,7 @@ from foresum.model.tasks import Measured, Probe, Read
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.budget import Budget
+from foresum.planner.checkpoint import Checkpoint
 from foresum.planner.computations import Progress, Round
 from foresum.planner.context import Context
 from foresum.planner.pack_tasks import PackTasks
@@ -47,6 +48,8 @@ class EstimationRounds:
         self._context, self._tuning = context, context.shared.tuning.planner
         self._accumulator, self._pack_tasks = accumulator, pack_tasks
         self._budget, self._listener, self._progress = budget, listener, first
+        assert first.checkpoint is not None
+        self._after: Checkpoint | Round = first.checkpoint
         self._unsent = first.tasks
         self._results: list[tuple[Read | Probe, pa.Table | None]] = []
         self._unsettled = 0
@@ -116,7 +119,8 @@ class EstimationRounds:
             return
         context, source = self._context, self._context.inputs.source
         away = source.table.beyond(context.shared.pool.usable(now)) if may_rank else None
-        round = Round(self._progress.checkpoint, self._runs, self._results, self._must_regain, away)
+        news = self._runs, self._results, self._must_regain
+        round = self._after = Round(self._after, *news, away, context.compute.is_urgent)
         self._results, self._must_regain, self.is_computing = [], False, True
         args = source, context.plan, round, context.shared.limits.result_mb
         context.compute.call("estimating", computations.advance, args, self._hear, source.reused)
@@ -140,6 +144,10 @@ class EstimationRounds:
     def _hear(self, progress: Progress) -> None:
         self._progress = progress._replace(estimate=None, merged=None)
         self._unsent, self.is_computing = progress.tasks, False
+        if progress.checkpoint is not None:
+            self._after = progress.checkpoint
+        if not self._context.life.is_in("finishing", "stopping"):
+            self.read(self._context.shared.clock())  # before the estimate, which they will replace
         if progress.merged is not None:
             self._accumulator.replace(self._runs, progress.merged)
             self._runs = [progress.merged]

@@ -48,6 +48,19 @@ def test_float_bits_do_not_depend_on_batches_order_or_partitions(wild):
         assert wild.finish(plan, runs).cells == first
 
 
+@pytest.mark.parametrize("x", ["x", "x / 1e25", "1 / x", "x * 1e280", "x / 1e300 / 1e20"])
+def test_a_float_sum_is_the_exact_sum_of_its_rows_rounded_once(wild, x):
+    plan = wild.plan(f"SELECT k, sum({x}) FILTER (x != 0) FROM events GROUP BY k ORDER BY k")
+    rows = wild.oracle.query(f"SELECT list({x}) FROM events WHERE x != 0 GROUP BY k ORDER BY k")
+    sums = [math.fsum(values) for values in rows[0].to_pylist()]
+    for batch in (1, 7):
+        assert wild.finish(plan, wild.runs(plan, batch)).cells[1].to_pylist() == sums
+    assert (
+        wild.reduce_pieces(plan, [wild.scan_split(plan, wild.table.chunks)])[1][1].to_pylist()
+        == sums
+    )
+
+
 def test_floats_that_cancel_across_chunks_leave_the_small_ones(tmp_path):
     values = [1e300, 0.1, 1e-300, -1e300, 0.2, 1e16, -1e16]
     rig = Rig(tmp_path, [f"SELECT '{value}'::DOUBLE AS x" for value in values])

@@ -47,8 +47,15 @@ def of_floats(values: Floats) -> Limbs:
     return limbs
 
 
+def scaled(limbs: Limbs, exponent: int) -> Limbs:
+    """The numbers times 2^exponent, which may be at most 16 past a multiple of 32."""
+    places, bits = divmod(exponent, BITS)
+    low = {p + places: (limb & MASK) << bits for p, limb in limbs.items()}
+    return add([low, {p + places + 1: limb >> BITS << bits for p, limb in limbs.items()}])
+
+
 def add(terms: list[Limbs]) -> Limbs:
-    """The sum of a few numbers from `of_floats`."""
+    """The sum of a few numbers whose limbs are far from full."""
     total: Limbs = {}
     for term in terms:
         for place, limb in term.items():

@@ -48,7 +48,7 @@ def state_of(plan: Plan, raw: pa.Table) -> pa.Table:
     for name, column in zip(raw.column_names, raw.columns, strict=True):
         if name.startswith(("_rows", "n", "w")):
             columns[name] = column.fill_null(0) if column.null_count else column
-        elif not name.startswith(("sum", "mean", "var")):
+        elif ":" in name or not name.startswith(("sum", "mean", "var")):
             columns[name] = column
     if not len(raw):
         return pa.table(columns)
@@ -57,8 +57,11 @@ def state_of(plan: Plan, raw: pa.Table) -> pa.Table:
             counts = columns.get(f"n{i}", columns["_rows"]).to_numpy()
             means, variances = _floats(raw[f"mean{i}"]), _floats(raw[f"var{i}"])
             columns |= _variance_columns(i, counts, means, variances)
-        elif aggregate.function in ("sum", "avg"):
+        elif f"sum{i}" in raw.column_names:
             sums = raw[f"sum{i}"]
+            if pa.types.is_struct(sums.type):
+                columns |= _pieced_columns(i, sums.combine_chunks())
+                continue
             if aggregate.function == "sum" and sums.null_count:
                 columns[f"n{i}"] = sums.is_valid().cast(pa.int8())
             if is_inexact(aggregate):
@@ -99,6 +102,19 @@ def _float_columns(i: int, sums: Floats) -> dict[str, Integers]:
     if not is_finite.all():
         columns[f"up{i}"] = (~is_finite & (sums != -np.inf)).astype(np.int64)
         columns[f"down{i}"] = (~is_finite & (sums != np.inf)).astype(np.int64)
+    return columns
+
+
+def _pieced_columns(i: int, sums: pa.StructArray) -> dict[str, Integers]:
+    """From exact sums of doubles, in the pieces that `scan.columns` describes."""
+    pieces = dict(zip(sums.type.names, sums.flatten(), strict=True))
+    rest = pieces.pop("rest")
+    terms = [limbs.scaled(limbs.of_exact(pa.chunked_array([p])), int(e)) for e, p in pieces.items()]
+    columns = limb_columns(f"sum{i}", limbs.shrink(limbs.add(terms)))
+    if len(values := rest.flatten()):
+        owners = rest.value_parent_indices().to_numpy()
+        for name, column in _float_columns(i, values.to_numpy()).items():
+            np.add.at(columns.setdefault(name, np.zeros(len(sums), np.int64)), owners, column)
     return columns
 
 

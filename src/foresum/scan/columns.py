@@ -4,6 +4,11 @@ A raw table has a row for each group, with `k0`, `k1`, ... (the keys), `_rows`, 
 aggregate i those of `n{i}` (values counted), `sum{i}`, `mean{i}`, `var{i}`, `min{i}` and `max{i}`
 that its function needs.
 
+No sum is ever rounded. `sum{i}` is an integer, a decimal, one row's double, or a sum of doubles in
+pieces: a struct of whole numbers, each named for the power of two that it counts, and `rest`, a
+list of the values that they cannot hold. Or a sum comes as a state has it (see `fold.state`): as
+limbs `sum{i}:{p}`, with `n{i}` unless it equals `_rows`, and `up{i}` and `down{i}` if need be.
+
 COUNT(DISTINCT) and quantiles need the values themselves, so each such argument is one more key,
 `d{j}`, and `w{j}` counts the rows with that value where a quantile needs it. With several, a row
 has a value for only one of them, and only the rows of `d0` carry the other aggregates.
@@ -51,6 +56,11 @@ def is_inexact(aggregate: Aggregate) -> bool:
     if aggregate.function in ("sum", "avg"):
         return aggregate.argument_type in ("FLOAT", "DOUBLE", "UHUGEINT")
     return aggregate.function in VARIANCES
+
+
+def has_variance(plan: Plan) -> bool:
+    """Whether its bits depend on which rows are aggregated together, as no other plan's do."""
+    return any(aggregate.function in VARIANCES for aggregate in plan.aggregates)
 
 
 def counts_every_row(aggregate: Aggregate) -> bool:

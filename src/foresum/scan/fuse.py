@@ -18,7 +18,7 @@ from foresum.engine import Engine
 from foresum.model.plan import Key, Plan
 from foresum.model.shortcuts import FUSING
 from foresum.model.table import Chunk, Layout
-from foresum.scan.columns import is_inexact, value_numbers
+from foresum.scan.columns import has_variance, value_numbers
 from foresum.scan.conditions import always_true, read_conditions, time_columns
 from foresum.scan.cube import Cube, Member, column_key, pinned_column
 from foresum.scan.guard import sparing_excluded_rows
@@ -142,7 +142,7 @@ class _Families:
         plan = member.plan
         values = plan.aggregates if value_numbers(plan) else None
         same_rows = (values, plan.keys, frozenset(member.conditions))
-        if any(map(is_inexact, plan.aggregates)):  # any other grouping would round differently
+        if has_variance(plan):  # any other grouping would round differently
             return same_rows, same_rows, same_rows
         tested = frozenset(_tested_columns(member) - self._times)
         same_shape = (values, plan.keys, tested, "shape")

@@ -3,8 +3,8 @@
 The query has two levels. The inner one names each distinct expression over the matching rows
 once, and the outer one groups and aggregates those names.
 
-A plan that adds floats runs one such query for each chunk. A chunk's rounded sum then depends on
-nothing but the chunk, and it is quicker than grouping a batch by chunk.
+DuckDB rounds as it adds doubles, so each is cut into whole numbers, which it adds exactly. A plan
+with a variance runs one query for each chunk, so that its rounding depends on nothing else.
 """
 
 from collections.abc import Iterator
@@ -21,6 +21,7 @@ from foresum.scan.columns import (
     counts_every_row,
     extreme_types,
     filtered,
+    has_variance,
     is_inexact,
     key_types,
     to_state,
@@ -42,7 +43,7 @@ def aggregate(
     source: ChunkSource,
 ) -> pa.Table:
     """The raw table of `chunks`."""
-    if len(chunks) > 1 and any(map(is_inexact, plan.aggregates)):
+    if len(chunks) > 1 and has_variance(plan):
         parts = [aggregate(engine, plan, layout, [chunk], lookups, source) for chunk in chunks]
         return with_repeats(pa.concat_tables(parts))
     engine.use_time_zone(plan.time_zone)
@@ -62,7 +63,7 @@ def list_rows(
 
     For a chunk with nearly as many groups as rows, grouping is most of the cost and saves little.
     """
-    if len(value_types(plan)) < 2 and not any(map(is_inexact, plan.aggregates)):
+    if len(value_types(plan)) < 2 and not has_variance(plan):
         engine.use_time_zone(plan.time_zone)
         with source.open(engine, layout, [chunk], plan.columns) as rows:
             sql = f"SELECT {_row_sql(plan)} {plan.rows(rows.sql)} LIMIT {_MOST_LISTED}"
@@ -94,6 +95,8 @@ def _row_sql(plan: Plan) -> str:
 def _sum_type(kind: str) -> str:
     if kind.startswith("DECIMAL"):
         return kind
+    if kind in (*FLOATS, "UHUGEINT"):
+        return "DOUBLE"
     return "HUGEINT" if kind in ("UBIGINT", "HUGEINT") else "BIGINT"
 
 
@@ -153,7 +156,8 @@ def _partials(aggregate: Aggregate, inputs: _Inputs) -> Iterator[tuple[str, str]
         yield function, call(function, factor=" * 1")
     elif function in ("min", "max"):
         yield function, call(function)
-    if function in ("count", "avg", *VARIANCES) and not counts_every_row(aggregate):
+    is_counted = function in ("count", "avg") or is_inexact(aggregate)
+    if is_counted and not counts_every_row(aggregate):
         is_tally = aggregate.argument == "1"  # count_if is the quicker
         yield (
             "n",
@@ -165,6 +169,19 @@ def _partials(aggregate: Aggregate, inputs: _Inputs) -> Iterator[tuple[str, str]
         yield "mean", f"CASE WHEN {spread} = 0 THEN {any_value} ELSE {total} / {call('count')} END"
         yield "var", spread
     elif is_inexact(aggregate):
-        yield "sum", call("fsum", "DOUBLE")
+        yield "sum", _float_sum_sql(aggregate, inputs)
     elif function in ("sum", "avg"):
         yield "sum", call("sum")
+
+
+def _float_sum_sql(aggregate: Aggregate, inputs: _Inputs) -> str:
+    """The pieces of an exact sum. Three of 62 bits hold any double from 2^-72 to 2^62."""
+    value = filtered(f"CAST({aggregate.argument} AS DOUBLE)", aggregate.filter)
+    fits = f"abs({value}) BETWEEN {2.0**-72!r} AND {2.0**62!r}"
+    left = held = inputs[f"CASE WHEN {fits} THEN {value} ELSE 0 END"]
+    fields = []
+    for exponent in (0, -62, -124):
+        fields.append(f"'{exponent}': sum({left}::BIGINT)")
+        left = f"(({left} - {left}::BIGINT::DOUBLE) * {2.0**62!r})"
+    rest = f"list({inputs[value]}) FILTER (WHERE {inputs[value]} != {held})"
+    return f"{{{', '.join(fields)}, 'rest': {rest}}}"

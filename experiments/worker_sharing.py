@@ -9,6 +9,8 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
+from foresum.worker.steps import Steps
+
 from foresum.bench.traffic import Traffic
 from foresum.engine import Engine
 from foresum.model.job import Request
@@ -20,7 +22,6 @@ from foresum.tables import survey_here
 from foresum.worker import core as worker_core
 from foresum.worker.core import Core
 from foresum.worker.held import HeldRuns
-from foresum.worker.steps import Steps
 from foresum.worker.work import Result, Send, Slice
 
 folder, jobs, most = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])

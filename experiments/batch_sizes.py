@@ -32,7 +32,7 @@ def cost(query, size: int) -> tuple[float, int]:
         raw = scan.scan(engine, plan, table.layout, chunks, {}, source)
         run = fold.run_of(engine, plan, ChunkSet(c.id for c in chunks), raw)
         if query.kind == "wide":
-            rows += sum(len(part.state) for part in fold.split(engine, plan, run, PARTITIONS))
+            rows += sum(len(part.rows) for part in fold.split(engine, plan, run, PARTITIONS))
         else:
             kept = [fold.merge(engine, plan, [*kept, run])]
             rows = len(kept[0].state)

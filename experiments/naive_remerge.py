@@ -56,8 +56,11 @@ def tiered(runs: list[Run]) -> int:
 
 def partitioned(runs: list[Run]) -> int:
     """The workers' chain, for large state."""
-    pieces = zip(*(fold.split(ENGINE, PLAN, run, PARTITIONS) for run in runs), strict=True)
-    return sum(len(fold.merge(ENGINE, PLAN, list(each)).state) for each in pieces)
+    cut, total = [(run.chunks, fold.split(ENGINE, PLAN, run, PARTITIONS)) for run in runs], 0
+    for n in range(PARTITIONS):
+        parts = [Run(chunks, fold.select(blocks, n, n + 1)["groups"]) for chunks, blocks in cut]
+        total += len(fold.merge(ENGINE, PLAN, parts).state)
+    return total
 
 
 def timed(chain: Callable[[list[Run]], int], runs: list[Run]) -> str:

@@ -147,6 +147,8 @@ def _fate(job: RunningJob, outcome: Gathered) -> str:
         return "came too late"
     if any(run.id not in job.accumulator.held for run in task.held):
         return "outlived a part"
+    if task.sketch_rows or task.brackets:
+        return "was sketched" if task.sketch_rows else "was thinned"
     if task.span < job.dispatcher.partitions:
         return "was of some partitions"
     return "was held" if outcome.held else "was sent"

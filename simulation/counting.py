@@ -7,7 +7,7 @@ what was sampled. Nothing here refuses a double count, so one reaches the snapsh
 from collections.abc import Iterator
 from contextlib import contextmanager
 from copy import copy
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain
 from math import inf
 from typing import Any, NamedTuple
@@ -21,9 +21,8 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Manifest, Run
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Chunk, Table
-from foresum.model.tasks import Probe, Read, Reduced
+from foresum.model.tasks import Brief, Gather, Held, Probe, Read, Reduce, Reduced, Stage
 from foresum.planner import checkpoint, computations
-from foresum.worker.work import Partition
 from simulation.patching import patched
 from simulation.world import require
 
@@ -52,14 +51,18 @@ class Query:
     """So many of the first chunks are."""
     rereads: bool = True
     """Whether each round reads the samples again."""
+    stages: tuple[Stage, ...] = ("finish",)
+    has_quantile: bool = False
 
 
 @dataclass(frozen=True, slots=True)
 class State:
     counted: tuple[int, ...]
     rows: int
-    partitions: tuple[int, ...] = ()
-    """Which key partitions these rows are of, if they were split."""
+    partitions: range | None = None
+    """Which key partitions these rows are of, unless all."""
+    stages: int = 0
+    """How many of the reduce they have been through."""
 
     def __len__(self) -> int:
         return self.rows
@@ -83,6 +86,7 @@ class Counting:
         """`queries` are by their SQL, which is only a name."""
         self.engine = self
         self.table, self.synopsis, self.queries = table, synopsis, queries
+        self._held: dict[str, State] = {}
 
     @contextmanager
     def installed(self) -> Iterator[None]:
@@ -90,7 +94,10 @@ class Counting:
             patched(computations, compile_query=self.compile, Estimator=self.estimator),
             patched(checkpoint, save=_copy_of_last, load=_copy_of_last),
             patched(scan, fuse_key=lambda plan: plan.table),
-            patched(fold, empty=self.empty, merge=self.merge, split=self.split, join=self.join),
+            patched(fold, empty=self.empty, merge=self.merge, split=self.split, select=self.select),
+            patched(fold, stages_of=lambda plan: self.query(plan).stages),
+            patched(fold, thinnable=lambda plan: self.query(plan).has_quantile),
+            patched(fold, find_brackets=self.find_brackets),
             patched(fold, finish=self.finish, finish_digests=self.finish_digests),
         ):
             yield
@@ -111,31 +118,84 @@ class Counting:
         return Run(ChunkSet(), State((), 0))
 
     def merge(self, _: object, plan: Plan, runs: list[Run]) -> Run:
-        places = {run.state.partitions for run in runs}
-        require(len(places) == 1, "different partitions were merged: {}", places)
-        rows = min(sum(len(run.state) for run in runs), self.query(plan).groups)
-        counted = tuple(chain.from_iterable(run.state.counted for run in runs))
-        cut = places.pop()
-        state = State(counted, rows, cut if cut and len(cut) < self._partitions else ())
-        return Run(ChunkSet.union(ChunkSet(), *(run.chunks for run in runs)), state)
+        states = [run.state for run in runs]
+        require(all(state.partitions is None for state in states), "a part of a run was sent")
+        chunks = ChunkSet.union(ChunkSet(), *(run.chunks for run in runs))
+        return Run(chunks, self._merged(plan, states))
 
-    def split(self, _: object, __: Plan, run: Run, count: int) -> list[Run]:
-        counted, rows, self._partitions = run.state.counted, len(run.state), count
-        rows //= len(run.state.partitions) or count
-        return [Run(run.chunks, State(counted, rows, (part,))) for part in range(count)]
+    def split(self, _: object, __: Plan, run: Run, ___: int) -> list[fold.Block]:
+        return [fold.Block("groups", run.state)]
 
-    def join(self, states: list[State]) -> State:
-        require(len({state.counted for state in states}) == 1, "parts of several runs were joined")
-        places = tuple(chain.from_iterable(state.partitions for state in states))
-        return State(states[0].counted, sum(map(len, states)), places)
+    def select(self, blocks: list[fold.Block], first: int, end: int) -> dict[str, State]:
+        return {b.section: replace(b.rows, partitions=range(first, end)) for b in blocks}
+
+    def find_brackets(
+        self, _: object, plan: Plan, sketches: list[dict[str, State]], rest: list[fold.Block]
+    ) -> dict[str, State]:
+        states = [*(each["values"] for each in sketches), *(block.rows for block in rest)]
+        counted = sorted(self._merged(plan, states).counted)
+        wanted = self.table.ids[self.query(plan).pruned :].tolist()
+        require(counted == wanted, "brackets were found from {}", counted)
+        return {"values": State((), 1)}
 
     def finish(self, _: object, __: Plan, run: Run, *___: object) -> Answer:
         return Answer(Cells([run.state]), [], True)
 
     def finish_digests(self, _: object, __: Plan, parts: list[Reduced], *___: object) -> Answer:
-        places = [place for part in parts for place in part.digest.partitions]
+        digests: list[Any] = [part.digest for part in parts]
+        self._require_tiling(digests)
+        return Answer(Cells(digests), [], True)
+
+    def hold(self, brief: Brief, run: Run, worker: str) -> Held:
+        id = f"run-{len(self._held)}"
+        self._held[id] = run.state
+        return Held(id, worker, run.chunks, len(run.state), run.state.nbytes)
+
+    def gather(self, brief: Brief, task: Gather, worker: str) -> Run | Held | dict[str, State]:
+        state = self._fold(brief, task, [self._held[run.id] for run in task.held])
+        if task.sketch_rows:
+            return {"values": state}
+        if task.brackets:
+            state = replace(state, rows=state.rows // 100 + 1)
+        run = Run(ChunkSet.union(ChunkSet(), *(run.chunks for run in task.held)), state)
+        return run if len(state) <= task.inline_rows else self.hold(brief, run, worker)
+
+    def reduce(self, brief: Brief, task: Reduce, worker: str) -> fold.Partition:
+        stages, self._partitions = self.query(brief.plan).stages, brief.partitions
+        states = [*(self._held[run.id] for run in task.held), *task.inline.values()]
+        done = stages.index(task.stage)
+        require({state.stages for state in states} == {done}, "stages were mixed or skipped")
+        if done:
+            self._require_tiling(states)
+            require(len({tuple(sorted(s.counted)) for s in states}) == 1, "partitions differ")
+            states = [State(states[0].counted, sum(map(len, states)))]
+        wanted = range(task.partition, task.partition + task.span)
+        state = replace(self._fold(brief, task, states), partitions=wanted, stages=done + 1)
+        digest = replace(state, rows=1)
+        if task.stage == stages[-1]:
+            return fold.Partition(digest, [], stage=task.stage)
+        held = self.hold(brief, Run(ChunkSet(), state), worker)
+        is_small = len(state) <= task.inline_rows
+        return fold.Partition(digest if is_small else None, [], held, stage=task.stage)
+
+    def _merged(self, plan: Plan, states: list[State]) -> State:
+        counted = tuple(chain.from_iterable(state.counted for state in states))
+        return State(counted, min(sum(map(len, states)), self.query(plan).groups))
+
+    def _fold(self, brief: Brief, task: Gather | Reduce, states: list[State]) -> State:
+        """The task's partitions of them all."""
+        wanted, wholes = range(task.partition, task.partition + task.span), []
+        for state in states:
+            has = state.partitions or range(brief.partitions)
+            require(wanted[0] in has and wanted[-1] in has, "a run lacks partitions {}", wanted)
+            wholes.append(replace(state, rows=state.rows * brief.partitions // len(has)))
+        whole = self._merged(brief.plan, wholes)
+        rows, is_all = whole.rows * task.span // brief.partitions, task.span == brief.partitions
+        return State(whole.counted, rows, None if is_all else wanted)
+
+    def _require_tiling(self, states: list[State]) -> None:
+        places = [place for state in states for place in state.partitions or ()]
         require(places == list(range(self._partitions)), "the partitions are {}", places)
-        return Answer(Cells([part.digest for part in parts]), [], True)
 
     def scan(self, plan: Plan, chunks: list[Chunk]) -> Run:
         query, ids = self.query(plan), tuple(chunk.id for chunk in chunks)
@@ -151,12 +211,6 @@ class Counting:
 
     def measure(self, plan: Plan, task: Read | Probe) -> Any:
         return _names(task)
-
-    def reduce(self, plan: Plan, runs: list[Run]) -> Partition:
-        counted = tuple(chain.from_iterable(run.state.counted for run in runs))
-        places = {run.state.partitions for run in runs}
-        require(len(places) == 1, "different partitions were folded: {}", places)
-        return Partition(State(counted, 1, places.pop()), [])
 
     def verify(self, sql: str, manifest: Manifest) -> None:
         cells, listed = manifest.answer.cells, list(manifest.scanned)

@@ -17,6 +17,7 @@ from foresum.planner.finishing import Finishing
 from foresum.planner.gathering import Gathering
 from foresum.planner.pack_tasks import Piece
 from foresum.planner.publisher import Publisher
+from foresum.planner.reduction import Reduction
 from foresum.planner.scans import Scans
 from foresum.worker.core import Core
 from simulation.patching import patched
@@ -52,6 +53,10 @@ PLANTS = {
     "a merged run is fetched for partitions that it lacks": Plant(
         Gathering, "sources", "has_partition and ", ""
     ),
+    "a stage begins before the last is whole": Plant(
+        Reduction, "_current", "not self._is_whole(stage - 1)", "False"
+    ),
+    "brackets rest on some of the runs": Plant(Gathering, "sketches", "is_all and ", ""),
     "a lost worker keeps its grants": Plant(Scans, "lose", "grant.machine is machine", "False"),
     "a missing run is asked for again": Plant(
         Finishing, "hear", "run.id in outcome.missing", "False"

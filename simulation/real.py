@@ -6,7 +6,7 @@ Each snapshot is compared with plain DuckDB over the files that it lists.
 import atexit
 import tempfile
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager
 from functools import cache
 from math import inf
 from pathlib import Path
@@ -20,16 +20,16 @@ from foresum import fold
 from foresum.bench.adlog import AdLog
 from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine
-from foresum.model.codec import table_from_bytes, table_to_bytes
+from foresum.fold.blocks import find_run
+from foresum.model.codec import table_from_bytes
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest, Run
 from foresum.model.table import Chunk
-from foresum.model.tasks import Probe, Read
+from foresum.model.tasks import Brief, Gather, Held, Probe, Read, Reduce
 from foresum.samples import PackStore, Sizes, build_here
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
-from foresum.worker.work import Partition
 from simulation.counting import REFERENCE_BYTES
 from simulation.world import require
 
@@ -70,7 +70,9 @@ files = cache(Files)
 class Real:
     def __init__(self, holders: Callable[..., tuple[str, ...]], is_warm: bool, holds: bool) -> None:
         """The planner is told that the chunks are large, and where they and the packs are."""
-        self._files = files()
+        self._files, self._scratch = files(), tempfile.TemporaryDirectory(prefix="foresum-held-")
+        self._spill = fold.Spill(Path(self._scratch.name), "every job")
+        self._paths: dict[str, str] = {}
         self.engine, self.most_inline = self._files.engine, 2 if holds else inf
         table, synopsis = self._files.table, self._files.synopsis
         chunks = [
@@ -85,7 +87,7 @@ class Real:
         self.synopsis = replace(synopsis, packs=packs) if is_warm else None
 
     def installed(self) -> AbstractContextManager[object]:
-        return nullcontext()
+        return self._scratch
 
     def scan(self, plan: Plan, chunks: list[Chunk]) -> Run:
         return self._files.rehearsals[plan].run([chunk.id for chunk in chunks])
@@ -100,9 +102,30 @@ class Real:
             task = replace(task, chunks=[self._files.table.by_id[c.id] for c in task.chunks])
         return self._files.rehearsals[plan].moments(task)
 
-    def reduce(self, plan: Plan, runs: list[Run]) -> Partition:
-        digest, rows = fold.finish_partition(self.engine, plan, runs)
-        return Partition(digest, [(table_to_bytes(rows), len(rows))] if rows else [])
+    def hold(self, brief: Brief, run: Run, worker: str) -> Held:
+        return self._keep(self._shuffle(brief, worker).hold(run))
+
+    def gather(self, brief: Brief, task: Gather, worker: str) -> Run | Held | dict[str, Any]:
+        task = replace(task, inline_rows=int(min(task.inline_rows, self.most_inline)))
+        made = self._shuffle(brief, worker).gather(task, self._extents(task))
+        return self._keep(made) if isinstance(made, Held) else made
+
+    def reduce(self, brief: Brief, task: Reduce, worker: str) -> fold.Partition:
+        made = self._shuffle(brief, worker).reduce(task, self._extents(task), {})
+        return made._replace(held=made.held and self._keep(made.held))
+
+    def _shuffle(self, brief: Brief, worker: str) -> fold.Shuffle:
+        return fold.Shuffle(self.engine, brief.plan, self._spill, brief.partitions, worker)
+
+    def _keep(self, run: Held) -> Held:
+        """Under an id that depends only on the schedule."""
+        id = f"run-{len(self._paths)}"
+        self._paths[id] = str(find_run(self._spill.folder, run.id))
+        return replace(run, id=id)
+
+    def _extents(self, task: Gather | Reduce) -> list[fold.Extent]:
+        end = task.partition + task.span
+        return [fold.Extent(self._paths[run.id], task.partition, end) for run in task.held]
 
     def verify(self, sql: str, manifest: Manifest) -> None:
         paths = [self._files.table.by_id[chunk].path for chunk in manifest.scanned]

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.synopsis import Synopsis
-from foresum.planner import gathering, job, reduction
+from foresum.model.tasks import Stage
+from foresum.model.tuning import StateTuning
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
 from simulation.faults import FAULTS
-from simulation.patching import patched
 from simulation.real import QUERIES, Real
 from simulation.tables import Tables
 from simulation.workers import Machine
@@ -33,6 +33,11 @@ FEW_HOLDERS = (0, 0, 0, 64, 64, 64)
 """Likewise, so that half the schedules gather their held runs."""
 GATHER_BYTES = (64 << 20, 64 << 20, 4 << 20, 500)
 """So that a group is merged by one of its members, or by several."""
+STAGES: tuple[tuple[Stage, ...], ...] = (("finish",),) * 3 + (
+    ("total", "finish"),
+    ("total", "finish", "answer"),
+)
+"""Also taken in turn. One job in seven has a quantile."""
 DURATIONS = (0.05, 0.05, 0.3, 0.3, 1.0, 1.0, 1.0, 2.5, 2.5, 13.0)
 SETTLE_SECONDS = 120.0
 """The seconds after the last fault within which every job must end."""
@@ -54,15 +59,17 @@ def play(seed: int, *, traced: bool = False) -> Outcome:
     machines = [Machine(f"w{n}", kind) for n, kind in enumerate(kinds)]
     load, queries = _workload(seed, chance, [machine.name for machine in machines])
     lap, turn = divmod(seed, len(FEW_HOLDERS))
+    state = StateTuning(
+        partitions=PARTITIONS,
+        fetch_rows=FETCH_ROWS[seed % len(FETCH_ROWS)],
+        few_holders=FEW_HOLDERS[turn],
+        many_holders=0,
+        task_bytes=GATHER_BYTES[lap % len(GATHER_BYTES)],
+    )
+    world.tuning = replace(world.tuning, state=state)
     tables = Tables(seed, world.trace)
     try:
-        with (
-            load.installed(),
-            patched(job, partitions_for=lambda _: PARTITIONS),
-            patched(reduction, FETCH_ROWS=FETCH_ROWS[seed % len(FETCH_ROWS)]),
-            patched(gathering, FEW_HOLDERS=FEW_HOLDERS[turn]),
-            patched(gathering, GATHER_BYTES=GATHER_BYTES[lap % len(GATHER_BYTES)]),
-        ):
+        with load.installed():
             cluster = Cluster(
                 world, load, machines, *chance.choice([(1, 1), (1, 2), (2, 1), (3, 1)])
             )
@@ -90,11 +97,11 @@ def _workload(seed: int, chance: random.Random, names: list[str]) -> tuple[Workl
     table = table_of([chance.choice([8, 64, 64, 128]) * 10**6 for _ in range(count)], holders)
     packs = layer_of(table, 0, 2, 50_000) + layer_of(table, 1, 3, 300_000)
     synopsis = Synopsis(table.summaries, None, [replace(p, holders=holders(2)) for p in packs])
-    queries = {f"q{n}": _query(chance, count) for n in range(jobs)}
+    queries = {f"q{n}": _query(chance, count, seed + n) for n in range(jobs)}
     return Counting(table, synopsis if is_warm else None, queries), list(queries)
 
 
-def _query(chance: random.Random, chunks: int) -> Query:
+def _query(chance: random.Random, chunks: int, turn: int) -> Query:
     rows, groups = chance.choice([(10, 10), (10, 10), (90_000, 10**7), (600_000, 10**7)])
     return Query(
         cpu=chance.choice([0.01, 0.025, 0.1]),
@@ -104,6 +111,8 @@ def _query(chance: random.Random, chunks: int) -> Query:
         groups=groups,
         pruned=chance.choice([0, 0, chance.randint(0, chunks)]),
         rereads=chance.random() < 0.5,
+        stages=STAGES[turn % len(STAGES)],
+        has_quantile=turn % 7 == 0,
     )
 
 

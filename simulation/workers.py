@@ -7,7 +7,7 @@ from typing import Any
 from foresum import fold
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.machine import Hello, MachineClass
-from foresum.model.snapshot import Page, Run
+from foresum.model.snapshot import Page
 from foresum.model.tasks import Assign, Gather, Held, Probe, Read, Reduce, Report, Scan
 from foresum.worker import costs
 from foresum.worker.core import Core
@@ -65,7 +65,7 @@ class Worker(Node):
     def __init__(self, world: World, machine: Machine, load: Workload, planners: list[str]) -> None:
         super().__init__(world, machine.name)
         self.machine, self.core = machine, Core(machine.kind, world.tuning.worker)
-        self.held: dict[str, tuple[Job, dict[int, Run]]] = {}
+        self.held: dict[str, Job] = {}
         self.is_draining = False
         self._load = load
         self._lines: dict[End, Line] = {}
@@ -134,7 +134,7 @@ class Worker(Node):
                 case Store():
                     self.follow(self._store(instruction))
                 case Discard(job):
-                    self.held = {id: run for id, run in self.held.items() if run[0] is not job}
+                    self.held = {id: owner for id, owner in self.held.items() if owner is not job}
         if (wake_at := self.core.wake_at()) < self._wake_at:
             self._wake_at = wake_at
             self.later(max(0.0, wake_at - now) + 0.0005, self._wake, wake_at)
@@ -175,26 +175,26 @@ class Worker(Node):
         if isinstance(task, Read | Probe):
             return load.measure(brief.plan, task)
         if isinstance(task, Reduce):
-            return load.reduce(
-                brief.plan, work.inputs.runs + ([task.inline] if task.inline else [])
-            )
+            partition = load.reduce(brief, task, self.name)
+            self._keep(work, partition.held)
+            return partition
         if isinstance(task, Gather):
-            run = fold.merge(load.engine, brief.plan, work.inputs.runs)
+            made = load.gather(brief, task, self.name)
         else:
-            run = load.scan(brief.plan, step.chunks)
-        if work.run is not None:
-            run = fold.merge(load.engine, brief.plan, [work.run, run])
-        if len(run.state) <= min(task.inline_rows, load.most_inline):
-            return run
-        id = f"run-{next(self.world.numbers)}"
-        parts = list(enumerate(fold.split(load.engine, brief.plan, run, brief.partitions)))
-        if isinstance(task, Gather):
-            parts = parts[task.partition : task.partition + task.span]
-        self.held[id] = work.job, dict(parts)
-        return Held(id, self.name, run.chunks, len(run.state), run.state.nbytes)
+            made = load.scan(brief.plan, step.chunks)
+            if work.run is not None:
+                made = fold.merge(load.engine, brief.plan, [work.run, made])
+            if len(made.state) > min(task.inline_rows, load.most_inline):
+                made = load.hold(brief, made, self.name)
+        self._keep(work, made)
+        return made
+
+    def _keep(self, work: Work, made: object) -> None:
+        if isinstance(made, Held):
+            self.held[made.id] = work.job
 
     def _prepare(self, work: Work) -> Routine:
-        task, world, runs, lacking = work.task, self.world, [], []
+        task, world, lacking = work.task, self.world, []
         yield 0.0
         if isinstance(task, Read):
             for pack in task.packs:
@@ -209,18 +209,14 @@ class Worker(Node):
                 peer = world.nodes[run.worker]
                 while peer.is_alive and world.now < give_up and not self._reaches(peer):
                     yield 0.25
-                if run.worker in work.peers and self._reaches(peer) and run.id in peer.held:
-                    places = range(task.partition, task.partition + task.span)
-                    parts = [peer.held[run.id][1][place] for place in places]
-                    runs.append(Run(parts[0].chunks, fold.join([part.state for part in parts])))
-                else:
+                if not (run.worker in work.peers and self._reaches(peer) and run.id in peer.held):
                     lacking.append(run.id)
         if lacking:
             kind = type(task).__name__.lower()
             world.note("a pack was lacking" if kind == "read" else f"a {kind} lacked a run")
             self._tell(self.core.failed, work, Missing("some inputs cannot be had", lacking))
         else:
-            self._tell(self.core.prepared, work, Inputs({}, runs))
+            self._tell(self.core.prepared, work, Inputs({}, []))
 
     def _reaches(self, peer: "Worker") -> bool:
         return peer.is_alive and self.world.answers(self.name, peer.name)
@@ -230,5 +226,5 @@ class Worker(Node):
         if self.machine.is_full:
             self._tell(self.core.failed, order.work, Unavailable("the pages were not stored"))
             return
-        pages = [Page(bytes(data).hex(), rows) for data, rows in order.partition.pages]
+        pages = [Page(path.read_bytes().hex(), rows) for path, rows in order.partition.pages]
         self._tell(self.core.stored, order, pages)  # a page's name is its content

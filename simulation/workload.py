@@ -3,12 +3,12 @@
 from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
+from foresum.fold import Partition
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
-from foresum.model.tasks import Probe, Read
-from foresum.worker.work import Partition
+from foresum.model.tasks import Brief, Gather, Held, Probe, Read, Reduce
 
 
 class Workload(Protocol):
@@ -28,7 +28,12 @@ class Workload(Protocol):
 
     def measure(self, plan: Plan, task: Read | Probe) -> Any: ...
 
-    def reduce(self, plan: Plan, runs: list[Run]) -> Partition: ...
+    def hold(self, brief: Brief, run: Run, worker: str) -> Held:
+        """It keeps every run for good. The simulated workers know which of them can be had."""
+
+    def gather(self, brief: Brief, task: Gather, worker: str) -> Run | Held | dict[str, Any]: ...
+
+    def reduce(self, brief: Brief, task: Reduce, worker: str) -> Partition: ...
 
     def verify(self, sql: str, manifest: Manifest) -> None:
         """Raises `Violation` unless it rests on just the chunks that it lists, each once."""

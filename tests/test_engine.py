@@ -3,7 +3,9 @@
 import threading
 from contextlib import suppress
 
+import duckdb
 import pyarrow as pa
+import pytest
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
@@ -29,3 +31,13 @@ def test_interrupts_leave_no_table_behind_and_no_wrong_time_zone():
     engine.use_time_zone("UTC")
     assert engine.query("SELECT current_setting('TimeZone')")[0].to_pylist() == ["UTC"]
     assert len(engine.query("FROM duckdb_views() WHERE NOT internal")) == 0
+
+
+def test_a_stream_lets_other_queries_run_and_keeps_the_class_of_a_late_error():
+    engine = Engine()
+    sql = "SELECT (CASE WHEN i < 900000 THEN i::VARCHAR ELSE 'x' END)::INT FROM range(1000000) r(i)"
+    rows = 0
+    with pytest.raises(QueryError) as failure:
+        for piece in engine.stream(sql, 100_000):
+            rows += engine.query("SELECT count(*) FROM piece", piece=piece)[0][0].as_py()
+    assert rows > 0 and isinstance(failure.value.__cause__, duckdb.ConversionException)

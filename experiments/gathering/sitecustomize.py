@@ -22,7 +22,7 @@ async def dial_slowly(self, address):
     return await dial_peer(self, address)
 
 
-def pull_from_each(self, machines, _, now):
+def pull_from_each(self, _, machines, now):
     """A gather of one holder's own runs, all of which it may send."""
     own = {}
     for run in self._accumulator.held.values():
@@ -51,9 +51,9 @@ if way := os.environ.get("FORESUM_WAY"):
     from foresum.planner import gathering
 
     if way == "pull":
-        hear, gathering.FOLD_SLACK = gathering.Gathering.hear, 1e9
-        gathering.Gathering._begin, gathering.Gathering.hear = pull_from_each, hear_and_pull
+        hear, gathering.GATHER_SLACK = gathering.Gathering.hear, 1e9
+        gathering.Gathering._send, gathering.Gathering.hear = pull_from_each, hear_and_pull
     else:
-        gathering.FEW_HOLDERS = 10**9
+        gathering.Gathering._gathering_tasks = lambda _: []
     if way == "dials":
         transfers.DIALS = 10**9

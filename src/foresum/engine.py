@@ -27,6 +27,9 @@ from foresum.model.table import Column
 WILDCARDS = re.compile(r"[*?\[].*", re.DOTALL)
 MOST_FOLDERS = 8
 """Past this, neighbours give way to their parent, so a table of many folders reconnects seldom."""
+_ERRORS = {
+    name.lower(): getattr(duckdb, name) for name in dir(duckdb) if name.endswith("Exception")
+}
 
 
 def quote(name: str) -> str:
@@ -116,6 +119,21 @@ class Engine:
         """Run `sql`, in which each of `tables` goes by its keyword."""
         with self._session(tables):
             return self._db.sql(sql).to_arrow_table()
+
+    def stream(self, sql: str, rows: int, /, **tables: pa.Table) -> Iterator[pa.Table]:
+        """As `query`, in at least one piece of up to `rows`. Other queries may run between them."""
+        with self._session({}), self._db.cursor() as cursor:
+            cursor.execute(f"SET TimeZone = {literal(self._time_zone)}")
+            for name, table in tables.items():
+                cursor.register(name, table)
+            reader = cursor.sql(sql).to_arrow_reader(rows)
+            pieces = (pa.Table.from_batches([batch]) for batch in reader)
+            try:
+                yield next(pieces, reader.schema.empty_table())
+                yield from pieces
+            except OSError as error:  # Arrow keeps only the text of DuckDB's error
+                title = str(error).partition(" Error:")[0].replace(" ", "").lower()
+                raise _ERRORS.get(f"{title}exception", duckdb.Error)(str(error)) from None
 
     def execute(self, sql: str, /, **tables: pa.Table) -> None:
         """Run a statement that gives no rows."""

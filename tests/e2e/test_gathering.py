@@ -3,7 +3,7 @@ from pathlib import Path
 
 import foresum
 from foresum.bench.oracle import is_same
-from foresum.model.tuning import PlannerTuning, Tuning
+from foresum.model.tuning import PlannerTuning, StateTuning, Tuning
 from tests.waiting import eventually
 
 REACH = "SELECT region, count(DISTINCT user_id) AS users, count(*) AS n FROM events GROUP BY 1"
@@ -14,7 +14,7 @@ def test_a_job_is_exact_though_a_gatherer_and_another_groups_holder_are_killed(
 ):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("gated")), prepend=os.pathsep)
     monkeypatch.setenv("GATE", str(tmp_path))
-    tuning = Tuning(PlannerTuning(sent_rows=0))
+    tuning = Tuning(PlannerTuning(sent_rows=0), state=StateTuning(few_holders=0))
     with (
         foresum.LocalCluster(workers=9, planners=1, tuning=tuning) as cluster,
         foresum.connect(cluster.url) as db,

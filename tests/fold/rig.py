@@ -2,19 +2,24 @@
 
 import math
 from decimal import Decimal
+from itertools import pairwise
 from pathlib import Path
 
 import pyarrow as pa
 
 from foresum import fold, scan
 from foresum.engine import Engine, literal
-from foresum.model.codec import ChunkSet, decode, encode
+from foresum.fold.blocks import find_run
+from foresum.fold.spill import job_folder
+from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.job import Request
-from foresum.model.snapshot import Run
-from foresum.model.tasks import Reduced
+from foresum.model.snapshot import Page, Run
+from foresum.model.tasks import Gather, Reduce, Reduced
 from foresum.scan.source import ChunkSource
 from foresum.sql import compile_query
 from foresum.tables import survey_here
+
+PARTITIONS = 512
 
 
 class Rig:
@@ -28,6 +33,7 @@ class Rig:
         self.oracle.execute(f"CREATE TABLE events AS FROM read_parquet({files})")
         self.table = survey_here(self.engine, "events", str(folder))
         self.source = ChunkSource(folder)
+        self.spill, self.memory = folder.with_name(f"{folder.name}-spill"), 64 << 20
 
     def plan(self, sql, **options):
         request = Request(sql, **options)
@@ -49,45 +55,80 @@ class Rig:
         run = fold.merge(self.engine, plan, [fold.empty(self.engine, plan), *runs])
         return fold.finish(self.engine, plan, run, Request("", **options), self.lookups)
 
-    def reduce(self, plan, runs, partitions=5):
-        """The answer by way of partitions, and all its rows."""
-        return self.reduce_pieces(
-            plan, [fold.split(self.engine, plan, r, partitions) for r in runs]
-        )
+    def shuffle(self, plan):
+        spill = fold.Spill(self.spill, "job/1", self.memory)
+        return fold.Shuffle(self.engine, plan, spill, PARTITIONS, "w")
 
-    def scan_split(self, plan, chunks):
-        layout = self.table.layout
-        return fold.scan_split(self.engine, plan, layout, chunks, self.lookups, self.source, 5)
+    def scan_held(self, plan, chunks):
+        return self.shuffle(plan).scan(self.table.layout, chunks, self.lookups, self.source, -1)
 
-    def reduce_pieces(self, plan, pieces):
-        parts, pages = [], []
-        for partition in zip(*pieces, strict=True):
-            sent = decode(encode(partition), list[Run])
-            digest, rows = fold.finish_partition(self.engine, plan, sent)
-            parts.append(decode(encode(Reduced(digest, job="j", number=0)), Reduced))
-            pages += [] if rows is None else [rows]
+    def extents(self, held, *bounds):
+        folder = job_folder(self.spill, "job/1")
+        return [fold.Extent(str(find_run(folder, run.id)), *bounds) for run in held]
+
+    def reduce(self, plan, runs, tasks=4, inline_rows=10**6):
+        """The answer by way of partitions, and all its rows. The first run is not held."""
+        held = [self.shuffle(plan).hold(run) for run in runs[1:]]
+        inline = fold.split(self.engine, plan, runs[0], PARTITIONS)
+        return self.reduce_held(plan, held, tasks, inline_rows, inline)
+
+    def reduce_held(self, plan, held, tasks=4, inline_rows=10**6, inline=()):
+        marks = []
+        for stage in fold.stages_of(plan):
+            bounds = [
+                (first, first + PARTITIONS // tasks)
+                for first in range(0, PARTITIONS, PARTITIONS // tasks)
+            ]
+            if stage == "answer":
+                bounds = [(0, PARTITIONS, *ends) for ends in pairwise([None, *marks[5::20], None])]
+            parts = []
+            for first, end, *ends in bounds:
+                own = fold.select(inline, first, end)
+                task = Reduce(first, held, end - first, stage, own, inline_rows)
+                parts.append(self.perform(plan, task, self.extents(held, first, end, *ends)))
+            if all(part.digest is not None for part in parts):
+                break
+            held, inline = [part.held for part in parts], ()
+            marks = sorted(mark for part in parts for mark in part.marks)
+        self.parts = parts
         answer = fold.finish_digests(self.engine, plan, parts, Request(""), self.lookups)
+        pages = [table_from_bytes(Path(page.blob).read_bytes()) for page in answer.pages]
         return answer, pa.concat_tables([answer.cells, *pages])
 
-    def gather(self, plan, pieces):
-        runs = [Run(parts[0].chunks, fold.join([p.state for p in parts])) for parts in pieces]
-        return decode(encode(fold.merge_partition(self.engine, plan, runs)), Run)
+    def perform(self, plan, task, inputs):
+        made = self.shuffle(plan).reduce(decode(encode(task), Reduce), inputs, self.lookups)
+        pages = [Page(str(path), rows) for path, rows in made.pages]
+        outcome = Reduced(**made._asdict() | {"pages": pages}, job="j", number=0)
+        return decode(encode(outcome), Reduced)
+
+    def gather(self, plan, held, inline_rows=10**9, brackets=None):
+        task = Gather(held, 0, PARTITIONS, inline_rows, brackets or {})
+        return self.shuffle(plan).gather(decode(encode(task), Gather), self.extents(held))
+
+    def thin(self, plan, held):
+        sketches = [self.shuffle(plan).sketch(self.extents([run]), 2000) for run in held]
+        brackets = fold.find_brackets(self.engine, plan, sketches, [])
+        return [self.gather(plan, [run], -1, brackets) for run in held]
 
     def check(self, sql, **options):
-        """The small, the large and the gathered path all give DuckDB's types and rows."""
+        """Every path gives DuckDB's types and rows: small, reduced, thinned and gathered."""
         plan = self.plan(sql, **options)
         self.oracle.use_time_zone(plan.time_zone)
         want = self.oracle.query(sql, **self.lookups)
         is_ordered = bool(plan.order or plan.outer)
         assert_same(self.finish(plan, self.runs(plan)).cells, want, is_ordered)
         first, rest = self.table.chunks[:3], self.table.chunks[3:]
-        pieces = [
-            fold.split(self.engine, plan, self.run(plan, first), 5),
-            self.scan_split(plan, rest),
-        ]
-        assert_same(self.reduce_pieces(plan, pieces)[1], want, is_ordered)
-        for held in pieces, [self.scan_split(plan, self.table.chunks)]:
-            assert_same(self.finish(plan, [self.gather(plan, held)]).cells, want, is_ordered)
+        run = self.run(plan, first)
+        held = [self.shuffle(plan).hold(run), self.scan_held(plan, rest)]
+        inline = fold.split(self.engine, plan, run, PARTITIONS)
+        assert_same(self.reduce_held(plan, held[1:], inline=inline)[1], want, is_ordered)
+        thinned = self.thin(plan, held) if fold.thinnable(plan) else held
+        assert_same(self.reduce_held(plan, thinned, 2, inline_rows=-1)[1], want, is_ordered)
+        for runs in held, [self.scan_held(plan, self.table.chunks)]:
+            if isinstance(merged := self.gather(plan, runs), Run):
+                assert_same(self.finish(plan, [merged]).cells, want, is_ordered)
+            else:
+                assert_same(self.reduce_held(plan, [merged])[1], want, is_ordered)
 
 
 def assert_same(got, want, is_ordered=True):

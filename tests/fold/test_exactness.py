@@ -7,8 +7,7 @@ import statistics
 import pytest
 
 from foresum import fold
-from foresum.fold import cutting, partition, state
-from foresum.scan import query
+from foresum.fold import cutting, state
 from tests.fold.rig import Rig, assert_same
 
 WILD = """
@@ -33,7 +32,7 @@ def test_runs_that_share_a_chunk_do_not_merge(wild):
     with pytest.raises(ValueError, match="share a chunk"):
         fold.merge(wild.engine, plan, runs)
     with pytest.raises(ValueError, match="share a chunk"):
-        fold.finish_partition(wild.engine, plan, runs)
+        wild.reduce_held(plan, [wild.shuffle(plan).hold(run) for run in runs])
 
 
 def test_float_bits_do_not_depend_on_batches_order_or_partitions(wild):
@@ -41,7 +40,7 @@ def test_float_bits_do_not_depend_on_batches_order_or_partitions(wild):
     first = wild.finish(plan, wild.runs(plan)).cells
     for batch in (1, 2, 3, 7):
         runs = wild.runs(plan, batch)
-        assert wild.reduce(plan, runs, partitions=batch + 1)[1] == first
+        assert wild.reduce(plan, runs, tasks=2 ** (batch % 4), inline_rows=batch)[1] == first
         while len(runs) > 1:
             random.Random(batch).shuffle(runs)
             runs.append(fold.merge(wild.engine, plan, [runs.pop(), runs.pop()]))
@@ -56,8 +55,7 @@ def test_a_float_sum_is_the_exact_sum_of_its_rows_rounded_once(wild, x):
     for batch in (1, 7):
         assert wild.finish(plan, wild.runs(plan, batch)).cells[1].to_pylist() == sums
     assert (
-        wild.reduce_pieces(plan, [wild.scan_split(plan, wild.table.chunks)])[1][1].to_pylist()
-        == sums
+        wild.reduce_held(plan, [wild.scan_held(plan, wild.table.chunks)])[1][1].to_pylist() == sums
     )
 
 
@@ -105,37 +103,16 @@ def test_large_merges_agree_with_small_ones(wild, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("module", "limit"),
+    "sql",
     [
-        (query, "_MOST_LISTED"),
-        (partition, "_MOST_UNGROUPED_BYTES"),
-        (cutting, "_MORSEL_ROWS"),
-        (cutting, "_GROUPED_ROWS"),
+        "SELECT x, count(*), sum(k) FROM events WHERE abs(x) < 99 GROUP BY x ORDER BY x",
+        "SELECT k, sum(x), min(k), count(DISTINCT x) FROM events GROUP BY ALL",
+        "SELECT k::VARCHAR, x > 0, count(DISTINCT x), count(DISTINCT k) FROM events GROUP BY ALL",
+        "SELECT k > 1, median(x), count(DISTINCT x) FROM events GROUP BY ROLLUP (k > 1)",
     ],
 )
-def test_a_wide_scan_that_runs_out_of_room_loses_no_row(wild, monkeypatch, module, limit):
-    sql = "SELECT x, count(*), sum(k) FROM events WHERE abs(x) < 99 GROUP BY x ORDER BY x"
-    plan = wild.plan(sql)
-    monkeypatch.setattr(module, limit, 100)
-    pieces, left = [], wild.table.chunks
-    while left:
-        pieces.append(wild.scan_split(plan, left))
-        left = [chunk for chunk in left if chunk.id not in pieces[-1][0].chunks]
-    rows = wild.reduce_pieces(plan, pieces)[1]
-    assert_same(rows, wild.oracle.query(sql))
-
-
-@pytest.mark.parametrize("keys", ["k", "x", "k::VARCHAR, x > 0"])
-@pytest.mark.parametrize("merged_rows", [1, 10**9])
-def test_a_large_partition_is_merged_in_parts_to_the_same_answer(
-    wild, monkeypatch, keys, merged_rows
-):
-    plan = wild.plan(f"SELECT {keys}, sum(x), min(k), count(DISTINCT x) FROM events GROUP BY ALL")
-    runs = wild.runs(plan)
-    whole = wild.finish(plan, runs).cells
-    monkeypatch.setattr(cutting, "_MORSEL_ROWS", 4000)
-    monkeypatch.setattr(cutting, "_MERGED_ROWS", merged_rows)
-    monkeypatch.setattr(cutting, "_GROUPED_ROWS", 4000)
-    merged = cutting.merge_partition(wild.engine, plan, runs)
-    assert len(merged.state) == len(fold.merge(wild.engine, plan, runs).state)
-    assert_same(wild.finish(plan, [merged]).cells, whole, is_ordered=False)
+def test_state_many_times_the_memory_gives_the_same_answer(wild, monkeypatch, sql):
+    monkeypatch.setattr(wild, "memory", 40_000)
+    monkeypatch.setattr(cutting, "MORSEL_ROWS", 500)
+    monkeypatch.setattr(cutting, "_GROUPED_ROWS", 500)
+    wild.check(sql)

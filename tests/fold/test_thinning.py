@@ -1,8 +1,7 @@
-"""Quantiles stay exact when most of their values are snapped to pivots."""
+"""Quantiles stay exact when most of their values are thinned away."""
 
 import pytest
 
-from foresum.fold.thinning import thin
 from tests.fold.rig import Rig
 
 ROWS = """
@@ -34,5 +33,17 @@ def test_quantiles_match(rig, select, grouping):
 
 def test_few_values_are_left(rig):
     plan = rig.plan("SELECT kind, median(x) FROM events GROUP BY kind")
-    runs = thin(rig.engine, plan, rig.runs(plan, batch=4))
-    assert len(runs[0].state) < 3000
+    held = [rig.scan_held(plan, [chunk]) for chunk in rig.table.chunks]
+    assert sum(run.rows for run in rig.thin(plan, held)) < 1000
+
+
+def test_a_group_many_times_the_memory_is_thinned_from_disk(rig, monkeypatch):
+    monkeypatch.setattr(rig, "memory", 100_000)
+    rig.check("SELECT side, median(x), quantile_disc(ts, 0.1) FROM events GROUP BY side")
+
+
+def test_groups_too_many_to_sketch_are_left_whole(rig):
+    sql = (
+        "SELECT id % 5000, median(x), quantile_cont(id::DECIMAL(9, 1), 0.3) FROM events GROUP BY 1"
+    )
+    rig.check(sql)

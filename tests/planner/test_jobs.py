@@ -70,7 +70,7 @@ def test_a_worker_lost_in_the_reduce_costs_a_rescan_and_not_the_answer():
     def kill_in_reduce(cluster: Cluster) -> None:
         cluster.world.run(0.2)
         [job] = cluster.world.nodes["c0.p0"].planner.jobs.values()
-        while len(job.finishing.reduction.done) < 10:
+        while not job.finishing.reduction.stages or len(job.finishing.reduction.outcomes()) < 10:
             cluster.world.run(cluster.world.now + 0.01)
         cluster.world.nodes["standard"].kill()
 
@@ -78,17 +78,16 @@ def test_a_worker_lost_in_the_reduce_costs_a_rescan_and_not_the_answer():
     assert last(hurt).exact and last(hurt).elapsed > last(usual).elapsed
 
 
-@pytest.mark.parametrize(("groups", "reduces"), [(50_000, 0), (60_000, 16), (10**7, 64)])
-def test_the_less_state_the_workers_have_the_fewer_reduces_fetch_it(monkeypatch, groups, reduces):
+@pytest.mark.parametrize(("groups", "reduces"), [(50_000, 0), (60_000, 8), (10**7, 32)])
+def test_the_less_state_the_workers_have_the_fewer_reduces_fetch_it(groups, reduces):
     def keep_job(cluster: Cluster) -> None:
         cluster.world.run(0.2)
         jobs.extend(cluster.world.nodes["c0.p0"].planner.jobs.values())
 
     jobs = []
-    monkeypatch.setattr("foresum.planner.reduction.FETCH_ROWS", 6_000)
     query = Query(cpu=0.002, share=0.0, needs=None, rows=groups, groups=groups)
     assert last(run(query, keep_job, Tuning(PlannerTuning(sent_rows=4 * 50_000)))).exact
-    assert len(jobs[0].finishing.reduction.done) == reduces
+    assert sum(map(len, jobs[0].finishing.reduction.stages)) == reduces
 
 
 def test_a_loose_deadline_is_met_for_at_least_a_third_less():

@@ -18,6 +18,7 @@ RARE = [
     "a gathered run was held",
     "a gathered run was of some partitions",
     "a gathered run was sent",
+    "a gathered run was thinned",
     "a job changed owner",
     "a job ended failed",
     "a job ended stopped",

@@ -7,6 +7,7 @@ from math import inf
 
 import pyarrow as pa
 
+from foresum.fold import Partition
 from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, MachineClass
 from foresum.model.plan import Plan
@@ -20,7 +21,6 @@ from foresum.worker.work import (
     Abort,
     Inputs,
     Instruction,
-    Partition,
     Pause,
     Prepare,
     Result,
@@ -49,7 +49,7 @@ class Rig:
         self.chunk_cpu, self.chunk_bytes, self.read_cpu = 0.025, 0, 0.004
         self.slow: dict[str, float] = {}
         """By job, the CPU that a chunk or any other task takes, where it is not the usual."""
-        self.held_chunks = 0
+        self.is_wide = False
         """For each chunk. At 0, runs are small."""
         self.held_rows = 1
         self.fault: Callable[[Slice], Exception | None] = lambda _: None
@@ -148,9 +148,8 @@ class Rig:
             return Result(cpu or self.read_cpu, 0, [product], self.fault(step))
         products = [_run(work, step) for work in step.works]
         chunks = len(step.chunks)
-        if self.held_chunks:  # the most that fit in memory
-            chunks = min(chunks, self.held_chunks)
-            done = ChunkSet(chunk.id for chunk in step.chunks[:chunks])
+        if self.is_wide:
+            done = ChunkSet(chunk.id for chunk in step.chunks)
             products = [Held("id", "w", done, self.held_rows) for _ in products]
         cpu = chunks * sum(self.slow.get(work.job.name, self.chunk_cpu) for work in step.works)
         return Result(cpu, self.chunk_bytes * chunks, products, self.fault(step))

@@ -220,7 +220,7 @@ def test_table_work_is_throttled():
 def test_only_three_partitions_are_in_memory_at_once():
     rig = Rig()
     for partition in range(5):
-        rig.assign("j", "sweep", Reduce(partition, [], None))
+        rig.assign("j", "sweep", Reduce(partition, []))
     assert sum(isinstance(instruction, Prepare) for instruction in rig.given) == 3
     rig.run()
     assert len(rig.outcomes("j")) == 5
@@ -273,20 +273,19 @@ def test_every_chunk_is_accounted_for_exactly_once(seed):
     assert rig.core.is_idle
 
 
-@pytest.mark.parametrize(("fit", "sizes"), [(99, [1, 30, 30, 9]), (25, [1, 25, 25, 19])])
-def test_large_state_is_scanned_in_long_batches_that_fit_in_memory(fit, sizes):
+def test_large_state_is_scanned_in_long_batches():
     rig = Rig()
-    rig.chunk_cpu, rig.held_chunks = 0.1, fit
+    rig.chunk_cpu, rig.is_wide = 0.1, True
     rig.assign("j", "sweep", scan(range(70)))
     rig.run()
-    assert [len(outcome.held.chunks) for outcome in rig.outcomes("j")] == sizes
+    assert [len(outcome.held.chunks) for outcome in rig.outcomes("j")] == [1, *[10] * 6, 9]
     assert [chunk for o in rig.outcomes("j") for chunk in o.held.chunks] == list(range(70))
 
 
 @pytest.mark.parametrize(("rows", "cuts_first"), [(60_000, False), (2_000_000, True)])
 def test_rows_are_cut_before_grouping_only_once_a_run_has_outgrown_the_cache(rows, cuts_first):
     rig = Rig()
-    rig.held_chunks, rig.held_rows = 1, rows
+    rig.is_wide, rig.held_rows = True, rows
     rig.assign("j", "sweep", scan(range(4)))
     [work] = rig.steps[0].works
     assert not work.cuts_first

@@ -4,63 +4,121 @@ from types import SimpleNamespace
 import pyarrow as pa
 import pytest
 
+from foresum.fold import Block, Extent, Spill
+from foresum.fold.blocks import run_id
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
-from foresum.model.snapshot import Run
 from foresum.model.tasks import Held, Reduce
+from foresum.worker import transfers
 from foresum.worker.held import FetchRuns, HeldRuns
 from foresum.worker.transfers import Transfers
+from foresum.worker.work import Missing
 
-PARTITIONS = [Run(ChunkSet([1]), pa.table({"k0": keys})) for keys in ([1, 2], [3], [4, 5, 6])]
-
-
-@pytest.mark.parametrize(("memory", "files"), [(10_000, 0), (0, 1)])
-def test_a_partition_comes_back_from_memory_or_disk_until_its_job_ends(tmp_path, memory, files):
-    held = HeldRuns(tmp_path / "held", memory)
-    name = held.put("job", PARTITIONS)
-    assert len(list(tmp_path.glob("held/*"))) == files
-    held.discard("another job")
-    parts = held.fetch(FetchRuns([name, "unknown"], 2))
-    assert parts == {name: PARTITIONS[2].state}
-    [both] = held.fetch(FetchRuns([name], 1, span=2)).values()
-    assert both["k0"].to_pylist() == [3, 4, 5, 6]
-    held.discard("job")
-    assert held.fetch(FetchRuns([name], 2)) == {}
-    assert not list(tmp_path.glob("held/*"))
+JOB = "job/1"
+BLOCK = Block("groups", pa.table({"k0": range(1, 7)}), [0, 2, 3, 6])
 
 
-def test_a_truncated_run_is_missing_and_not_short(tmp_path):
-    held = HeldRuns(tmp_path / "held", 0)
-    name = held.put("job", PARTITIONS)
-    path = tmp_path / "held" / name
-    path.write_bytes(path.read_bytes()[:-20])
-    assert held.fetch(FetchRuns([name], 2)) == held.fetch(FetchRuns([name], 1, span=2)) == {}
+def hold(held, blocks=1):
+    spill = Spill(held.folder, JOB)
+    path = spill.create()
+    for _ in range(blocks):
+        spill.append(path, BLOCK.encode())
+    return run_id(path)
 
 
-def test_a_large_partition_is_gathered_in_several_calls_and_kept_on_disk(tmp_path, monkeypatch):
-    monkeypatch.setattr("foresum.worker.held.REPLY_BYTES", 20)
-    monkeypatch.setattr("foresum.worker.transfers.GATHERED_BYTES", 30)
-    monkeypatch.setattr("foresum.worker.transfers.LEAST_PARKED_BYTES", 0)
-    held = HeldRuns(tmp_path / "held", 10_000)
-    runs = [Held(held.put("job", PARTITIONS), "w", ChunkSet([n]), 6) for n in range(3)]
-    assert len(held.fetch(FetchRuns([run.id for run in runs], 2))) == 1
-    work = SimpleNamespace(task=Reduce(2, runs, None), peers={})
-    inputs = asyncio.run(Transfers(SimpleNamespace(name="w"), held).prepare(work))
-    assert [run.state for run in inputs.runs] == [PARTITIONS[2].state] * 3
-    assert not list((tmp_path / "held").iterdir())
+def keys(inputs):
+    blocks = [block for extent in inputs.runs for block in extent.read()]
+    return sorted(key for block in blocks for key in block.rows["k0"].to_pylist())
 
 
-def test_a_peer_that_misses_one_call_has_not_lost_its_run(tmp_path):
-    async def serve(request):
-        return held.fetch(request)
+class Peer:
+    """A holder, and the link to it."""
 
-    async def dial(_):
-        if failures:
-            raise failures.pop()
-        return SimpleNamespace(begin_call=lambda ask, _: asyncio.create_task(serve(ask)))
+    def __init__(self, folder):
+        self.held, self.calls, self.failures, self.unsent = HeldRuns(folder), 0, [], 0
+        self.transfers = Transfers(SimpleNamespace(name="peer"), self.held)
 
-    held, failures = HeldRuns(tmp_path / "held", 10_000), [Unavailable("timed out")]
-    run = Held(held.put("job", PARTITIONS), "peer", ChunkSet([1]), 6)
-    work = SimpleNamespace(task=Reduce(2, [run], None), peers={"peer": "address"})
-    inputs = asyncio.run(Transfers(SimpleNamespace(name="w", peer=dial), held).prepare(work))
-    assert [run.state for run in inputs.runs] == [PARTITIONS[2].state]
+    async def dial(self, _):
+        if self.failures:
+            raise self.failures.pop()
+        return self
+
+    def begin_call(self, request, _):
+        self.calls += 1
+        return asyncio.create_task(self.transfers.serve(self, request))
+
+
+@pytest.fixture
+def peer(tmp_path):
+    return Peer(tmp_path / "peer")
+
+
+@pytest.fixture
+def own(tmp_path):
+    return HeldRuns(tmp_path / "own")
+
+
+@pytest.fixture
+def fetch(peer, own):
+    async def fetch(ids, first, span=1, holder="peer"):
+        runs = [Held(id, holder, ChunkSet([n]), 6) for n, id in enumerate(ids)]
+        job = SimpleNamespace(name=JOB, brief=SimpleNamespace(lookups={}))
+        task, peers = Reduce(first, runs, span), {"peer": "address"}
+        work = SimpleNamespace(job=job, task=task, peers=peers, state="preparing")
+        return await Transfers(SimpleNamespace(name="w", peer=peer.dial), own).prepare(work)
+
+    return fetch
+
+
+async def test_partitions_come_back_until_their_job_ends(peer, fetch):
+    id = hold(peer.held)
+    peer.held.discard("another job")
+    assert keys(await fetch([id], 2)) == [4, 5, 6]
+    assert keys(await fetch([id], 1, span=2)) == [3, 4, 5, 6]
+    assert len(peer.held) == 1
+    peer.held.discard(JOB)
+    assert len(peer.held) == 0
+    with pytest.raises(Missing, match="held on peer") as failure:
+        await fetch([id], 2)
+    assert failure.value.ids == [id]
+
+
+async def test_a_workers_own_runs_are_not_copied(own, fetch):
+    inputs = await fetch([hold(own), hold(own)], 0, holder="w")
+    assert keys(inputs) == [1, 1, 2, 2]
+    assert len(list(own.folder.glob("*/*"))) == 2
+
+
+def test_a_truncated_run_is_missing_and_not_short(own):
+    id = hold(own, blocks=2)
+    [path] = own.folder.glob("*/*")
+    path.write_bytes(path.read_bytes()[: path.stat().st_size // 2])
+    assert own.fetch(FetchRuns(JOB, [id], Extent(""))).missing == [id]
+
+
+@pytest.mark.parametrize("reply_bytes", [0, 8, 20, 24, 50])
+async def test_a_large_partition_comes_in_several_calls_to_a_file_that_goes_with_its_task(
+    peer, own, fetch, monkeypatch, reply_bytes
+):
+    monkeypatch.setattr("foresum.worker.held.REPLY_BYTES", reply_bytes)
+    inputs = await fetch([hold(peer.held, blocks=2) for _ in range(3)], 2)
+    assert keys(inputs) == sorted([4, 5, 6] * 6)
+    assert peer.calls > 2
+    del inputs
+    await asyncio.sleep(0)
+    assert not list(own.folder.glob("*/*"))
+
+
+async def test_a_holder_makes_no_reply_while_its_earlier_ones_are_unsent(peer, fetch):
+    id = hold(peer.held)
+    await fetch([id], 0)
+    peer.unsent = transfers.UNSENT_BYTES + 1
+    second = asyncio.create_task(fetch([id], 0))
+    assert not (await asyncio.wait([second], timeout=0.1))[0]
+    peer.unsent = 0
+    assert keys(await second) == [1, 2]
+
+
+async def test_a_peer_that_misses_one_call_has_not_lost_its_run(peer, fetch):
+    peer.failures.append(Unavailable("timed out"))
+    assert keys(await fetch([hold(peer.held)], 2)) == [4, 5, 6]

@@ -137,7 +137,7 @@ async def test_large_runs_are_held_and_reduced_into_pages(boss):
     chunks = boss.table.chunks
     held = await boss.hold("a", chunks[:3]) + await boss.hold("b", chunks[3:])
     for partition, name in enumerate("ab"):
-        plan = boss.assign(name, BY_USER, Reduce(partition, held, None))
+        plan = boss.assign(name, BY_USER, Reduce(partition, held))
     parts = [await boss.outcomes.get() for _ in "ab"]
     answer = fold.finish_digests(boss.engine, plan, parts, Request(BY_USER))
     pages = [table_from_bytes(boss.blobs[page.blob]) for page in answer.pages]
@@ -146,7 +146,7 @@ async def test_large_runs_are_held_and_reduced_into_pages(boss):
 
     boss.processes["b"].kill()
     boss.processes["b"].join()
-    boss.assign("a", BY_USER, Reduce(0, held, None))
+    boss.assign("a", BY_USER, Reduce(0, held))
     failure = await boss.outcomes.get()
     assert (failure.kind, failure.missing) == ("missing", [h.id for h in held if h.worker == "b"])
 
@@ -164,7 +164,7 @@ async def test_held_runs_are_gathered_into_one_that_is_sent_or_held(boss):
         boss.assign(gatherer, BY_USER, Gather(held, partition, 1))
         merged = (await boss.outcomes.get()).held
         assert merged.rows < merged.size < sum(run.size for run in held)
-        boss.assign(reducer, BY_USER, Reduce(partition, [merged], None))
+        boss.assign(reducer, BY_USER, Reduce(partition, [merged]))
         parts.append(await boss.outcomes.get())
     answer = fold.finish_digests(boss.engine, plan, parts, Request(BY_USER))
     pages = [table_from_bytes(boss.blobs[page.blob]) for page in answer.pages]
@@ -198,7 +198,7 @@ async def test_a_draining_worker_stays_while_it_holds_runs(boss):
     held = await boss.hold("w", boss.table.chunks)
     boss.processes["w"].terminate()
     await boss.draining.wait()
-    boss.assign("w", BY_USER, Reduce(0, held, None))
+    boss.assign("w", BY_USER, Reduce(0, held))
     assert (await boss.outcomes.get()).pages
     boss.links["w"].send(Forget(f"{BY_USER}/1"))
     await asyncio.to_thread(boss.processes["w"].join)

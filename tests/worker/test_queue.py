@@ -193,6 +193,6 @@ def test_a_cancelled_job_stops_within_a_second_even_in_a_shared_scan():
 def test_a_jobs_reduces_do_not_wait_for_another_jobs():
     rig = Rig()
     for partition in range(9):
-        rig.assign("huge", "sweep", Reduce(partition, [], None))
-    rig.assign("small", "sweep", Reduce(0, [], None), "bob")
+        rig.assign("huge", "sweep", Reduce(partition, []))
+    rig.assign("small", "sweep", Reduce(0, []), "bob")
     assert "small" in [each.work.job.name for each in rig.given if isinstance(each, Prepare)]

@@ -40,18 +40,21 @@ def answer_of(
     if plan.has_windows and len(groups) > 1:  # a window adds floats in the order that it meets them
         names = ", ".join(group_types(plan))
         groups = engine.query(f"FROM _groups ORDER BY {names}", _groups=groups)
-    relation = typed_groups(plan, "_groups")
-    if plan.outer is None:
-        sql = answer_sql(plan, relation, sizes_sql(plan))
-    else:
-        sql = f"WITH _all_groups AS (FROM {relation}) FROM ({plan.outer})"
-    rows = engine.query(sql, _groups=groups, **(lookups or {}))
+    rows = engine.query(rows_sql(plan), _groups=groups, **(lookups or {}))
     cells = rows.select(range(len(plan.outputs)))
-    if plan.limit is None and plan.outer is None:
-        chosen = headline(sizes_of(rows.drop_columns(cells.column_names)), plan, request)
-    else:
+    if rows.num_columns == cells.num_columns:
         chosen = first_rows(len(rows), plan, request)
+    else:
+        chosen = headline(sizes_of(rows.drop_columns(cells.column_names)), plan, request)
     return Answer(cells, chosen.tolist(), ready=True)
+
+
+def rows_sql(plan: Plan) -> str:
+    """The answer, from the table `_groups`. Sizes follow it, if the headline goes by them."""
+    relation = typed_groups(plan, "_groups")
+    if plan.outer is not None:
+        return f"WITH _all_groups AS (FROM {relation}) FROM ({plan.outer})"
+    return answer_sql(plan, relation, sizes_sql(plan) if plan.limit is None else ())
 
 
 def typed_groups(plan: Plan, name: str) -> str:
@@ -79,13 +82,18 @@ def select_sql(plan: Plan, groups: str, extra: Sequence[str] = ()) -> str:
 
 def order_sql(plan: Plan) -> str:
     """The ORDER BY clause, if there can be more than one row."""
-    terms = [
-        f"{term.sql} {'DESC' if term.descending else 'ASC'} "
-        f"NULLS {'FIRST' if term.nulls_first else 'LAST'}"
+    terms = ", ".join(f"{sql} {way}" for sql, way in order_terms(plan))
+    return f"ORDER BY {terms}" if group_types(plan) else ""
+
+
+def order_terms(plan: Plan) -> list[tuple[str, str]]:
+    """Each value that the rows are ordered by, and which way."""
+    ways = [
+        f"{'DESC' if term.descending else 'ASC'} NULLS {'FIRST' if term.nulls_first else 'LAST'}"
         for term in plan.order
     ]
-    ties = list(group_types(plan))
-    return f"ORDER BY {', '.join(terms + ties)}" if ties else ""
+    ties = [(name, "ASC NULLS LAST") for name in group_types(plan)]
+    return [(term.sql, way) for term, way in zip(plan.order, ways, strict=True)] + ties
 
 
 def size_columns(plan: Plan) -> list[str]:

@@ -27,11 +27,14 @@ def roll_up(engine: Engine, plan: Plan, state: pa.Table) -> pa.Table:
 
 
 def combine_totals(engine: Engine, plan: Plan, totals: list[pa.Table]) -> pa.Table:
-    quantiles = {
-        f"max{i}": a.type for i, a in enumerate(plan.aggregates) if a.function in QUANTILES
-    }
     engine.use_time_zone(plan.time_zone)
-    return combine(engine, stack(totals), group_types(plan), extreme_types(plan) | quantiles)
+    return combine(engine, stack(totals), group_types(plan), total_extremes(plan))
+
+
+def total_extremes(plan: Plan) -> dict[str, str]:
+    """The columns of totals that combine as a minimum or maximum, with their types."""
+    ranked = {f"max{i}": a.type for i, a in enumerate(plan.aggregates) if a.function in QUANTILES}
+    return extreme_types(plan) | ranked
 
 
 def group_types(plan: Plan) -> dict[str, str]:

@@ -1,5 +1,7 @@
 """Runs: made from a raw scan, and merged only while their chunks are disjoint."""
 
+from collections.abc import Sequence
+
 import numpy as np
 import pyarrow as pa
 
@@ -10,6 +12,7 @@ from foresum.fold.state import combine, limb_columns, stack
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
+from foresum.model.tasks import Held
 from foresum.scan import to_state
 from foresum.scan.columns import (
     QUANTILES,
@@ -80,7 +83,8 @@ def merge(engine: Engine, plan: Plan, runs: list[Run]) -> Run:
     return Run(chunks, states[0] if len(states) == 1 else combined(engine, plan, states))
 
 
-def disjoint_union(runs: list[Run]) -> ChunkSet:
+def disjoint_union(runs: Sequence[Run | Held]) -> ChunkSet:
+    """Raises ValueError if any chunk would count twice."""
     chunks = ChunkSet.union(ChunkSet(), *(run.chunks for run in runs))
     if len(chunks) != sum(len(run.chunks) for run in runs):
         raise ValueError("runs that share a chunk cannot be merged")

@@ -11,7 +11,7 @@ So a state has just the columns that its values need, and combining first brings
 """
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import numpy as np
 import pyarrow as pa
@@ -27,7 +27,6 @@ _PLAIN_TYPE = re.compile(
     r"U?(TINYINT|SMALLINT|INTEGER|BIGINT)|HUGEINT|DECIMAL\(\d+,\d+\)|BOOLEAN|VARCHAR|BLOB|UUID"
     r"|DATE|TIME|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?"
 )
-"""The types that Arrow compares just as DuckDB does."""
 
 _MOST_ARROW_BYTES = 96 << 20
 """Arrow groups with a twentieth of DuckDB's cost a call, but it cannot spill."""
@@ -87,8 +86,7 @@ def combine(
 ) -> pa.Table:
     """Make one row of all that share their keys. Both dicts give DuckDB's types by column."""
     ordered = [kind for name, kind in extremes.items() if not _is_numbers(table[name])]
-    is_plain = all(map(_PLAIN_TYPE.fullmatch, [*keys.values(), *ordered]))
-    if is_plain and table.nbytes <= _MOST_ARROW_BYTES:
+    if are_plain([*keys.values(), *ordered]) and table.nbytes <= _MOST_ARROW_BYTES:
         if keys and not extremes and len(table):
             return _add_up(table, list(keys))
         calls = {
@@ -101,6 +99,11 @@ def combine(
     select = [f"{name} AS {name}" for name in keys] + totals_sql(table, keys, extremes)
     grouping = ", ".join(keys) or "()"
     return engine.query(f"SELECT {', '.join(select)} FROM state GROUP BY {grouping}", state=table)
+
+
+def are_plain(kinds: Iterable[str]) -> bool:
+    """Whether Arrow compares all these types just as DuckDB does."""
+    return all(map(_PLAIN_TYPE.fullmatch, kinds))
 
 
 def totals_sql(table: pa.Table, keys: dict[str, str], extremes: dict[str, str]) -> list[str]:

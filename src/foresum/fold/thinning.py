@@ -1,110 +1,182 @@
 """Shrink the values that a quantile is to be found among, without changing any result.
 
-Pivots drawn from the values cut their range into buckets. Counting each group's rows by bucket
-shows which few buckets hold a wanted rank. Every value in any other bucket becomes its pivot,
-which leaves those ranks as they were. It works a slice at a time, and sorts only the buckets.
+It takes two passes, which may be on many machines, and neither moves the values.
+
+1. A *sketch* lists intervals, each with the number of a group's values that lie in it. The value at
+   a rank is at least the lower end at that rank, and at most the upper end at it. So the sketches
+   of all the values give *brackets* that certainly hold each wanted rank.
+2. `thin` keeps the values in a bracket. All those between two brackets become one of them, with
+   their total weight, which leaves the wanted ranks as they were.
+
+Any part of the values may be thinned or not. Ends are doubles, by a mapping that keeps the values'
+order but may merge neighbours, which only keeps a few more.
 """
 
+import re
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
-import pyarrow.compute as pc
 
-from foresum.engine import Engine
-from foresum.fold.runs import combined
+from foresum.fold import limbs
+from foresum.fold.cutting import morsels
+from foresum.fold.limbs import Floats, Integers
+from foresum.fold.numbering import Positions, number_rows
+from foresum.fold.sections import Section
+from foresum.fold.state import are_plain, integers, stack
 from foresum.model.plan import Plan
-from foresum.model.snapshot import Run
-from foresum.scan.columns import QUANTILES, key_types, value_numbers
+from foresum.scan.columns import key_types
 
-Numbers = npt.NDArray[Any]
-
-PIVOTS = 512
-SLICE_ROWS = 1 << 19
-LEAST_ROWS = 50_000
-_NUMBERS = (pa.types.is_integer, pa.types.is_floating, pa.types.is_timestamp)
-
-
-def thin(engine: Engine, plan: Plan, runs: list[Run]) -> list[Run]:
-    """Runs that, once they are all merged, give the same totals as these."""
-    if sum(len(run.state) for run in runs) < LEAST_ROWS:
-        return runs
-    for j, shares in _shares(plan).items():
-        name, slices = f"d{j}", [part for run in runs for part in _slices(run)]
-        if not any(is_kind(slices[0][name].type) for is_kind in _NUMBERS):
-            continue
-        pivots = _pivots([part[name] for part in slices])
-        if (is_kept := _kept(engine, plan, slices, j, shares, pivots)) is None:
-            continue
-        snapped = (
-            [combined(engine, plan, [_snap(part, name, pivots, is_kept)]) for part in _slices(run)]
-            for run in runs
-        )
-        runs = [
-            Run(r.chunks, combined(engine, plan, s)) for r, s in zip(runs, snapped, strict=True)
-        ]
-    return runs
+LEAST_INTERVALS, MOST_INTERVALS = 16, 2048
+"""For each group. About four intervals' worth of its values are left."""
+SKETCH_ROWS = 200_000
+"""The most intervals in a sketch that stays in one process."""
+_EXACT_ROWS = 400_000
+"""So many values can serve as their own sketch."""
+_NUMBER_TYPE = re.compile(
+    r"U?(TINYINT|SMALLINT|INTEGER|BIGINT)|HUGEINT|FLOAT|DOUBLE|DECIMAL\(\d+,\d+\)"
+    r"|DATE|TIME|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?"
+)
 
 
-def _slices(run: Run) -> list[pa.Table]:
-    return [run.state.slice(at, SLICE_ROWS) for at in range(0, len(run.state) or 1, SLICE_ROWS)]
+def can_thin(section: Section) -> bool:
+    if not section.shares:
+        return False
+    *keys, kind = section.keys.values()
+    return bool(_NUMBER_TYPE.fullmatch(kind)) and are_plain(keys)
 
 
-def _shares(plan: Plan) -> dict[int, list[float | None]]:
-    """The quantiles asked of each `d{j}` that no COUNT(DISTINCT) needs whole."""
-    asked: dict[int, list[float | None]] = {}
-    for i, j in value_numbers(plan).items():
-        each = plan.aggregates[i]
-        asked.setdefault(j, []).append(each.quantile if each.function in QUANTILES else None)
-    return {j: shares for j, shares in asked.items() if None not in shares}
-
-
-def _numbers(column: pa.ChunkedArray) -> Numbers:
-    """In DuckDB's order, where NaN is the greatest. A null has no weight, so any number will do."""
-    column = column.cast(pa.int64()) if pa.types.is_timestamp(column.type) else column
-    return np.asarray(column.fill_null(0).to_numpy())
-
-
-def _pivots(columns: list[pa.ChunkedArray]) -> Numbers:
-    step = max(1, sum(len(column) - column.null_count for column in columns) // PIVOTS)
-    return np.unique(np.concatenate([_numbers(c.drop_null())[::step].copy() for c in columns]))
-
-
-def _kept(
-    engine: Engine,
-    plan: Plan,
-    slices: list[pa.Table],
-    j: int,
-    shares: list[float | None],
-    pivots: Numbers,
-) -> npt.NDArray[np.bool_] | None:
-    """By bucket, whether it may hold a wanted rank. None where groups are too many to gain."""
-    keys, counts = list(key_types(plan)), []
-    for part in slices:
-        buckets = pa.array(np.searchsorted(pivots, _numbers(part[f"d{j}"])))
-        rows = part.select([*keys, f"w{j}"]).append_column("b", buckets)
-        sql = f"SELECT {', '.join([*keys, 'b'])}, sum(w{j})::BIGINT AS w FROM _rows GROUP BY ALL"
-        counts.append(engine.query(sql, _rows=rows))
-        if len(counts[-1]) > max(len(part) // 4, 4 * PIVOTS):
+def sketch(plan: Plan, section: Section, parts: Iterable[pa.Table], most: int) -> pa.Table | None:
+    """At most `most` intervals. None if there are no values, or too many groups."""
+    keys = list(key_types(plan))
+    sketches: list[pa.Table] = []
+    for rows in (morsel for part in parts for morsel in morsels(part, 2 * _EXACT_ROWS)):
+        found = _coarsen(_intervals(plan, section, rows), keys, SKETCH_ROWS // 4)
+        if found is not None and sum(map(len, sketches)) > 4 * SKETCH_ROWS:
+            found, sketches = _coarsen(pa.concat_tables([*sketches, found]), keys, SKETCH_ROWS), []
+        if found is None:
             return None
+        sketches.append(found)
+    return _coarsen(pa.concat_tables(sketches), keys, most) if sketches else None
 
-    is_kept = np.arange(len(pivots) + 1) == len(pivots)  # the last bucket has no pivot
-    is_near = " OR ".join(f"total * {share} BETWEEN upto - w - 2 AND upto + 2" for share in shares)
+
+def brackets(plan: Plan, section: Section, intervals: pa.Table) -> pa.Table:
+    """From the sketches of all of some groups' values: their keys, and each bracket's two ends."""
+    keys, weights = list(key_types(plan)), integers(intervals, "weight")
+    chosen, _ = _number(intervals, keys)
+    columns = {name: intervals[name].take(chosen) for name in keys}
     for members in plan.grouping_sets or (range(len(keys)),):
-        names = [keys[i] for i in members]
-        group = f"PARTITION BY {', '.join(names)}" if names else ""
-        summed = f"SELECT {', '.join([*names, 'b'])}, sum(w) AS w FROM _counts GROUP BY ALL"
-        ranks = f"sum(w) OVER ({group} ORDER BY b) AS upto, sum(w) OVER ({group})::DOUBLE AS total"
-        sql = f"SELECT b FROM (SELECT *, {ranks} FROM ({summed})) WHERE w > 0 AND ({is_near})"
-        is_kept[engine.query(sql, _counts=pa.concat_tables(counts))[0].to_numpy()] = True
-    return is_kept if is_kept.mean() < 0.5 else None
+        _, groups = _number(intervals, [keys[i] for i in members])
+        for end, margin in ("low", -2), ("high", 2):
+            values = intervals[end].to_numpy()
+            order, upto, before, totals = _rank(groups, values, weights)
+            for share in section.shares:
+                ranks = np.clip((totals * share).astype(np.int64) + margin, 0, totals - 1)
+                found = values[order[np.searchsorted(upto, before + ranks, side="right")]]
+                columns[f"{end}{len(columns)}"] = found[groups[chosen]]
+    return pa.table(columns)
 
 
-def _snap(state: pa.Table, name: str, pivots: Numbers, is_kept: npt.NDArray[np.bool_]) -> pa.Table:
-    column = state[name]
-    numbers = _numbers(column)
-    buckets = np.searchsorted(pivots, numbers)
-    numbers = np.where(is_kept[buckets], numbers, pivots.take(buckets, mode="clip"))
-    snapped = pa.array(numbers, mask=pc.is_null(column).to_numpy()).cast(column.type)
-    return state.set_column(state.column_names.index(name), name, snapped)
+def thin(plan: Plan, section: Section, rows: pa.Table, bounds: pa.Table) -> pa.Table:
+    """Rows that give the same quantiles. `bounds` are brackets that cover all their groups."""
+    keys, values = list(key_types(plan)), _numbers(rows[section.value])
+    lows, highs = (
+        [bounds[name].to_numpy() for name in bounds.column_names if name.startswith(end)]
+        for end in ("low", "high")
+    )
+    groups = _find(rows, bounds, keys)
+    is_kept, gaps = np.zeros(len(rows), bool), groups * (len(lows) + 1)
+    for low, high in zip(lows, highs, strict=True):
+        is_above = values > high.take(groups)
+        is_kept |= ~is_above & (values >= low.take(groups))
+        gaps += is_above
+    count = len(bounds) * (len(lows) + 1)
+    gaps[is_kept] = count
+    totals, stand_ins = np.zeros(count + 1, np.int64), np.zeros(count + 1, np.intp)
+    weights = integers(rows, section.weight)
+    np.add.at(totals, gaps, weights)
+    stand_ins[gaps] = np.arange(len(rows))
+    filled, kept = np.flatnonzero(totals[:count]), np.flatnonzero(is_kept)
+    left = rows.drop_columns(section.weight).take(np.concatenate([kept, stand_ins[filled]]))
+    return left.append_column(section.weight, pa.array(np.append(weights[kept], totals[filled])))
+
+
+def thin_whole(
+    plan: Plan, section: Section, parts: Callable[[], Iterable[pa.Table]]
+) -> Iterable[pa.Table]:
+    """Thin all the values of some groups, which `parts` gives each time that it is called."""
+    if (intervals := sketch(plan, section, parts(), SKETCH_ROWS)) is None:
+        return parts()
+    bounds = brackets(plan, section, intervals)
+    return (thin(plan, section, rows, bounds) for part in parts() for rows in morsels(part))
+
+
+def thin_in_memory(plan: Plan, section: Section, rows: pa.Table) -> pa.Table:
+    """Thin all the values of some groups, nearly to those at the wanted ranks."""
+    if len(rows) > _EXACT_ROWS:
+        whole = rows
+        rows = stack(list(thin_whole(plan, section, lambda: [whole])))
+    return thin(plan, section, rows, brackets(plan, section, _intervals(plan, section, rows)))
+
+
+def _numbers(column: pa.ChunkedArray) -> Floats:
+    """In DuckDB's order, where NaN is the greatest."""
+    if pa.types.is_decimal(column.type):
+        return limbs.to_floats(limbs.of_exact(column))
+    if pa.types.is_temporal(column.type):
+        column = column.cast(pa.int32() if pa.types.is_date32(column.type) else pa.int64())
+    return np.asarray(np.fmin(column.to_numpy().astype(np.float64, copy=False), np.inf))
+
+
+def _intervals(plan: Plan, section: Section, rows: pa.Table) -> pa.Table:
+    values = _numbers(rows[section.value])
+    ends = {"low": values, "high": values, "weight": integers(rows, section.weight)}
+    return pa.table({name: rows[name] for name in key_types(plan)} | ends)
+
+
+def _coarsen(intervals: pa.Table, keys: list[str], most: int) -> pa.Table | None:
+    chosen, groups = _number(intervals, keys)
+    each = min(most // len(chosen), MOST_INTERVALS)
+    if each < LEAST_INTERVALS:
+        return None
+    lows, weights = intervals["low"].to_numpy(), integers(intervals, "weight")
+    order, upto, before, totals = _rank(groups, lows, weights)
+    marks = before[:, None] + (totals[:, None] * (np.arange(each) / each)).astype(np.int64)
+    starts = np.unique(np.searchsorted(upto, marks.ravel(), side="right"))
+    columns = {name: intervals[name].take(order[starts]) for name in keys}
+    columns["low"] = lows[order[starts]]
+    columns["high"] = np.maximum.reduceat(intervals["high"].to_numpy()[order], starts)
+    return pa.table(columns | {"weight": np.add.reduceat(weights[order], starts)})
+
+
+def _rank(
+    groups: Positions, values: npt.NDArray[Any], weights: Integers
+) -> tuple[Positions, Integers, Integers, Integers]:
+    """The rows' order by group and value, and their running weight in it. Then for each group, the
+    weight of those before it, and its own."""
+    sizes, order = np.bincount(groups), np.argsort(values)
+    order = order[np.argsort(groups.astype(np.min_scalar_type(len(sizes)))[order], kind="stable")]
+    upto = np.cumsum(weights[order])
+    after = upto[np.cumsum(sizes) - 1]
+    totals = np.diff(after, prepend=0)
+    return order, upto, after - totals, totals
+
+
+def _number(rows: pa.Table, keys: list[str]) -> tuple[Positions, Positions]:
+    if not keys:
+        return np.zeros(1, np.intp), np.zeros(len(rows), np.intp)
+    return number_rows(rows.select(keys).combine_chunks().columns)
+
+
+def _find(rows: pa.Table, among: pa.Table, keys: list[str]) -> Positions:
+    """For each row, the one of `among` that has its keys."""
+    if not keys:
+        return np.zeros(len(rows), np.intp)
+    chosen, numbers = _number(pa.concat_tables([among.select(keys), rows.select(keys)]), keys)
+    if len(chosen) != len(among):
+        raise ValueError("a group has no brackets")
+    found = np.empty(len(among), np.intp)
+    found[numbers[: len(among)]] = np.arange(len(among))
+    return found.take(numbers[len(among) :])

@@ -10,7 +10,7 @@ QUERY_CPU = 0.003
 ITEM_CPU = 0.001
 """For each pack or chunk that a short task opens."""
 SAMPLE_ROW_CPU = 2e-8
-STATE_ROW_CPU = 2e-7
+STATE_ROW_CPU = 6e-8
 """For each row of a run that is folded."""
 SHARE_READ = 0.15
 """Of a file's bytes, by a typical query."""

@@ -17,6 +17,8 @@ from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk, Layout
 
 Lane = Literal["early", "sweep"]
+Stage = Literal["total", "finish", "answer"]
+"""Of reducing large state. See `fold.stages`."""
 
 
 class Brief(Struct, frozen=True):
@@ -82,6 +84,7 @@ class Held(Struct, frozen=True, array_like=True):
     id: str
     worker: str
     chunks: ChunkSet
+    """Empty if a reduce made it."""
     rows: int
     size: int = 0
     """In bytes."""
@@ -94,18 +97,28 @@ class Gather(Struct, frozen=True, tag=True):
     partition: int
     span: int
     inline_rows: int = -1
-    """With more rows than this, it is held. Only a run with every partition may be sent."""
+    """With more rows than this, it is held. Only a whole run that is not thinned may be sent."""
+    brackets: dict[str, pa.Table] = {}
+    """By section: thin its quantiles' values to these."""
+    sketch_rows: int = 0
+    """If set, make no run, but sketch the quantiles' values in so many rows."""
 
 
 class Reduce(Struct, frozen=True, tag=True):
-    """Fold some key partitions of runs that are disjoint and cover the table, and finish them."""
+    """Put some key partitions of runs that are disjoint and cover the table through a stage."""
 
     partition: int
     held: list[Held]
-    inline: Run | None
-    """The same partitions of what the planner folded itself."""
     span: int = 1
     """How many partitions, from `partition` on."""
+    stage: Stage = "finish"
+    inline: dict[str, pa.Table] = {}
+    """By section, the same partitions of what the planner folded itself."""
+    inline_rows: int = 0
+    """The most that a digest of `total` or `finish` may have."""
+    low: bytes | None = None
+    high: bytes | None = None
+    """In the `answer` stage, the range of sort keys."""
 
 
 Task = Scan | Read | Probe | Gather | Reduce
@@ -193,19 +206,25 @@ class Measured(Outcome, frozen=True):
 
 
 class Gathered(Outcome, frozen=True):
-    """The run that a `Gather` made. Exactly one of the two is set."""
+    """What a `Gather` made: a run, a held run, or sketches by section."""
 
     run: Run | None = None
     held: Held | None = None
+    sketches: dict[str, pa.Table] = {}
 
 
 class Reduced(Outcome, frozen=True):
-    """One finished key partition."""
+    """What a `Reduce` made."""
 
-    digest: pa.Table
-    """The few rows that the planner needs of it, as `fold.finish` lays them out."""
+    digest: pa.Table | None
+    """What the planner needs of it to finish the answer, unless that is too large."""
     pages: list[Page] = []
-    """Its rows of the answer, already durable, where they need no other partition."""
+    """Its rows of the answer, already durable."""
+    held: Held | None = None
+    """What the next stage needs of it, unless this is the last."""
+    marks: tuple[bytes, ...] = ()
+    """Evenly spaced sort keys of `held`, if the answer can be sorted in ranges."""
+    stage: Stage = "finish"
 
 
 class Failed(Outcome, frozen=True):

@@ -136,7 +136,7 @@ class WorkerTuning(Section, frozen=True):
     """A scan's slice ends at either: the first is of computing, the second of machine time."""
     first_stretch: float = 0.25
     early_stretch: float = 0.5
-    wide_stretch: float = 30.0
+    wide_stretch: float = 10.0
     """Multiples of those: while a job's speed is unknown; for ranked chunks, whose results steer
     the next ranking; and for large state, where groups that meet in a slice are sent only once."""
     quantum: float = 0.1
@@ -158,6 +158,29 @@ class WorkerTuning(Section, frozen=True):
     """One is fetched, one folded and one stored."""
 
 
+class StateTuning(Section, frozen=True):
+    """For state that is held on workers."""
+
+    partitions: int = 4096
+    """That a run is cut into: a power of two. A task takes as many neighbours as suit its size."""
+    task_bytes: int = 48 << 20
+    """About the most that one task reduces or gathers. It fits in a worker of 512 MB."""
+    fetch_rows: int = 10_000
+    """A fetch costs about as much as folding so many rows."""
+    few_holders: int = 64
+    """A reducer calls on so many in less time than a gather would take."""
+    many_holders: int = 256
+    dial_bytes: int = 1 << 20
+    """Between the two, runs are gathered unless each pair of workers would exchange this much,
+    which costs about what their connection does."""
+    thinned_rows: int = 500_000
+    """With more rows than this, a quantile's values are thinned where they lie."""
+    reduce_tries: int = 6
+    reduce_patience: float = 30.0
+    """A job fails when one of its reduces has failed so many times, and for so long."""
+
+
 class Tuning(Section, frozen=True):
     planner: PlannerTuning = PlannerTuning()
     worker: WorkerTuning = WorkerTuning()
+    state: StateTuning = StateTuning()

@@ -1,19 +1,19 @@
 """From runs that cover every chunk to the exact answer.
 
 Small state is finished in an executor. Large state stays on the workers, where it is gathered and
-then reduced partition by partition, and an executor only puts the partitions' digests together.
+then reduced stage by stage, and an executor only puts the partitions' digests together.
 """
 
 from collections.abc import Callable
 
 from foresum import fold
 from foresum.model.codec import ChunkSet
-from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import Failed, Gathered, Outcome, Reduced
+from foresum.model.snapshot import Answer
+from foresum.model.tasks import Failed, Gathered, Held, Outcome, Reduced
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.context import Context
-from foresum.planner.gathering import Gathering
+from foresum.planner.gathering import Gathering, Sketches
 from foresum.planner.pool import Machine
 from foresum.planner.reduction import Reduction
 from foresum.planner.scans import Scans
@@ -30,10 +30,11 @@ class Finishing:
         self._context, self._tuning = context, context.shared.tuning.planner
         self._accumulator, self._scans, self._on_answer = accumulator, scans, on_answer
         self.gathering = Gathering(context.dispatcher, accumulator, context.plan)
-        self.reduction = Reduction(context.dispatcher, self.gathering)
-        self._split: list[Run] = []
-        """The inline state, by partition."""
-        self._is_splitting = self._is_answering = False
+        self.reduction = Reduction(context.dispatcher, self.gathering, context.plan)
+        self._split: list[fold.Block] = []
+        self._split_chunks = ChunkSet()
+        """The inline state, by partition, and the chunks that are in that."""
+        self._is_computing = self._is_answering = False
 
     @property
     def needs_no_runs(self) -> bool:
@@ -42,9 +43,11 @@ class Finishing:
 
     def progress(self) -> str:
         """For the job's message, while its state is being reduced."""
-        if not (self.reduction.open or self.reduction.done) or self._is_answering:
+        if self._is_answering:
             return ""
-        return f"reducing: {len(self.reduction.done)} parts are done"
+        if count := len(self.gathering.open):
+            return f"shrinking the state on the workers: {count} parts are left"
+        return self.reduction.progress() if self.reduction.stages else ""
 
     def hear(self, outcome: Outcome, now: float) -> bool:
         """False if the task is none of these stages'."""
@@ -55,33 +58,40 @@ class Finishing:
         else:
             return False
         if isinstance(outcome, Failed):
-            self.gathering.forget(outcome.missing)
-            self._scans.requeue(self._accumulator.drop(lambda run: run.id in outcome.missing))
+            self._forget(lambda run: run.id in outcome.missing)
         return True
 
     def lose(self, machine: Machine) -> None:
         """Call it after the machine's grants have been dropped."""
         self.gathering.lose(machine)
         self.reduction.lose(machine)
-        self._scans.requeue(self._accumulator.drop(lambda run: run.worker == machine.name))
+        self._forget(lambda run: run.worker == machine.name)
 
     def advance(self, now: float) -> None:
         """Call it while every chunk is counted, or no run is needed."""
-        if self._is_answering:
+        if self._is_answering or self._is_computing:
+            return
+        if self.reduction.is_done():
+            self._answer(fold.finish_digests, self.reduction.outcomes())
             return
         accumulator, machines = self._accumulator, self._scans.machines(now)
-        self.gathering.advance(machines, self._tuning.sent_rows, now)
+        self.gathering.advance(machines, now)
         if self.gathering.open:
             return
         is_small = not accumulator.held and accumulator.rows <= self._tuning.planner_rows
-        if self.reduction.is_done():
-            self._answer(
-                fold.finish_digests, [part for _, part in sorted(self.reduction.done.items())]
-            )
-        elif is_small and not self.reduction.done:
+        if is_small and not self.reduction.stages:
             self._answer(computations.finish, list(accumulator.parts))
-        elif accumulator.merge() and self._is_split():
+        elif not (accumulator.merge() and self._is_split()):
+            return
+        elif (sketches := self.gathering.sketches()) is not None:
+            self._find_brackets(sketches)
+        else:
             self.reduction.advance(self._split, machines, now)
+
+    def _forget(self, is_lost: Callable[[Held], bool]) -> None:
+        self.gathering.forget(is_lost)
+        self.reduction.forget(is_lost)
+        self._scans.requeue(self._accumulator.drop(is_lost))
 
     def _answer(self, function: Callable[..., Answer], state: object) -> None:
         context, inputs, self._is_answering = self._context, self._context.inputs, True
@@ -97,14 +107,21 @@ class Finishing:
     def _is_split(self) -> bool:
         """Whether the inline run has been cut into partitions. If not, that is seen to."""
 
-        def take(parts: list[Run]) -> None:
-            self._split, self._is_splitting = parts, False
+        def take(blocks: list[fold.Block]) -> None:
+            self._split, self._split_chunks, self._is_computing = blocks, run.chunks, False
 
         context = self._context
-        if (self._split[0].chunks if self._split else ChunkSet()) == self._accumulator.inline:
+        if self._split_chunks == self._accumulator.inline:
             return True
-        if not self._is_splitting:
-            args = context.plan, self._accumulator.parts[0], context.dispatcher.partitions
-            self._is_splitting = True
-            context.compute.call("splitting", fold.split, args, take)
+        run, self._is_computing = self._accumulator.parts[0], True
+        args = context.plan, run, context.dispatcher.partitions
+        context.compute.call("splitting", fold.split, args, take)
         return False
+
+    def _find_brackets(self, sketches: list[Sketches]) -> None:
+        def take(brackets: Sketches) -> None:
+            self._is_computing = False
+            self.gathering.take_brackets(brackets)
+
+        args, self._is_computing = (self._context.plan, sketches, self._split), True
+        self._context.compute.call("bracketing quantiles", fold.find_brackets, args, take)

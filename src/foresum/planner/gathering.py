@@ -1,22 +1,27 @@
-"""Before the reduce, where a great many workers hold runs: neighbours merge theirs.
+"""Short cuts before the reduce, each of which makes some held runs into a smaller one.
 
-A reducer must call on every holder. So the holders are cut into about as many groups as each has
-members, and one member of each merges its group's runs into one, which is sent if it is small.
-If they are too large for one, several members each merge some of the partitions. Groups go by
-name, so that a worker calls on the same few peers in every job.
+- A quantile's values are *thinned* on the workers that hold them, after a round of sketches has
+  shown which can matter. Otherwise all of a group's values would go to one reducer.
+- Where a great many workers hold runs, neighbours *gather* theirs, as a reducer must call on every
+  holder. The holders are cut into about as many groups as each has members, and one member of each
+  merges its group's runs into one, which is sent if it is small. If they are too large for one,
+  several members each merge some of the partitions. Groups go by name, so that a worker calls on
+  the same few peers in every job.
 
-It is only a short cut, with one try. A merged run that is held is not counted: reducers fetch it
-in place of its parts for as long as those are. So whatever goes wrong leaves them the parts.
+A run has one try at each. What it becomes is not counted, if it is held: reducers fetch that in
+place of its parts for as long as those are. So whatever goes wrong leaves them the parts.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Iterable
 from math import ceil, inf, sqrt
 from statistics import median
 
+import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum import fold
+from foresum.model.costs import STATE_ROW_CPU
 from foresum.model.plan import Plan
 from foresum.model.tasks import Failed, Gather, Gathered, Held
 from foresum.planner.accumulator import Accumulator
@@ -24,18 +29,14 @@ from foresum.planner.dispatch import Dispatcher
 from foresum.planner.placement import assign
 from foresum.planner.pool import Machine
 
-ROW_SECONDS = 100e-9
-FOLD_SLACK = 1.0
-FEW_HOLDERS = 64
-"""A reducer calls on so many in less time than another stage would take."""
-GATHER_BYTES = 64 << 20
-"""About the most that one task merges."""
+Sketches = dict[str, pa.Table]
+
+GATHER_SLACK = 1.0
+"""Added to the usual time of a gather, before one is given up."""
 
 
 def groups_of(held: Iterable[Held]) -> list[list[Held]]:
-    by_worker: dict[str, list[Held]] = defaultdict(list)
-    for run in held:
-        by_worker[run.worker].append(run)
+    by_worker = _by_worker(held)
     names, members = sorted(by_worker), ceil(sqrt(len(by_worker)))
     return [
         [run for name in names[first : first + members] for run in by_worker[name]]
@@ -50,46 +51,70 @@ def holders_of(held: Iterable[Held]) -> set[str]:
 class Gathering:
     def __init__(self, dispatcher: Dispatcher, accumulator: Accumulator, plan: Plan) -> None:
         self._dispatcher, self._accumulator, self._plan = dispatcher, accumulator, plan
+        self._tuning = dispatcher.tuning.state
         self._began: float | None = None
+        """When the neighbours began to gather."""
         self._durations: list[float] = []
         self._merged: list[tuple[Gather, Held]] = []
+        self._sketched: list[tuple[Gather, Sketches]] = []
+        self._tried: set[str] = set()
+        """The runs that have been sent to be sketched, or later to be thinned."""
+        self._brackets: Sketches | None = None
+        """By section, once they have been looked for."""
         self.open: dict[int, Gather] = {}
         self.span = dispatcher.partitions
         """The partitions in each task."""
 
-    def advance(self, machines: dict[str, Machine], sent_rows: int, now: float) -> None:
-        """Call it once every chunk is counted. The reduce may begin when none is left `open`."""
-        if self._began is None:
-            self._began = now
-            self._begin(machines, sent_rows, now)
-        # Each one that is given up costs the reducers about as long as one takes.
-        usual = median(self._durations) + FOLD_SLACK if self.open and self._durations else inf
-        if now - self._began > (1 + len(self.open)) * usual:
-            for number in list(self.open):
-                self._abandon(number)
+    def advance(self, machines: dict[str, Machine], now: float) -> None:
+        """Call it while every chunk is counted. It is done when none is left `open`, unless it
+        then has `sketches`."""
+        self._give_up_late(now)
+        if self._began is None and not self.open:
+            tasks = self._thinning_tasks(machines)
+            if not tasks and self.sketches() is None:
+                self._began, tasks = now, self._gathering_tasks()
+            self._send(tasks, machines, now)
+
+    def sketches(self) -> list[Sketches] | None:
+        """Those of all the held runs, if it waits to be told their brackets."""
+        held = self._accumulator.held
+        whole = [each for each in self._sketched if all(run.id in held for run in each[0].held)]
+        is_all = sum(len(task.held) for task, _ in whole) == len(held)
+        is_wanted = whole and is_all and self._began is None
+        return [found for _, found in whole] if is_wanted else None
+
+    def take_brackets(self, brackets: Sketches) -> None:
+        self._brackets, self._sketched, self._tried = brackets, [], set()
 
     def hear(self, outcome: Gathered | Failed, now: float) -> None:
         task = self.open.pop(outcome.number)
         self._dispatcher.close(outcome.number)
         if isinstance(outcome, Failed):
             return
-        assert self._began is not None
-        self._durations.append(now - self._began)
+        if self._began is not None:
+            self._durations.append(now - self._began)
         if outcome.run is not None:
             self._accumulator.swap(task.held, outcome.run)
         elif outcome.held is not None:
-            rows = outcome.held.rows * self._dispatcher.partitions // task.span  # as if whole
-            self._merged.append((task, replace(outcome.held, rows=rows)))
+            whole, held = self._dispatcher.partitions // task.span, outcome.held
+            self._merged.append(
+                (task, replace(held, rows=held.rows * whole, size=held.size * whole))
+            )
+        elif self._brackets is None:
+            self._sketched.append((task, outcome.sketches))
 
     def lose(self, machine: Machine) -> None:
         for number in [n for n in self.open if self._dispatcher.open[n] is machine]:
             self._abandon(number)
 
-    def forget(self, missing: Collection[str]) -> None:
-        self._merged = [(task, run) for task, run in self._merged if run.id not in missing]
+    def forget(self, is_lost: Callable[[Held], bool]) -> None:
+        self._merged = [(task, run) for task, run in self._merged if not is_lost(run)]
 
     def sources(self, partition: int) -> list[Held]:
-        """The runs to fetch this partition from, and any other in the same `span`."""
+        """The runs to fetch this partition from, and any other in the same `span`.
+
+        Their rows and sizes are as if they had every partition.
+        """
         runs = dict(self._accumulator.held)
         for task, merged in self._merged:
             has_partition = task.partition <= partition < task.partition + task.span
@@ -99,11 +124,46 @@ class Gathering:
                 runs[merged.id] = merged
         return list(runs.values())
 
-    def _begin(self, machines: dict[str, Machine], sent_rows: int, now: float) -> None:
-        count, tasks = self._dispatcher.partitions, self._tasks(sent_rows)
+    def _thinning_tasks(self, machines: dict[str, Machine]) -> list[Gather]:
+        """To sketch the runs that have not had their try, or once there are brackets, thin them."""
+        held, count = self._accumulator.held.values(), self._dispatcher.partitions
+        is_large = sum(run.rows for run in held) > self._tuning.thinned_rows
+        if self._brackets == {} or not (is_large and fold.thinnable(self._plan)):
+            return []
+        fresh = [run for run in held if run.id not in self._tried and run.worker in machines]
+        self._tried.update(run.id for run in fresh)
+        batches = _batches(fresh, 4 * self._tuning.task_bytes)
+        if self._brackets:
+            return [Gather(runs, 0, count, brackets=self._brackets) for runs in batches]
+        rows = self._dispatcher.tuning.planner.sent_rows // 4
+        return [
+            Gather(runs, 0, count, sketch_rows=rows * len(runs) // len(held) + 1)
+            for runs in batches
+        ]
+
+    def _gathering_tasks(self) -> list[Gather]:
+        count, held, tuning = self._dispatcher.partitions, self.sources(0), self._tuning
+        holders, size = len(holders_of(held)), sum(run.size for run in held)
+        is_vast = holders <= tuning.many_holders and size >= tuning.dial_bytes * holders**2
+        if holders <= tuning.few_holders or is_vast:
+            return []
+        groups = groups_of(held)
+        largest = max(sum(run.size for run in group) for group in groups)
+        if largest <= tuning.task_bytes:
+            rows = (
+                -1 if self._brackets else self._dispatcher.tuning.planner.sent_rows // len(groups)
+            )
+            return [Gather(group, 0, count, rows) for group in groups]
+        while self.span > 1 and largest * self.span > tuning.task_bytes * count:
+            self.span //= 2
+        firsts = range(0, count, self.span)
+        return [Gather(group, first, self.span) for group in groups for first in firsts]
+
+    def _send(self, tasks: list[Gather], machines: dict[str, Machine], now: float) -> None:
+        count = self._dispatcher.partitions
 
         def cost(task: Gather) -> float:
-            return ROW_SECONDS * sum(run.rows for run in task.held) * task.span / count
+            return STATE_ROW_CPU * sum(run.rows for run in task.held) * task.span / count
 
         placement = assign(
             tasks, cost, machines, lambda m: m.wait("sweep", now), lambda t: holders_of(t.held)
@@ -114,21 +174,32 @@ class Gathering:
                 machine.book("sweep", cost(task) / machine.speed, now)
                 self.open[self._dispatcher.send(machine, "sweep", task, now, peers)] = task
 
-    def _tasks(self, sent_rows: int) -> list[Gather]:
-        count, held = self._dispatcher.partitions, self._accumulator.held.values()
-        if len(holders_of(held)) <= FEW_HOLDERS:
-            return []
-        groups = groups_of(held)
-        largest = max(sum(run.size for run in group) for group in groups)
-        if largest <= GATHER_BYTES:
-            return [Gather(group, 0, count, sent_rows // len(groups)) for group in groups]
-        if fold.has_quantile(self._plan):
-            return []  # a quantile's values may all be in one partition
-        while self.span > 1 and largest * self.span > GATHER_BYTES * count:
-            self.span //= 2
-        firsts = range(0, count, self.span)
-        return [Gather(group, first, self.span) for group in groups for first in firsts]
+    def _give_up_late(self, now: float) -> None:
+        """Each gather that is given up costs the reducers about as long as one takes.
+
+        Thinning is waited for, as only the holder can do it, and reducers would wait for it too.
+        """
+        usual = median(self._durations) + GATHER_SLACK if self._durations else inf
+        if self._began is not None and now - self._began > (1 + len(self.open)) * usual:
+            for number in list(self.open):
+                self._abandon(number)
 
     def _abandon(self, number: int) -> None:
         del self.open[number]
         self._dispatcher.abandon(number)
+
+
+def _by_worker(held: Iterable[Held]) -> dict[str, list[Held]]:
+    by_worker: dict[str, list[Held]] = defaultdict(list)
+    for run in held:
+        by_worker[run.worker].append(run)
+    return by_worker
+
+
+def _batches(held: list[Held], size: int) -> list[list[Held]]:
+    """Each is on one worker, and has about `size` bytes at most."""
+    batches = []
+    for runs in _by_worker(held).values():
+        count = min(len(runs), sum(run.size for run in runs) // size + 1)
+        batches += [runs[first::count] for first in range(count)]
+    return batches

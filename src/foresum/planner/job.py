@@ -31,7 +31,6 @@ from foresum.planner.pack_tasks import PackTasks
 from foresum.planner.pool import Machine
 from foresum.planner.priority import PriorityScan
 from foresum.planner.publisher import Publisher
-from foresum.planner.reduction import partitions_for
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Scans
 from foresum.planner.status import Status
@@ -47,7 +46,7 @@ class RunningJob:
         self.inputs, self.plan, self._shared = inputs, plan, shared
         self._tuning = shared.tuning.planner
         self.life = life = Lifecycle(shared.clock, inputs.age)
-        partitions = partitions_for(len(shared.pool.machines))
+        partitions = shared.tuning.state.partitions
         brief = Brief(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
         self.dispatcher = Dispatcher(inputs.key, brief, shared.pool, shared.outlet, shared.tuning)
         self.compute = Compute(inputs, plan.time_zone, shared.outlet, shared.clock)

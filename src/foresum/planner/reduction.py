@@ -1,100 +1,193 @@
-"""The last stage of a job with large state: each key partition is folded and finished on a worker.
+"""The last part of a job with large state: its stages run on workers, a few partitions to a task.
 
-A partition is only ever reduced from runs that cover the whole table. So one that is finished
-stays good when a held run is lost, and only the others wait for the rescan.
+The first stage reads the runs that were scanned, and each later one what the stage before it left
+held. Its tasks are sized when it begins, by the bytes that it has to read. The job is over at the
+first stage whose outcomes all have a digest.
 
-Every reducer fetches from every holder, so where those have few rows each, neighbouring
-partitions are reduced together.
+A task only ever reads runs that cover the whole table, so what it makes depends on nothing but the
+table. One that is finished stays good whatever is lost later, and a run that is lost costs only the
+task that made it.
 """
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import pairwise
 from statistics import median
 
+from msgspec.structs import replace
+
 from foresum import fold
-from foresum.model.snapshot import Run
-from foresum.model.tasks import Failed, Reduce, Reduced
+from foresum.model.costs import STATE_ROW_CPU
+from foresum.model.errors import Error
+from foresum.model.plan import Plan
+from foresum.model.tasks import Failed, Held, Reduce, Reduced, Stage
 from foresum.planner.dispatch import Dispatcher
-from foresum.planner.gathering import FOLD_SLACK, ROW_SECONDS, Gathering, holders_of
+from foresum.planner.gathering import Gathering, holders_of
 from foresum.planner.placement import assign
 from foresum.planner.pool import NEARLY_IDLE, Machine
 
-FETCH_ROWS = 2_000
-"""A fetch costs about as much as folding so many rows."""
+_DOING = {"total": "counting values", "finish": "merging groups", "answer": "sorting groups"}
 
 
-def partitions_for(workers: int) -> int:
-    return 64 if workers <= 64 else 128
+@dataclass(eq=False)
+class Part:
+    """One task of a stage, however many attempts it takes."""
 
-
-def _span_for(rows: int, holders: int, partitions: int) -> int:
-    """A power of two. With no held rows, the state is all in the planner, and large."""
-    span, least = 1, FETCH_ROWS * holders
-    while span < partitions and 0 < rows * span / partitions < least:
-        span *= 2
-    return span
+    task: Reduce
+    """Without its inputs."""
+    outcome: Reduced | None = None
+    failures: int = 0
+    first_failure: float = 0.0
+    shunned: set[str] = field(default_factory=set)
+    """The workers on which it has failed."""
 
 
 @dataclass
 class Attempt:
-    partition: int
+    part: Part
     began: float
     is_duplicated: bool = False
 
 
 class Reduction:
-    def __init__(self, dispatcher: Dispatcher, gathering: Gathering) -> None:
-        self._dispatcher, self._gathering = dispatcher, gathering
+    def __init__(self, dispatcher: Dispatcher, gathering: Gathering, plan: Plan) -> None:
+        self._dispatcher, self._gathering, self._plan = dispatcher, gathering, plan
+        self._tuning = dispatcher.tuning.state
         self._durations: list[float] = []
+        """Of the latest stage's tasks."""
         self._retry_at = 0.0
-        self._span = 0
-        """The partitions in each task, once that is chosen."""
+        self._setback = ""
+        """The latest failure, if nothing has succeeded since."""
+        self.stages: list[list[Part]] = []
+        """Those that have begun."""
         self.open: dict[int, Attempt] = {}
-        self.done: dict[int, Reduced] = {}
 
     def is_done(self) -> bool:
-        return len(self.done) * self._span == self._dispatcher.partitions
+        return bool(self.stages) and all(
+            part.outcome is not None and part.outcome.digest is not None for part in self.stages[-1]
+        )
 
-    def advance(self, inline: list[Run], machines: dict[str, Machine], now: float) -> None:
-        """Send out each partition that lacks a timely attempt. Any `inline` is by partition."""
+    def outcomes(self, stage: int = -1) -> list[Reduced]:
+        """Those that have come, in order."""
+        return [part.outcome for part in self.stages[stage] if part.outcome is not None]
+
+    def progress(self) -> str:
+        if self._setback:
+            return f"trying again: {self._setback}"
+        stage = self._current()
+        parts, done = self.stages[stage], len(self.outcomes(stage))
+        return f"{_DOING[parts[0].task.stage]}: {done} of {len(parts)} parts are done"
+
+    def advance(self, inline: list[fold.Block], machines: dict[str, Machine], now: float) -> None:
+        """Send out parts that lack a timely attempt. `inline` is the state that is not held."""
         if now < self._retry_at or not machines:
             return
-        held, count = self._gathering.sources(0), self._dispatcher.partitions
-        rows, most = sum(run.rows for run in held), self._gathering.span
-        span = self._span = self._span or min(_span_for(rows, len(holders_of(held)), count), most)
-        late = self._late(machines, now)
-        running = {a.partition for a in self.open.values() if not a.is_duplicated}
-        todo = sorted(set(range(0, count, span)) - running - self.done.keys())
+        if not self.stages or self._is_whole(-1):
+            self._begin_stage(inline, len(machines))
+        stage = self._current()
+        parts, late = self.stages[stage], self._late(machines, now)
+        running = {a.part for a in self.open.values() if not a.is_duplicated}
+        room = self._dispatcher.tuning.worker.open_reduces * len(machines) - len(running)
+        todo = [p for p in parts if p.outcome is None and p not in running][: max(0, room)]
         if not todo:
             return
-        cost = ROW_SECONDS * (1 + rows) * span / count
+        rows = sum(run.rows for run in self._sources(stage, 0))
+        cost = STATE_ROW_CPU * (1 + rows) / len(parts)
         others = {name: m for name, m in machines.items() if name not in late} or machines
-        placement = assign(todo, lambda _: cost, others, lambda m: m.wait("sweep", now))
-        for name, partitions in placement.assignments.items():
+
+        def takers(part: Part) -> list[str]:
+            return [name for name in others if name not in part.shunned] or list(others)
+
+        choose = takers if any(part.shunned for part in todo) else None
+        placement = assign(todo, lambda _: cost, others, lambda m: m.wait("sweep", now), choose)
+        for name, assignment in placement.assignments.items():
             machine = machines[name]
-            for partition in partitions:
-                held = self._gathering.sources(partition)
-                own = [run.state for run in inline[partition : partition + span]]
-                task = Reduce(
-                    partition, held, Run(inline[0].chunks, fold.join(own)) if own else None, span
-                )
+            for part in assignment:
+                first, held = part.task.partition, self._sources(stage, part.task.partition)
+                own = {} if stage else fold.select(inline, first, first + part.task.span)
+                task = replace(part.task, held=held, inline=own)
                 machine.book("sweep", cost / machine.speed, now)
                 number = self._dispatcher.send(machine, "sweep", task, now, holders_of(held))
-                self.open[number] = Attempt(partition, now)
+                self.open[number] = Attempt(part, now)
 
     def hear(self, outcome: Reduced | Failed, now: float) -> None:
-        attempt = self.open.pop(outcome.number)
+        """Raises `Error` once a part has kept failing."""
+        attempt, worker = self.open.pop(outcome.number), self._dispatcher.open[outcome.number].name
         self._dispatcher.close(outcome.number)
         if isinstance(outcome, Failed):
-            self._retry_at = now + FOLD_SLACK / 4
+            self._note_failure(attempt.part, worker, outcome, now)
             return
-        self.done[attempt.partition] = outcome
+        attempt.part.outcome, self._setback = outcome, ""
         self._durations.append(now - attempt.began)
-        for number in [n for n, a in self.open.items() if a.partition == attempt.partition]:
+        for number in [n for n, other in self.open.items() if other.part is attempt.part]:
             self._abandon(number)
 
     def lose(self, machine: Machine) -> None:
         for number in [n for n in self.open if self._dispatcher.open[n] is machine]:
             self._abandon(number)
+
+    def forget(self, is_lost: Callable[[Held], bool]) -> None:
+        """Undo the parts that made these runs, but for those whose digests may yet be enough."""
+        for parts in self.stages:
+            for part in parts:
+                made = part.outcome
+                is_needed = made and (parts is not self.stages[-1] or made.digest is None)
+                if is_needed and made and made.held and is_lost(made.held):
+                    part.outcome = None
+
+    def _is_whole(self, stage: int) -> bool:
+        return all(part.outcome is not None for part in self.stages[stage])
+
+    def _current(self) -> int:
+        """The latest stage that has all its inputs."""
+        stage = len(self.stages) - 1
+        while stage and not self._is_whole(stage - 1):
+            stage -= 1
+        return stage
+
+    def _sources(self, stage: int, partition: int) -> list[Held]:
+        if not stage:
+            return self._gathering.sources(partition)
+        return [outcome.held for outcome in self.outcomes(stage - 1) if outcome.held]
+
+    def _begin_stage(self, inline: list[fold.Block], workers: int) -> None:
+        number, partitions = len(self.stages), self._dispatcher.partitions
+        stage: Stage = fold.stages_of(self._plan)[number]
+        held, sent = self._sources(number, 0), [] if number else inline
+        rows = sum(run.rows for run in held) + sum(len(block.rows) for block in sent)
+        size = sum(run.size for run in held) + sum(block.rows.nbytes for block in sent)
+        # Enough to keep the pool busy, if each would fetch enough; and more, if each must fit.
+        worthwhile = rows // max(1, self._tuning.fetch_rows * max(1, len(holders_of(held))))
+        count = max(_power_below(min(2 * workers, worthwhile)), size // self._tuning.task_bytes + 1)
+        if stage == "answer":
+            marks = sorted(mark for outcome in self.outcomes() for mark in outcome.marks)
+            cuts = sorted({marks[len(marks) * n // count] for n in range(1, count) if marks})
+            bounds = pairwise([None, *cuts, None])
+            tasks = [Reduce(0, [], partitions, stage, low=low, high=high) for low, high in bounds]
+        else:
+            span = min(
+                _power_below(partitions // count), partitions if number else self._gathering.span
+            )
+            most = self._dispatcher.tuning.planner.planner_rows * span // partitions
+            tasks = [
+                Reduce(n, [], span, stage, inline_rows=most) for n in range(0, partitions, span)
+            ]
+        self.stages.append([Part(task) for task in tasks])
+        self._durations = []
+
+    def _note_failure(self, part: Part, worker: str, outcome: Failed, now: float) -> None:
+        """A holder that has left the pool is not this part's failure."""
+        stage = next(n for n, parts in enumerate(self.stages) if part in parts)
+        relied_on = {run.id for run in self._sources(stage, part.task.partition)}
+        if not outcome.missing or not relied_on.isdisjoint(outcome.missing):
+            part.first_failure = part.first_failure if part.failures else now
+            part.failures += 1
+            part.shunned.add(worker)
+            self._setback = f"{outcome.message}, on {worker}"
+        is_patient = now < part.first_failure + self._tuning.reduce_patience
+        if part.failures >= self._tuning.reduce_tries and not is_patient:
+            raise Error(f"a reduce has failed {part.failures} times: {self._setback}")
+        self._retry_at = now + min(0.125 * 2**part.failures, self._tuning.reduce_patience / 8)
 
     def _abandon(self, number: int) -> None:
         del self.open[number]
@@ -102,8 +195,9 @@ class Reduction:
 
     def _late(self, machines: dict[str, Machine], now: float) -> set[str]:
         """Mark the attempts that need a duplicate, and return their machines."""
-        is_nearly_done = 2 * len(self.done) * self._span > self._dispatcher.partitions
-        limit = 2 * median(self._durations) + FOLD_SLACK if is_nearly_done else None
+        limit = None
+        if 2 * len(self._durations) > len(self.stages[-1]):
+            limit = self._dispatcher.speculation.allowance(median(self._durations))
         spare = sum(m.wait("sweep", now) <= NEARLY_IDLE for m in machines.values())
         late = set()
         for number, attempt in self.open.items():
@@ -115,3 +209,8 @@ class Reduction:
             if attempt.is_duplicated:
                 late.add(machine.name)
         return late
+
+
+def _power_below(number: int) -> int:
+    """The greatest power of two that is at most this, or 1."""
+    return 1 << max(1, number).bit_length() - 1

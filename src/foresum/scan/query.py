@@ -31,8 +31,6 @@ from foresum.scan.columns import (
 )
 from foresum.scan.source import ChunkSource
 
-_MOST_LISTED = 4_000_000
-
 
 def aggregate(
     engine: Engine,
@@ -51,31 +49,33 @@ def aggregate(
         return engine.query(_scan_sql(plan, rows.sql), **rows.tables, **lookups)
 
 
-def list_rows(
+def stream_rows(
     engine: Engine,
     plan: Plan,
     layout: Layout,
     chunk: Chunk,
     lookups: dict[str, pa.Table],
     source: ChunkSource,
-) -> pa.Table:
-    """A raw table with one row for each matching row, where that is possible and fits in memory.
+    length: int,
+) -> Iterator[pa.Table]:
+    """The chunk's raw table in pieces, with a row for each matching row unless it has a variance.
 
     For a chunk with nearly as many groups as rows, grouping is most of the cost and saves little.
+    Such a row has a value for every `d{j}`. The pieces count only if the last is reached.
     """
-    if len(value_types(plan)) < 2 and not has_variance(plan):
-        engine.use_time_zone(plan.time_zone)
-        with source.open(engine, layout, [chunk], plan.columns) as rows:
-            sql = f"SELECT {_row_sql(plan)} {plan.rows(rows.sql)} LIMIT {_MOST_LISTED}"
-            raw = engine.query(sql, **rows.tables, **lookups)
-        if len(raw) < _MOST_LISTED:
-            return with_repeats(raw)
-    return aggregate(engine, plan, layout, [chunk], lookups, source)
+    engine.use_time_zone(plan.time_zone)
+    with source.open(engine, layout, [chunk], plan.columns) as rows:
+        if has_variance(plan):
+            sql = _scan_sql(plan, rows.sql)
+        else:
+            sql = f"SELECT {_row_sql(plan)} {plan.rows(rows.sql)}"
+        yield from engine.stream(sql, length, **rows.tables, **lookups)
 
 
 def _row_sql(plan: Plan) -> str:
     columns = {f"k{i}": to_state(key.sql, key.type) for i, key in enumerate(plan.keys)}
     columns["_rows"] = "1::TINYINT"
+    numbers = value_numbers(plan)
     for i, each in enumerate(plan.aggregates):
         function, value = each.function, filtered(each.argument, each.filter)
         is_counted = f"({value} IS NOT NULL)::TINYINT"
@@ -85,10 +85,10 @@ def _row_sql(plan: Plan) -> str:
             columns[f"sum{i}"] = f"CAST({value} AS {_sum_type(each.argument_type)})"
         if function in ("min", "max"):
             columns[f"{function}{i}"] = to_state(value, each.type)
-        if function in ("count_distinct", *QUANTILES):
-            columns["d0"] = to_state(value, each.argument_type)
+        if i in numbers:
+            columns[f"d{numbers[i]}"] = to_state(value, each.argument_type)
         if function in QUANTILES:
-            columns["w0"] = is_counted
+            columns[f"w{numbers[i]}"] = is_counted
     return ", ".join(f"{sql} AS {name}" for name, sql in columns.items())
 
 

@@ -102,6 +102,11 @@ class Link(asyncio.Protocol):
     def awaits_reply(self) -> bool:
         return bool(self._calls)
 
+    @property
+    def unsent(self) -> int:
+        """The bytes that have been written, and wait for the other end to take them."""
+        return 0 if self.closed.done() else self._transport.get_write_buffer_size()
+
     def close(self) -> None:
         self._transport.abort()
 

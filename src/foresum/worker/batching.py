@@ -1,8 +1,8 @@
 """Which chunks a scan's next slice takes, and which other jobs' scans share it.
 
 A slice is one DuckDB query. With small state it is just long enough to make the query's own cost
-negligible, so that results and recalls come soon. With large state it is long, and ends early if
-memory fills, since groups that meet in one slice are never sent or folded twice.
+negligible, so that results and recalls come soon. With large state it is longer,
+since groups that meet in one slice are never sent or folded twice.
 
 The scan whose turn it is leads. Others that are as urgent, want its first chunk and can be fused
 with it share the slice out of turn, and the slice is then of chunks that all of them want. Each

@@ -17,6 +17,7 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 
+from foresum.fold import Partition
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import ChunkError
 from foresum.model.machine import MachineClass
@@ -48,7 +49,6 @@ from foresum.worker.work import (
     Inputs,
     Instruction,
     Job,
-    Partition,
     Prepare,
     Product,
     Resolve,
@@ -123,7 +123,8 @@ class Core:
 
     def stored(self, order: Store, pages: list[Page], now: float) -> list[Instruction]:
         if order.work.state == "storing":
-            self._report(order.work, partial(Reduced, order.partition.digest, pages))
+            digest, _, held, marks, stage = order.partition
+            self._report(order.work, partial(Reduced, digest, pages, held, marks, stage))
             self._end(order.work)
         return self.tick(now)
 
@@ -317,9 +318,11 @@ class Core:
             if result.error is not None:
                 self._recover(work, ended, result.error)
             elif work.is_scan:
-                done = self._take_scanned(work, ended.chunks, products[work])
+                self._take_scanned(work, ended.chunks, products[work])
                 part = 1 / len(ended.works)
-                costs.learn(work.job, done, result.cpu * part, seconds * part, products[work])
+                costs.learn(
+                    work.job, ended.chunks, result.cpu * part, seconds * part, products[work]
+                )
             else:
                 self._take(work, products[work])
             self._review(work, now)
@@ -328,11 +331,9 @@ class Core:
         """It may have held one more run for a job that was forgotten meanwhile."""
         self._out += (Discard(work.job) for work in ended.works if work.job.is_forgotten)
 
-    def _take_scanned(self, work: Work, chunks: list[Chunk], product: Product) -> list[Chunk]:
-        """Returns the chunks that were scanned. A slice that fills its memory leaves some."""
+    def _take_scanned(self, work: Work, chunks: list[Chunk], product: Product) -> None:
         if isinstance(product, Held):
-            _requeue(work, [chunk for chunk in chunks if chunk.id not in product.chunks])
-            chunks, work.run = [chunk for chunk in chunks if chunk.id in product.chunks], None
+            work.run = None
             self._report(work, partial(Scanned, held=product))
         else:
             assert isinstance(product, Run)
@@ -342,7 +343,6 @@ class Core:
         work.least_length, work.was_restarted, work.is_suspect = 0.0, False, False
         if not work.is_loner:
             work.most_jobs = MOST_JOBS
-        return chunks
 
     def _take(self, work: Work, product: Product) -> None:
         if isinstance(product, Partition):

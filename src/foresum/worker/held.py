@@ -1,122 +1,93 @@
-"""Runs that are too large to send to a planner, kept until reducers fetch their partitions.
+"""Serving the runs that are too large to send to a planner, to the reducers that fetch them.
 
-A run stays in memory while there is room, and otherwise goes to a file, as one Arrow IPC stream for
-each partition. None of it outlives the process, as a lost run is simply scanned again.
+Executors write them, as the files of `fold.blocks`. This side only reads and deletes those.
+A reply has a bounded size, however large a partition is, and the caller asks again for the rest.
 """
 
 import shutil
-import tempfile
-import threading
-from collections.abc import Hashable
-from dataclasses import dataclass
-from itertools import accumulate
-from mmap import ACCESS_READ, mmap
+from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
-from uuid import uuid4
 
 import pyarrow as pa
 from msgspec import Struct
+from msgspec.structs import replace
 
-from foresum import fold
-from foresum.model.codec import table_from_bytes, table_to_bytes
-from foresum.model.snapshot import Run
+from foresum.fold import Block, Extent
+from foresum.fold.blocks import find_run
+from foresum.fold.spill import discard, job_folder
 
-REPLY_BYTES = 32 << 20
+FOLDER = "held"
+"""In the worker's own."""
+REPLY_BYTES = 4 << 20
 
 
 class FetchRuns(Struct, frozen=True):
-    """A call to a peer. The reply has these partitions of each run, by id, but for runs it lacks.
+    """A call to a peer, for the same extent of each of these runs."""
 
-    It stops once it has `REPLY_BYTES`, and the caller asks again for the rest.
-    """
-
+    job: str
     ids: list[str]
-    partition: int
-    span: int = 1
+    wanted: Extent
+    """Its path is not used."""
+    skip: int = 0
+    """The rows of the first run that the caller has already."""
 
 
-@dataclass(frozen=True)
-class _Entry:
-    owner: Hashable
-    size: int
-    """The memory that it takes."""
-    tables: list[pa.Table]
-    """By partition. Empty when they are on disk."""
-    offsets: list[int]
-    """Where each begins in the file, and where the last ends."""
+class Fetched(Struct, frozen=True):
+    blocks: list[memoryview]
+    """Encoded, to be appended to a file."""
+    rest: FetchRuns | None = None
+    """What to ask next."""
+    missing: list[str] = []
 
 
 class HeldRuns:
-    """Safe to use from several threads."""
-
-    def __init__(self, folder: Path, memory: int) -> None:
+    def __init__(self, folder: Path) -> None:
         shutil.rmtree(folder, ignore_errors=True)
-        self._folder = folder
-        self._room = memory
-        self._entries: dict[str, _Entry] = {}
-        self._lock = threading.Lock()
+        folder.mkdir(parents=True, exist_ok=True)
+        self.folder = folder
 
     def __len__(self) -> int:
-        return len(self._entries)
+        """The number of jobs that have any."""
+        return sum(path.is_dir() for path in self.folder.glob("*"))
 
-    def put(self, owner: Hashable, partitions: list[Run]) -> str:
-        name, tables = uuid4().hex, [run.state for run in partitions]
-        size = sum(table.nbytes for table in tables)
-        with self._lock:
-            if size <= self._room:
-                self._room -= size
-                self._entries[name] = _Entry(owner, size, tables, [])
-                return name
-        self._folder.mkdir(parents=True, exist_ok=True)
+    def extents(self, request: FetchRuns) -> tuple[list[Extent], list[str]]:
+        """Those of the runs that are here, and the ids of the others."""
+        folder = job_folder(self.folder, request.job)
+        paths = {id: find_run(folder, id) for id in request.ids}
+        found = [replace(request.wanted, path=str(path)) for path in paths.values() if path]
+        return found, [id for id, path in paths.items() if path is None]
+
+    def fetch(self, request: FetchRuns) -> Fetched:
+        extents, missing = self.extents(request)
+        if missing:
+            return Fetched([], missing=missing)
+        alike: dict[tuple[str, pa.Schema], list[pa.Table]] = defaultdict(list)
+        room, rest = REPLY_BYTES, None
         try:
-            with (self._folder / name).open("wb") as file:
-                sizes = [file.write(table_to_bytes(table)) for table in tables]
+            for number, done, block in _blocks(extents, request.skip):
+                rows, size = block.rows, block.rows.nbytes
+                rows = rows[: len(rows) * room // size + 1] if size > room else rows
+                alike[block.section, rows.schema].append(rows)
+                room -= size
+                if room < 0:
+                    rest = replace(request, ids=request.ids[number:], skip=done + len(rows))
+                    break
         except OSError:
-            (self._folder / name).unlink(missing_ok=True)
-            raise
-        with self._lock:
-            self._entries[name] = _Entry(owner, 0, [], [0, *accumulate(sizes)])
-        return name
+            return Fetched([], missing=request.ids)
+        blocks = [Block(name, pa.concat_tables(parts)) for (name, _), parts in alike.items()]
+        return Fetched([memoryview(data) for block in blocks for data in block.encode()], rest)
 
-    def fetch(self, request: FetchRuns) -> dict[str, pa.Table]:
-        parts, room = {}, REPLY_BYTES
-        wanted = range(request.partition, request.partition + request.span)
-        for name in request.ids:
-            found = [self._read(name, partition) for partition in wanted if room > 0]
-            if found and all(table is not None for table in found):
-                parts[name] = fold.join(found)
-                room -= parts[name].nbytes
-        return parts
+    def discard(self, job: str) -> None:
+        discard(self.folder, job)
 
-    def park(self, table: pa.Table) -> pa.Table:
-        """The same rows, mapped from a file that has no name and goes when they do."""
-        self._folder.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryFile(dir=self._folder) as file:
-            with pa.ipc.new_stream(file, table.schema) as writer:
-                writer.write_table(table)
-            file.flush()
-            return table_from_bytes(memoryview(mmap(file.fileno(), 0, access=ACCESS_READ)))
 
-    def discard(self, owner: Hashable) -> None:
-        with self._lock:
-            names = [name for name, entry in self._entries.items() if entry.owner == owner]
-            dropped = {name: self._entries.pop(name) for name in names}
-            self._room += sum(entry.size for entry in dropped.values())
-        for name, entry in dropped.items():
-            if not entry.tables:
-                (self._folder / name).unlink(missing_ok=True)
-
-    def _read(self, name: str, partition: int) -> pa.Table | None:
-        entry = self._entries.get(name)
-        if entry is None:
-            return None
-        if entry.tables:
-            return entry.tables[partition]
-        start, end = entry.offsets[partition : partition + 2]
-        try:
-            with (self._folder / name).open("rb") as file:
-                file.seek(start)
-                data = file.read(end - start)
-        except OSError:
-            return None
-        return table_from_bytes(data) if len(data) == end - start else None
+def _blocks(extents: list[Extent], skip: int) -> Iterator[tuple[int, int, Block]]:
+    """Each block, after the number of its extent and the rows of that extent before it."""
+    for number, part in enumerate(extents):
+        done = 0
+        for block in part.read():
+            start = max(0, skip - done) if number == 0 else 0
+            if start < len(block.rows):
+                yield number, done + start, replace(block, rows=block.rows[start:])
+            done += len(block.rows)

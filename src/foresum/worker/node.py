@@ -36,12 +36,12 @@ from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
 from foresum.worker import files, sampling
 from foresum.worker.core import Core
-from foresum.worker.held import FetchRuns, HeldRuns
+from foresum.worker.held import FOLDER, FetchRuns, HeldRuns
 from foresum.worker.kinds import Context
 from foresum.worker.links import BUSY_BEAT, Links, Reporter
 from foresum.worker.queue import Demand
 from foresum.worker.recount import recount
-from foresum.worker.running import HELD_SHARE, PACK_SHARE, Runner, start_executors
+from foresum.worker.running import PACK_SHARE, Runner, start_executors
 from foresum.worker.transfers import Transfers
 from foresum.worker.work import (
     TABLE_WORK,
@@ -121,10 +121,10 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._core = Core(machine, config.tuning.worker)
         self._links = Links(config)
-        self._held = HeldRuns(folder / "held", int(memory_mb * HELD_SHARE) << 20)
+        self._held = HeldRuns(folder / FOLDER)
         self._transfers = Transfers(self, self._held)
         finished = partial(self._tell, self._core.finished)
-        self._runner = Runner(self, executors, self._held, finished)
+        self._runner = Runner(self, executors, finished)
         self._reporters: dict[int, Reporter] = {}
         self._chores: dict[Chore, asyncio.Future[Result]] = {}
         self._errands = Background()
@@ -268,7 +268,7 @@ class Worker:
                 then_stored = partial(self._core.stored, instruction)
                 self._run_errand(work, self._transfers.store(instruction), then_stored)
             case Discard(job):
-                self._held.discard(job)
+                self._held.discard(job.name)
             case Resolve(chore, result):
                 if not (waiting := self._chores[chore]).cancelled():
                     waiting.set_result(result)

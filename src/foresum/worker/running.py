@@ -10,16 +10,15 @@ from msgspec.structs import replace
 from foresum.executors import Call, Executors
 from foresum.executors.pool import GRACE
 from foresum.model.errors import Unavailable
-from foresum.model.tasks import Held, Scan
+from foresum.model.tasks import Scan
 from foresum.samples.loan import PackLoan, UnreadablePack
 from foresum.system import Background
-from foresum.worker.held import HeldRuns
 from foresum.worker.host import WorkerHost
-from foresum.worker.kinds import Made, Order, Split, kind_of, perform
+from foresum.worker.kinds import Order, kind_of, perform
 from foresum.worker.work import Missing, Product, Result, Slice, Work
 
-ENGINE_SHARE, HELD_SHARE, PACK_SHARE = 0.5, 0.125, 0.375
-"""Of a worker's memory: for DuckDB in an executor, for held runs, and for stored samples."""
+ENGINE_SHARE, PACK_SHARE = 0.5, 0.375
+"""Of a worker's memory: for DuckDB in an executor, and for stored samples."""
 SPARE_EXECUTORS = 2
 """One for a scan, and one for the read that passes it."""
 
@@ -34,10 +33,9 @@ class Runner:
         self,
         host: WorkerHost,
         executors: Executors,
-        held: HeldRuns,
         finished: Callable[[Slice, Result], object],
     ) -> None:
-        self._host, self._executors, self._held, self._finished = host, executors, held, finished
+        self._host, self._executors, self._finished = host, executors, finished
         self.calls: dict[Slice, Call[Any]] = {}
         """Of the slices that have not finished."""
         self._waits = Background()
@@ -61,27 +59,19 @@ class Runner:
             if call.result.cancelled():
                 await asyncio.sleep(4 * GRACE)  # until then, the executor could still write files
                 raise Unavailable("the slice was aborted")
-            products, size = await self._take(begun, call.result.result())
+            products, size = self._take(begun, call.result.result())
             result = Result(call.cpu, size, products)
         except Exception as error:
             result = Result(call.cpu, 0, [], self._explain(begun, error))
         del self.calls[begun]
         self._finished(begun, result)
 
-    async def _take(self, ended: Slice, reply: Any) -> tuple[list[Product], int]:
+    def _take(self, ended: Slice, reply: Any) -> tuple[list[Product], int]:
         if ended.chore is not None:
             return [reply], ended.chore.reads
         made, size, decoded = reply
         self._host.packs.take_back(decoded)
-        return [await self._keep(*pair) for pair in zip(ended.works, made, strict=True)], size
-
-    async def _keep(self, work: Work, made: Made) -> Product:
-        if not isinstance(made, Split):
-            return made
-        name = await asyncio.to_thread(self._held.put, work.job, made.parts)
-        states = [part.state for part in made.parts]
-        rows, size = sum(map(len, states)), sum(state.nbytes for state in states)
-        return Held(name, self._host.name, made.parts[0].chunks, rows, size)
+        return made, size
 
     def _explain(self, failed: Slice, error: Exception) -> Exception:
         if not (isinstance(error, UnreadablePack) and failed.works):

@@ -1,44 +1,66 @@
-"""What a task exchanges with other nodes: lookups, packs and runs before it, and pages after."""
+"""What a task exchanges with other nodes: lookups, packs and runs before it, and pages after.
+
+Runs are pulled, a bounded reply at a time, and each reply goes to a file before the next is asked
+for. A holder waits while too many bytes of its replies are still unsent. So what either end has in
+memory does not depend on the size of the state, or on how many others call.
+"""
 
 import asyncio
 import random
+import weakref
 from collections import defaultdict
+from itertools import chain
+from pathlib import Path
 
 import pyarrow as pa
 
+from foresum.fold import Extent, Spill
 from foresum.model.codec import table_from_bytes
 from foresum.model.control import GetBlob, PutPage
 from foresum.model.errors import Error
-from foresum.model.snapshot import Page, Run
-from foresum.model.tasks import Gather, Held, Reduce
+from foresum.model.snapshot import Page
+from foresum.model.tasks import Gather, Reduce
 from foresum.wire import Link, Ping
 from foresum.worker import sampling
-from foresum.worker.held import FetchRuns, HeldRuns
+from foresum.worker.held import Fetched, FetchRuns, HeldRuns
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import kind_of
 from foresum.worker.retrying import insist
 from foresum.worker.work import Inputs, Missing, Store, Work
 
-DIALS, FETCHES, SERVINGS, UPLOADS = 32, 6, 4, 2
+DIALS, FETCHES, SERVINGS, UPLOADS = 32, 6, 2, 2
 """How many of each run at once."""
+UNSENT_BYTES, UNSENT_PAUSE = 32 << 20, 0.005
 FETCH_TIMEOUT, FETCH_TRIES = 15.0, 3
 """A reduce makes a fetch for each worker, and a run that it cannot get is scanned again."""
 PING_GAP = 1.0
 BLOB_TIMEOUT = 30.0
 CACHED_LOOKUPS = 8
-GATHERED_BYTES, LEAST_PARKED_BYTES = 128 << 20, 1 << 20
-"""A partition may hold all of a quantile's values. Past this, its large parts are kept on disk."""
 
 
-async def _await_runs(link: Link, request: FetchRuns) -> dict[str, pa.Table]:
+async def _await_runs(link: Link, request: FetchRuns) -> Fetched:
     """Every reducer calls on a holder at once, so it is given as long as it shows signs of life."""
-    reply = link.begin_call(request, dict[str, pa.Table])
+    reply = link.begin_call(request, Fetched)
     try:
         while not (await asyncio.wait([reply], timeout=PING_GAP))[0]:
             await link.call(Ping(), type(None), FETCH_TIMEOUT)
         return reply.result()
     finally:
         reply.cancel()
+
+
+class _Spool:
+    """The file that a task's fetches share."""
+
+    def __init__(self, spill: Spill) -> None:
+        self._spill, self._lock = spill, asyncio.Lock()
+        self.path = spill.create()
+
+    async def append(self, blocks: list[memoryview]) -> None:
+        """Empties `blocks`."""
+        async with self._lock:
+            await asyncio.to_thread(self._spill.append, self.path, blocks)
+        blocks.clear()
 
 
 class Transfers:
@@ -50,74 +72,90 @@ class Transfers:
         self._fetches = asyncio.Semaphore(FETCHES)
         self._servings = asyncio.Semaphore(SERVINGS)
         self._uploads = asyncio.Semaphore(UPLOADS)
+        self._served: weakref.WeakSet[Link] = weakref.WeakSet()
 
     async def prepare(self, work: Work) -> Inputs:
         task = work.task
-        if isinstance(task, Gather | Reduce):
-            return Inputs({}, await self._fetch_runs(task, work.peers))
         if packs := kind_of(task).packs(task):
             lacking = await sampling.ensure_packs(self._host, packs, work.peers)
             if lacking:
                 raise Missing("some sample packs cannot be had", lacking)
         blobs = work.job.brief.lookups
-        return Inputs({name: await self._lookup(blob) for name, blob in blobs.items()}, [])
+        if isinstance(task, Gather) or (isinstance(task, Reduce) and task.stage != "answer"):
+            blobs = {}
+        inputs = Inputs({name: await self._lookup(blob) for name, blob in blobs.items()}, [])
+        if isinstance(task, Gather | Reduce):
+            await self._fetch_runs(work, task, inputs)
+        return inputs
 
     async def store(self, order: Store) -> list[Page]:
         job = order.work.job.name.rpartition("/")[0]  # without its epoch
 
-        async def put(data: memoryview, rows: int) -> Page:
+        async def put(path: Path, rows: int) -> Page:
             async with self._uploads:
+                data = memoryview(await asyncio.to_thread(path.read_bytes))
+                path.unlink()
                 link = await self._host.coordinator()
-                return Page(await link.call(PutPage(job, data), str, BLOB_TIMEOUT), rows)
+                return Page(await link.call(PutPage(job, data), str, BLOB_TIMEOUT), rows, len(data))
 
         return await asyncio.gather(*(put(*page) for page in order.partition.pages))
 
-    async def serve(self, _: Link | None, request: FetchRuns) -> dict[str, pa.Table]:
+    async def serve(self, link: Link, request: FetchRuns) -> Fetched:
         async with self._servings:
+            while sum(served.unsent for served in self._served) > UNSENT_BYTES:
+                await asyncio.sleep(UNSENT_PAUSE)
+            self._served.add(link)
             return await asyncio.to_thread(self._held.fetch, request)
 
-    async def _fetch_runs(self, task: Gather | Reduce, peers: dict[str, str]) -> list[Run]:
-        by_worker: dict[str, list[Held]] = defaultdict(list)
+    async def _fetch_runs(self, work: Work, task: Gather | Reduce, inputs: Inputs) -> None:
+        """Add them to `inputs`. The worker's own are read where they lie."""
+        bounds = (task.low, task.high) if isinstance(task, Reduce) else ()
+        wanted = Extent("", task.partition, task.partition + task.span, *bounds)
+        requests: dict[str, FetchRuns] = defaultdict(lambda: FetchRuns(work.job.name, [], wanted))
         for run in task.held:
-            by_worker[run.worker].append(run)
-        # In one order, every reducer would call on the same peer at the same time.
-        workers = random.sample(list(by_worker), len(by_worker))
-        parts: dict[str, pa.Table] = {}
-        wanted, room = (task.partition, task.span), GATHERED_BYTES
+            requests[run.worker].ids.append(run.id)
+        own, lacking = self._held.extents(requests[self._host.name])
+        del requests[self._host.name]
+        inputs.runs.extend(own)
+        if requests and work.state == "preparing":
+            spool = _Spool(Spill(self._held.folder, work.job.name))
+            weakref.finalize(inputs, spool.path.unlink, missing_ok=True)
+            inputs.runs.append(Extent(str(spool.path)))
+            # In one order, every reducer would call on the same peer at the same time.
+            workers = random.sample(list(requests), len(requests))
+            fetches = (self._fetch(work, name, requests[name], spool) for name in workers)
+            lacking += chain.from_iterable(await asyncio.gather(*fetches))
+        if lacking:
+            holders = sorted({run.worker for run in task.held if run.id in lacking})
+            raise Missing(f"cannot fetch the state held on {', '.join(holders[:3])}", lacking)
 
-        async def fetch(worker: str) -> None:
-            nonlocal room
-            ids = [run.id for run in by_worker[worker]]
-            while ids and (found := await self._fetch(worker, FetchRuns(ids, *wanted), peers)):
-                ids = [name for name in ids if name not in found]
-                while found:
-                    name, part = found.popitem()
-                    room -= part.nbytes
-                    is_parked = room < 0 and part.nbytes > LEAST_PARKED_BYTES
-                    parts[name] = (
-                        await asyncio.to_thread(self._held.park, part) if is_parked else part
-                    )
+    async def _fetch(self, work: Work, worker: str, request: FetchRuns, spool: _Spool) -> list[str]:
+        """Returns the ids of the runs that it cannot get."""
 
-        await asyncio.gather(*map(fetch, workers))
-        if lacking := [run.id for run in task.held if run.id not in parts]:
-            raise Missing("some held runs cannot be had", lacking)
-        return [Run(run.chunks, parts[run.id]) for run in task.held]
-
-    async def _fetch(
-        self, worker: str, request: FetchRuns, peers: dict[str, str]
-    ) -> dict[str, pa.Table]:
-        if worker == self._host.name:
-            return await self.serve(None, request)
-        if worker not in peers:
-            return {}
-
-        async def ask() -> dict[str, pa.Table]:
-            await self._host.peer(peers[worker])  # a slow dial holds up no fetch
-            async with self._fetches:
-                return await _await_runs(await self._host.peer(peers[worker]), request)
+        async def ask() -> Fetched:
+            await self._host.peer(work.peers[worker])  # a slow dial holds up no fetch
+            await self._fetches.acquire()  # until the reply is out of memory
+            try:
+                if work.state != "preparing":
+                    return Fetched([])
+                return await _await_runs(await self._host.peer(work.peers[worker]), request)
+            except BaseException:
+                self._fetches.release()
+                raise
 
         async with self._dials:
-            return await insist(ask, f"fetch from {worker}", FETCH_TRIES, FETCH_TIMEOUT) or {}
+            while worker in work.peers:
+                reply = await insist(ask, f"fetch from {worker}", FETCH_TRIES, FETCH_TIMEOUT)
+                if reply is None:
+                    break
+                try:
+                    await spool.append(reply.blocks)
+                finally:
+                    self._fetches.release()
+                if reply.rest is None:
+                    return reply.missing
+                request = reply.rest
+        return request.ids
 
     async def _lookup(self, blob: str) -> pa.Table:
         loading = self._lookups.pop(blob, None) or asyncio.create_task(self._load(blob))

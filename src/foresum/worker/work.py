@@ -14,6 +14,7 @@ from typing import Any, Literal, TypeAlias
 import pyarrow as pa
 
 from foresum import scan
+from foresum.fold import Extent, Partition
 from foresum.model.errors import Error
 from foresum.model.snapshot import Run
 from foresum.model.table import BYTE_SECONDS, Chunk
@@ -115,11 +116,14 @@ class Work(Turn):
 
     @property
     def cuts_first(self) -> bool:
-        """Whether a scan's next run should have so many groups that its rows are best cut first."""
+        """Whether a scan's next run should have so many groups that its rows are best cut first.
+
+        That also takes the least memory, so it is how a chunk that ran out is tried again.
+        """
         assert isinstance(self.task, Scan)
         rows = self.job.held_rows
         is_vast = not self.task.inline_rows if rows is None else rows > CACHED_GROUPS
-        return is_vast and self.run is None
+        return (is_vast or self.failures > 0) and self.run is None
 
 
 @dataclass(eq=False, kw_only=True)
@@ -136,7 +140,8 @@ class Inputs:
     """What a task needs from other nodes."""
 
     lookups: dict[str, pa.Table]
-    runs: list[Run]
+    runs: list[Extent]
+    """The file of those that were fetched lasts as long as this object."""
 
 
 @dataclass(eq=False)
@@ -162,17 +167,8 @@ class Slice:
         return [self.chore] if self.chore else self.works
 
 
-@dataclass(frozen=True)
-class Partition:
-    """A finished key partition, whose pages are not yet stored."""
-
-    digest: pa.Table
-    pages: list[tuple[memoryview, int]]
-    """Each is Arrow IPC, and its number of rows."""
-
-
-Product: TypeAlias = Run | Held | Partition | pa.Table
-"""A scan's run, which includes `Work.run`; the same but held; a partition; or moments."""
+Product: TypeAlias = Run | Held | Partition | dict[str, pa.Table] | pa.Table
+"""A scan's run, which includes `Work.run`; the same but held; a partition; sketches; or moments."""
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-"""On a node's PYTHONPATH, this has a small pool gather, and holds each gather up at a gate.
+"""On a node's PYTHONPATH, this holds each gather up at a gate.
 
 A gatherer lists its group's holders in GATE/NAME.group, and waits until GATE/open exists.
 """
@@ -8,7 +8,6 @@ import os
 from pathlib import Path
 
 from foresum.model.tasks import Gather
-from foresum.planner import gathering
 from foresum.worker.transfers import Transfers
 
 gate, prepare = Path(os.environ["GATE"]), Transfers.prepare
@@ -25,4 +24,3 @@ async def prepare_at_gate(self, work):
 
 
 Transfers.prepare = prepare_at_gate
-gathering.FEW_HOLDERS = 0

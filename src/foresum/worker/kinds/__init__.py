@@ -5,12 +5,13 @@ from typing import Any
 from foresum.engine import Engine
 from foresum.model.tasks import Gather, Probe, Read, Reduce, Scan, Task
 from foresum.samples.loan import Decoded
-from foresum.worker.kinds.base import Context, Kind, Made, Order, Split
+from foresum.worker.kinds.base import Context, Kind, Order
 from foresum.worker.kinds.folds import GatherKind, ReduceKind
 from foresum.worker.kinds.samples import ProbeKind, ReadKind
 from foresum.worker.kinds.scans import ScanKind
+from foresum.worker.work import Product
 
-__all__ = ["Context", "Made", "Order", "Split", "kind_of", "perform"]
+__all__ = ["Context", "Order", "kind_of", "perform"]
 
 KINDS: dict[type, Kind[Any]] = {
     Scan: ScanKind(),
@@ -27,7 +28,7 @@ def kind_of(task: Task) -> Kind[Any]:
 
 def perform(
     engine: Engine, context: Context, orders: list[Order[Any]]
-) -> tuple[list[Made], int, Decoded]:
+) -> tuple[list[Product], int, Decoded]:
     """A slice, in an executor. Gives what it made, the bytes it read, and the packs it decoded."""
     engine.use_time_zone(orders[0].brief.plan.time_zone)
     made = kind_of(orders[0].task).perform_all(engine, context, orders)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Generic, TypeAlias, TypeVar
+from typing import Generic, TypeVar
 
 from foresum import fold
 from foresum.engine import Engine
@@ -12,6 +12,7 @@ from foresum.model.synopsis import Pack
 from foresum.model.tasks import Brief, Outcome
 from foresum.samples.loan import PackLoan
 from foresum.scan.source import ChunkSource
+from foresum.worker.held import FOLDER
 from foresum.worker.work import Inputs, Job, Product
 
 T = TypeVar("T")
@@ -43,16 +44,6 @@ class Order(Generic[T]):
     cuts_first: bool = False
 
 
-@dataclass(frozen=True)
-class Split:
-    """A run, by key partition, that is too large to send. The worker holds it."""
-
-    parts: list[Run]
-
-
-Made: TypeAlias = Product | Split
-
-
 class Kind(Generic[T]):
     """`perform` runs in an executor. The rest runs in the worker's own process, and is cheap."""
 
@@ -79,10 +70,12 @@ class Kind(Generic[T]):
         """For a message: "the query failed in ..."."""
         return f"a {type(task).__name__.lower()}"
 
-    def perform(self, engine: Engine, context: Context, order: Order[T]) -> Made:
+    def perform(self, engine: Engine, context: Context, order: Order[T]) -> Product:
         raise NotImplementedError
 
-    def perform_all(self, engine: Engine, context: Context, orders: list[Order[T]]) -> list[Made]:
+    def perform_all(
+        self, engine: Engine, context: Context, orders: list[Order[T]]
+    ) -> list[Product]:
         return [self.perform(engine, context, order) for order in orders]
 
     def outcome(self, product: Product) -> Callable[..., Outcome]:
@@ -90,7 +83,7 @@ class Kind(Generic[T]):
         raise NotImplementedError
 
 
-def sent_or_held(engine: Engine, brief: Brief, run: Run, inline_rows: int) -> Run | Split:
-    if len(run.state) <= inline_rows:
-        return run
-    return Split(fold.split(engine, brief.plan, run, brief.partitions))
+def shuffle_of(engine: Engine, context: Context, order: Order[T]) -> fold.Shuffle:
+    """For the job's large state."""
+    spill = fold.Spill.within(context.folder / FOLDER, order.job, context.memory_mb)
+    return fold.Shuffle(engine, order.brief.plan, spill, order.brief.partitions, context.name)

@@ -2,18 +2,13 @@
 
 from collections.abc import Callable
 from functools import partial
-from math import ceil
 
-from foresum import fold
 from foresum.engine import Engine
 from foresum.model import costs
-from foresum.model.codec import table_to_bytes
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Gather, Gathered, Held, Outcome, Reduce
-from foresum.worker.kinds.base import Context, Kind, Made, Order, sent_or_held
-from foresum.worker.work import Job, Partition, Product
-
-PAGE_BYTES = 16 << 20
+from foresum.worker.kinds.base import Context, Kind, Order, shuffle_of
+from foresum.worker.work import Job, Product
 
 
 class GatherKind(Kind[Gather]):
@@ -22,15 +17,19 @@ class GatherKind(Kind[Gather]):
     def cost(self, task: Gather, job: Job) -> tuple[float, float]:
         return _folding_cpu(task, job), 0.0
 
-    def perform(self, engine: Engine, context: Context, order: Order[Gather]) -> Made:
-        run = fold.merge_partition(engine, order.brief.plan, order.inputs.runs)
-        return sent_or_held(engine, order.brief, run, order.task.inline_rows)
+    def perform(self, engine: Engine, context: Context, order: Order[Gather]) -> Product:
+        shuffle, task = shuffle_of(engine, context, order), order.task
+        if task.sketch_rows:
+            return shuffle.sketch(order.inputs.runs, task.sketch_rows)
+        return shuffle.gather(task, order.inputs.runs)
 
     def outcome(self, product: Product) -> Callable[..., Outcome]:
         if isinstance(product, Held):
             return partial(Gathered, held=product)
-        assert isinstance(product, Run)
-        return partial(Gathered, run=product)
+        if isinstance(product, Run):
+            return partial(Gathered, run=product)
+        assert isinstance(product, dict)
+        return partial(Gathered, sketches=product)
 
 
 class ReduceKind(Kind[Reduce]):
@@ -41,14 +40,9 @@ class ReduceKind(Kind[Reduce]):
     def cost(self, task: Reduce, job: Job) -> tuple[float, float]:
         return _folding_cpu(task, job), 0.0
 
-    def perform(self, engine: Engine, context: Context, order: Order[Reduce]) -> Made:
-        runs = order.inputs.runs + ([order.task.inline] if order.task.inline else [])
-        digest, rows = fold.finish_partition(engine, order.brief.plan, runs)
-        if rows is None or not len(rows):
-            return Partition(digest, [])
-        length = ceil(len(rows) / ceil((rows.nbytes + 1) / PAGE_BYTES))
-        pages = (rows.slice(start, length) for start in range(0, len(rows), length))
-        return Partition(digest, [(table_to_bytes(page), len(page)) for page in pages])
+    def perform(self, engine: Engine, context: Context, order: Order[Reduce]) -> Product:
+        shuffle = shuffle_of(engine, context, order)
+        return shuffle.reduce(order.task, order.inputs.runs, order.inputs.lookups)
 
 
 def _folding_cpu(task: Gather | Reduce, job: Job) -> float:

@@ -9,7 +9,7 @@ from foresum.model import costs
 from foresum.model.synopsis import Pack
 from foresum.model.table import OPENING_BYTES, Chunk
 from foresum.model.tasks import Measured, Outcome, Probe, Read
-from foresum.worker.kinds.base import Context, Kind, Made, Order
+from foresum.worker.kinds.base import Context, Kind, Order
 from foresum.worker.work import Job, Product
 
 
@@ -24,7 +24,7 @@ class ReadKind(Kind[Read]):
     def describe(self, task: Read) -> str:
         return "a read of the table's samples"
 
-    def perform(self, engine: Engine, context: Context, order: Order[Read]) -> Made:
+    def perform(self, engine: Engine, context: Context, order: Order[Read]) -> Product:
         plan, task, loan = order.brief.plan, order.task, context.packs
         with loan.open(engine, task.packs, plan.columns) as rows:
             context.bytes_read += sum(loan.stored_bytes(pack, plan.columns) for pack in task.packs)
@@ -43,7 +43,7 @@ class ProbeKind(Kind[Probe]):
         others = len(task.chunks) - 1
         return f"a probe of {task.chunks[0].path}" + (f" and {others} more files" if others else "")
 
-    def perform(self, engine: Engine, context: Context, order: Order[Probe]) -> Made:
+    def perform(self, engine: Engine, context: Context, order: Order[Probe]) -> Product:
         plan, layout, task, source = (
             order.brief.plan,
             order.brief.layout,

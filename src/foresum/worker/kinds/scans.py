@@ -7,7 +7,8 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Scan
-from foresum.worker.kinds.base import Context, Kind, Made, Order, Split, sent_or_held
+from foresum.worker.kinds.base import Context, Kind, Order, shuffle_of
+from foresum.worker.work import Product
 
 PROCESS_IO = Path("/proc/self/io")
 
@@ -19,7 +20,7 @@ class ScanKind(Kind[Scan]):
 
     def perform_all(
         self, engine: Engine, context: Context, orders: list[Order[Scan]]
-    ) -> list[Made]:
+    ) -> list[Product]:
         layout, chunks = orders[0].brief.layout, orders[0].task.chunks
         columns = {name for order in orders for name in order.brief.plan.columns}
         size = sum(context.source.stored_bytes(layout, chunk, columns) for chunk in chunks)
@@ -30,13 +31,13 @@ class ScanKind(Kind[Scan]):
         return made
 
 
-def _scan(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[Made]:
+def _scan(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[Product]:
     first, source = orders[0], context.source
     plans, lookups = [order.brief.plan for order in orders], first.inputs.lookups
     layout, chunks = first.brief.layout, first.task.chunks
     if len(orders) == 1 and first.cuts_first:
-        count = first.brief.partitions
-        return [Split(fold.scan_split(engine, plans[0], layout, chunks, lookups, source, count))]
+        shuffle = shuffle_of(engine, context, first)
+        return [shuffle.scan(layout, chunks, lookups, source, first.task.inline_rows)]
     if len(orders) == 1:
         raws = [scan.scan(engine, plans[0], layout, chunks, lookups, source)]
     else:
@@ -44,15 +45,16 @@ def _scan(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[M
     ids = ChunkSet(chunk.id for chunk in chunks)
     # Each raw table is let go as soon as it is a run, for it may be large.
     return [
-        _combine(engine, order, fold.run_of(engine, order.brief.plan, ids, raws.pop(0)))
+        _combine(engine, context, order, fold.run_of(engine, order.brief.plan, ids, raws.pop(0)))
         for order in orders
     ]
 
 
-def _combine(engine: Engine, order: Order[Scan], run: Run) -> Made:
+def _combine(engine: Engine, context: Context, order: Order[Scan], run: Run) -> Product:
     if order.run is not None:
         run = fold.merge(engine, order.brief.plan, [order.run, run])
-    return sent_or_held(engine, order.brief, run, order.task.inline_rows)
+    is_small = len(run.state) <= order.task.inline_rows
+    return run if is_small else shuffle_of(engine, context, order).hold(run)
 
 
 def _bytes_read() -> int:

@@ -1,0 +1,102 @@
+"""The files in which large state is held, and the parts of them that are sent.
+
+A file is a series of blocks. A block is some rows of one section:
+
+    header    the section's name, the number of ends, and the length of the rows
+    ends      uint32: where each partition's rows begin, and where the last one's end
+    rows      one Arrow record batch, as a stream
+
+So any neighbouring partitions are one slice of each block, found without reading the rest, and how
+many go together can be chosen after the runs are written. A block with no ends is in every
+partition: it is what a reducer has fetched, or groups that wait to be sorted. The latter may be in
+order of an `ORDER` column, and are then sliced by its values.
+"""
+
+import os
+import struct
+from bisect import bisect_left
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+from msgspec import Struct
+
+from foresum.model.codec import table_from_bytes, table_to_bytes
+
+ORDER = "_order"
+_HEADER, _END = struct.Struct("<16sQQ"), struct.Struct("<I")
+
+
+class Block(Struct, frozen=True, array_like=True):
+    section: str
+    rows: pa.Table
+    ends: list[int] = []
+
+    def encode(self) -> list[bytes | memoryview]:
+        rows, ends = table_to_bytes(self.rows.combine_chunks()), np.array(self.ends, np.uint32)
+        padding = bytes(4 * (len(ends) % 2))
+        header = _HEADER.pack(self.section.encode(), len(ends), len(rows))
+        return [header + ends.tobytes() + padding, rows]
+
+
+class Extent(Struct, frozen=True, array_like=True):
+    """The rows of a file in partitions from `first` up to `end`, and from `low` up to `high`."""
+
+    path: str
+    first: int = 0
+    end: int = 1 << 16
+    low: bytes | None = None
+    high: bytes | None = None
+
+    def read(self, section: str | None = None) -> Iterator[Block]:
+        """Its rows of one section, or of all. They are views of the file, and never empty."""
+        with Path(self.path).open("rb", buffering=0) as file:
+            at = 0
+            while header := os.pread(file.fileno(), _HEADER.size, at):
+                label, count, length = _HEADER.unpack(header)
+                name, listed = label.rstrip(b"\0").decode(), at + _HEADER.size
+                at = listed + _END.size * (count + count % 2) + length
+                if section not in (None, name):
+                    continue
+                start, end = [
+                    _END.unpack(os.pread(file.fileno(), _END.size, listed + _END.size * place))[0]
+                    for place in ((self.first, min(self.end, count - 1)) if count else ())
+                ] or (0, None)
+                if start != end and len(rows := self._between(self._map(at, length)[start:end])):
+                    yield Block(name, rows)
+
+    def _map(self, end: int, length: int) -> pa.Table:
+        """A mapping for each block, so that the pages that were read go when its rows do."""
+        with pa.memory_map(self.path) as mapped:
+            mapped.seek(end - length)
+            return table_from_bytes(mapped.read_buffer(length))
+
+    def _between(self, rows: pa.Table) -> pa.Table:
+        if ORDER not in rows.column_names:
+            return rows
+        keys = rows[ORDER]
+        start, end = (
+            None if bound is None else bisect_left(keys, bound, key=lambda key: key.as_py())
+            for bound in (self.low, self.high)
+        )
+        return rows.drop_columns(ORDER)[start:end]
+
+
+def select(blocks: list[Block], first: int, end: int) -> dict[str, pa.Table]:
+    """Those partitions of blocks that are in memory, one for each section."""
+    return {b.section: b.rows[b.ends[first] : b.ends[end]] for b in blocks}
+
+
+def run_id(path: Path) -> str:
+    """Names a finished file, and its size, so that one that is cut short is known to be lost."""
+    return f"{path.name}-{path.stat().st_size}"
+
+
+def find_run(folder: Path, id: str) -> Path | None:
+    name, _, size = id.partition("-")
+    path = folder / name
+    try:
+        return path if name.isalnum() and str(path.stat().st_size) == size else None
+    except OSError:
+        return None

@@ -1,0 +1,114 @@
+"""A job's files on one worker, and what happens when the disk fills.
+
+Large state passes between processes and machines only as files, which the page cache keeps in
+memory while there is room. Nothing is recorded about them anywhere else, so an executor may be
+killed at any moment. None outlives the worker, as a lost run is simply scanned again.
+
+Writing stops short of a full disk, which others need too. The job that has the most on it then
+loses all its files here, and fails at its next write. The others carry on in the room that frees.
+"""
+
+import errno
+import os
+import shutil
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import quote
+from uuid import uuid4
+
+from foresum.model.errors import QueryError, Unavailable
+
+RESERVE_SHARE, MOST_RESERVE = 0.02, 1 << 30
+"""Of the disk, that is left free."""
+MEMORY_SHARE, MOST_MEMORY = 1 / 8, 128 << 20
+"""Of an executor's memory, for the rows in hand. Grouping them takes a few times as much."""
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+_EVICTED = ".evicted"
+
+
+def job_folder(root: Path, job: str) -> Path:
+    return root / quote(job, safe="")
+
+
+def discard(root: Path, job: str) -> None:
+    folder = job_folder(root, job)
+    shutil.rmtree(folder, ignore_errors=True)
+    Path(f"{folder}{_EVICTED}").unlink(missing_ok=True)
+
+
+@dataclass(frozen=True)
+class Spill:
+    root: Path
+    """Shared by all jobs."""
+    job: str
+    memory: int = MOST_MEMORY
+    """The bytes of rows to keep in hand at most."""
+
+    @classmethod
+    def within(cls, root: Path, job: str, memory_mb: int) -> "Spill":
+        return cls(root, job, min(int(memory_mb * MEMORY_SHARE) << 20, MOST_MEMORY))
+
+    @property
+    def folder(self) -> Path:
+        return job_folder(self.root, self.job)
+
+    def create(self) -> Path:
+        """An empty file."""
+        path = self.folder / uuid4().hex[:16]
+
+        def touch() -> None:
+            self.folder.mkdir(exist_ok=True)
+            path.touch()
+
+        self.root.mkdir(parents=True, exist_ok=True)
+        self._with_room(0, touch)
+        return path
+
+    def append(self, path: Path, parts: Sequence[bytes | memoryview]) -> None:
+        """Raises `QueryError` if this job has filled the disk, and `Unavailable` if none has."""
+        end = path.stat().st_size if path.exists() else 0
+
+        def write() -> None:
+            with path.open("r+b") as file:
+                file.truncate(end)  # an earlier try may have written some
+                file.seek(end)
+                file.writelines(parts)
+
+        self._with_room(sum(map(len, parts)), write)
+
+    def _with_room(self, size: int, write: Callable[[], None]) -> None:
+        while not Path(f"{self.folder}{_EVICTED}").exists():
+            disk = shutil.disk_usage(self.root)
+            reserve = min(int(disk.total * RESERVE_SHARE), MOST_RESERVE)
+            if disk.free - size >= reserve:
+                try:
+                    return write()
+                except OSError as error:
+                    if error.errno not in _NO_ROOM:
+                        raise
+            self._evict_largest(size if disk.free >= reserve else 0, least=reserve // 4)
+        raise QueryError(
+            f"the query's state has filled a worker's disk, at {self.root}: "
+            "filter it, group it more coarsely, or add workers or disk"
+        )
+
+    def _evict_largest(self, wanted: int, least: int) -> None:
+        """A job with under `least` bytes is not why the disk is full."""
+        sizes = {folder: _size(folder) for folder in self.root.iterdir() if folder.is_dir()}
+        sizes[self.folder] = sizes.get(self.folder, 0) + wanted
+        largest = max(sizes, key=sizes.__getitem__)
+        if sizes[largest] <= least:
+            raise Unavailable(f"a worker's disk is full, at {self.root}")
+        shutil.rmtree(largest, ignore_errors=True)
+        Path(f"{largest}{_EVICTED}").touch()
+
+
+def _size(folder: Path) -> int:
+    total = 0
+    with suppress(FileNotFoundError):
+        for entry in list(os.scandir(folder)):
+            with suppress(FileNotFoundError):
+                total += entry.stat().st_size
+    return total

@@ -1,0 +1,59 @@
+"""From one partition of each section to totals, which still combine with other partitions'.
+
+All copies of a distinct value are in one partition, so its counts add. All of a quantile's group is
+in one, so the others have no value for it.
+"""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.fold.merging import Merger
+from foresum.fold.rollup import group_types, roll_up
+from foresum.fold.runs import empty
+from foresum.fold.sections import Section, padded
+from foresum.fold.state import stack
+from foresum.fold.thinning import can_thin, thin_in_memory
+
+
+class Totaller:
+    def __init__(self, merger: Merger) -> None:
+        self._merger, self._engine, self._plan = merger, merger.engine, merger.plan
+        self._no_state = empty(self._engine, self._plan).state
+        self.blank = roll_up(self._engine, self._plan, self._no_state)
+        """The totals of no rows. They have the groups that are there even then."""
+
+    def totals(self, section: Section, parts: Iterable[pa.Table]) -> Iterator[pa.Table]:
+        """Keys may repeat in them."""
+        if section.values is None:
+            for part in parts:
+                has_sets = self._plan.grouping_sets is not None
+                yield self._roll_up(part) if has_sets else padded(part, self.blank)
+            return
+        for load in self._merger.loads(section, parts):
+            for totals in (self._quantiles if section.shares else self._counts)(section, load):
+                own = [f"{stem}{i}" for i in section.aggregates for stem in ("n", "max")]
+                names = [n for n in [*group_types(self._plan), *own] if n in totals.column_names]
+                yield padded(totals.select(names), self.blank)
+
+    def _counts(self, section: Section, load: pa.Table) -> Iterator[pa.Table]:
+        for rows in self._merger.in_cache(section, load):
+            pairs = section.group(self._engine, rows)
+            if self._plan.grouping_sets is not None:
+                yield self._roll_up(pairs)
+                continue
+            for i in section.aggregates:
+                pairs = pairs.append_column(f"n{i}", pa.array(np.ones(len(pairs), np.int8)))
+            yield pairs
+
+    def _quantiles(self, section: Section, load: pa.Table) -> Iterator[pa.Table]:
+        if not can_thin(section):
+            yield self._roll_up(self._merger.group(section, load))
+            return
+        parts = self._merger.in_cache(section, load)
+        thinned = stack([thin_in_memory(self._plan, section, rows) for rows in parts])
+        yield self._roll_up(section.group(self._engine, thinned))
+
+    def _roll_up(self, rows: pa.Table) -> pa.Table:
+        return roll_up(self._engine, self._plan, padded(rows, self._no_state))

@@ -1,0 +1,74 @@
+"""A full disk fails the job that filled it, and no other."""
+
+import errno
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from foresum.fold import Spill, spill
+from foresum.model.errors import QueryError, Unavailable
+
+DISK = 100_000
+
+
+@pytest.fixture
+def disk(tmp_path, monkeypatch):
+    """Its `others` bytes are no job's."""
+    disk = SimpleNamespace(others=0)
+
+    def usage(_):
+        used = sum(path.stat().st_size for path in tmp_path.glob("*/*"))
+        return SimpleNamespace(total=DISK, free=max(0, DISK - disk.others - used))
+
+    monkeypatch.setattr(spill.shutil, "disk_usage", usage)
+    return disk
+
+
+def write(root, job, size):
+    files = Spill(root, job)
+    files.append(path := files.create(), [bytes(size)])
+    return path
+
+
+def test_the_job_that_fills_it_fails_and_frees_it(tmp_path, disk):
+    small = write(tmp_path, "small", 5_000)
+    with pytest.raises(QueryError, match="has filled a worker's disk"):
+        for _ in range(20):
+            write(tmp_path, "vast", 10_000)
+    assert list(tmp_path.glob("*/*")) == [small]
+
+
+def test_a_small_job_that_meets_the_end_of_it_goes_on(tmp_path, disk):
+    write(tmp_path, "vast", 97_000)
+    assert write(tmp_path, "small", 5_000).stat().st_size == 5_000
+    with pytest.raises(QueryError, match="has filled a worker's disk"):
+        write(tmp_path, "vast", 1)
+    spill.discard(tmp_path, "vast")
+    assert [path.name for path in tmp_path.iterdir()] == ["small"]
+
+
+def test_a_disk_that_something_else_filled_fails_no_job(tmp_path, disk):
+    kept = write(tmp_path, "one", 100)
+    disk.others = DISK
+    with pytest.raises(Unavailable, match="disk is full"):
+        write(tmp_path, "another", 5_000)
+    assert kept.exists()
+
+
+def test_a_write_that_the_system_refuses_is_made_again_whole(tmp_path, monkeypatch):
+    def full_once(path, *args, **options):
+        if refusals:
+            with real_open(path, "ab") as file:
+                file.write(b"a part")
+            raise refusals.pop()
+        return real_open(path, *args, **options)
+
+    write(tmp_path, "vast", 50_000)
+    path, real_open = write(tmp_path, "small", 3), Path.open
+    refusals = [OSError(errno.ENOSPC, "No space left on device")]
+    monkeypatch.setattr(spill, "MOST_RESERVE", 1000)
+    monkeypatch.setattr(Path, "open", full_once)
+    Spill(tmp_path, "small").append(path, [b"whole"])
+    assert path.read_bytes() == bytes(3) + b"whole"
+    assert list(tmp_path.glob("*/*")) == [path]

@@ -71,6 +71,17 @@ def test_common_outer_queries_keep_their_early_bounds(messy, outer, flat):
         ("SEMI JOIN labels ON n < num", 1),
         ("JOIN labels ON n = num CROSS JOIN countries", 15),
         ("JOIN (VALUES ('1'), ('01')) v(text) ON n = text", 2),
+        ("JOIN (VALUES ('1'), ('2'), ('x')) v(text) ON n = text", 1),
+        ("JOIN (VALUES (1.0), (2.0), (2.5)) v(x) ON n = x", 1),
+        ("JOIN (VALUES (16777216), (16777217)) v(x) ON n::FLOAT = x", 2),
+        ("JOIN (VALUES (0, 5), (5, 9), (9, 9)) v(a, b) ON n >= a AND n < b", 1),
+        ("JOIN (VALUES (0, 5), (5, 9), (20, 1)) v(a, b) ON n BETWEEN a AND b", 2),
+        ("JOIN (VALUES (0, 5), (5, NULL), (7, 8)) v(a, b) ON a < n AND (b IS NULL OR n <= b)", 2),
+        ("JOIN (VALUES (0, 5), (5, 9)) v(a, b) ON n >= a AND n + 9 < b", 2),
+        (
+            ", (VALUES ('x', 0, 5), ('y', 0, 5)) v(k, a, b) WHERE device = k AND n BETWEEN a AND b",
+            1,
+        ),
     ],
 )
 def test_fanout(messy, join, fanout):

@@ -11,9 +11,10 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Key
 from foresum.model.table import Column, Layout
-from foresum.model.types import INTEGERS, is_moment, is_numeric
+from foresum.model.types import is_moment, is_numeric
 from foresum.sql.cut import Cut
-from foresum.sql.expression import BETWEEN, TRUE, Expr, cast, conjuncts
+from foresum.sql.expression import BETWEEN, TRUE, Expr, cast
+from foresum.sql.fanout import most_matches_sql
 from foresum.sql.join import Join
 from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.reduce import Primitive
@@ -77,8 +78,8 @@ class Binder:
             return Column(x.text, "BOOLEAN") in self._columns
         return x == TRUE or (x.kind in ("operator", "form") and x.text in _PREDICATES)
 
-    def fanout(self) -> int:
-        return min(math.prod(map(self.most_matches, self._joins)), 2**62)
+    def fanout(self, where: list[Expr]) -> int:
+        return min(math.prod(self.most_matches(j, where, casts=True) for j in self._joins), 2**62)
 
     def lookup_ranges(self, values: list[Expr]) -> tuple[tuple[str, float, float], ...]:
         """For the lookups' numeric columns that `values` read."""
@@ -96,26 +97,15 @@ class Binder:
                     ranges.append((sql, ends[0], ends[1]))
         return tuple(ranges)
 
-    def most_matches(self, join: Join) -> int:
-        """The most rows of the lookup that agree on every key that the join equates."""
+    def most_matches(self, join: Join, where: Sequence[Expr] = (), casts: bool = False) -> int:
+        """The most rows of the lookup that one row of the table can be joined to, and pass `where`.
+
+        With `casts`, comparisons of unlike types count too. That models DuckDB's casts, so it
+        serves bounds, and no exact answer rests on it.
+        """
         if join.kind in ("SEMI", "ANTI"):
             return 1
-        alias, sides = join.lookup.alias, []
-        for part in conjuncts(join.condition):
-            if (part.kind, part.text) == ("operator", "="):
-                for theirs, ours in (part.args, part.args[::-1]):
-                    relations = {each.text for each in theirs.walk() if each.kind == "name"}
-                    if relations == {alias} and not any(ours.columns(alias)):
-                        sides += [theirs.sql, ours.sql]
-        types = self._types(sides)
-        keys = [
-            sql
-            for sql, theirs, ours in zip(sides[::2], types[::2], types[1::2], strict=True)
-            if theirs == ours or {theirs, ours} <= INTEGERS  # Other casts may merge two keys.
-        ]
-        present = " AND ".join(f"{key} IS NOT NULL" for key in keys) or "true"
-        counts = f"SELECT count(*) AS n FROM {join.lookup.sql} WHERE {present}"
-        return int(self._row(f"SELECT max(n) FROM ({counts} GROUP BY ({', '.join(keys)}))")[0] or 1)
+        return int(self._row(most_matches_sql(join, where, self._types, casts))[0] or 1)
 
     def _types(self, items: list[str]) -> list[str]:
         if not items:

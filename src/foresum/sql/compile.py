@@ -162,7 +162,7 @@ def _below(
         joins=" ".join(join.sql for join in joins),
         lookups=tuple(lookups),
         is_series=is_series(list(cut.keys), keys, block.filter, columns),
-        fanout=binder.fanout(),
+        fanout=binder.fanout(block.filter),
         lookup_ranges=binder.lookup_ranges(arguments),
     )
 

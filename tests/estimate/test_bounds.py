@@ -7,6 +7,7 @@ import pytest
 from scipy.stats import gamma as gamma_law
 
 from foresum.estimate import gamma
+from foresum.estimate.reach import Design
 from foresum.model.job import Tolerance
 
 SURE = 0.9999
@@ -74,6 +75,73 @@ def test_an_average_is_tighter_than_its_parts(shop):
     sql = "SELECT count(*) FILTER (shop <> 'd') / count(*), count(*) FROM sales"
     (row,) = first(shop, sql).cells.to_pylist()
     assert (row["hi0"] - row["lo0"]) / row["v0"] < 0.6 * (row["hi1"] - row["lo1"]) / row["v1"]
+
+
+def width(shop, select, rest=""):
+    """Of the last column's first row, which must hold the truth, at the shallowest depth."""
+    sql = f"SELECT {select} FROM sales {rest}"
+    job = shop.job(sql, confidence=0.99)
+    row = job.look(job.estimator(shop.synopsis, 1), job.run([])).answer.cells.to_pylist()[0]
+    i, truth = len(job.plan.outputs) - 1, shop.truth(sql)[0][-1]
+    assert holds(row, i, truth)
+    return (row[f"hi{i}"] - row[f"lo{i}"]) / float(truth)
+
+
+def test_a_guard_costs_a_ratio_nothing_where_it_cannot_trip(shop):
+    top = "GROUP BY item ORDER BY count(*) DESC LIMIT 2"
+    bare = width(shop, "count_if(shop <> 'd') / count(*)", top)
+    for guard in ("nullif({}, 0)", "greatest({}, 1)", "abs({})", "{}::DECIMAL(18, 2)"):
+        select = f"count_if(shop <> 'd') / {guard.format('count(*)')}"
+        assert width(shop, select, top) == pytest.approx(bare, rel=0.05)
+
+
+def test_a_deviation_is_as_narrow_wherever_the_mean_lies(shop):
+    near, far = (width(shop, f"stddev(hour(ts) + {mean})") for mean in (-12, 1000))
+    assert far < 1.2 * near < 0.3
+
+
+def test_rows_that_are_sure_to_be_sampled_do_not_widen_a_sum_of_squares(shop):
+    job = shop.job("SELECT sum(price * price), var_pop(price) FROM sales")
+    study, rate = job.estimator(shop.synopsis, 1)._study, shop.synopsis.recipe.rates["estimate"][-1]
+    everywhere = np.ones(len(shop.table.ids))
+    with np.errstate(all="ignore"):
+        taus = study.reach.by_chunk(Design(everywhere > 0, rate * everywhere, 0 * everywhere))
+    least_sure = shop.synopsis.recipe.scales["price"] / rate
+    assert least_sure < shop.truth("SELECT max(price) / 2 FROM sales")[0][0]
+    assert taus[[1, 4], 0].max(axis=1) == pytest.approx([least_sure**2] * 2, rel=1e-3)
+
+
+def test_a_share_of_the_total_is_as_narrow_as_the_same_ratio(shop):
+    share = width(shop, "count(*) / sum(count(*)) OVER ()", "GROUP BY shop = 'd' ORDER BY 1 DESC")
+    assert share < 1.5 * width(shop, "count_if(shop <> 'd') / count(*)")
+
+
+def test_independent_days_do_not_add_their_widths(shop):
+    days, before = "GROUP BY day ORDER BY day DESC", "lag(count(*)) OVER (ORDER BY day)"
+    one = width(shop, before, days)
+    assert width(shop, f"count(*) / {before}", days) < 1.8 * one
+    assert width(shop, "sum(count(*)) OVER (ORDER BY day ROWS 3 PRECEDING)", days) < 0.6 * one
+
+
+@pytest.mark.parametrize("keys", ["", "GROUP BY day ORDER BY day"])
+@pytest.mark.parametrize(
+    ("known", "unknown"), [("sum(price)", "sum(price + 0)"), ("count(*)", "sum(2)")]
+)
+def test_most_of_a_known_total_is_bounded_by_the_rest(shop, known, unknown, keys):
+    rest = f"WHERE shop <> 'd' {keys}"
+    assert width(shop, known, rest) < 0.5 * width(shop, unknown, rest)
+
+
+def test_a_known_total_follows_the_scanned_chunks_and_is_replayed(shop):
+    sql = "SELECT sum(price) FROM sales WHERE shop <> 'd' AND day > '2026-03-01'"
+    job = shop.job(sql, confidence=SURE)
+    run, again = job.run([7, 8, 20]), job.estimator(shop.synopsis, 1)
+    estimate = job.look(job.estimator(shop.synopsis, 1), run)
+    again.replay(estimate.basis)
+    assert job.look(again, run).answer.cells == estimate.answer.cells
+    (row,) = estimate.answer.cells.to_pylist()
+    assert holds(row, 0, shop.truth(sql)[0][0])
+    assert row["hi0"] < 1.12 * row["lo0"]
 
 
 def test_seeing_nothing_is_not_knowing_zero(shop):

@@ -10,7 +10,8 @@ from foresum.model.codec import ChunkSet
 from foresum.model.tasks import Probe
 from foresum.samples import build_here
 
-TOTAL = "SELECT sum(price) FROM sales"
+TOTAL = "SELECT sum(price + 0) FROM sales"
+"""The summaries know `sum(price)`, but not this."""
 CAMPAIGN = "SELECT count(*) FROM sales WHERE tag LIKE 'c%'"
 NONE = ChunkSet()
 

@@ -55,6 +55,7 @@ def _trap_chunk(number: int) -> pa.Table:
         "price": plain,
         "bid": plain * chance.lognormal(0, 0.5, rows),
         "valuable": (30 if number % 6 == 0 else 1) * chance.lognormal(0, 1, rows),
+        "level": chance.normal(1000, 2, rows),
         "launched": (number >= CHUNKS // 2) * is_refund * chance.lognormal(3, 1, rows),
     }
     table = {name: (100 * values).astype(np.int64) for name, values in columns.items()}
@@ -92,9 +93,14 @@ def _write_flights(folder: Path) -> None:
 
 _RARE = "code LIKE '%777'"
 _BY_TEAM = "SELECT team, count(*) AS n FROM events GROUP BY team"
+_EDGES = np.arange(31) ** 3
 _BY_HOUR = "SELECT date_trunc('hour', ts) AS hour, count(*) AS n FROM events GROUP BY hour"
 _TEAMS = [f"count(*) FILTER (team = '{team}')" for team in range(12)]
-_RATES = pa.table({"kind": ["0", "1", "2", "3"], "rate": [1, 2, 5, 40]})
+_LOOKUPS = {
+    "rates": pa.table({"kind": ["0", "1", "2", "3"], "rate": [1, 2, 5, 40]}),
+    "teams": pa.table({"number": np.arange(40), "bonus": np.arange(40) % 3 + 1}),
+    "bands": pa.table({"least": _EDGES[:-1], "most": _EDGES[1:], "fee": np.arange(30) % 4 + 1}),
+}
 
 TRAPS = [
     Case("giant rows in three chunks", "SELECT sum(giant) FROM events"),
@@ -163,6 +169,37 @@ TRAPS = [
     Case("latest hour, just begun", _BY_HOUR, "ORDER BY hour DESC LIMIT 1"),
     Case("every hour of a chart", _BY_HOUR),
     Case("a measure that began later", "SELECT sum(launched) FROM events", modes=("warm", "slid")),
+    Case("deviation of a steady level", "SELECT stddev(level) FROM events"),
+    Case("deviation of giant rows", "SELECT stddev(giant), stddev(pareto) FROM events"),
+    Case(
+        "guarded rate in a top 3",
+        "SELECT visitor, count(*) AS n, count_if(kind <> '3') / nullif(count(*), 0) FROM events "
+        "GROUP BY visitor",
+        "ORDER BY n DESC LIMIT 3",
+    ),
+    Case(
+        "share of nearly all",
+        "SELECT kind = '3' AS rare, count(*) / sum(count(*)) OVER () FROM events GROUP BY rare",
+        every_row=True,
+    ),
+    Case(
+        "moving total",
+        "SELECT day, sum(sum(price)) OVER (ORDER BY day ROWS 2 PRECEDING) FROM events GROUP BY day",
+    ),
+    Case(
+        "lookup key of another type",
+        "SELECT sum(price * bonus) FROM events JOIN teams ON team = number",
+    ),
+    Case(
+        "range join",
+        "SELECT sum(fee) FROM events JOIN bands ON price >= least AND price < most",
+    ),
+    Case("nearly all of a known sum", "SELECT sum(giant) FROM events WHERE code NOT LIKE '%77'"),
+    Case("half of a known count", "SELECT count(*) FROM events WHERE code::INT % 2 = 0"),
+    Case(
+        "most of each day",
+        "SELECT day, count(*), sum(price) FROM events WHERE kind <> '2' GROUP BY day",
+    ),
 ]
 
 FLIGHTS = [
@@ -178,8 +215,6 @@ FLIGHTS = [
 ]
 
 SUITES = {
-    "traps": Suite(
-        _write_traps, Sizes(budget=0.05, shallowest_rows=2000), {"rates": _RATES}, TRAPS
-    ),
+    "traps": Suite(_write_traps, Sizes(budget=0.05, shallowest_rows=2000), _LOOKUPS, TRAPS),
     "flights": Suite(_write_flights, Sizes(budget=0.05, shallowest_rows=2000), {}, FLIGHTS),
 }

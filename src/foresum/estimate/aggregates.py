@@ -5,13 +5,16 @@ from dataclasses import replace
 import numpy as np
 import pyarrow as pa
 
-from foresum.estimate import ranges
-from foresum.estimate.gamma import Flags
+from foresum.estimate import gamma, ranges
+from foresum.estimate.gamma import Flags, Floats
 from foresum.estimate.ranges import Arithmetic, Range
 from foresum.estimate.reach import Design
 from foresum.estimate.tally import floats, is_number
 from foresum.estimate.terms import COUNT, SQUARES, SUM
 from foresum.sql import Limits
+
+CANCELLATION = 1e-13
+"""The relative rounding error that a long sum of doubles is taken to have."""
 
 
 class Aggregates:
@@ -45,8 +48,7 @@ class Aggregates:
             return self._stretched(self._math.total(terms[COUNT]))
         if function == "sum":
             return self._stretched(self._sum(i))
-        mean = self._math.divide(self._math.total(terms[SUM]), self._math.total(terms[COUNT]))
-        return mean.within(*self._extent(i)) if function == "avg" else self._variance(i, mean)
+        return self._mean(i) if function == "avg" else self._variance(i, self._mean(i))
 
     def _with_closed(self, i: int, x: Range) -> Range:
         """A group that no unscanned chunk can hold has its exact value."""
@@ -81,12 +83,39 @@ class Aggregates:
         count, (low, high) = math.total(terms[COUNT]), self._extent(i)
         squares = math.divide(math.total(terms[SQUARES]), count)
         variance = math.subtract(squares, math.multiply(mean, mean))
+        farthest = np.maximum(high - mean.value, mean.value - low) ** 2
+        below, above = self._errors(variance, terms[COUNT], farthest, variance.value, squares.value)
+        variance = variance.within(variance.value - below - mean.radius**2, variance.value + above)
         variance = variance.within(0, (high - low) ** 2 / 4)
         if self._tally.plan.aggregates[i].function == "var_samp":
             most, least = (1 + 1 / np.maximum(n - 1, 1) for n in (count.low, count.high))
             factor = np.where(count.low > 1, 1 + 1 / np.maximum(count.value - 1, 1), np.nan)
             variance = math.multiply(variance, Range(factor, least, most, count.is_settled))
         return replace(variance, value=np.maximum(variance.value, 0))
+
+    def _mean(self, i: int) -> Range:
+        terms, (low, high) = self._tally.terms.of[i], self._extent(i)
+        mean = self._math.divide(self._math.total(terms[SUM]), self._math.total(terms[COUNT]))
+        below, above = self._errors(
+            mean, terms[COUNT], high - mean.value, mean.value - low, mean.value
+        )
+        return mean.within(mean.value - below, mean.value + above).within(low, high)
+
+    def _errors(self, x: Range, t: int, rise: Floats, fall: Floats, size: Floats) -> Floats:
+        """How far below and above its estimate a mean over the rows of term t may lie.
+
+        One row moves it by its distance from that mean: `rise` or `fall` at most. The terms' own τ
+        add up to far more where values of about `size` lie close together.
+        """
+        if x.slopes is None:
+            return np.full((2, self._tally.size), np.inf)
+        count, (variance, tau) = self._math.total(t), self._math.spread(x.slopes)
+        up, down = np.fmin(tau, self._tally.tau[t, 0] / count.value * np.abs([rise, fall]))
+        # Both the value and its variance are then small differences of large sums.
+        variance += CANCELLATION * size**2 * self._tally.covariance(t, t) / count.value**2
+        errors = gamma.allowance(variance, np.array([down, up]), self._math.z)
+        stretched: Floats = errors * count.value / count.low + CANCELLATION * abs(size)
+        return stretched
 
     def _quantile(self, i: int) -> Range:
         tally, q = self._tally, self._tally.plan.aggregates[i].quantile or 0.0

@@ -29,21 +29,26 @@ class Axis:
     """One key's distinct values, and the chunks that may hold each."""
 
     def __init__(self, engine: Engine, name: str, known: KeyValues) -> None:
-        self._engine, self._known = engine, known
+        self._engine, self._holds_any, self._is_unknown = engine, known.holds_any, known.is_unknown
         atoms = pa.table({name: known.values})
         numbers, first = number_rows(engine, atoms)
-        self.values, self._value = atoms.take(first), numbers[known.atom]
+        self.values = atoms.take(first)
+        # An estimator is stored between calls, so its pairs are kept few and narrow.
+        pairs = np.divmod(
+            np.unique(known.chunk * len(first) + numbers[known.atom]), len(first) or 1
+        )
+        self._chunk, self._value = (x.astype(np.min_scalar_type(x.max(initial=0))) for x in pairs)
 
     def numbers(self, groups: pa.Table) -> Places:
         """By group, the place of its value, or -1."""
-        return find_rows(self._engine, self.values, groups.select(self.values.column_names))
+        keys = groups.select(self.values.column_names)
+        return find_rows(self._engine, self.values.cast(keys.schema), keys)
 
     def held_by(self, chunks: Flags) -> Flags:
         """By value, whether one of these chunks may hold it. The last place is for any other."""
-        known = self._known
-        is_held = np.full(len(self.values) + 1, known.holds_any[chunks].any())
-        is_held[self._value[chunks[known.chunk]]] = True
-        is_held[-1] = known.is_unknown[chunks].any()
+        is_held = np.full(len(self.values) + 1, self._holds_any[chunks].any())
+        is_held[self._value[chunks[self._chunk]]] = True
+        is_held[-1] = self._is_unknown[chunks].any()
         return is_held
 
     def holders(self, numbers: Places) -> Flags:
@@ -51,19 +56,19 @@ class Axis:
         distinct, back = np.unique(numbers, return_inverse=True)
         row = np.full(len(self.values) + 1, -1)
         row[distinct] = np.arange(len(distinct))
-        holds = np.tile(self._known.holds_any, (len(distinct) + 1, 1))
-        holds[row[self._value], self._known.chunk] = True
+        holds = np.tile(self._holds_any, (len(distinct) + 1, 1))
+        holds[row[self._value], self._chunk] = True
         return holds[back]
 
     def mean_holders(self, chunks: Flags) -> float:
-        """How many of these chunks may hold an atom of a value, over the values that they hold."""
-        pairs, values = chunks[self._known.chunk].sum(), max(self.held_by(chunks).sum(), 1)
-        return float(min(pairs / values + self._known.holds_any[chunks].sum(), chunks.sum()))
+        """How many of these chunks may hold a value, on average over the values that they hold."""
+        pairs, values = chunks[self._chunk].sum(), max(self.held_by(chunks).sum(), 1)
+        return float(min(pairs / values + self._holds_any[chunks].sum(), chunks.sum()))
 
     def holding_any(self, values: Flags) -> Flags:
         """By chunk, whether it may hold one of these values."""
-        holds = self._known.holds_any & values.any()
-        holds[self._known.chunk[values[self._value]]] = True
+        holds = self._holds_any & values.any()
+        holds[self._chunk[values[self._value]]] = True
         return holds
 
 

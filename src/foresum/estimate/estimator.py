@@ -58,6 +58,7 @@ class Basis(Struct, frozen=True):
     stride: int
     shortlist: pa.Table | None
     unseen: float | None
+    is_controlled: bool = False
     format: int = 1
 
 
@@ -85,6 +86,8 @@ class Estimator:
         self._ranker = Ranker(study, stored, seed)
         self._stack = Stack(engine, plan, table)
         self._by_chunk = False
+        self._controls = study.controls.sql
+        """Those that further reads are to measure."""
         self._shortfall = np.inf
         self._listed: pa.Table | None = None
         """The shortlist: the keys of the groups that can still make the LIMIT."""
@@ -94,7 +97,7 @@ class Estimator:
     def wants(self, scanned: ChunkSet) -> list[Read | Probe]:
         """All that is still needed for an estimate with exactly these chunks scanned."""
         study, live = self._study, self._study.wanted - scanned
-        like = Read([], 0, ChunkSet(), self._by_chunk, only=self._listed)
+        like = Read([], 0, ChunkSet(), self._by_chunk, only=self._listed, controls=self._controls)
         tasks: list[Read | Probe] = [*self._reads.wants(live, like), *self._ranker.wants(live)]
         tasks += self._probes.wants(live)
         return [replace(task, unsigned=study.reach.unsigned) for task in tasks]
@@ -125,9 +128,12 @@ class Estimator:
         depths = self._depths(live, self._reads.depth)
         coverage = Coverage.of(study.table, live, depths)
         design = coverage.design(self._reads.rates, self._probes.stride)
-        cells = self._stack.cells([*self._reads.parts(live), *self._probes.parts(live)])
+        parts = [*self._reads.parts(live), *self._probes.parts(live)]
+        cells = self._stack.cells(parts)
         scanned = study.scanned(run, self._listed)
         tally = study.tally(study.plan, scanned, cells, coverage, design)
+        if self._controls:
+            tally.rests = study.controls.rests(tally, study.table, coverage, design, parts)
         try:
             wide = study.screen(tally, design, self._listed is not None)
             verdict = judge(study.engine, study.request, wide)
@@ -138,7 +144,10 @@ class Estimator:
         elif scanned.is_closed:
             verdict, self.is_hopeless = verdict.in_part(), True
 
-        basis = Basis(depths, self._probes.seed, self._probes.stride, self._listed, self._unseen)
+        is_controlled = any(rest.trust.any() for rest in tally.rests.values())
+        self._controls = self._controls if is_controlled or depths[PROBED] else ()
+        probes = self._probes
+        basis = Basis(depths, probes.seed, probes.stride, self._listed, self._unseen, is_controlled)
         self._shortfall = verdict.shortfall
         self._by_chunk = len(tally.exact) <= few_groups(study.terms, tally.domain)
         is_over = verdict.answer.ready or self.is_hopeless
@@ -166,6 +175,7 @@ class Estimator:
             self._reads.fix({depth: chunks for depth, chunks in was.depths.items() if depth >= 0})
             self._probes = Probes(self._study.table, was.depths[PROBED], was.seed, was.stride)
             self._listed, self._unseen = was.shortlist, was.unseen
+            self._controls = self._controls if was.is_controlled else ()
 
     def _plan_probes(self, seed: int) -> Probes:
         study, cold = self._study, self._study.wanted - self._reads.stored

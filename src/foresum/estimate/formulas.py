@@ -124,7 +124,12 @@ class Evaluator:
             return plain
         strict = self._strict._walk(node)
         low = plain.low if node.text == "least" else strict.low
-        return replace(strict, low=low, high=plain.high if node.text == "greatest" else strict.high)
+        return replace(
+            plain,
+            low=low,
+            is_settled=strict.is_settled,
+            high=plain.high if node.text == "greatest" else strict.high,
+        )
 
     def _constant(self, node: Expr) -> Range:
         """An expression of keys and literals. It could be anything in an unseen group."""
@@ -139,13 +144,21 @@ class Evaluator:
 
     def _window(self, node: Expr) -> Range:
         kind, run = _window_kind(self.tally.plan, node), partial(self._run_window, node)
+        is_complete = not (self.may_have_unseen or self.tally.plan.grouping_sets)
+        kind = "total" if kind == "counted total" and is_complete else kind
         if kind is None or (kind != "total" and self.may_have_unseen):
             return ranges.unknown(np.zeros(self.tally.size, np.bool_))
-        x = self._walk(node.args[0])
+        x, is_probed = self._walk(node.args[0]), bool(self.design.stride.any())
+        are_apart = not (is_probed or self.tally.plan.grouping_sets or self.tally.plan.fanout > 1)
         if kind == "total":
             (t,) = self.tally.terms.used_by(node.args[0].sql)
-            return windows.total(self.arithmetic, t, x, run, bool(self.design.stride.any()))
-        return windows.shift(x, run) if kind == "shift" else windows.moving(x, run)
+            total = windows.total(self.arithmetic, t, x, run, is_probed)
+            if is_probed or not windows.holds_own_row(node):
+                return total
+            return windows.with_own_part(self.arithmetic, t, total, run)
+        if kind == "shift":
+            return windows.shift(self.arithmetic if are_apart else None, x, run)
+        return windows.moving(x, run)
 
     def _run_window(self, node: Expr, columns: list[Floats]) -> list[Floats]:
         table = self.tally.exact.append_column("_group", [np.arange(len(self.tally.exact))])
@@ -177,5 +190,5 @@ def _picks(node: Expr) -> int:
     return sum(not _is_exact(part) for part in picked)
 
 
-def _window_kind(plan: Plan, node: Expr) -> str | None:
+def _window_kind(plan: Plan, node: Expr) -> windows.Kind | None:
     return windows.kind_of(plan, node) if all(map(_is_exact, node.args[1:])) else None

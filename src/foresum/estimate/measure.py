@@ -13,6 +13,7 @@ A count has no `hits`, and a term that cannot be negative no `down` or `downvar`
  `seen{i}` is the extreme value met for aggregate i.
 There is a row for each group and `_chunk`, which is `COLLAPSED` where chunks are not kept apart.
 For a quantile there are more rows, with its number in `bin`, and `BIN_COLUMNS` in place of these.
+Each of a read's controls has a row for each chunk, with its number in `control`.
 """
 
 import random
@@ -33,6 +34,7 @@ from foresum.scan.columns import filtered
 
 COLLAPSED = -1
 BIN_COLUMNS = ("least", "most", "mass", "massvar")
+CONTROL_COLUMNS = ("whole_sure", "whole_up", "whole_var")
 BIN_BITS = 8
 """Values share a bin if they agree in this many bits after the first."""
 PROBE_CELLS = 64
@@ -75,6 +77,7 @@ def measure(
     cell = _cell_sql(plan, task.by_chunk, task.by_group)
     queries = [_moments_sql(plan, terms, units, cell, task.unsigned, is_probe=False)]
     queries += [_bins_sql(i, units, cell) for i in terms.quantiles]
+    queries += [_controls_sql(plan, rows, task)] if task.controls else []
     return engine.query(" UNION ALL BY NAME ".join(f"({sql})" for sql in queries), **tables)
 
 
@@ -156,6 +159,18 @@ def _clues_sql(plan: Plan, terms: Terms, rows: Rows, task: Read) -> str:
     sums = "".join(f", sum(x * x * spread * c{j}) AS clue{j}" for j in range(len(task.clues)))
     units = _with_chances(plan, weighted, task)
     return f"SELECT _chunk, sum(x * x * spread) AS whole{sums} FROM ({units}) GROUP BY ALL"
+
+
+def _controls_sql(plan: Plan, rows: Rows, task: Read) -> str:
+    items = "".join(f", {sql}::DOUBLE AS x{c}" for c, sql in enumerate(task.controls))
+    weighted = f"SELECT t._chunk, t._weight::DOUBLE AS w{items} FROM {rows.sql} AS t"
+    units = f"SELECT *, (s <= 1)::DOUBLE AS sure FROM ({_with_chances(plan, weighted, task)})"
+    numbers = list(range(len(task.controls)))
+    select = ["_chunk::BIGINT AS _chunk", f"unnest({numbers}) AS control"]
+    for name, factor in zip(CONTROL_COLUMNS, ("sure", "(s - sure)", "x{} * spread"), strict=True):
+        sums = ", ".join(f"sum(x{c} * {factor.format(c)})" for c in numbers)
+        select.append(f"unnest([{sums}]) AS {name}")
+    return f"SELECT {', '.join(select)} FROM ({units}) GROUP BY _chunk"
 
 
 def _blocks_sql(plan: Plan, terms: Terms, rows: Rows, task: Probe) -> str:

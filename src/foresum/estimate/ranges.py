@@ -9,6 +9,7 @@ The linear limits allow for τ too, so they never shrink to nothing on a handful
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,6 +18,7 @@ from foresum.estimate.gamma import Flags, Floats
 from foresum.estimate.tally import Tally
 
 Slopes = dict[int, Floats]
+"""By the number of a term, or by a negative one for an `Outside` error."""
 
 
 @dataclass(frozen=True)
@@ -67,7 +69,22 @@ def negative(x: Range) -> Range:
 
 def absolute(x: Range) -> Range:
     low = np.maximum(np.maximum(x.low, -x.high), 0)
-    return Range(np.abs(x.value), low, np.maximum(x.high, -x.low), x.is_settled)
+    plain = Range(np.abs(x.value), low, np.maximum(x.high, -x.low), x.is_settled)
+    return following(plain, [(x.low >= 0, x), (x.high <= 0, negative(x))])
+
+
+def following(plain: Range, branches: list[tuple[Flags, Range]]) -> Range:
+    """`plain`, with the slopes of each branch in the groups where it is sure to equal that one."""
+    slopes: Slopes = {}
+    remainder = np.full(len(plain.value), np.inf)
+    for is_taken, branch in branches:
+        if branch.slopes is not None and is_taken.any():
+            slopes = {
+                t: np.where(is_taken, branch.slopes.get(t, 0), slopes.get(t, 0))
+                for t in slopes.keys() | branch.slopes.keys()
+            }
+            remainder = np.where(is_taken, branch.remainder, remainder)
+    return replace(plain, slopes=slopes, remainder=remainder) if slopes else plain
 
 
 def bound_total(
@@ -91,12 +108,41 @@ def bound_total(
     return Range(value, low, high, is_settled)
 
 
+class Outside(NamedTuple):
+    """An error that comes from other groups' rows, and so is independent of a group's own."""
+
+    variance: Floats
+    tau: Floats
+    """Side (up, down) × group."""
+
+
 class Arithmetic:
     """Operations at one level of confidence, which may differ from group to group."""
 
     def __init__(self, tally: Tally, z: Floats) -> None:
         self.tally, self.z = tally, z
         self._totals: dict[int, Range] = {}
+        self._outside: dict[int, Outside] = {}
+
+    def outside(self, error: Outside) -> Slopes:
+        """The slopes of a number that has just this error."""
+        self._outside[key := -1 - len(self._outside)] = error
+        return {key: np.ones(self.tally.size)}
+
+    def spread(self, slopes: Slopes) -> Outside:
+        """The variance and τ of this combination. Outside errors may all go one way."""
+        variance, deviation, down, up = np.zeros((4, self.tally.size))
+        for s, slope in slopes.items():
+            if s < 0:
+                deviation = deviation + _times(abs(slope), np.sqrt(self._outside[s].variance))
+                most, least = self._outside[s].tau
+            else:
+                for t in (t for t in slopes if t >= 0):
+                    variance = variance + slope * slopes[t] * self.tally.covariance(s, t)
+                most, least = np.where(self.tally.domain.is_open, self.tally.tau[s, :, None], 0)
+            rise, fall = _times(slope, most), _times(slope, -least)
+            up, down = up + np.maximum(rise, fall), down - np.minimum(rise, fall)
+        return Outside(np.maximum(variance, 0) + deviation**2, np.array([up, down]))
 
     def total(self, t: int) -> Range:
         if t not in self._totals:
@@ -113,8 +159,10 @@ class Arithmetic:
         tally, room = self.tally, self.tally.room
         was_found = bool(tally.plan.keys)
         x = bound_total(tally.known[t], tally.moments, t, room.counted_tau[t], self.z, was_found)
+        if t in tally.rests:
+            x = self._with_rest(t, x, was_found)
         value, low, high = x.value, x.low - room.unread[t, 1], x.high + room.unread[t, 0]
-        is_alone = not any(t in pair for pair in tally.terms.pairs)
+        is_alone = tally.terms.is_alone(t)
         if is_alone or np.isinf(tally.tau[t]).any():
             floor = np.fmax(tally.subtotals[t] + room.least[t] - room.most[t, 1], -np.inf)
             ceiling = np.fmin(tally.subtotals[t] + room.most[t, 0], np.inf)
@@ -124,6 +172,20 @@ class Arithmetic:
         low, high = np.where(is_open, [low, high], value)
         is_settled = np.where(is_open, x.is_settled & ~tally.tau[t].any(), np.isfinite(value))
         return Range(value, low, high, is_settled, {t: np.ones(tally.size)})
+
+    def _with_rest(self, t: int, plain: Range, was_found: bool) -> Range:
+        """Mixed with the known whole less the rest, which makes it a signed total."""
+        tally, rest = self.tally, self.tally.rests[t]
+        own, total, variance = 1 - rest.trust, tally.moments[f"up{t}"], tally.moments[f"upvar{t}"]
+        less = total - gamma.lower(total, variance, self.z, was_found)
+        more = gamma.upper(total, variance, tally.room.counted_tau[t, 0], self.z) - total
+        rest_less = rest.total - gamma.lower(rest.total, rest.variance, self.z, False)
+        rest_more = gamma.upper(rest.total, rest.variance, rest.tau, self.z) - rest.total
+        value = tally.known[t] + own * total + rest.trust * (rest.whole - rest.total)
+        low = value - np.hypot(own * less, rest.trust * rest_more)
+        high = value + np.hypot(own * more, rest.trust * rest_less)
+        mixed = np.where(rest.trust > 0, [value, low, high], [plain.value, plain.low, plain.high])
+        return Range(mixed[0], mixed[1], mixed[2], plain.is_settled)
 
     def add(self, x: Range, y: Range) -> Range:
         low, high = np.fmax(x.low + y.low, -np.inf), np.fmin(x.high + y.high, np.inf)
@@ -164,14 +226,7 @@ class Arithmetic:
 
     def _linear_errors(self, slopes: Slopes) -> tuple[Floats, Floats]:
         """How far below and above its estimate this combination of terms may lie."""
-        variance, down, up = np.zeros((3, self.tally.size))
-        for s, slope in slopes.items():
-            for t, other in slopes.items():
-                variance = variance + slope * other * self.tally.covariance(s, t)
-            rise, fall = (_times(slope, tau) for tau in self.tally.tau[s] * (1, -1))
-            up, down = up + np.maximum(rise, fall), down - np.minimum(rise, fall)
-        variance = np.maximum(variance, 0)
-        down, up = np.where(self.tally.domain.is_open, [down, up], 0)
+        variance, (up, down) = self.spread(slopes)
         return gamma.allowance(variance, down, self.z), gamma.allowance(variance, up, self.z)
 
 

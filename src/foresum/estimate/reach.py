@@ -2,20 +2,28 @@
 
 It comes from the summaries alone, never from the values that a sample happened to hold. So does
 the most that a whole chunk could add, its rows times their largest value, which holds for certain.
+
+A row that is heavy enough is in the sample for sure, so τ need hold only for the others. For a
+plain sum that gains nothing, as the weight cancels the value. For a square or a product it cancels
+just one factor, and the other is limited by how heavy an uncertain row can be.
 """
 
+import re
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
 from foresum.estimate.gamma import Flags, Floats
-from foresum.estimate.terms import COUNT, ROWS, SUM, Terms
+from foresum.estimate.terms import COUNT, ROWS, SQUARES, SUM, Terms
 from foresum.model.plan import Plan
 from foresum.sql import Limits
 
 ROUNDING = 1 + 1e-12
 """A sum of floats may come out a little above the product that limits it."""
+_CURVED = re.compile(r't\.".*\*.*t\."|\*\*|\^|\b(pow|power|exp)\(', re.DOTALL)
+"""A product of the table's columns, or a power."""
 
 
 class Design(NamedTuple):
@@ -60,7 +68,24 @@ class _Side(NamedTuple):
 
 
 class Reach:
-    def __init__(self, plan: Plan, terms: Terms, limits: Limits, summaries: pa.Table) -> None:
+    def __init__(
+        self,
+        plan: Plan,
+        terms: Terms,
+        limits: Limits,
+        summaries: pa.Table,
+        light_limits: Callable[[Floats], Limits],
+    ) -> None:
+        """`light_limits` gives those of the rows that a sample at some rate may miss."""
+        self._light_limits = light_limits
+        self._light: tuple[Floats, Limits] | None = None
+        self._curved = {
+            t: (i, term.power)
+            for t, (term, i) in enumerate(zip(terms.totals, terms.owners, strict=True))
+            if i is not None and term.power != COUNT
+            if term.power == SQUARES or _CURVED.search(term.argument)
+        }
+        """The terms that may grow faster than their rows' weights."""
         self.block_rows = summary(summaries, "block_rows") * plan.fanout
         self._rows = np.where(limits.pruned, 0, summary(summaries, "rows") * plan.fanout)
         self._counts_all = not (plan.filter or plan.joins or plan.keys)
@@ -104,10 +129,19 @@ class Reach:
             is_uncertain = design.may_miss(weight)
             for s, side in enumerate(sides):
                 tau = side.weighted / design.rate
+                if t in self._curved and design.rate.any():
+                    light = _value_sides(self._limits_at(design.rate), *self._curved[t])[s]
+                    tau = np.where(design.rate > 0, np.fmin(tau, light.weighted / design.rate), tau)
                 if is_probed.any():
                     tau = np.where(is_probed, side.plain * self.block_rows * design.stride, tau)
                 taus[t, s] = np.where(is_uncertain & (side.plain > 0), tau, 0)
         return np.nan_to_num(taus, nan=np.inf, posinf=np.inf)
+
+    def _limits_at(self, rate: Floats) -> Limits:
+        """Those of the last rate serve while no chunk's has changed, but for being scanned."""
+        if self._light is None or ((rate > 0) & (rate != self._light[0])).any():
+            self._light = rate, self._light_limits(rate)
+        return self._light[1]
 
 
 def summary(summaries: pa.Table, name: str) -> Floats:

@@ -9,8 +9,10 @@ as soon as one of them is scanned.
 from dataclasses import dataclass
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from foresum.estimate.measure import CONTROL_COLUMNS
 from foresum.model.codec import ChunkSet
 from foresum.model.synopsis import Pack, Sample, Synopsis
 from foresum.model.tasks import Read
@@ -27,6 +29,7 @@ class Part:
     skip: ChunkSet
     by_chunk: bool
     moments: pa.Table
+    controls: pa.Table | None = None
 
     def serves(self, need: ChunkSet) -> bool:
         if self.by_chunk:
@@ -90,7 +93,13 @@ class Reads:
 
     def receive(self, task: Read, moments: pa.Table) -> None:
         packs, span = frozenset(pack.id for pack in task.packs), _span(task.packs) - self._pruned
-        self._parts.append(Part(task.depth, packs, span, task.skip & span, task.by_chunk, moments))
+        controls, names = None, ["control", *CONTROL_COLUMNS]
+        if "control" in moments.column_names:
+            is_control = moments["control"].is_valid()
+            controls = moments.select(["_chunk", *names]).filter(is_control)
+            moments = moments.drop_columns(names).filter(pc.invert(is_control))
+        skip = task.skip & span
+        self._parts.append(Part(task.depth, packs, span, skip, task.by_chunk, moments, controls))
 
     def lose(self, task: Read) -> None:
         """Fall back to the layers above each pack, or to a depth that has been read before."""

@@ -67,7 +67,8 @@ def _rounded(x: Range, digits: float) -> Range:
     """Whichever way ties go."""
     scale = 10.0**digits
     low, high = np.ceil(x.low * scale - 0.5) / scale, np.floor(x.high * scale + 0.5) / scale
-    return Range(np.round(x.value * scale) / scale, low, high, x.is_settled)
+    value = np.round(x.value * scale) / scale
+    return Range(value, low, high, x.is_settled, x.slopes, x.remainder + 1 / scale)
 
 
 def _power(x: Range, exponent: float) -> Range:
@@ -126,9 +127,13 @@ def _logic(pick: np.ufunc, *operands: Range) -> Range:
 
 def _greatest(_: Arithmetic, *operands: Range) -> Range:
     """It skips nulls, so an operand that may be one cannot raise the low end."""
-    lows = (np.where(np.isnan(x.value), -np.inf, x.low) for x in operands)
+    lows = [np.where(np.isnan(x.value), -np.inf, x.low) for x in operands]
     loose = _logic(np.fmax, *operands)
-    return Range(loose.value, reduce(np.maximum, lows), loose.high, loose.is_settled)
+    plain = Range(loose.value, reduce(np.maximum, lows), loose.high, loose.is_settled)
+    second = np.sort([x.high for x in operands], axis=0)[-2:][0]
+    return ranges.following(
+        plain, [(low > second, x) for low, x in zip(lows, operands, strict=True)]
+    )
 
 
 def _least(math: Arithmetic, *operands: Range) -> Range:
@@ -141,10 +146,7 @@ def _either(condition: Range, x: Range, y: Range) -> Range:
     high = np.where(must, x.high, np.where(cannot, y.high, np.maximum(x.high, y.high)))
     is_settled = condition.is_settled & np.where(condition.value > 0, x.is_settled, y.is_settled)
     value = np.where(condition.value > 0, x.value, y.value)
-    for is_taken, branch in ((must, x), (cannot, y)):
-        if is_taken[:-1].all():  # a guard that no group trips keeps its branch's slopes
-            return Range(value, low, high, is_settled, branch.slopes, branch.remainder)
-    return Range(value, low, high, is_settled)
+    return ranges.following(Range(value, low, high, is_settled), [(must, x), (cannot, y)])
 
 
 def _case(math: Arithmetic, condition: Range, result: Range, *rest: Range) -> Range:

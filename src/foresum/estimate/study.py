@@ -9,9 +9,11 @@ from foresum import fold, sql
 from foresum.engine import Engine
 from foresum.estimate import gamma
 from foresum.estimate.cells import Cells, find_rows
+from foresum.estimate.controls import Controls
 from foresum.estimate.domain import Axis
 from foresum.estimate.evidence import Coverage
 from foresum.estimate.formulas import Evaluator, Formulas
+from foresum.estimate.gamma import Floats
 from foresum.estimate.ranges import Arithmetic
 from foresum.estimate.reach import Design, Reach
 from foresum.estimate.readiness import targets_of
@@ -42,13 +44,13 @@ class Study:
         self.engine, self.plan, self.request, self.table = engine, plan, request, table
         self.terms = terms_of(plan)
         self.summaries = synopsis.summaries if synopsis else table.summaries
-        recipe = synopsis.recipe if synopsis else None
+        self._recipe = recipe = synopsis.recipe if synopsis else None
         self._limits = sql.limits(
             engine, plan, table.layout, self.summaries, recipe, table.summaries
         )
         self.pruned = ChunkSet(table.ids[self._limits.pruned].tolist())
         self.wanted = table.everything - self.pruned
-        self.reach = Reach(plan, self.terms, self._limits, self.summaries)
+        self.reach = Reach(plan, self.terms, self._limits, self.summaries, self._light_limits)
         self._formulas = Formulas(engine, plan, lookups)
 
         targets = [plan.outputs[i].sql for i in targets_of(plan, request)]
@@ -58,6 +60,9 @@ class Study:
         conditions = [plan.having or "", *(term.sql for term in plan.order[: plan.is_cut])]
         self.deciding = self.terms.used_by(" ".join([*targets, *conditions])) or [ROWS]
         """The terms on which readiness depends."""
+        self.controls = Controls(table.layout, self.summaries, recipe.scales if recipe else {})
+        if recipe and (controlled := self._may_be_controlled()):
+            self.controls.choose(engine, plan, controlled, self._limits)
         self._scanned: tuple[ChunkSet, pa.Table] | None = None
 
     def scanned(self, run: Run, shortlist: pa.Table | None) -> Scanned:
@@ -97,6 +102,20 @@ class Study:
             return []
         keys = sql.key_values(engine, plan, self.table.layout, self.summaries, ~self._limits.pruned)
         return [Axis(engine, f"k{i}", known) for i, known in enumerate(keys) if known]
+
+    def _may_be_controlled(self) -> list[int]:
+        """The terms that stand alone, if even the least headline row can be most of a total."""
+        plan = self.plan
+        if plan.fanout > 1 or plan.has_windows or (plan.keys and not plan.is_series):
+            return []
+        return [t for t in self.deciding if self.terms.is_alone(t)] if self.can_be_ready else []
+
+    def _light_limits(self, rate: Floats) -> sql.Limits:
+        """Of the rows that a sample at this rate may miss. Heavier ones are always in it."""
+        layout, heaviest = self.table.layout, 1 / rate
+        return sql.limits(
+            self.engine, self.plan, layout, self.summaries, self._recipe, None, heaviest
+        )
 
     def _largest(self, groups: pa.Table) -> pa.Table:
         owners = (self.terms.owners[t] for t in self.terms.sizes)

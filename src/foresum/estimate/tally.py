@@ -31,6 +31,18 @@ class Scanned(NamedTuple):
     """Whether these are the only groups wanted."""
 
 
+class Rest(NamedTuple):
+    """By group, the uncertain rows of a control that do not count for a term."""
+
+    whole: Floats
+    """Their true total and the term's together."""
+    total: Floats
+    variance: Floats
+    tau: float
+    trust: Floats
+    """The weight of `whole - total` in the term's estimate."""
+
+
 class Tally:
     def __init__(
         self,
@@ -62,6 +74,8 @@ class Tally:
         """By term, over the scanned chunks."""
         self.known = [total + self.moments[f"sure{t}"] for t, total in enumerate(self.subtotals)]
         """By term, the part that is not in doubt."""
+        self.rests: dict[int, Rest] = {}
+        """For the terms that are part of a known total, if that was measured."""
         self.extremes = self._extremes(engine, cells) if self.terms.extremes else None
         """By group, `seen{i}`: the most extreme value in any scanned or sampled row."""
         self.distributions = {

@@ -50,6 +50,10 @@ class Terms(NamedTuple):
     sizes: list[int]
     """The terms that say how large a group is."""
 
+    def is_alone(self, t: int) -> bool:
+        """Whether it meets no other term in any expression."""
+        return not any(t in pair for pair in self.pairs)
+
     def used_by(self, sql: str) -> list[int]:
         return sorted({t for i in aggregates_in(sql, len(self.of)) for t in self.of[i].values()})
 

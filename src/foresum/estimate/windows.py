@@ -4,17 +4,22 @@ DuckDB runs the very same window, on other columns. A sum of totals is a total t
 moments bounds it, unseen groups included. Any other window depends on which groups exist, and is
 bounded only when it is proved that none is missing: LAG then picks a group's range, and a moving
 sum or average acts on the ends of the ranges.
+
+Groups that share no sampling unit have independent errors. So a total keeps its slopes, as its own
+row's total and an outside error, and so does a value from another row. A share of the total, whose
+errors mostly cancel, and a growth rate are then bounded as tightly as any ratio.
 """
 
 import re
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Literal
 
 import numpy as np
 
 from foresum.estimate import ranges
 from foresum.estimate.gamma import Floats
-from foresum.estimate.ranges import Arithmetic, Range
+from foresum.estimate.ranges import Arithmetic, Outside, Range
 from foresum.model.plan import Plan
 from foresum.sql import Expr
 
@@ -22,7 +27,11 @@ Window = Callable[[list[Floats]], list[Floats]]
 """Runs the window on each of some columns, by group."""
 
 
-def kind_of(plan: Plan, node: Expr) -> Literal["total", "shift", "moving"] | None:
+Kind = Literal["total", "counted total", "shift", "moving"]
+"""A counted total has a frame of so many rows, and is a total only if no group is missing."""
+
+
+def kind_of(plan: Plan, node: Expr) -> Kind | None:
     """How a window over an uncertain first argument, and otherwise exact, can be bounded."""
     if node.kind != "window" or plan.having or not node.args:
         return None
@@ -33,7 +42,11 @@ def kind_of(plan: Plan, node: Expr) -> Literal["total", "shift", "moving"] | Non
     totals = [f"a{i}" for i, a in enumerate(plan.aggregates) if a.function in ("sum", "count")]
     is_total = node.text.startswith("sum") and node.args[0].sql in totals
     counts_groups = re.search("ROWS|GROUPS", node.text) or plan.grouping_sets
-    return "total" if is_total and not counts_groups else "moving"
+    return "moving" if not is_total else "counted total" if counts_groups else "total"
+
+
+def holds_own_row(node: Expr) -> bool:
+    return not re.search(r"EXCLUDE|AND \{\} PRECEDING|FOLLOWING AND", node.text)
 
 
 def total(math: Arithmetic, t: int, x: Range, window: Window, is_probed: bool) -> Range:
@@ -53,11 +66,28 @@ def total(math: Arithmetic, t: int, x: Range, window: Window, is_probed: bool) -
     return Range(value, pooled.low, pooled.high, pooled.is_settled & ~np.isnan(value))
 
 
-def shift(x: Range, window: Window) -> Range:
+def with_own_part(math: Arithmetic, t: int, total: Range, window: Window) -> Range:
+    """The total of a frame that holds its own row, with slopes."""
+    own, tally = math.tally.covariance(t, t), math.tally
+    others = np.maximum(window([own])[0] - own, 0)
+    outside = math.outside(Outside(others, np.tile(tally.tau[t, :, None], tally.size)))
+    return replace(total, slopes={t: np.ones(tally.size)} | outside)
+
+
+def shift(math: Arithmetic | None, x: Range, window: Window) -> Range:
+    """`math` is given if the groups' errors are independent."""
     (source,) = window([np.arange(len(x.value), dtype=np.float64)])
     is_null, at = np.isnan(source), np.nan_to_num(source).astype(np.intp)
     value, low, high = (np.where(is_null, np.nan, part[at]) for part in (x.value, x.low, x.high))
-    return Range(value, np.fmax(low, -np.inf), np.fmin(high, np.inf), is_null | x.is_settled[at])
+    plain = Range(value, np.fmax(low, -np.inf), np.fmin(high, np.inf), is_null | x.is_settled[at])
+    if math is None or x.slopes is None or any(t < 0 for t in x.slopes):
+        return plain
+    variance, tau = math.spread(x.slopes)
+    is_other = ~is_null & (at != np.arange(len(at)))
+    remainder = np.where(is_other, np.broadcast_to(x.remainder, len(at))[at], np.inf)
+    return replace(
+        plain, slopes=math.outside(Outside(variance[at], tau[:, at])), remainder=remainder
+    )
 
 
 def moving(x: Range, window: Window) -> Range:

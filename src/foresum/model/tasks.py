@@ -64,6 +64,8 @@ class Read(Struct, frozen=True, tag=True):
     """The terms that the summaries prove are never negative."""
     depth: int = 0
     """The one that `rate` stands for. Two can have the same rate."""
+    controls: tuple[str, ...] = ()
+    """Expressions whose totals are known, to be added up by chunk too, with no filter."""
 
 
 class Probe(Struct, frozen=True, tag=True):

@@ -30,7 +30,7 @@ from foresum.sql.summary import Summaries
 Places = npt.NDArray[np.intp]
 
 MOST_ATOMS = 50_000
-MOST_PAIRS = 500_000
+MOST_PAIRS = 100_000
 """With more pairs of a chunk and an atom, every chunk is taken to hold every atom."""
 
 _DAY, _ZONE_STEP = 86_400, 900
@@ -130,9 +130,10 @@ class _Finder:
         chunk = np.flatnonzero(self._wanted)[pc.list_parent_indices(wanted).to_numpy()]
         is_unknown = self._wanted & lists.is_null().to_numpy()
         atom = codes.indices.to_numpy().astype(np.intp)
-        return self._with_null(
-            name, _Atoms(codes.dictionary, ends, chunk, atom, is_unknown, is_unknown)
-        )
+        atoms = _Atoms(codes.dictionary, ends, chunk, atom, is_unknown, is_unknown)
+        if len(atom) > MOST_PAIRS:
+            atoms = atoms._replace(chunk=chunk[:0], atom=atom[:0], holds_any=self._wanted)
+        return self._with_null(name, atoms)
 
     def _from_ranges(
         self, name: str, low: Floats, high: Floats, ends: tuple[str, str]
@@ -164,6 +165,11 @@ class _Finder:
     def _evaluate(
         self, name: str, key: Key, tree: Expr, conditions: list[Expr], atoms: _Atoms
     ) -> KeyValues | None:
+        is_as_listed = tree.is_column() and not (conditions or is_moment(key.type))
+        if is_as_listed and key.type != "BOOLEAN":  # a call to DuckDB costs more than all the rest
+            values = pa.chunked_array([atoms.items])
+            return KeyValues(values, atoms.chunk, atoms.atom, atoms.holds_any, atoms.is_unknown)
+
         def at_ends(x: Expr, type: str) -> list[str]:
             ends = (x.replace(column("t", name), Expr("name", end)) for end in atoms.ends)
             return [f"try(CAST({end.sql} AS {type}))" for end in ends]
@@ -171,7 +177,7 @@ class _Finder:
         tests = [" OR ".join(at_ends(c, "BOOLEAN")) for c in conditions if self._decides(c, atoms)]
         first, last = at_ends(tree, key.type)
         passes = f"coalesce(({') AND ('.join(tests) or 'true'}), false)"
-        sql = f"SELECT {first}, {passes}, {first} IS DISTINCT FROM {last} FROM atoms"
+        sql = f"SELECT {first} AS first, {passes}, first IS DISTINCT FROM {last} FROM atoms"
         values, kept, varies = self._engine.query(
             sql, atoms=pa.table({"item": atoms.items})
         ).columns

@@ -111,6 +111,15 @@ class Inference:
         self._steps = 0
         self.all_rows = Facts(np.where(summaries.rows == 0, np.inf, 1.0), {})
 
+    def keep_to(self, heaviest: Floats) -> None:
+        """Speak only of rows that weigh no more, whose scaled columns are then limited too."""
+        columns = {}
+        for name, scale in self._scales.items():
+            x, most = self._summary(name), scale * heaviest * (1 + span.SLACK)
+            low, high = np.clip([x.low, x.high], -most, most)
+            columns[name] = span.tighten(x._replace(low=low, high=high))
+        self.all_rows = self.all_rows._replace(columns=columns)
+
     def assume(self, condition: Expr, outcome: bool, facts: Facts) -> Facts:
         """The facts of those rows for which `condition` is `outcome`, and so not null."""
         if self._is_spent():

@@ -68,8 +68,12 @@ def limits(
     summaries: pa.Table,
     recipe: Recipe | None,
     footers: pa.Table | None = None,
+    heaviest: Floats | None = None,
 ) -> Limits:
-    """`footers` are the summaries that the table has without samples, if those are other."""
+    """`footers` are the summaries that the table has without samples, if those are other.
+
+    With `heaviest`, by chunk, the limits need hold only for rows that weigh no more.
+    """
     if not PRUNING.applies_to(plan):
         return _no_limits(plan, len(summaries))
     texts = [text for a in plan.aggregates for text in (a.filter or "true", a.argument)]
@@ -81,6 +85,8 @@ def limits(
     known = Summaries(layout, summaries)
     ranges = {sql: (low, high) for sql, low, high in plan.lookup_ranges}
     inference = Inference(known, recipe, probe(engine, known, asked, plan.time_zone), ranges)
+    if heaviest is not None:
+        inference.keep_to(heaviest)
     matching = inference.assume(where, True, inference.all_rows)
     pruned = np.isinf(matching.weight)
     safe, fallible = partition(conjuncts(written[0]), known.types)

@@ -35,12 +35,22 @@ _CALLS = {
 _EXCLUSIONS = {"CURRENT_ROW": "CURRENT ROW", "GROUP": "GROUP", "TIES": "TIES"}
 _OPEN_END = Expr("call", "list_value")
 """How DuckDB marks the missing end of a slice."""
+MOST_REMEMBERED, LONGEST_REMEMBERED = 1000, 1000
+_remembered: dict[str, Expr] = {}
+"""Trees by their text. Each pass over a plan reads the same few, and parsing is slow."""
 
 
 def read_expressions(engine: Engine, texts: Sequence[str]) -> list[Expr]:
     """The trees of some of a plan's SQL. The text of subqueries is not kept."""
-    query = parse(engine, f"SELECT {', '.join(texts)}")
-    return Reader(lambda _: "").read_all(query["select_list"])
+    trees = {text: _remembered.get(text) for text in texts}
+    if new := [text for text, tree in trees.items() if tree is None]:
+        query = parse(engine, f"SELECT {', '.join(new)}")
+        read = dict(zip(new, Reader(lambda _: "").read_all(query["select_list"]), strict=True))
+        if len(_remembered) > MOST_REMEMBERED:
+            _remembered.clear()
+        _remembered.update(item for item in read.items() if len(item[0]) <= LONGEST_REMEMBERED)
+        trees |= read
+    return [tree for text in texts if (tree := trees[text])]
 
 
 def direction(order: Node) -> tuple[bool, bool]:

@@ -41,3 +41,15 @@ def test_a_stream_lets_other_queries_run_and_keeps_the_class_of_a_late_error():
         for piece in engine.stream(sql, 100_000):
             rows += engine.query("SELECT count(*) FROM piece", piece=piece)[0][0].as_py()
     assert rows > 0 and isinstance(failure.value.__cause__, duckdb.ConversionException)
+
+
+def test_a_stream_has_the_mended_times_and_ignores_page_indexes():
+    engine = Engine()
+    engine.use_time_zone("Europe/Paris")
+    (rows,) = engine.stream(
+        "SELECT epoch(date_trunc('hour', TIMESTAMPTZ '2024-10-27 00:40Z')) % 86400, "
+        "year(whole_micros('2024-12-31 23:59:59.999999999'::TIMESTAMP_NS)), "
+        "current_setting('parquet_use_page_index')",
+        10,
+    )
+    assert [column[0].as_py() for column in rows.columns] == [0, 2024, False]

@@ -95,7 +95,7 @@ class Engine:
         )
         self._db.execute("SET enable_progress_bar = false; SET TimeZone = 'UTC'")
         # Several writers have made page indexes that hide rows, and a footer does not tell which.
-        self._db.execute("SET parquet_use_page_index = false")
+        self._db.execute("SET GLOBAL parquet_use_page_index = false")
         self._db.execute(macros.ALWAYS)
         self._time_zone = "UTC"
 

@@ -133,6 +133,16 @@ def test_terminal_escapes_in_a_key_are_not_obeyed(run, db, tmp_path, format):
     assert not re.search("\x1b]|\x07|\x9b", shown)
 
 
+def test_a_files_header_columns_and_types_can_be_stated(run, db, tmp_path):
+    (tmp_path / "a.csv").write_text("007,02/03/2024\n")
+    assert "`header`" in run("tables", "add", "bare", tmp_path, status=1).stderr
+    stated = ["--no-header", "--columns", "n, day", "--type", "n=INT", "--type", "day=DATE"]
+    run("tables", "add", "bare", tmp_path, *stated, "--date-format", "%d/%m/%Y")
+    answer = db.submit("SELECT sum(n) AS n, max(month(day)) AS m FROM bare").result()
+    assert answer.to_pylist() == [{"n": 7, "m": 3}]
+    run("tables", "drop", "bare")
+
+
 def test_tables_and_jobs_are_managed_by_commands(run, db, ad_log):
     assert "stored" in run("tables", "add", "more", ad_log / "*0.parquet", "--wait").stdout
     assert re.search(r"more +3 ", run("tables", "list").stdout)

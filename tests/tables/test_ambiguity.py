@@ -8,6 +8,7 @@ from decimal import Decimal
 import pytest
 
 import foresum
+from foresum.engine import Engine
 from foresum.model.errors import ChunkError, TableError
 from tests.tables.rig import ask, contents, table_of, types
 
@@ -132,6 +133,12 @@ def test_a_time_beyond_a_finer_type_fails_and_is_not_null(engine, tmp_path):
         ask(engine, table, "SELECT count(t) FROM t")
 
 
+def test_a_row_of_totals_is_refused_and_a_row_named_total_is_not(engine, tmp_path):
+    assert len(contents(engine, table_of(engine, tmp_path, "k,v\nBP,1\nEni,2\nTotal,4\n"))) == 3
+    with pytest.raises(TableError, match="row of totals, so v would be counted twice"):
+        table_of(engine, tmp_path, "k;v\nBP;0,1\nEni;0,2\nTotal;0,3\n")
+
+
 def test_a_padded_archive_is_named_as_such(engine, tmp_path):
     with pytest.raises(TableError, match=r"gzip archive .* padding"):
         table_of(engine, tmp_path, gzip.compress(b"v\n1\n") + bytes(99), suffix="csv.gz")
@@ -182,6 +189,12 @@ def test_nested_json_keeps_its_values(engine, tmp_path, files, value, expected):
 def test_json_numbers_that_a_double_would_round_are_refused(engine, tmp_path, texts):
     with pytest.raises(TableError, match=r"DOUBLE.*`types`"):
         table_of(engine, tmp_path, *texts, suffix="jsonl")
+
+
+def test_json_is_typed_in_less_memory_than_its_parsed_rows_take(tmp_path):
+    text = lines({f"key{n}": n for n in range(20)}) * 150_000 + '{"late": [1]}'
+    table = table_of(Engine(memory_mb=128), tmp_path, text, suffix="jsonl")
+    assert types(table)["late"] == "BIGINT[]"
 
 
 def test_json_is_read_as_its_stated_types(engine, tmp_path):

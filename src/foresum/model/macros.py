@@ -1,7 +1,8 @@
 """Macros that mend two faults of DuckDB's, each of which puts a row in the wrong span of time.
 
 They are not typed, since DuckDB picks among typed macros by implicit casts. Each tests `typeof`,
-which is folded away, and casts so that it binds whatever it is given.
+which is folded away, and casts so that it binds whatever it is given. They are not temporary, so
+that cursors have them too.
 """
 
 WHOLE_MICROS = "whole_micros"
@@ -42,12 +43,12 @@ def _truncation() -> str:
     return f"CASE WHEN {is_zoned} AND {size} IS NOT NULL THEN coalesce({cut}, {own}) ELSE {own} END"
 
 
-ALWAYS = f"CREATE TEMP MACRO {WHOLE_MICROS}(x) AS {_whole_micros()}"
+ALWAYS = f"CREATE MACRO {WHOLE_MICROS}(x) AS {_whole_micros()}"
 IN_A_ZONE = "; ".join(
-    f"CREATE OR REPLACE TEMP MACRO {name}(unit, x) AS {_truncation()}" for name in TRUNCATIONS
+    f"CREATE OR REPLACE MACRO {name}(unit, x) AS {_truncation()}" for name in TRUNCATIONS
 )
 """Truncation to an hour or less keeps a time's offset from UTC, as in PostgreSQL.
 
 DuckDB makes one hour of the two that share a name when the clocks go back.
 """
-IN_UTC = "; ".join(f"DROP MACRO IF EXISTS temp.main.{name}" for name in TRUNCATIONS)
+IN_UTC = "; ".join(f"DROP MACRO IF EXISTS memory.main.{name}" for name in TRUNCATIONS)

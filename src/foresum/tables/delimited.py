@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.table import Column, ReaderOptions, Shape
+from foresum.model.types import is_numeric
 from foresum.tables import spelling
 from foresum.tables.dialect import count_rows, read_head
 from foresum.tables.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
-from foresum.tables.text import Summary, TextFile
+from foresum.tables.text import Summary, TextFile, is_total
 
 
 def examine(
@@ -40,6 +41,8 @@ def examine(
             raise
     if summary.pop("spans_lines", False) and reader.quoting is None and len(names) > 1:
         _refuse_bare_quotes(path, shape, summary["rows"])
+    if summary.pop("has_total", False) and summary["rows"] > 2:
+        _refuse_totals(file, shape)
     for i, column in enumerate(shape.columns):
         if i in quoted_numbers and column.type == "DOUBLE" and column.name.lower() not in stated:
             _refuse_quoted_numbers(file, i, column.name)
@@ -57,6 +60,20 @@ def _refuse_bare_quotes(path: Path, shape: Shape, rows: int) -> None:
             f"it has {lines} rows if quotes are only text, and {rows} if they enclose fields. "
             'State `quoting` as "none" or "double"'
         )
+
+
+def _refuse_totals(file: TextFile, shape: Shape) -> None:
+    """A row is one of totals if it is labelled so, and has the sum of the others in a column."""
+    columns = list(zip(shape.columns, file.fields, strict=True))
+    labelled = is_total([field for column, field in columns if column.type == "VARCHAR"])
+    for column, field in (pair for pair in columns if is_numeric(pair[0].type)):
+        value = spelling.parsed(field, spelling.recall(shape.dialect, column.name, "DOUBLE"))
+        total = f"sum({value}) FILTER ({labelled})"
+        is_sum = f"abs(sum({value}) - 2 * {total}) < 1e-9 * abs({total})"
+        if file.aggregate(f"({is_sum} AND count_if({labelled}) = 1) IS true"):
+            raise ValueError(
+                f"it has a row of totals, so {column.name} would be counted twice. Remove that row"
+            )
 
 
 def _refuse_quoted_numbers(file: TextFile, i: int, name: str) -> None:

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from foresum.model.table import Dialect, ReaderOptions
 
 SEPARATORS = ",;\t|"
-LINES_JUDGED = 50
+LINES_JUDGED, TITLE_LINES = 50, 10
 EXCEL_HINT = re.compile(r"sep=(.)\s*")
 NUMBER = re.compile(r"[-+]?[\d.,]*\d([eE][-+]?\d+)?")
 VALUE = re.compile(rf"{NUMBER.pattern}|\d{{4}}-\d\d-\d\d([ T]\d\d:.*)?|(?i:true|false)|\\N")
@@ -98,7 +98,7 @@ def count_rows(path: Path, dialect: Dialect, width: int) -> int:
         problem += '. If a backslash escapes its quotes, state `quoting` as "backslash"'
     elif '"' in bad:
         problem += '. If its quotes are only text, state `quoting` as "none"'
-    elif count <= 0:
+    elif line <= TITLE_LINES:
         problem += ". To leave out a title, state `skip`"
     raise ValueError(problem)
 

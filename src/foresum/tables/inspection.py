@@ -158,8 +158,9 @@ def _read_footer(
         files = reader("parquet", [str(path)], Shape(()))
         described[schema] = tuple(engine.describe(f"FROM {files}"))
     columns = described[schema]
-    shape = Shape(columns, quirks=find_quirks(engine, path, footer, columns))
-    row = parquet.summarise(footer, shape)
+    stored = parquet.stored_columns(footer)
+    shape = Shape(columns, quirks=find_quirks(engine, path, footer, stored, columns))
+    row = parquet.summarise(footer, stored, shape)
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}
     return shape, row

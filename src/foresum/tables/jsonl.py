@@ -1,19 +1,19 @@
 """The shape and summaries of a JSON Lines file.
 
 DuckDB's own detection is not used: it takes `23-10-4` for a date, rounds ids that share a field
-with fractions, and forgets the fields of large objects. Its `json_group_structure` only merges
-JSON's own types, so the types are built from that.
+with fractions, and forgets the fields of large objects. Its `json_structure` gives only JSON's
+own types, so the types are built from the rows' structures, merged.
 
 A structure does not say how long its numbers are. So it is taken again with `true` written over
 each number that is too long for some type, and the fields whose type then changes hold such
 numbers. The same digits inside a string change nothing.
 """
 
-import json
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
+from msgspec import json
 from msgspec.structs import replace
 
 from foresum.engine import Engine, literal, quote
@@ -28,9 +28,11 @@ from foresum.tables.text import PROPOSING_ROWS, Summary, TextFile, too_long
 Route = tuple[str | None, ...]
 """The keys that lead to a value. None stands for the items of a list."""
 
+STREAMED_ROWS = 8192
 MAP_KEYS, MOST_KEYS = 200, 2000
 """Past the first, an object is a MAP if its values have one type. Past the second, always."""
 INTEGERS = ("BIGINT", "UBIGINT", "HUGEINT")
+NUMBERS = (*INTEGERS, "DOUBLE")
 LONG_FRACTION = r"[1-9][\d.]{17,}[1-9]0*|0\.0*[1-9]\d{16,}[1-9]0*|\d{14,}\.\d+[1-9]0*"
 """More digits than any DOUBLE is printed with, or cents where a DOUBLE is coarser."""
 
@@ -55,7 +57,7 @@ def examine(
     dialect = Dialect(compression)
     structure, too_long_for = _structures(engine, path, compression)
     if not isinstance(structure, dict):
-        if structure not in (None, "NULL"):
+        if structure != "NULL":
             raise ValueError("its records must be objects")
         structure = {}
     if len(structure) > MOST_KEYS:
@@ -64,7 +66,7 @@ def examine(
     found = {name: inner for name, inner in structure.items() if name.lower() not in stated}
     leaves, long_numbers = {}, []
     for route, kind in _leaves(found, ()):
-        if kind in (*INTEGERS, "DOUBLE") and route in too_long_for["DOUBLE"]:
+        if kind in NUMBERS and route in too_long_for["DOUBLE"]:
             if kind == "DOUBLE":
                 raise ValueError(too_long(".".join(key for key in route if key is not None)))
             long_numbers.append(route)
@@ -106,23 +108,47 @@ def _spellings(column: Column, stated: ReaderOptions | None) -> list[Spelling]:
 
 def _structures(engine: Engine, path: Path, compression: str) -> tuple[Any, dict[str, set[Route]]]:
     """The structure of all rows, and for some types, the fields with numbers that they lack."""
-    items = ["json_group_structure(row::JSON)"]
+    items = ["json_structure(row)"]
     for pattern in TOO_LONG.values():
         number = literal(rf"([:,\[]\s*)-?(?:{pattern})(\s*[,}}\]])")
         marked = rf"regexp_replace(row, {number}, '\1true\2', 'g')"
-        items.append(
-            f"json_group_structure(if(regexp_matches(row, {number}), {marked}::JSON, NULL))"
-        )
-    found = engine.query(
+        items.append(f"if(regexp_matches(row, {number}), json_structure({marked}), NULL)")
+    merged: list[Any] = ["NULL"] * len(items)
+    for batch in engine.stream(
         f"SELECT {', '.join(items)} FROM (SELECT replace(json::VARCHAR, '{{}}', 'null') AS row "
         f"FROM read_json_objects({file_list([str(path)])}, hive_partitioning = false, "
-        f"compression = {literal(compression)}, format = 'auto'))"
-    )
-    structure, *marks = (json.loads(column[0].as_py() or "null") for column in found.columns)
+        f"compression = {literal(compression)}, format = 'auto'))",
+        STREAMED_ROWS,
+    ):
+        for i, column in enumerate(batch.columns):
+            for text in column.unique().drop_null().to_pylist():
+                merged[i] = _merge(merged[i], json.decode(text))
+    structure, *marks = merged
     return structure, {
         kind: {route for route, leaf in _leaves(marked, ()) if leaf in ("BOOLEAN", "JSON")}
         for kind, marked in zip(TOO_LONG, marks, strict=True)
     }
+
+
+def _merge(known: Any, more: Any) -> Any:
+    """The structure that holds both. It may change `known`.
+
+    DuckDB's `json_group_structure` would do this, but it keeps every row in memory.
+    """
+    if more == "NULL" or known == more:
+        return known
+    if known == "NULL":
+        return more
+    if isinstance(known, dict) and isinstance(more, dict):
+        for key, inner in more.items():
+            if known.get(key) != inner:
+                known[key] = _merge(known.get(key, "NULL"), inner)
+        return known
+    if isinstance(known, list) and isinstance(more, list):
+        return [_merge(known[0], more[0])]
+    if known in NUMBERS and more in NUMBERS:
+        return "DOUBLE" if "DOUBLE" in (known, more) else "BIGINT"
+    return "JSON"
 
 
 def _leaves(structure: Any, route: Route) -> Iterator[tuple[Route, str]]:

@@ -64,7 +64,7 @@ def refuse_s3(root: str, urls: list[str], everything: list[str]) -> None:
         if folder.startswith(f"{root}/"):
             return logs.get(folder)
         with suppress(TableError):  # credentials may reach no higher than the source
-            urls = (url for url, _, _ in s3.walk(folder) if url != folder)
+            urls = (url for url, _, _ in s3.walk(folder, recursive=False) if url != folder)
             return [url.removeprefix(f"{folder}/") for url in urls] or None
         return None
 

@@ -32,7 +32,26 @@ class Wanted(NamedTuple):
     """Given the number of row groups, the ones that are read, if not all."""
 
 
-def summarise(footer: pq.FileMetaData, shape: Shape) -> dict[str, Any]:
+class Stored(NamedTuple):
+    """One stored column in one row group that has rows."""
+
+    rows: int
+    part: pq.ColumnChunkMetaData
+    statistics: pq.Statistics
+    """Or None."""
+
+
+def stored_columns(footer: pq.FileMetaData) -> list[list[Stored]]:
+    """By stored column. pyarrow makes these objects afresh each time, which is slow."""
+    groups = (footer.row_group(number) for number in range(footer.num_row_groups))
+    filled = [(group.num_rows, group) for group in groups if group.num_rows]
+    return [
+        [Stored(rows, part := group.column(leaf), part.statistics) for rows, group in filled]
+        for leaf in range(footer.num_columns)
+    ]
+
+
+def summarise(footer: pq.FileMetaData, stored: list[list[Stored]], shape: Shape) -> dict[str, Any]:
     """The file's row of summaries, with its own columns numbered."""
     groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
     row: dict[str, Any] = {
@@ -40,12 +59,12 @@ def summarise(footer: pq.FileMetaData, shape: Shape) -> dict[str, Any]:
         "blocks": max(1, len(groups)),
         "block_rows": max((group.num_rows for group in groups), default=0),
     }
-    for i, (column, stored) in enumerate(zip(shape.columns, leaves(footer), strict=True)):
-        parts = [group.column(leaf) for group in groups if group.num_rows for leaf in stored]
+    for i, (column, numbers) in enumerate(zip(shape.columns, leaves(footer), strict=True)):
+        parts = [one.part for leaf in numbers for one in stored[leaf]]
         row[f"bytes{i}"] = sum(part.total_compressed_size for part in parts)
         if shape.quirks_of(column.name) & {"statistics", "julian", "local_julian"}:
             continue
-        statistics = [part.statistics for part in parts]
+        statistics = [one.statistics for leaf in numbers for one in stored[leaf]]
         if not is_ordered(column.type) or any(s is None for s in statistics):
             continue
         if all(s.has_null_count for s in statistics):

@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 from foresum.engine import Engine
 from foresum.model.table import Column, Quirk
 from foresum.tables.conversion import GREGORIAN_DAY, STANDARD_TIME_DAY
-from foresum.tables.parquet import leaves
+from foresum.tables.parquet import Stored, leaves
 from foresum.tables.relation import file_list
 
 WRITER = re.compile(r"(\S*)(?: version v?(\d+)\.(\d+))?")
@@ -31,14 +31,16 @@ SOUND_SINCE = {
 SOUND_BLOOM_FILTERS = ("parquet-mr", (1, 13))
 """Before that, a filter could lack the values of a dictionary."""
 SPARK = b"org.apache.spark."
-FALSE_NULLS = "its footer's statistics say that {} is all null, and also that it has values"
-"""This must be refused, as DuckDB would then give nulls without reading the pages."""
 DECIMAL_DIGITS = 38
 TICKS_A_DAY = {"milliseconds": 86_400 * 10**3, "microseconds": 86_400 * 10**6}
 
 
 def find_quirks(
-    engine: Engine, path: Path, footer: pq.FileMetaData, columns: Sequence[Column]
+    engine: Engine,
+    path: Path,
+    footer: pq.FileMetaData,
+    stored: list[list[Stored]],
+    columns: Sequence[Column],
 ) -> tuple[tuple[str, Quirk], ...]:
     """Raises `ValueError` if the file cannot be read rightly at all."""
     groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
@@ -58,13 +60,10 @@ def find_quirks(
             found[column.name, "twin"] = None
         for number in numbers:
             leaf = footer.schema.column(number)
-            parts = [(group.num_rows, group.column(number)) for group in groups if group.num_rows]
-            statistics = [part.statistics for _, part in parts]
-            is_doubted = is_unsound | any(
-                _contradicts(leaf, rows, part.num_values, stated)
-                or (has_bad_filters and part.bloom_filter_offset is not None)
-                for (rows, part), stated in zip(parts, statistics, strict=True)
-            )
+            statistics = [one.statistics for one in stored[number]]
+            is_doubted = is_unsound | _contradicts(leaf, stored[number])
+            if has_bad_filters:
+                is_doubted |= any(one.part.bloom_filter_offset for one in stored[number])
             is_ranged = all(stated is not None and stated.has_min_max for stated in statistics)
             if not is_doubted and not _sorts_as_signed(leaf) and not (is_known and is_ranged):
                 legacy = _with_old_fields(engine, path) if legacy is None else legacy
@@ -88,29 +87,33 @@ def _has_twins(kind: pa.DataType) -> bool:
     return len(names) < len(fields) or any(_has_twins(field.type) for field in fields)
 
 
-def _contradicts(
-    leaf: pq.ColumnSchema, rows: int, values: int, stated: pq.Statistics | None
-) -> bool:
-    if values > rows and not leaf.max_repetition_level:
-        raise ValueError(f"its footer has a row count of {rows} for {values} values of {leaf.path}")
-    if stated is None:
-        return False
-    nulls = stated.null_count if stated.has_null_count else 0
-    if 0 < nulls == values and not leaf.max_definition_level:
-        raise ValueError(FALSE_NULLS.format(leaf.path))
-    if values < rows or not 0 <= nulls <= (values if leaf.max_definition_level else 0):
-        return True
-    if not stated.has_min_max:
-        return False
-    try:
-        is_raw = _sorts_as_signed(leaf)
-        low, high = (stated.min_raw, stated.max_raw) if is_raw else (stated.min, stated.max)
-    except ValueError:  # text that is cut inside a character
-        return True
+def _contradicts(leaf: pq.ColumnSchema, stored: list[Stored]) -> bool:
+    is_repeated, is_optional = leaf.max_repetition_level > 0, leaf.max_definition_level > 0
     is_half = leaf.logical_type.type == "FLOAT16"  # its ends come as bytes
-    if nulls == values and low < high:
-        raise ValueError(FALSE_NULLS.format(leaf.path))
-    return bool(nulls == values or not (is_half or low <= high))  # nor does NaN compare
+    is_raw, found = _sorts_as_signed(leaf), False
+    for rows, part, stated in stored:
+        if (values := part.num_values) > rows and not is_repeated:
+            raise ValueError(
+                f"its footer has a row count of {rows} for {values} values of {leaf.path}"
+            )
+        if stated is None:
+            continue
+        nulls = stated.null_count or 0
+        has_values = not is_optional
+        found |= values < rows or not 0 <= nulls <= values * is_optional
+        if stated.has_min_max and not is_half:
+            try:
+                low, high = (stated.min_raw, stated.max_raw) if is_raw else (stated.min, stated.max)
+            except ValueError:  # text that is cut inside a character
+                found = True
+            else:
+                has_values |= low < high
+                found |= nulls == values or not low <= high  # nor does NaN compare
+        if 0 < nulls == values and has_values:  # DuckDB would give nulls without reading the pages
+            raise ValueError(
+                f"its footer's statistics say that {leaf.path} is all null, yet has values"
+            )
+    return found
 
 
 def _sorts_as_signed(leaf: pq.ColumnSchema) -> bool:
@@ -153,5 +156,7 @@ def _of_values(
 def _is_julian(footer: pq.FileMetaData, is_int96: bool) -> bool:
     """Spark counted early days by the Julian calendar until 3.0, and for INT96 until 3.1."""
     marks = footer.metadata or {}
+    if marks.get(b"writer.date.proleptic") == b"false" and not is_int96:  # as Hive says it
+        return True
     since, mark = (b"3.1", b"legacyINT96") if is_int96 else (b"3.0", b"legacyDateTime")
     return SPARK + mark in marks or bool(marks.get(SPARK + b"version", since) < since)

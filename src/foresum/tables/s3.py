@@ -44,7 +44,7 @@ def is_url(path: str) -> bool:
     return path.startswith(SCHEME)
 
 
-def walk(url: str) -> Iterator[tuple[str, int, int]]:
+def walk(url: str, recursive: bool = True) -> Iterator[tuple[str, int, int]]:
     """The URL, size and change time of the object at `url`, or of each one below it."""
     from pyarrow import fs  # slow to import, and most nodes never need it
 
@@ -53,7 +53,7 @@ def walk(url: str) -> Iterator[tuple[str, int, int]]:
         with _store(path) as store:
             entries = [store.get_file_info(path)]
             if not entries[0].is_file:
-                selector = fs.FileSelector(path, recursive=True, allow_not_found=True)
+                selector = fs.FileSelector(path, recursive=recursive, allow_not_found=True)
                 entries = store.get_file_info(selector)
     except (OSError, ValueError) as error:
         is_refused = WRONG_KEY.search(str(error)) or UNSIGNED in str(error)

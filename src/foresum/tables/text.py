@@ -21,9 +21,10 @@ from foresum.tables.spelling import DECIMAL_POINT, TEXT, Spelling, choose, fits,
 
 PROPOSING_ROWS = 2048
 DECIMAL_DIGITS = 38
+TOTALS = ("Total", "TOTAL", "total", "Totals", "Grand Total", "Grand total", "Sum")
 Summary = dict[str, Any]
-"""A file's row of summaries, with its own columns numbered. For CSV, `spans_lines` may tell
-whether any field does."""
+"""A file's row of summaries, with its own columns numbered. For CSV with text, it also tells
+whether any field `spans_lines`, and whether a row `has_total` as a label."""
 
 
 class TextFile:
@@ -85,14 +86,14 @@ class TextFile:
             return chosen
         number = spelling.plain(field, chosen)
         places = rf"max(length(regexp_extract({number}, '\.(\d*[1-9])', 1)))"
-        scale = min(DECIMAL_DIGITS + 1, self._one(places))
+        scale = min(DECIMAL_DIGITS + 1, self.aggregate(places))
         exact = chosen._replace(type=f"DECIMAL({DECIMAL_DIGITS},{scale})", pattern="[^eE]*")
-        if scale <= DECIMAL_DIGITS and self._one(fits(field, exact)):
+        if scale <= DECIMAL_DIGITS and self.aggregate(fits(field, exact)):
             return exact
         raise ValueError(too_long(name, self.find(i, spelling.is_rounded(field, chosen))))
 
-    def _one(self, aggregate: str) -> int:
-        return int(self._engine.query(f"SELECT {aggregate} FROM {self._rows}")[0][0].as_py())
+    def aggregate(self, sql: str) -> int:
+        return int(self._engine.query(f"SELECT {sql} FROM {self._rows}")[0][0].as_py())
 
     def _summarise(self, chosen: list[Spelling], options: list[list[Spelling]]) -> Summary:
         outputs = ['count(*) AS "rows"']
@@ -116,9 +117,15 @@ class TextFile:
         if self._is_csv and texts:
             has_break = " OR ".join(f"contains({field}, chr(10))" for field in texts)
             outputs.append(f"bool_or({has_break}) AS spans_lines")
+            outputs.append(f"bool_or({is_total(texts)}) AS has_total")
         found = self._engine.query(f"SELECT {', '.join(outputs)} FROM {self._rows}")
         is_value = re.compile(r"min|max").match
         return {n: found[n][0] if is_value(n) else found[n][0].as_py() for n in found.column_names}
+
+
+def is_total(fields: list[str]) -> str:
+    """Whether a row is labelled as spreadsheets label their totals."""
+    return " OR ".join(f"{field} IN {TOTALS}" for field in fields)
 
 
 def too_long(name: str, value: str | None = None) -> str:

@@ -47,6 +47,6 @@ a quick start that can be wrong.
 
 ## Left as it is
 
-We wrote a sample file again in about 80 ways that people save them. A row of totals and rows of bare
-separators count as rows, since dropping either would be a guess. Accents are not normalised. Dates
-and numbers in local spellings stay text, with a warning.
+We wrote a sample file again in about 80 ways that people save them. Rows of bare separators count as
+rows, since dropping them would be a guess. Accents are not normalised. Dates and numbers in local
+spellings stay text, with a warning, until their type is stated: see [file-doubts.md](file-doubts.md).

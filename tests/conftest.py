@@ -1,12 +1,14 @@
 """Fixtures for tests that use a real cluster: a small ad log, its true answers, and clusters."""
 
 from collections.abc import Callable, Iterator
+from importlib import import_module
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
 import foresum
+from foresum import native
 from foresum.bench.adlog import AdLog
 from foresum.bench.oracle import Oracle
 
@@ -23,6 +25,13 @@ def pytest_runtest_makereport(item: pytest.Item):
     if report.skipped and not hasattr(report, "wasxfail") and item.config.option.no_skips:
         report.outcome, report.longrepr = "failed", report.longrepr[2]
     return report
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _compiled_loops() -> None:
+    """Or the first run on a machine would test only DuckDB's scans."""
+    import_module("foresum.worker.node")
+    native.wait()
 
 
 @pytest.fixture(autouse=True)

@@ -1,6 +1,7 @@
 """Reading chunks, and aggregating them into raw partial results, for one plan or for many."""
 
+from foresum.scan import decode
 from foresum.scan.columns import from_state, to_state
 from foresum.scan.fuse import fuse_key, scan, scan_many
 
-__all__ = ["from_state", "fuse_key", "scan", "scan_many", "to_state"]
+__all__ = ["decode", "from_state", "fuse_key", "scan", "scan_many", "to_state"]

@@ -61,11 +61,7 @@ class ChunkSource:
                 if layout.format == "parquet":
                     wanted = Wanted(stored[chunk.shape], choose if is_divisible else None)
                 with storage.blame(chunk.path, chunk.id):
-                    if s3.is_url(chunk.path):
-                        path = downloads.enter_context(storage.fetch(chunk, wanted))
-                    else:
-                        path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
-                        stamps.append((Part(chunk, path), storage.check(path, chunk, wanted)))
+                    path = self._reach(chunk, wanted, downloads, stamps)
                     chosen = _blocks(path, choose, is_divisible) if choose else None
                 if chosen != {}:
                     parts.append(Part(chunk, path, chosen))
@@ -81,12 +77,35 @@ class ChunkSource:
                 raise
             _recheck(stamps)
 
+    @contextmanager
+    def local(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> Iterator[str]:
+        """A path at which to read these columns of a Parquet chunk. It raises as `open` does."""
+        wanted, stamps = Wanted(_stored(layout, chunk.shape, columns)), list[tuple[Part, int]]()
+        with ExitStack() as downloads:
+            with storage.blame(chunk.path, chunk.id):
+                path = self._reach(chunk, wanted, downloads, stamps)
+            yield path
+            _recheck(stamps)
+
+    def _reach(
+        self,
+        chunk: Chunk,
+        wanted: Wanted | None,
+        downloads: ExitStack,
+        stamps: list[tuple[Part, int]],
+    ) -> str:
+        if s3.is_url(chunk.path):
+            return downloads.enter_context(storage.fetch(chunk, wanted))
+        path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
+        stamps.append((Part(chunk, path), storage.check(path, chunk, wanted)))
+        return path
+
     def stored_bytes(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> int:
         """About how many bytes a scan of these columns reads."""
         return int(chunk.size * layout.share(columns))
 
 
-def _stored(layout: Layout, shape: int, columns: Sequence[str]) -> list[int]:
+def _stored(layout: Layout, shape: int, columns: Collection[str]) -> list[int]:
     """Where files of this shape keep the columns."""
     wanted = {name.lower() for name in columns}
     return [i for i, c in enumerate(layout.shapes[shape].columns) if c.name.lower() in wanted]

@@ -1,0 +1,26 @@
+"""Hot loops, written in Python and run as machine code. Installing needs no compiler.
+
+    @native.compiled
+    def total(values: Int64s, count: int) -> int: ...
+
+Such a function takes flat contiguous arrays and integers, and gives an integer or nothing. It may
+not allocate or raise, and nothing checks its indexes. It may call the `helper`s of its own module.
+
+numba compiles each module once for a machine, in one process of its own, into an object file in the
+user's cache. Nodes only load that file, which takes a twentieth of the time and memory of importing
+numba. Until it exists `is_ready` is false, and callers on a query's path do the work another way.
+"""
+
+from foresum.native.library import (
+    Bytes,
+    Codes,
+    Doubles,
+    Flags,
+    Int64s,
+    compiled,
+    helper,
+    is_ready,
+    wait,
+)
+
+__all__ = ["Bytes", "Codes", "Doubles", "Flags", "Int64s", "compiled", "helper", "is_ready", "wait"]

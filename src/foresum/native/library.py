@@ -1,0 +1,219 @@
+"""A module's compiled functions: where their object file is cached, who builds it, and calls to it.
+
+The file is named by a hash of the module's source and the processor, so it is never stale. Whoever
+takes its lock starts the compiler, which inherits the lock and writes its complaints into it.
+"""
+
+import ctypes
+import fcntl
+import hashlib
+import inspect
+import logging
+import os
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cache, cached_property, wraps
+from pathlib import Path
+from typing import Any, TypeVar, cast, get_args
+
+import numpy as np
+import numpy.typing as npt
+
+Bytes = npt.NDArray[np.uint8]
+Flags = npt.NDArray[np.bool_]
+Codes = npt.NDArray[np.uint32]
+Int64s = npt.NDArray[np.int64]
+Doubles = npt.NDArray[np.float64]
+F = TypeVar("F", bound=Callable[..., Any])
+
+RETRY_SECONDS = 600
+"""After the compiler has failed."""
+DIGEST_BYTES = 32
+
+log = logging.getLogger(__name__)
+_loading = threading.Lock()
+
+
+class Library:
+    def __init__(self, module: str) -> None:
+        self.module = module
+        self.functions: list[Callable[..., Any]] = []
+        self.helpers: list[Callable[..., Any]] = []
+        self.entries: dict[str, Callable[..., int]] = {}
+        """By name. Empty until the file is loaded."""
+        self._compiler: subprocess.Popen[bytes] | None = None
+
+    def is_ready(self) -> bool:
+        if not self._load():
+            with suppress(OSError):  # another process is compiling, or nothing can be written
+                self._compile(fcntl.LOCK_NB)
+        return bool(self.entries)
+
+    def wait(self) -> None:
+        if not self._load():
+            self._compile(0)
+            if self._compiler:
+                self._compiler.wait()
+            if not self._load():
+                raise RuntimeError(f"{self.module} did not compile: see {self._name}.log")
+
+    @cached_property
+    def _name(self) -> str:
+        sources = [Path(inspect.getfile(self.functions[0])), Path(__file__).with_name("build.py")]
+        parts = [*(path.read_bytes() for path in sources), *map(str.encode, processor())]
+        return f"{self.module}-{hashlib.sha256(b''.join(parts)).hexdigest()[:16]}"
+
+    def _load(self) -> bool:
+        with _loading:
+            if not self.entries and (code := self._cached_code()):
+                self._link(code)
+        return bool(self.entries)
+
+    def _cached_code(self) -> bytes | None:
+        for folder in _folders():
+            with suppress(OSError):
+                stored = (folder / f"{self._name}.o").read_bytes()
+                digest, code = stored[:DIGEST_BYTES], stored[DIGEST_BYTES:]
+                if digest == hashlib.sha256(code).digest():
+                    return code
+        return None
+
+    def _link(self, code: bytes) -> None:
+        from llvmlite import binding as llvm  # type: ignore[import-untyped, unused-ignore]
+
+        self._linker = llvm.create_mcjit_compiler(llvm.parse_assembly(""), target_machine())
+        self._linker.add_object_file(llvm.ObjectFileRef.from_data(code))
+        self._linker.finalize_object()
+        entries: dict[str, Callable[..., int]] = {}
+        for function in self.functions:
+            words = sum(1 if kind is None else 2 for kind in parameter_types(function))
+            prototype = ctypes.CFUNCTYPE(ctypes.c_int64, *[ctypes.c_int64] * words)
+            address = self._linker.get_function_address(symbol(function))
+            entries[function.__name__] = prototype(address)
+        self.entries = entries
+
+    def _compile(self, blocking: int) -> None:
+        folder = next((each for each in _folders() if os.access(each, os.W_OK)), None)
+        if folder is None:
+            raise PermissionError("there is no folder in which to keep compiled code")
+        with (folder / f"{self._name}.log").open("ab") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX | blocking)
+            if self._cached_code():
+                return
+            status = os.fstat(lock.fileno())
+            if blocking and status.st_size and time.time() < status.st_mtime + RETRY_SECONDS:
+                _warn(lock.name)
+                return
+            lock.truncate(0)
+            target = folder / f"{self._name}.o"
+            command = [sys.executable, "-m", "foresum.native.build", self.module, str(target)]
+            self._compiler = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=lock, stderr=lock
+            )
+
+
+libraries: dict[str, Library] = {}
+
+
+def is_ready() -> bool:
+    """Whether every imported module's code is loaded. If not, it is being compiled."""
+    return not [library for library in libraries.values() if not library.is_ready()]
+
+
+def wait() -> None:
+    """Until `is_ready`. Raises if the code cannot be compiled or kept."""
+    is_ready()
+    for library in libraries.values():
+        library.wait()
+
+
+def helper(function: F) -> F:
+    _library_of(function).helpers.append(function)
+    return function
+
+
+def compiled(function: F) -> F:
+    """A call that comes before `is_ready` waits for the compiler."""
+    library, kinds, name = _library_of(function), parameter_types(function), function.__name__
+    library.functions.append(function)
+
+    @wraps(function)
+    def call(*args: Any) -> int:
+        words: list[int] = []
+        for kind, arg in zip(kinds, args, strict=True):
+            if kind is None:
+                words.append(arg)
+            elif arg.dtype != kind or not arg.flags.c_contiguous:
+                raise TypeError(f"{name} needs a contiguous array of {kind}")
+            else:
+                words += _address(arg), arg.size
+        if not library.entries:
+            library.wait()
+        return library.entries[name](*words)
+
+    return cast(F, call)
+
+
+def parameter_types(function: Callable[..., Any]) -> list[np.dtype[Any] | None]:
+    """Each array's type of element, and None for an integer."""
+    hints = [each.annotation for each in inspect.signature(function).parameters.values()]
+    return [None if hint is int else np.dtype(get_args(get_args(hint)[1])[0]) for hint in hints]
+
+
+def symbol(function: Callable[..., Any]) -> str:
+    return f"foresum_{function.__name__}"
+
+
+@cache
+def processor() -> tuple[str, str]:
+    """Its name and features."""
+    from llvmlite import binding as llvm
+
+    llvm.initialize_native_target()
+    llvm.initialize_native_asmprinter()
+    return llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
+
+
+def target_machine() -> Any:
+    from llvmlite import binding as llvm
+
+    name, features = processor()
+    return llvm.Target.from_default_triple().create_target_machine(name, features, 3, jit=True)
+
+
+def _address(array: npt.NDArray[Any]) -> int:
+    try:
+        return ctypes.addressof(ctypes.c_char.from_buffer(array.data))  # much the quicker
+    except (TypeError, ValueError):  # it is read-only, or empty
+        return array.ctypes.data
+
+
+def _library_of(function: Callable[..., Any]) -> Library:
+    return libraries.setdefault(function.__module__, Library(function.__module__))
+
+
+@cache
+def _folders() -> list[Path]:
+    """The user's cache, then a temporary one. Code is run only from a folder no other can write."""
+    home = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")  # noqa: PTH111
+    found = []
+    for folder in Path(home, "foresum"), Path(tempfile.gettempdir(), f"foresum-code-{os.getuid()}"):
+        with suppress(OSError):
+            if folder.is_absolute():
+                folder.mkdir(0o700, parents=True, exist_ok=True)
+                status = folder.lstat()
+                if status.st_uid in (os.getuid(), 0) and not status.st_mode & 0o022:
+                    found.append(folder)
+                    if os.access(folder, os.W_OK):
+                        break
+    return found
+
+
+@cache
+def _warn(path: str) -> None:
+    log.warning("scans are slower, as their loops did not compile: see %s", path)

@@ -1,0 +1,98 @@
+"""Vectors from Arrow's arrays, and back."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from foresum.engine import Engine
+from foresum.scan.decode.numbering import Texts
+from foresum.scan.decode.vector import Unsupported, Values, Vector, counting, take
+
+_types: dict[tuple[str, str], pa.DataType] = {}
+
+
+def arrow_type(engine: Engine, kind: str, time_zone: str = "UTC") -> pa.DataType:
+    """The one in which DuckDB gives this type of its own."""
+    if (kind, time_zone) not in _types:
+        engine.use_time_zone(time_zone)
+        _types[kind, time_zone] = engine.query(f"SELECT NULL::{kind} AS x").schema.types[0]
+    return _types[kind, time_zone]
+
+
+def from_arrow(array: pa.Array | pa.ChunkedArray, texts: Texts) -> Vector:
+    """Times keep the array's unit, and decimals its scale."""
+    if isinstance(array, pa.ChunkedArray):
+        array = array.chunk(0) if array.num_chunks == 1 else array.combine_chunks()
+    if pa.types.is_dictionary(array.type):
+        entries = from_arrow(array.dictionary, texts)
+        codes = (_numbers(array.indices)[1:] + 1).astype(np.uint32)
+        if entries.has_nulls:
+            codes = take(np.append(np.uint32(0), entries.codes), codes)
+        values, has_nulls = entries.values, entries.has_nulls
+    else:
+        codes, has_nulls = counting(len(array) + 1)[1:], False
+        values = _texts(array, texts) if _is_text(array.type) else _numbers(array)
+    if array.null_count:
+        codes, has_nulls = codes * array.is_valid().to_numpy(zero_copy_only=False), True
+    return Vector(codes, values, has_nulls)
+
+
+def to_arrow(vector: Vector, kind: pa.DataType, texts: Texts) -> pa.Array:
+    values, rows = vector.by_row()[1:], len(vector.codes)
+    is_null = vector.codes == 0 if vector.has_nulls else None
+    if _is_text(kind):
+        numbers = pa.array(values, mask=is_null)
+        return pc.take(texts.array(), numbers, boundscheck=False).cast(kind)
+    if pa.types.is_boolean(kind):
+        values = np.packbits(values != 0, bitorder="little")
+    elif pa.types.is_decimal(kind):
+        values = np.stack([values, values >> 63], axis=1)
+    elif pa.types.is_floating(kind):
+        values = values.astype(f"f{kind.byte_width}", copy=False)
+    else:
+        values = values.astype(f"i{kind.byte_width}", copy=False)
+    bitmap = None if is_null is None else pa.py_buffer(np.packbits(~is_null, bitorder="little"))
+    return pa.Array.from_buffers(kind, rows, [bitmap, pa.py_buffer(values)])
+
+
+def _is_text(kind: pa.DataType) -> bool:
+    return kind in (pa.string(), pa.large_string(), pa.string_view())
+
+
+def _texts(array: pa.Array, texts: Texts) -> Values:
+    if array.type == pa.string_view():
+        array = array.cast(pa.large_string())
+    if not len(array):
+        return np.zeros(1, np.int64)
+    _, ends, data = array.buffers()
+    offsets = np.frombuffer(ends, np.int32 if array.type == pa.string() else np.int64)
+    offsets = offsets[array.offset : array.offset + len(array) + 1].astype(np.int64)
+    spans = offsets - offsets[0]
+    heap = np.frombuffer(data or b"", np.uint8)[offsets[0] : offsets[-1]]
+    return texts.number(heap, spans[:-1], spans[1:])
+
+
+def _numbers(array: pa.Array) -> Values:
+    """A zero, and then each value, which is zero where it is null."""
+    kind, span = array.type, slice(array.offset, array.offset + len(array))
+    values = np.zeros(len(array) + 1, np.float64 if pa.types.is_floating(kind) else np.int64)
+    if array.null_count == len(array):
+        return values
+    is_valid = array.is_valid().to_numpy(zero_copy_only=False) if array.null_count else True
+    data = array.buffers()[1]
+    if pa.types.is_boolean(kind):
+        stored = np.unpackbits(np.frombuffer(data, np.uint8), bitorder="little")[span]
+    elif pa.types.is_decimal128(kind):
+        stored, high = np.frombuffer(data, np.int64, 2 * span.stop).reshape(-1, 2)[span].T
+        if ((high != stored >> 63) & is_valid).any():
+            raise Unsupported("a number of over 64 bits")
+    elif pa.types.is_integer(kind) or pa.types.is_floating(kind):
+        stored = np.frombuffer(data, kind.to_pandas_dtype(), span.stop)[span]
+    elif pa.types.is_timestamp(kind) or pa.types.is_date32(kind):
+        stored = np.frombuffer(data, f"i{kind.byte_width}", span.stop)[span]
+    else:
+        raise Unsupported(f"Arrow's type {kind}")
+    np.copyto(values[1:], stored, "unsafe", is_valid)
+    if kind == pa.uint64() and values.min() < 0:
+        raise Unsupported("a number of over 63 bits")
+    return values

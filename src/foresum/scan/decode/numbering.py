@@ -1,0 +1,108 @@
+"""Numbers for distinct values, from 1 on, in the order in which they are met."""
+
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+
+from foresum.native import Bytes, Codes, Int64s
+from foresum.scan.decode import hashing
+from foresum.scan.decode.vector import Unsupported
+
+FEWEST_SLOTS = 1024
+MOST_TEXT_BYTES = 2**30
+
+
+def grown(array: npt.NDArray[Any], length: int, fill: int = 0) -> npt.NDArray[Any]:
+    """The array, or a copy with twice the room if it is shorter than `length`."""
+    if length <= len(array):
+        return array
+    larger = np.zeros((max(length, 2 * len(array)), *array.shape[1:]), array.dtype)
+    larger[: len(array)] = array
+    if fill:
+        larger[len(array) :] = fill
+    return larger
+
+
+class _Table:
+    def __init__(self) -> None:
+        self._count = np.ones(1, np.int64)
+        self._slots: Codes = np.zeros(FEWEST_SLOTS, np.uint32)
+        self._keys: Int64s = np.zeros(FEWEST_SLOTS // 2, np.int64)
+
+    def __len__(self) -> int:
+        """The numbers in use, with 0."""
+        return int(self._count[0])
+
+    def _grow(self) -> None:
+        """There are always twice as many slots as keys."""
+        self._keys = grown(self._keys, (4 if len(self) < 2**18 else 2) * len(self._keys))
+        self._slots = np.zeros(2 * len(self._keys), np.uint32)
+        hashing.place_all(self._keys[: len(self)], self._slots)
+
+
+class Numbering(_Table):
+    """Of integers."""
+
+    @property
+    def values(self) -> Int64s:
+        """By number."""
+        return self._keys[: len(self)]
+
+    def number(self, items: Int64s) -> Codes:
+        out, done = np.empty(len(items), np.uint32), 0
+        while True:
+            done = hashing.number_integers(items, done, out, self._slots, self._keys, self._count)
+            if done == len(items):
+                return out
+            self._grow()
+
+
+class Texts(_Table):
+    """Of strings. Number 0 is the null one."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._heap: Bytes = np.zeros(0, np.uint8)
+        self._offsets: Int64s = np.zeros(len(self._keys) + 1, np.int64)
+        self._checked = 1
+
+    @property
+    def size(self) -> int:
+        """The bytes of its strings."""
+        return int(self._offsets[len(self)])
+
+    def number(self, data: Bytes, starts: Int64s, ends: Int64s) -> Int64s:
+        """A 0, and then the number of each of these spans of bytes."""
+        if self.size + len(data) > MOST_TEXT_BYTES:
+            raise Unsupported("too much text")
+        self._heap = grown(self._heap, self.size + len(data))
+        out, done = np.zeros(len(starts) + 1, np.int64), 0
+        while True:
+            table = self._slots, self._keys, self._count, self._heap, self._offsets
+            done = hashing.number_texts(data, starts, ends, done, out[1:], *table)
+            if done == len(starts):
+                break
+            self._grow()
+            self._offsets = grown(self._offsets, len(self._keys) + 1)
+        if self._checked < len(self):
+            self._check()
+        return out
+
+    def array(self) -> pa.Array:
+        """All of them by number, with an empty one for 0. It is a view, so copy what is kept."""
+        buffers = [None, pa.py_buffer(self._offsets), pa.py_buffer(self._heap)]
+        return pa.Array.from_buffers(pa.large_string(), len(self), buffers)
+
+    def _check(self) -> None:
+        try:
+            self.array()[self._checked :].validate(full=True)
+        except pa.ArrowInvalid as error:
+            raise Unsupported("text that is not UTF-8") from error
+        self._checked = len(self)
+
+    @property
+    def is_spoilt(self) -> bool:
+        """Whether it has taken text that is not UTF-8, and so refuses all."""
+        return self._checked < len(self)

@@ -176,8 +176,20 @@ def share_with_a_slow_job():
 
 def test_jobs_get_away_from_a_slow_one_that_shares_their_scan():
     rig = share_with_a_slow_job()
-    rig.run(until=6)
+    rig.run(until=2.5)
     assert [scanned(rig, job) for job in "abc"] == [8, 8, 8]
+
+
+def test_nobody_joins_the_scan_of_a_job_that_has_proved_slow():
+    rig = Rig()
+    rig.slow["slow"] = ENDLESS
+    rig.assign("slow", "sweep", scan([0]))
+    rig.run(until=1.0)
+    rig.assign("slow", "sweep", scan(range(1, 8)))
+    rig.assign("quick", "sweep", scan(range(1, 200)), "bob")
+    rig.run(until=60)
+    assert all(len(step.works) == 1 for step in rig.steps)
+    assert scanned(rig, "quick") == 199
 
 
 def test_a_cancelled_job_stops_within_a_second_even_in_a_shared_scan():

@@ -147,9 +147,10 @@ class WorkerTuning(Section, frozen=True):
     """The most slices that are computing or paused at once. At least three."""
     evict_after: float = 0.5
     """When all executors are taken, a slice that has run so long may be killed for shorter work."""
-    overdue: float = 2.0
+    overdue: float = 0.5
     overdue_factor: float = 8.0
-    """A shared scan that has run for both so long and so many times its prediction is split."""
+    """A shared scan that has run for both so long and so many times its prediction is split.
+    Jobs whose measured speeds differ by that factor do not share."""
     cancel_delay: float = 0.5
     """A shared scan may run so long after one of its jobs has ended. Then it starts again."""
     tries: int = 3

@@ -7,7 +7,8 @@ since groups that meet in one slice are never sent or folded twice.
 The scan whose turn it is leads. Others that are as urgent, want its first chunk and can be fused
 with it share the slice out of turn, and the slice is then of chunks that all of them want. Each
 makes it slower for the leader. So those whose turn is near may all join, and of the rest only half
-as many again: a flood shares with itself, but cannot weigh down another user's scan.
+as many again: a flood shares with itself, but cannot weigh down another user's scan. A job
+that has proved far slower than another does not share with it.
 """
 
 from math import inf, log2
@@ -41,12 +42,12 @@ def able_sharers(tuning: WorkerTuning, leader: Work, scans: list[Work]) -> list[
     if not (others and _may_share(leader)):
         return []
     alike = leader.most_jobs, leader.job.fusion_key
-    slowest = tuning.overdue_factor * max(leader.job.cpu_rate, BYTE_SECONDS)
+    rate, factor = max(leader.job.cpu_rate, BYTE_SECONDS), tuning.overdue_factor
     return [
         work
         for work in others
         if _may_share(work)
-        and work.job.cpu_rate <= slowest
+        and 1 / factor <= max(work.job.cpu_rate, BYTE_SECONDS) / rate <= factor
         and (work.most_jobs, work.job.fusion_key) == alike
     ]
 

@@ -143,9 +143,8 @@ class Core:
             elif now >= each.abort_at:
                 for work in self._abort(each, now):
                     work.was_restarted = True
-            elif len(each.works) > 1 and self._time.is_overdue(each):
-                for work in self._abort(each, now):
-                    work.most_jobs, work.is_suspect = len(each.works) // 2, False
+            elif self._time.is_overdue(each):
+                self._meet_overrun(each, now)
         if now >= min(self._unreported.values(), default=inf):
             for work in [work for work, due in self._unreported.items() if now >= due]:
                 self._review(work, now)
@@ -287,6 +286,14 @@ class Core:
             for chunk in begun.chunks:
                 del work.queue[chunk.id]
         return begun
+
+    def _meet_overrun(self, overdue: Slice, now: float) -> None:
+        """A shared scan is split, to be rid of its slow job. A lone one only shows its cost."""
+        if len(overdue.works) > 1:
+            for work in self._abort(overdue, now):
+                work.most_jobs, work.is_suspect = len(overdue.works) // 2, False
+        else:
+            costs.learn_from_overrun(overdue)
 
     def _abort(self, aborted: Slice, now: float) -> list[Work]:
         """Put back what was in it. Returns the works that go on."""

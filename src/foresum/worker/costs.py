@@ -9,7 +9,7 @@ from foresum.model.machine import MachineClass
 from foresum.model.table import Chunk, bulk
 from foresum.model.tasks import Held
 from foresum.worker.kinds import kind_of
-from foresum.worker.work import Job, Product, Turn, Work
+from foresum.worker.work import Job, Product, Slice, Turn, Work
 
 
 def predict(machine: MachineClass, work: Work) -> float:
@@ -30,6 +30,13 @@ def shortest_slice(machine: MachineClass, turn: Turn) -> float:
 
 def time_rate(machine: MachineClass, job: Job) -> float:
     return job.time_rate or machine_seconds(machine, job.cpu_rate, SHARE_READ)
+
+
+def learn_from_overrun(running: Slice) -> None:
+    """A scan that has not ended costs at least what it has taken, and so will its job's others."""
+    if len(running.works) == 1 and running.chunks:
+        job, rate = running.works[0].job, running.paid / sum(map(bulk, running.chunks))
+        job.cpu_rate, job.time_rate = max(job.cpu_rate, rate), max(job.time_rate, rate)
 
 
 def learn(job: Job, chunks: list[Chunk], cpu: float, seconds: float, product: Product) -> None:

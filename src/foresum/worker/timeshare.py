@@ -48,6 +48,17 @@ class Timeshare:
 
     def first(self) -> Turn | None:
         """What should have the machine now."""
+        first, current = self._first_in_queue(), self._current
+        if first is None or current is None or current.result is not None:
+            return first
+        # A pause takes another executor, which is not worth it for a trifle or for an equal.
+        running = next(turn for turn in current.turns if turn.slice is current)
+        is_short = max(current.predicted, current.paid) <= self._tuning.short_cpu / 2
+        is_equal = self._queue.place(running)[:2] == self._queue.place(first)[:2]
+        is_peer = running.is_urgent == first.is_urgent and running.is_early >= first.is_early
+        return running if is_peer and (is_equal or (is_short and not current.chunks)) else first
+
+    def _first_in_queue(self) -> Turn | None:
         urgent, exact = (self._queue.first(is_urgent=each) for each in (True, False))
         if self._floor_owed >= self._floor_due:
             self._is_floors_turn = True

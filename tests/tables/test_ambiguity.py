@@ -19,6 +19,15 @@ CASES = {
     "codes": (["a,u17\nb,u9\n"], "'u17' looks like", HEADERLESS, [("a", "u17"), ("b", "u9")]),
     "repeats": (["a,web\nb,web\n"], "'web' looks like", HEADERLESS, [("a", "web"), ("b", "web")]),
     "words": (["a,b\n", "a,d\n"], "first line of", {"header": False}, [("a", "b"), ("a", "d")]),
+    "gaps": (["a,\nb,1\n"], "has no name", HEADERLESS, [("a", None), ("b", 1)]),
+    "nulls": (["a,NA\nb,1\n"], "'NA' looks like", HEADERLESS, [("a", None), ("b", 1)]),
+    "one column": (['k\r"a\rb"\r'], "quoting", {"quoting": "none"}, [('"a',), ('b"',)]),
+    "all quoted": (
+        ['k\n"2.2"\n"2.20"\n'],
+        "quotes",
+        {"types": {"k": "text"}},
+        [("2.2",), ("2.20",)],
+    ),
     "years": (["k,2023\na,1\n"], "header", {"header": True}, [("a", 1)]),
     "title": (["Sales\nk;v\na;1\nb;2\n"], "`skip`", {"skip": 1}, [("a", 1), ("b", 2)]),
     "twins": (["k,K\na,1\n"], "`columns`", {"header": True, "columns": ("k", "v")}, [("a", 1)]),
@@ -56,6 +65,20 @@ def test_ambiguous_csv_is_read_only_as_stated(engine, tmp_path, texts, cause, st
     with pytest.raises(TableError, match=cause):
         table_of(engine, tmp_path, *texts)
     assert contents(engine, table_of(engine, tmp_path, *texts, **stated)) == rows
+
+
+def test_common_headers_and_quoted_prices_need_nothing_stated(engine, tmp_path):
+    table = table_of(engine, tmp_path, ',d365,q1,\n"0","1.50","2",\n"1","2.25","3",\n')
+    assert contents(engine, table) == [(0, 1.5, 2, None), (1, 2.25, 3, None)]
+
+
+def test_json_rows_with_no_keys_are_not_dropped(engine, tmp_path):
+    assert contents(engine, table_of(engine, tmp_path, '{"a": 1}\n{}', suffix="jsonl")) == [
+        (1,),
+        (None,),
+    ]
+    with pytest.raises(TableError, match="objects that have keys"):
+        table_of(engine, tmp_path, '{"a": 1}', "{}", suffix="jsonl")
 
 
 def test_columns_alone_must_be_the_header(engine, tmp_path):
@@ -149,6 +172,7 @@ def lines(*rows):
 
 
 WIDE = {f"k{n}": 0.5 for n in range(300)}
+WIDER = {f"j{n}": 0.5 for n in range(800)}
 
 
 @pytest.mark.parametrize(
@@ -165,6 +189,9 @@ WIDE = {f"k{n}": 0.5 for n in range(300)}
         ([[{"a": {"b": {}}}], [{"a": {"b": {"n": 1}}}]], "a.b.n", [None, 1]),
         ([[{"a": {"b": None}}], [{"a": {"b": [2]}}]], "a.b[1]", [None, 2]),
         ([[{"a": WIDE}], [{"a": {"k7": 2}}]], "a.k7", [0.5, 2]),
+        ([[{"a": WIDE}], [{"a": {"K7": 2, "s": "x"}}]], "a.k7", [0.5, 2]),
+        ([[{"a": WIDE}], [{"a": WIDER}]], "cardinality(a)", [300, 800]),
+        ([[{"a": WIDE | WIDER}], [{"a": {"k7": 2}}]], "a.k7", [0.5, 2]),
         ([[WIDE], [{"k7": 2}]], "k7", [0.5, 2]),
         ([[{"a": 0.1 + 0.2, "s": f"[{3**50}]"}]], "a", [0.1 + 0.2]),
     ],
@@ -181,7 +208,7 @@ def test_nested_json_keeps_its_values(engine, tmp_path, files, value, expected):
         ['{"a": 9007199254740993}', '{"a": 0.5}'],
         ['{"a": {"b": [1, 9007199254740993, 0.5]}}'],
         ['{"a": [{"b": -9007199254740993}]}', '{"a": [{"B": 0.5}]}'],
-        ['{"a": {"k1": 9007199254740993}}', lines({"a": WIDE})],
+        ['{"a": {"k1": 9007199254740993}}', lines({"a": WIDE | WIDER})],
         ['{"a": 98765432109876543.21}'],
         [lines({"a": 3**50})],
     ],

@@ -14,12 +14,14 @@ from foresum.tables.dialect import count_rows, read_head
 from foresum.tables.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
 from foresum.tables.text import Summary, TextFile, is_total
 
+COMPARED_ROWS = 100_000
+
 
 def examine(
     engine: Engine, path: Path, compression: str, reader: ReaderOptions, stated: Mapping[str, str]
 ) -> tuple[Shape, Summary]:
     """`stated` has the types that the user gave, by lower-case name."""
-    dialect, names, quoted_numbers = read_head(path, compression, reader)
+    dialect, names, quoted_numbers, has_bare_numbers = read_head(path, compression, reader)
     numbers = spelling.fractions(reader.decimal, dialect.separator)
     options = [
         spelling.of_type(stated[name.lower()], reader, numbers)
@@ -39,13 +41,13 @@ def examine(
         shape, summary = file.settle(options)
         if summary["rows"] != rows or dialect.quoting == "backslash":  # loose, it drops those too
             raise
-    if summary.pop("spans_lines", False) and reader.quoting is None and len(names) > 1:
+    if summary.pop("spans_lines", False) and reader.quoting is None:
         _refuse_bare_quotes(path, shape, summary["rows"])
     if summary.pop("has_total", False) and summary["rows"] > 2:
         _refuse_totals(file, shape)
     for i, column in enumerate(shape.columns):
         if i in quoted_numbers and column.type == "DOUBLE" and column.name.lower() not in stated:
-            _refuse_quoted_numbers(file, i, column.name)
+            _refuse_quoted_numbers(file, i, column.name, has_bare_numbers)
     return shape, summary
 
 
@@ -76,9 +78,15 @@ def _refuse_totals(file: TextFile, shape: Shape) -> None:
             )
 
 
-def _refuse_quoted_numbers(file: TextFile, i: int, name: str) -> None:
-    if value := file.find(i, rf"regexp_matches({file.fields[i]}, '[.,]\d+0$|\d[eE]\d')"):
+def _refuse_quoted_numbers(file: TextFile, i: int, name: str, has_bare_numbers: bool) -> None:
+    """Quotes mark text if other numbers have none, or if they hold one number in two spellings."""
+    field = file.fields[i]
+    numbers = f"count(DISTINCT TRY_CAST({field} AS DOUBLE))"
+    spellings = f"count(DISTINCT {field}) FILTER (TRY_CAST({field} AS DOUBLE) IS NOT NULL)"
+    if not has_bare_numbers and not file.aggregate(f"{spellings} > {numbers}", COMPARED_ROWS):
+        return
+    if value := file.find(i, rf"regexp_matches({field}, '[.,]\d+0$|\d[eE]\d')"):
         raise ValueError(
-            f'{name} has "{value}" in quotes, where other numbers have none, so it may be text '
-            "that a number would not keep. State its type in `types`: VARCHAR or DOUBLE"
+            f'{name} has "{value}" in quotes, so it may be text that a number would not keep. '
+            "State its type in `types`: VARCHAR or DOUBLE"
         )

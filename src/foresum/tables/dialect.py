@@ -25,9 +25,12 @@ SEPARATORS = ",;\t|"
 LINES_JUDGED, TITLE_LINES = 50, 10
 EXCEL_HINT = re.compile(r"sep=(.)\s*")
 NUMBER = re.compile(r"[-+]?[\d.,]*\d([eE][-+]?\d+)?")
-VALUE = re.compile(rf"{NUMBER.pattern}|\d{{4}}-\d\d-\d\d([ T]\d\d:.*)?|(?i:true|false)|\\N")
+VALUE = re.compile(
+    rf"{NUMBER.pattern}|\d{{4}}-\d\d-\d\d([ T]\d\d:.*)?|(?i:true|false|null|n/a)|NA|\\N"
+)
 """What is seldom a name."""
-DIGITS = re.compile(r"\b(?=[a-f]*\d)[\da-f]{4,}\b|\d+")
+DIGITS = re.compile(r"(?i)\b[\da-f]{8}[-\da-f]*|\d+")
+"""A number, a hash or a UUID."""
 QUOTED_NUMBER = re.compile(rf'"({NUMBER.pattern})"')
 QUOTES: dict[str, dict[str, Any]] = {
     "double": {},
@@ -44,7 +47,8 @@ class Head(NamedTuple):
     names: list[str]
     """A file with no text has none."""
     quoted_numbers: set[int]
-    """The columns that have numbers in quotes, if others have them bare."""
+    """The columns that have numbers in quotes."""
+    has_bare_numbers: bool
 
 
 def read_head(path: Path, compression: str, stated: ReaderOptions) -> Head:
@@ -61,7 +65,7 @@ def read_head(path: Path, compression: str, stated: ReaderOptions) -> Head:
                 break
             skip += 1
     if not lines:
-        return Head(Dialect(compression), [], set())
+        return Head(Dialect(compression), [], set(), False)
     dialect = replace(dialect, skip=skip, quoting=stated.quoting or "double")
     candidates = (replace(dialect, separator=one) for one in stated.separator or separators)
     dialect = max(candidates, key=lambda candidate: _fit(lines, candidate))
@@ -74,7 +78,7 @@ def read_head(path: Path, compression: str, stated: ReaderOptions) -> Head:
     if stated.columns and len(stated.columns) != len(rows[0]):
         raise ValueError(f"it has {len(rows[0])} fields, but `columns` has {len(stated.columns)}")
     names = stated.columns or (rows[0] if dialect.has_header else [""] * len(rows[0]))
-    return Head(dialect, _tidy(names), _quoted_numbers(lines[dialect.has_header :], dialect))
+    return Head(dialect, _tidy(names), *_quoted_numbers(lines[dialect.has_header :], dialect))
 
 
 def count_rows(path: Path, dialect: Dialect, width: int) -> int:
@@ -144,14 +148,16 @@ def _refuse_unless_header(rows: list[list[str]], line: str, columns: tuple[str, 
         raise ValueError(f"{opening}. To leave out a title, state `skip`. Or else: {STATE_HEADER}")
     for i, name in enumerate(names):
         below = {DIGITS.sub("0", row[i]) for row in rows[1:] if len(row) == len(names)}
+        if i and not name and below - {""}:  # only a frame's index, which is first, has no name
+            raise ValueError(f"{opening}, where field {i + 1} has no name. {STATE_HEADER}")
         if name and (VALUE.fullmatch(name) or DIGITS.sub("0", name) in below):
             raise ValueError(f"{opening}, where {name[:40]!r} looks like a value. {STATE_HEADER}")
 
 
-def _quoted_numbers(lines: list[str], dialect: Dialect) -> set[int]:
+def _quoted_numbers(lines: list[str], dialect: Dialect) -> tuple[set[int], bool]:
     rows = list(_split((QUOTED_NUMBER.sub('"\x01"', line) for line in lines), dialect))
     has_bare = any(NUMBER.fullmatch(field) for row in rows for field in row)
-    return {i for row in rows for i, field in enumerate(row) if has_bare and field == "\x01"}
+    return {i for row in rows for i, field in enumerate(row) if field == "\x01"}, has_bare
 
 
 def _tidy(header: Iterable[str]) -> list[str]:

@@ -21,7 +21,7 @@ from foresum.model.table import Column, Dialect, ReaderOptions, Shape
 from foresum.tables import spelling
 from foresum.tables.conversion import DOUBLE_WHOLE
 from foresum.tables.relation import file_list, reader
-from foresum.tables.schema import UNTYPED, is_temporal, widest
+from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, widest
 from foresum.tables.spelling import NOTHING, TEXT, TIMES, Spelling, choose
 from foresum.tables.text import PROPOSING_ROWS, Summary, TextFile, too_long
 
@@ -29,8 +29,7 @@ Route = tuple[str | None, ...]
 """The keys that lead to a value. None stands for the items of a list."""
 
 STREAMED_ROWS = 8192
-MAP_KEYS, MOST_KEYS = 200, 2000
-"""Past the first, an object is a MAP if its values have one type. Past the second, always."""
+MOST_COLUMNS = 2000
 INTEGERS = ("BIGINT", "UBIGINT", "HUGEINT")
 NUMBERS = (*INTEGERS, "DOUBLE")
 LONG_FRACTION = r"[1-9][\d.]{17,}[1-9]0*|0\.0*[1-9]\d{16,}[1-9]0*|\d{14,}\.\d+[1-9]0*"
@@ -57,11 +56,13 @@ def examine(
     dialect = Dialect(compression)
     structure, too_long_for = _structures(engine, path, compression)
     if not isinstance(structure, dict):
-        if structure != "NULL":
-            raise ValueError("its records must be objects")
+        if structure is not None:
+            raise ValueError("its records must be objects that have keys")
         structure = {}
-    if len(structure) > MOST_KEYS:
-        raise ValueError(f"its rows have {len(structure)} different keys, and {MOST_KEYS} may be")
+    if len(structure) > MOST_COLUMNS:
+        raise ValueError(
+            f"its rows have {len(structure)} different keys, and the most is {MOST_COLUMNS}"
+        )
     _refuse_twins(structure)
     found = {name: inner for name, inner in structure.items() if name.lower() not in stated}
     leaves, long_numbers = {}, []
@@ -107,13 +108,13 @@ def _spellings(column: Column, stated: ReaderOptions | None) -> list[Spelling]:
 
 
 def _structures(engine: Engine, path: Path, compression: str) -> tuple[Any, dict[str, set[Route]]]:
-    """The structure of all rows, and for some types, the fields with numbers that they lack."""
+    """The structure of the rows, if any, and by type, the fields with numbers that it lacks."""
     items = ["json_structure(row)"]
     for pattern in TOO_LONG.values():
         number = literal(rf"([:,\[]\s*)-?(?:{pattern})(\s*[,}}\]])")
         marked = rf"regexp_replace(row, {number}, '\1true\2', 'g')"
         items.append(f"if(regexp_matches(row, {number}), json_structure({marked}), NULL)")
-    merged: list[Any] = ["NULL"] * len(items)
+    merged: list[Any] = [None] * len(items)
     for batch in engine.stream(
         f"SELECT {', '.join(items)} FROM (SELECT replace(json::VARCHAR, '{{}}', 'null') AS row "
         f"FROM read_json_objects({file_list([str(path)])}, hive_partitioning = false, "
@@ -122,7 +123,7 @@ def _structures(engine: Engine, path: Path, compression: str) -> tuple[Any, dict
     ):
         for i, column in enumerate(batch.columns):
             for text in column.unique().drop_null().to_pylist():
-                merged[i] = _merge(merged[i], json.decode(text))
+                merged[i] = _merge(merged[i] or "NULL", json.decode(text))
     structure, *marks = merged
     return structure, {
         kind: {route for route, leaf in _leaves(marked, ()) if leaf in ("BOOLEAN", "JSON")}
@@ -167,9 +168,8 @@ def _type(engine: Engine, structure: Any, route: Route, leaves: dict[Route, str]
     if not isinstance(structure, dict):
         return leaves[route]
     fields = {key: _type(engine, inner, (*route, key), leaves) for key, inner in structure.items()}
-    kinds = set(fields.values())
-    if len(fields) > (MAP_KEYS if len(kinds - {UNTYPED}) <= 1 else MOST_KEYS) or "" in fields:
-        return f"MAP(VARCHAR, {widest(engine, kinds, is_text=True)})"
+    if len(fields) > MOST_FIELDS or "" in fields:
+        return f"MAP(VARCHAR, {widest(engine, fields.values(), is_text=True)})"
     _refuse_twins(fields)
     spelt = ", ".join(f"{quote(key)} {kind}" for key, kind in fields.items())
     return engine.describe(f"SELECT NULL::STRUCT({spelt})")[0].type

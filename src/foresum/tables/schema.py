@@ -21,6 +21,8 @@ UNTYPED = '"NULL"'
 UNTYPED_PART = re.compile(rf"{UNTYPED}(?! )")
 """A field that is named NULL has a space after it."""
 RESERVED = ("_chunk", "_block", "_weight")
+MOST_FIELDS = 1000
+"""A JSON object with more keys is a MAP."""
 FAMILIES = {
     "number": re.compile(r"U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\(\d+,\d+\)"),
     "time": re.compile(r"DATE|TIMESTAMP(_S|_MS|_NS)?"),
@@ -126,6 +128,9 @@ def _widest_struct(engine: Engine, kinds: list[str], is_text: bool) -> str | Non
     for kind in kinds:
         for field in _members(engine, kind):  # DuckDB ignores the case of ASCII letters only
             fields.setdefault(field.name.encode().lower(), []).append(field)
+    if is_text and len(fields) > MOST_FIELDS:
+        value = widest(engine, (field.type for same in fields.values() for field in same), is_text)
+        return value and f"MAP(VARCHAR, {value})"
     merged = []
     for same in fields.values():
         if (wide := widest(engine, (field.type for field in same), is_text)) is None:

@@ -58,7 +58,7 @@ class TextFile:
             doubtful_points=tuple(n for i, n in enumerate(names) if summary.get(f"doubtful{i}")),
         )
         for i, one in enumerate(kept):
-            if one is TEXT and re.match(r"[-+.\d ]", summary[f"min{i}"].as_py() or ""):
+            if one is TEXT and re.match("[ -9]", summary[f"min{i}"].as_py() or ""):
                 summary[f"odd{i}"] = self.find(
                     i, f"NOT {spelling.is_spelt(fields[i], DECIMAL_POINT)}"
                 )
@@ -92,8 +92,9 @@ class TextFile:
             return exact
         raise ValueError(too_long(name, self.find(i, spelling.is_rounded(field, chosen))))
 
-    def aggregate(self, sql: str) -> int:
-        return int(self._engine.query(f"SELECT {sql} FROM {self._rows}")[0][0].as_py())
+    def aggregate(self, sql: str, limit: int | None = None) -> int:
+        rows = f"(FROM {self._rows} LIMIT {limit})" if limit else self._rows
+        return int(self._engine.query(f"SELECT {sql} FROM {rows}")[0][0].as_py())
 
     def _summarise(self, chosen: list[Spelling], options: list[list[Spelling]]) -> Summary:
         outputs = ['count(*) AS "rows"']
@@ -115,7 +116,7 @@ class TextFile:
                 outputs += [f"min({value}) AS min{i}", f"max({value}) AS max{i}"]
         texts = [field for field, one in zip(self.fields, chosen, strict=True) if one == TEXT]
         if self._is_csv and texts:
-            has_break = " OR ".join(f"contains({field}, chr(10))" for field in texts)
+            has_break = " OR ".join(f"contains({f}, chr({c}))" for f in texts for c in (10, 13))
             outputs.append(f"bool_or({has_break}) AS spans_lines")
             outputs.append(f"bool_or({is_total(texts)}) AS has_total")
         found = self._engine.query(f"SELECT {', '.join(outputs)} FROM {self._rows}")

@@ -22,6 +22,8 @@ class Rig:
         table = table_of([64_000_000] * chunks, lambda: holders)
         self.load = Counting(table, None, {"q": Query(needs=None)})
         self.now, self.backlogs = 0.0, dict.fromkeys(workers, 0.0)
+        self.exact_work = 0.0
+        """The seconds of ready jobs' work on every worker, beside `backlogs`."""
         self.sent: list[tuple[str, object]] = []
         self.computations: list[Computation] = []
         self.told: list[Publish | Conclude] = []
@@ -71,8 +73,10 @@ class Rig:
         self.planner.acknowledge("j", 1)
 
     def report(self, name: str, *outcomes) -> None:
+        urgent = self.backlogs[name]
+        backlog = urgent + self.exact_work
         with self.load.installed():
-            self.planner.hear(name, Report([*outcomes], 0.0, self.backlogs[name]))
+            self.planner.hear(name, Report([*outcomes], 0.0, backlog, False, urgent))
 
     def scans(self, name: str) -> list[Assign]:
         orders = [order for to, order in self.sent if to == name and isinstance(order, Assign)]

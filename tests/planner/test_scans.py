@@ -9,8 +9,10 @@ from foresum.planner.sweep import Sweep
 from tests.planner.rig import KEY, Rig
 
 
-def test_an_idle_worker_gets_the_unstarted_half_of_a_late_ones_grant():
+@pytest.mark.parametrize("exact_work", [0.0, 60.0])
+def test_a_worker_with_no_urgent_work_gets_the_unstarted_half_of_a_late_ones_grant(exact_work):
     rig = Rig(16, a="fast", b="fast").start()
+    rig.exact_work = exact_work
     [mine], [theirs] = rig.assignments("a"), rig.assignments("b")
     rig.backlogs["b"] = 5.0
     rig.scanned("a", mine)

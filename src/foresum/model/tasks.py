@@ -249,3 +249,5 @@ class Report(Struct, frozen=True):
     """These two are the predicted seconds of queued work, from all planners: what a new small job
     would wait for, and the rest."""
     draining: bool = False
+    urgent_backlog: float = 0.0
+    """The part of both that is for jobs which are not ready."""

@@ -6,7 +6,7 @@ from itertools import count
 from foresum.model.tasks import Assign, Brief, Forget, Lane, Recall, Task, Urgency
 from foresum.model.tuning import Tuning
 from foresum.planner.outlet import Outlet
-from foresum.planner.pool import Machine, Pool
+from foresum.planner.pool import Machine, Pool, Queue
 from foresum.planner.speculation import Speculation
 
 
@@ -22,6 +22,10 @@ class Dispatcher:
         """As in `Urgency`. Every task carries both."""
         self.open: dict[int, Machine] = {}
         """The machine of each task that is still awaited."""
+
+    def queue(self, lane: Lane) -> Queue:
+        """What the job's tasks in a lane now wait behind."""
+        return "urgent" if lane == "sweep" and self.is_urgent else lane
 
     def send(
         self, machine: Machine, lane: Lane, task: Task, now: float, peers: Iterable[str] = ()

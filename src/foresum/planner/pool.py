@@ -6,11 +6,14 @@ that each report corrects, so being wrong costs time and never an answer.
 
 from dataclasses import dataclass, field
 from math import inf
+from typing import Literal
 
 from foresum.model.machine import Hello
-from foresum.model.tasks import Lane, Report
+from foresum.model.tasks import Report
 from foresum.model.tuning import PlannerTuning
 
+Queue = Literal["early", "urgent", "sweep"]
+"""What a task waits behind: small urgent work, all urgent work, or everything."""
 NEARLY_IDLE = 0.005
 SURVEY_GAP_EACH = 3e-5
 """The seconds between searches for idle machines, for each machine in the pool."""
@@ -27,8 +30,9 @@ class Machine:
     """Its measured speed over its class's."""
     early_free: float = 0.0
     sweep_free: float = 0.0
+    urgent_free: float = 0.0
     reads_free: float = 0.0
-    """These three are the times at which its queues should be empty."""
+    """These four are the times at which its queues should be empty."""
     tasks: int = 0
     """Unfinished, from this planner."""
     owes_report: bool = False
@@ -54,20 +58,24 @@ class Machine:
             self.expected = now + silence
         self.tasks, self.owes_report = self.tasks + 1, True
 
-    def wait(self, lane: Lane, now: float) -> float:
+    def wait(self, queue: Queue, now: float) -> float:
         """The seconds before a scan given now would start."""
         early = max(0.0, self.early_free - now)
-        return early if lane == "early" else early + max(0.0, self.sweep_free - now)
+        if queue == "sweep":
+            return early + max(0.0, self.sweep_free - now)
+        return early if queue == "early" else max(early, self.urgent_free - now)
 
     def read_wait(self, now: float) -> float:
         """Reads go ahead of scans, so most of the early lane's queue is not in their way."""
         return max(0.0, self.reads_free - now) + 0.2 * self.wait("early", now)
 
-    def book(self, lane: Lane, seconds: float, now: float) -> None:
-        if lane == "early":
+    def book(self, queue: Queue, seconds: float, now: float) -> None:
+        if queue == "early":
             self.early_free = max(self.early_free, now) + seconds
         else:
             self.sweep_free = max(self.sweep_free, now) + seconds
+        if queue != "sweep":
+            self.urgent_free = max(self.urgent_free, now) + seconds
 
     def observe(self, speed_ratio: float) -> None:
         """Learn slowly, since chunks differ too, and lean back towards the class's speed."""
@@ -81,8 +89,9 @@ class Pool:
         self._tuning = tuning
         self.machines: dict[str, Machine] = {}
         self._usable: dict[str, Machine] = {}
-        self._idle: list[Machine] = []
-        self._usable_until = self._next_survey = -inf
+        self._idle: dict[Queue, tuple[float, list[Machine]]] = {}
+        """When to search again, and the machines that were last found idle."""
+        self._usable_until = -inf
 
     @property
     def stretch(self) -> float:
@@ -111,6 +120,7 @@ class Pool:
         machine.owes_report, machine.excused = False, 0.0
         machine.early_free = now + report.early_backlog
         machine.sweep_free = now + report.sweep_backlog
+        machine.urgent_free = now + report.urgent_backlog
         machine.reads_free = min(machine.reads_free, machine.early_free)
         machine.draining = report.draining
         if machine.late_until and not machine.tasks:
@@ -129,14 +139,15 @@ class Pool:
         then = now - self._tuning.give_up
         return [n for n, m in self.machines.items() if m.is_silent(then + m.excused)]
 
-    def idle(self, now: float) -> list[Machine]:
-        """In a large pool, one that has only just run dry may be missed."""
-        soon, candidates = now + NEARLY_IDLE, self._idle
-        if now >= self._next_survey:
-            self._next_survey = now + SURVEY_GAP_EACH * len(self.machines)
+    def idle(self, queue: Queue, now: float) -> list[Machine]:
+        """In a large pool, one whose queue has only just run dry may be missed."""
+        survey, candidates = self._idle.get(queue, (now, []))
+        if now >= survey:
+            survey = now + SURVEY_GAP_EACH * len(self.machines)
             candidates = list(self.machines.values())
-        self._idle = [m for m in candidates if m.sweep_free <= soon and m.early_free <= soon]
-        return self._idle
+        idle = [machine for machine in candidates if machine.wait(queue, now) <= NEARLY_IDLE]
+        self._idle[queue] = survey, idle
+        return idle
 
     def usable(self, now: float) -> dict[str, Machine]:
         """Those that answer and are not draining. All jobs share the result: never change it."""

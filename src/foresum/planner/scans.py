@@ -118,8 +118,9 @@ class Scans:
             return (name for name in self._chunks[chunk].holders or machines if name not in failed)
 
         def wait(machine: Machine) -> float:
-            return max(machine.wait(lane, now), self._lags.get(machine, 0.0))
+            return max(machine.wait(queue, now), self._lags.get(machine, 0.0))
 
+        queue = self._dispatcher.queue(lane)
         is_choosy = self._is_local or not self._unreadable.keys().isdisjoint(chunks)
         choose = takers if is_choosy else None
         return assign(chunks, self.cost, machines, wait, choose, horizon=horizon)
@@ -128,13 +129,14 @@ class Scans:
         return chunk not in self._unreadable
 
     def grant(self, assignments: dict[str, list[int]], reporting: Reporting, now: float) -> None:
+        queue = self._dispatcher.queue(reporting.lane)
         for name, assignment in assignments.items():
             machine, left = self._dispatcher.pool.machines[name], BitMap(assignment)
             chunks = [self._chunks[c] for c in assignment]
             task = Scan(chunks, reporting.report_every, reporting.inline_rows)
             seconds = sum(map(self.cost, assignment)) / machine.speed
-            machine.book(reporting.lane, seconds, now)
-            finish = machine.wait(reporting.lane, now)
+            machine.book(queue, seconds, now)
+            finish = machine.wait(queue, now)
             grant = Grant(
                 machine,
                 reporting,
@@ -201,9 +203,13 @@ class Scans:
                 self._recall(number, len(grant.left))
 
     def check_stragglers(self, helpers: dict[str, Machine], now: float) -> None:
-        """Speculate on late grants, and move unstarted work to those of `helpers` that are idle."""
-        pool = self._dispatcher.pool
-        idle = {m.name: m for m in pool.idle(now) if helpers.get(m.name) is m} if helpers else {}
+        """Speculate on late grants, and move unstarted work to those of `helpers` that are idle.
+
+        To a job that is not ready, a machine that has only ready jobs' work is idle.
+        """
+        pool, queue = self._dispatcher.pool, self._dispatcher.queue("sweep")
+        free = pool.idle(queue, now) if helpers else []
+        idle = {m.name: m for m in free if helpers.get(m.name) is m}
         for number in [n for n, g in self._watched.items() if g.left <= self._accumulator.counted]:
             del self._watched[number]
             self._dispatcher.abandon(number, len(self.grants.pop(number).left))
@@ -235,20 +241,21 @@ class Scans:
     def _steal_from_latest(self, idle: dict[str, Machine], now: float) -> None:
         """The job ends with its last grant, so one that is well ahead of that is left alone."""
         sweeps = [n for n, g in self.grants.items() if g.is_trusted and g.reporting.lane == "sweep"]
-        latest = sorted(sweeps, key=lambda number: -self.grants[number].machine.sweep_free)
+        queue = self._dispatcher.queue("sweep")
+        latest = sorted(sweeps, key=lambda number: -self.grants[number].machine.wait(queue, now))
         if not latest:
             return
         speeds = [machine.speed for machine in idle.values()]
         share = max(sum(speeds) / len(self.grants), *speeds)
-        longest, stolen = self.grants[latest[0]].machine.wait("sweep", now), 0
+        longest, stolen = self.grants[latest[0]].machine.wait(queue, now), 0
         for number in latest[:SHORTLIST]:
             grant = self.grants[number]
-            is_critical = now > grant.due or 2 * grant.machine.wait("sweep", now) >= longest
+            is_critical = now > grant.due or 2 * grant.machine.wait(queue, now) >= longest
             if is_critical and stolen < len(idle):
                 stolen += self._steal(number, idle, share, now)
         if stolen:  # keep other jobs from counting on the same machines
             for machine in idle.values():
-                machine.book("sweep", 2 * NEARLY_IDLE, now)
+                machine.book(queue, 2 * NEARLY_IDLE, now)
 
     def _steal(self, number: int, idle: dict[str, Machine], help_: float, now: float) -> bool:
         grant = self.grants[number]
@@ -256,7 +263,7 @@ class Scans:
             return False
         if self._is_local:
             help_ = sum(machine.speed for machine in self._holders(grant.left, idle).values())
-        wait = grant.machine.wait("sweep", now)
+        wait = grant.machine.wait(self._dispatcher.queue("sweep"), now)
         if not help_ or (now < grant.due and wait * help_ < 1.5 * self.cost(grant.left.max())):
             grant.due = min(grant.due, now + self._speculation.allowance(wait))
             return False
@@ -276,9 +283,12 @@ class Scans:
     ) -> None:
         """Speculate on those of the late grants that others can start on soon enough."""
         if not self._is_local:
-            cost = self.cost(self.grants[numbers[0]].left.min())
+            cost, queue = (
+                self.cost(self.grants[numbers[0]].left.min()),
+                self._dispatcher.queue(lane),
+            )
             best = heapq.nsmallest(
-                SHORTLIST, machines.values(), key=lambda m: m.wait(lane, now) + cost / m.speed
+                SHORTLIST, machines.values(), key=lambda m: m.wait(queue, now) + cost / m.speed
             )
             machines = {machine.name: machine for machine in best}
             numbers = heapq.nsmallest(SHORTLIST, numbers, key=lambda n: self.grants[n].due)

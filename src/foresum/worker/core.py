@@ -161,6 +161,9 @@ class Core:
         """The predicted seconds of work that a new small job would wait for, and of the rest."""
         return self._time.backlogs()
 
+    def urgent_backlog(self) -> float:
+        return self._queue.urgent_backlog()
+
     def has_work(self, origin: int) -> bool:
         return any(job.works for job in self._jobs.get(origin, {}).values())
 

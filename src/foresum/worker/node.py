@@ -231,7 +231,7 @@ class Worker:
         reporter.hasten(reporter.busy_beat)
 
     def _build_report(self, outcomes: list[Any]) -> Report:
-        return Report(outcomes, *self._core.backlogs(), self._draining)
+        return Report(outcomes, *self._core.backlogs(), self._draining, self._core.urgent_backlog())
 
     def _tell(self, event: Callable[..., list[Instruction]], *details: object) -> None:
         now = time.monotonic()

@@ -138,6 +138,10 @@ class Queue:
         ahead = sum(self._ahead.values())
         return ahead, max(0.0, sum(self._total.values()) - ahead)
 
+    def urgent_backlog(self) -> float:
+        self._refresh()
+        return sum(seconds for account, seconds in self._total.items() if account.is_urgent)
+
     def is_ahead(self, item: Item) -> bool:
         """Whether it counts in the first of the `backlogs`."""
         return item in self._account_of and self._is_ahead(item, self.burden(item))

@@ -69,7 +69,7 @@ class Scans:
         self._unreadable: dict[int, set[str]] = defaultdict(set)
         self._resting: dict[str, float] = {}
         self._lags: dict[Machine, float] = {}
-        """How far behind its own forecast a machine has been for this job."""
+        """Until when a machine counts as busy, for as long as it was late for this job."""
         self._wanted = BitMap(wanted)
         self.waiting = self.uncounted
         self.grants: dict[int, Grant] = {}
@@ -118,7 +118,7 @@ class Scans:
             return (name for name in self._chunks[chunk].holders or machines if name not in failed)
 
         def wait(machine: Machine) -> float:
-            return max(machine.wait(queue, now), self._lags.get(machine, 0.0))
+            return max(machine.wait(queue, now), self._lags.get(machine, now) - now)
 
         queue = self._dispatcher.queue(lane)
         is_choosy = self._is_local or not self._unreadable.keys().isdisjoint(chunks)
@@ -321,7 +321,7 @@ class Scans:
     def _note_lag(self, grant: Grant, now: float) -> None:
         """A machine that has slowed still reports a short queue, and would win its chunks back."""
         if now > grant.due:
-            self._lags[grant.machine] = self._speculation.horizon(grant.due, now)
+            self._lags[grant.machine] = now + self._speculation.horizon(grant.due, now)
 
     def _strike(self, number: int, chunks: AbstractBitMap) -> None:
         grant = self.grants[number]

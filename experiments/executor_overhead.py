@@ -1,13 +1,20 @@
-"""What a job costs its coordinator, and how soon it is ready, one at a time and in a crowd.
+"""What executors add to a job's time to ready and to its coordinator's CPU.
 
-python experiments/executor_overhead.py DATA CLUSTER_FOLDER
+python experiments/executor_overhead.py DATA FOLDER
 
-Run it in turn with each source tree on PYTHONPATH. DATA is a folder of the benchmark's chunks.
+DATA is a folder of the benchmark's chunks. Two clusters run side by side in FOLDER and take the
+queries in turn. The planners of one make every call themselves, with no checkpoints.
 """
 
+import os
 import sys
 import time
+from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
 from statistics import median
 
 import psutil
@@ -21,7 +28,7 @@ QUERIES = {
                   GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10""",
     "all pruned": "SELECT count(*) FROM events WHERE latency_ms < -5",
 }
-REPEATS, CROWD = 40, 150
+REPEATS, CROWD = 30, 100
 
 
 def cpu(cluster: foresum.LocalCluster) -> float:
@@ -34,22 +41,38 @@ def ready_in(db: foresum.Connection, sql: str) -> float:
     return time.perf_counter() - began
 
 
+def start(stack: ExitStack, name: str) -> tuple[foresum.LocalCluster, foresum.Connection]:
+    cluster = stack.enter_context(foresum.LocalCluster(Path(sys.argv[2], name), workers=4))
+    db = stack.enter_context(foresum.connect(cluster.url))
+    if not db.tables():
+        db.add_table("events", sys.argv[1], seed=1).wait()
+    return cluster, db
+
+
+def compare(name: str, repeats: int, measure: Callable[[foresum.Connection], float]) -> None:
+    before, times = {way: cpu(cluster) for way, (cluster, _) in ways.items()}, defaultdict(list)
+    for _ in range(repeats):
+        for way, (_, db) in ways.items():
+            times[way].append(measure(db))
+    spent = {way: (cpu(cluster) - before[way]) / repeats for way, (cluster, _) in ways.items()}
+    cells = (f"{1000 * median(times[way]):.1f} ms, {1000 * spent[way]:.1f} of CPU" for way in ways)
+    print(f"| {name} | {' | '.join(cells)} |", flush=True)
+
+
+def crowd(db: foresum.Connection) -> float:
+    began = time.perf_counter()
+    with ThreadPoolExecutor(CROWD) as threads:
+        list(threads.map(partial(ready_in, sql=QUERIES["total"]), [db] * CROWD))
+    return time.perf_counter() - began
+
+
 if __name__ == "__main__":
-    with foresum.LocalCluster(sys.argv[2], workers=4) as cluster:
-        db = foresum.connect(cluster.url)
-        if not db.tables():
-            db.add_table("events", sys.argv[1], seed=1).wait()
+    with ExitStack() as stack:
+        ways = {"executors": start(stack, "executors")}
+        os.environ["PYTHONPATH"] = str(Path(__file__).with_name("inline_calls"))
+        ways["inline"] = start(stack, "inline")
+        print(f"| Query | {' | '.join(ways)} |")
+        compare("warming up", 5, partial(ready_in, sql=QUERIES["top ten"]))
         for name, sql in QUERIES.items():
-            for _ in range(5):
-                ready_in(db, sql)
-            before, times = cpu(cluster), []
-            for _ in range(REPEATS):
-                times.append(ready_in(db, sql))
-                time.sleep(0.02)
-            each = 1000 * (cpu(cluster) - before) / REPEATS
-            print(f"{name}: ready in {1000 * median(times):.1f} ms, on {each:.1f} ms of CPU")
-        before, began = cpu(cluster), time.perf_counter()
-        with ThreadPoolExecutor(50) as threads:
-            list(threads.map(lambda _: ready_in(db, QUERIES["by country"]), range(CROWD)))
-        each = 1000 * (cpu(cluster) - before) / CROWD
-        print(f"crowd: all in {time.perf_counter() - began:.2f} s, on {each:.1f} ms of CPU each")
+            compare(name, REPEATS, partial(ready_in, sql=sql))
+        compare(f"{CROWD} at once", 3, crowd)

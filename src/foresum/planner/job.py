@@ -73,7 +73,7 @@ class RunningJob:
         self._excuse = ""
         self.first_ranking: Ranking | None = None
         self.wake = 0.0
-        """When `step` next has something to do."""
+        """When `step` next has something to do. Never, once the job is over."""
         self.stepped = shared.clock()
         resumed = f", resumed from version {last.version}" if last else ""
         life.note(f"compiled{resumed}: {len(self.pruned)} of {len(table.chunks)} chunks are pruned")
@@ -124,7 +124,7 @@ class RunningJob:
             return
         self._sweep.ranking, self.first_ranking = ranking, self.first_ranking or ranking
         needs = f"it needs about {ranking.needed} more chunks to be ready"
-        stays = self._priority_scan.follow(ranking, scanned, self._shared.clock())
+        stays = self._priority_scan.follow(ranking, scanned)
         self.life.move("ranked" if stays else "queued", needs)
 
     def _on_answer(self, answer: Answer) -> None:
@@ -165,6 +165,7 @@ class RunningJob:
 
     def release(self, why: str) -> None:
         self.life.move("over", why)
+        self.wake = inf
         self.dispatcher.dismiss()
         self.compute.dismiss()
 

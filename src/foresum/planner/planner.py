@@ -108,20 +108,17 @@ class Planner:
         clock = self._shared.clock
         began = clock()
         self.pool.usable(began)  # before any job judges a machine to be silent
-        due = [job for job in self.jobs.values() if job.wake <= began and job.life.state != "over"]
+        due = [job for job in self.jobs.values() if job.wake <= began]
         for job in sorted(due, key=lambda job: self._priority(job, began)):
             self._served[job.inputs.job.user] = clock()
             with self._turn(job):
                 job.step()
             if clock() - began > self._tuning.step:
                 break
-        wake = inf
-        for job in list(self.jobs.values()):
-            if job.life.state != "over":
-                wake = min(wake, job.wake)
-            elif job.publisher.is_idle():
+        for job in [job for job in self.jobs.values() if job.wake == inf]:
+            if job.life.is_in("over") and job.publisher.is_idle():
                 self._retire(job)
-        return wake
+        return min([job.wake for job in self.jobs.values()], default=inf)
 
     def _priority(self, job: RunningJob, now: float) -> tuple[bool, float, float]:
         can_wait = job.publisher.is_ready and now - job.stepped <= self._tuning.demotion

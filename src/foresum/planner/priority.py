@@ -24,7 +24,7 @@ class PriorityScan:
         self._needed = 0
         self._is_begun = self._is_crowded = False
 
-    def follow(self, ranking: Ranking, scanned: int, now: float) -> bool:
+    def follow(self, ranking: Ranking, scanned: int) -> bool:
         """Take a new ranking. False if the sweep would make the job ready as soon."""
         # A job that has outrun its forecast once will again, so the margin grows with it.
         margin = 0 if self._is_crowded else scanned // 4

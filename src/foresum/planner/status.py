@@ -1,7 +1,7 @@
 """A running job's message: why it waits or, where no snapshot can show it, how far it has got.
 
 Each change is a commit to the ledger. So a reason to wait is given at once, but progress only at
-intervals that grow with the job's age.
+intervals that grow with the job's age, and with the crowd on its planner.
 """
 
 from pyroaring import AbstractBitMap, BitMap
@@ -41,8 +41,11 @@ class Status:
         context, tuning = self._context, self._tuning
         if now >= self._next_progress:
             gap = min(tuning.snapshot_gap * context.life.age, tuning.longest_snapshot_gap) / 2
-            self._progress = self._describe_progress(now)
-            self._next_progress = now + max(LEAST_PROGRESS_GAP, gap if self._progress else 0.0)
+            least = LEAST_PROGRESS_GAP * max(1.0, context.shared.crowd() / tuning.crowd)
+            self._progress = (
+                self._describe_progress(now, least) if context.life.age >= least else ""
+            )
+            self._next_progress = now + max(least, gap if self._progress else 0.0)
         message = self._obstacle(now) or self._budget.warning or self._progress
         if message != self._said:
             self._said, inputs = message, context.inputs
@@ -64,11 +67,11 @@ class Status:
             return f"trying again: {scans.setback[1]}"
         return ""
 
-    def _describe_progress(self, now: float) -> str:
+    def _describe_progress(self, now: float, long: float) -> str:
         if not self._context.shared.pool.usable(now):
             return "waiting for a worker"
         for computation, awaited in self._context.compute.open.items():
-            if now > awaited.since + LEAST_PROGRESS_GAP:
+            if now > awaited.since + long:
                 return f"{computation.purpose} on the coordinator"
         is_unseen = self._accumulator.held and self._context.life.is_in("sweeping")
         return f"so far {self.scanned()}" if is_unseen else self._finishing.progress()

@@ -30,6 +30,8 @@ Test = tuple[Expr, bool]
 
 _MOST_ITEMS = 100
 """Of an IN list that is held against a range."""
+_MOST_TESTS = 32
+"""In one query. The time that DuckDB takes to plan it grows with their square."""
 _TRUNCATIONS = {"date_trunc", "datetrunc"}
 _RISING = {"date", "year", "epoch", "epoch_ms", "epoch_us", WHOLE_MICROS}
 _MAKERS = {"+", "-", "*", "/", "make_date", "make_timestamp", "to_timestamp", *_TRUNCATIONS}
@@ -60,6 +62,10 @@ def are_alike(constants: Sequence[Expr]) -> bool:
 
 
 def _run(engine: Engine, summaries: pa.Table, asked: dict[Test, str]) -> dict[Test, Flags]:
+    if len(asked) > _MOST_TESTS:
+        tests = list(asked.items())
+        batches = (dict(tests[i : i + _MOST_TESTS]) for i in range(0, len(tests), _MOST_TESTS))
+        return dict(pair for batch in batches for pair in _run(engine, summaries, batch).items())
     items = ", ".join(f"{sql} AS p{i}" for i, sql in enumerate(asked.values()))
     try:
         result = engine.query(f"SELECT {items} FROM _summaries", _summaries=summaries)

@@ -13,7 +13,7 @@ Workers are reached through `dispatch`, and executors through `compute`. Only `c
 `checkpoint` run in an executor, and only they touch a user's expressions.
 """
 
-from foresum.planner.computations import Prepared, plan_of, prepare, tables_named, warm
+from foresum.planner.computations import Prepared, hold, plan_of, prepare, tables_named, warm
 from foresum.planner.inputs import Inputs, Source, resume_of
 from foresum.planner.outlet import Computation, Outlet
 from foresum.planner.planner import Planner
@@ -25,6 +25,7 @@ __all__ = [
     "Planner",
     "Prepared",
     "Source",
+    "hold",
     "plan_of",
     "prepare",
     "resume_of",

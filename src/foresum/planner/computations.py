@@ -163,8 +163,12 @@ def within_limit(
     return answer
 
 
-def warm(engine: Engine, *_: object) -> None:
-    """A toy job, so that no analyst's job waits for libraries or for the arguments to load."""
+def hold(_: Engine, *reused: object) -> None:
+    """Nothing, but the executor has been sent these before any job needs them."""
+
+
+def warm(engine: Engine) -> None:
+    """A toy job, so that no analyst's job waits for libraries to load."""
     layout = Layout("parquet", (Column("k", "VARCHAR"), Column("x", "BIGINT")))
     table = Table("t", layout, [Chunk(0, "", "", 1)], pa.table({"rows": [1]}))
     request = Request("SELECT k, sum(x) AS s FROM t WHERE x > 0 GROUP BY k ORDER BY s LIMIT 1")

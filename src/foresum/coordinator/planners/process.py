@@ -48,6 +48,7 @@ from foresum.planner import (
     Inputs,
     Planner,
     Source,
+    hold,
     plan_of,
     prepare,
     resume_of,
@@ -82,7 +83,7 @@ class PlannerProcess:
 
     async def run(self, member: Member, number: int) -> None:
         config = self._config
-        await self._warm()
+        await self._prime(warm)
         server_tls = node_context(config.certificates, server=True)
         from_workers: Handlers = {Hello: self._greet, Report: self._hear}
         server = await listen(member.planner_address(number), from_workers, server_tls)
@@ -168,11 +169,11 @@ class PlannerProcess:
 
     async def _preload(self, _: Link, order: Preload) -> None:
         with suppress(Error):  # the first job will try again
-            await self._warm(*await self._load(order.table, order.synopsis))
+            await self._prime(hold, *filter(None, await self._load(order.table, order.synopsis)))
 
-    async def _warm(self, *reused: object) -> None:
-        """Have the executors that are always kept be running, and hold these."""
-        computation = Computation("", "", "loading", warm, reused, tuple(filter(None, reused)))
+    async def _prime(self, function: Callable[..., None], *reused: object) -> None:
+        """Make a call in each of the executors that are always kept."""
+        computation = Computation("", "", "loading", function, reused, reused, is_urgent=False)
         seconds, count = self._config.limits.finish_seconds, self._config.tuning.planner.executors
         await asyncio.gather(*(self._calls.submit(computation, seconds) for _ in range(count)))
 
@@ -190,16 +191,20 @@ class PlannerProcess:
         self._starting.add(key)
         try:
             source = await self._source(job)
+            self._require_starting(key)
             resumed = run.chunks if (run := resume_of(job, last)) else ChunkSet()
             prepared = await self._compile(key, job.user, prepare, (source, resumed), source.reused)
-            if key not in self._starting:
-                raise Fenced(f"job {job.id} was stopped")
+            self._require_starting(key)
         finally:
             self._starting.discard(key)
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         inputs = Inputs(job, order.epoch, last, source.table, source.synopsis, source.lookups, age)
         self._planner.start(inputs, prepared)
         self._wake(0.0)
+
+    def _require_starting(self, key: str) -> None:
+        if key not in self._starting:
+            raise Fenced("the job was stopped")
 
     async def _plan(self, _: Link, order: Compile) -> Plan:
         source = await self._source(order.job)

@@ -18,6 +18,7 @@ from async_lru import alru_cache
 
 from foresum.coordinator.planners.calls import CallQueue
 from foresum.coordinator.planners.outbox import Outbox
+from foresum.coordinator.planners.sending import publish
 from foresum.executors import Executors
 from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config, Member
@@ -55,6 +56,7 @@ from foresum.planner import (
     tables_named,
     warm,
 )
+from foresum.system import Background
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
 
@@ -71,6 +73,7 @@ class PlannerProcess:
         self._planner = Planner(self, time.monotonic, config.tuning, config.limits)
         self._outbox = Outbox(config.planners)
         self._calls = CallQueue(executors, config.tuning.planner)
+        self._background = Background()
         self._starting: set[str] = set()
         """The jobs that are being compiled, by id and epoch."""
         self._links: dict[str, Link] = {}
@@ -115,23 +118,19 @@ class PlannerProcess:
         if isinstance(message, Conclude):
             self._coordinator.send(message)
             return
-        job, epoch = message.manifest.job, message.epoch
+        self._background.start(self._publish(message))
 
-        def settle(done: "asyncio.Future[None]") -> None:
-            if (error := done.exception()) is None:
-                self._planner.acknowledge(job, epoch)
-            elif isinstance(error, Fenced):
-                self._planner.stop(job, epoch)
-            else:
-                self._planner.reject(job, epoch, error)
-            self._wake(0.0)
-
+    async def _publish(self, order: Publish) -> None:
+        job, epoch, planner = order.manifest.job, order.epoch, self._planner
         try:
-            reply = self._coordinator.begin_call(message, type(None))
-        except Exception as error:  # it cannot be encoded, or is too large for a frame
-            reply = self._loop.create_future()
-            reply.set_exception(error)
-        reply.add_done_callback(settle)
+            await publish(self._coordinator, order, lambda: f"{job}/{epoch}" in planner.jobs)
+        except Fenced:
+            planner.stop(job, epoch)
+        except Exception as error:
+            planner.reject(job, epoch, error)
+        else:
+            planner.acknowledge(job, epoch)
+        self._wake(0.0)
 
     def to_executor(self, computation: Computation) -> None:
         def settle(done: "asyncio.Future[object]") -> None:

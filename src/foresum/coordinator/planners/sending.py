@@ -1,0 +1,45 @@
+"""A snapshot's way from a planner to its coordinator.
+
+A manifest is one frame and one blob, and the front process holds several copies of it while it is
+stored. So the rows of a large exact answer go first, a page at a time, as those from workers do.
+"""
+
+import asyncio
+from collections.abc import Callable
+from math import ceil
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from foresum.fold.paging import PAGE_BYTES
+from foresum.model.codec import table_to_bytes
+from foresum.model.control import Publish, PutPage
+from foresum.model.errors import Fenced, Unavailable
+from foresum.model.snapshot import Page
+from foresum.wire import Link
+
+RETRY_SECONDS = 0.2
+
+
+async def publish(link: Link, order: Publish, is_wanted: Callable[[], bool]) -> None:
+    """Returns once the snapshot is acknowledged."""
+    manifest, answer = order.manifest, order.manifest.answer
+    if manifest.exact and (size := answer.cells.nbytes) > 2 * PAGE_BYTES:
+        cells, length = answer.cells, ceil(len(answer.cells) * PAGE_BYTES / size)
+        pages = [
+            await _put(link, manifest.job, cells.slice(start, length), is_wanted)
+            for start in range(0, len(cells), length)
+        ]
+        paged = replace(answer, cells=cells.schema.empty_table(), pages=pages + answer.pages)
+        order = replace(order, manifest=replace(manifest, answer=paged))
+    await link.begin_call(order, type(None))
+
+
+async def _put(link: Link, job: str, rows: pa.Table, is_wanted: Callable[[], bool]) -> Page:
+    data = table_to_bytes(rows)
+    while is_wanted():
+        try:
+            return Page(await link.call(PutPage(job, data), str), len(rows), len(data))
+        except Unavailable:  # there is no quorum, which a snapshot waits out
+            await asyncio.sleep(RETRY_SECONDS)
+    raise Fenced(f"job {job} was stopped")

@@ -166,12 +166,16 @@ class Gathering:
             return STATE_ROW_CPU * sum(run.rows for run in task.held) * task.span / count
 
         placement = assign(
-            tasks, cost, machines, lambda m: m.wait("sweep", now), lambda t: holders_of(t.held)
+            tasks,
+            cost,
+            machines,
+            lambda m: m.wait(self._dispatcher.queue("sweep"), now),
+            lambda t: holders_of(t.held),
         )
         for name, assignment in placement.assignments.items():
             for task in assignment:
                 machine, peers = machines[name], holders_of(task.held)
-                machine.book("sweep", cost(task) / machine.speed, now)
+                machine.book(self._dispatcher.queue("sweep"), cost(task) / machine.speed, now)
                 self.open[self._dispatcher.send(machine, "sweep", task, now, peers)] = task
 
     def _give_up_late(self, now: float) -> None:

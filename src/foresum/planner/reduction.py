@@ -58,6 +58,8 @@ class Reduction:
         self._retry_at = 0.0
         self._setback = ""
         """The latest failure, if nothing has succeeded since."""
+        self._losses: list[float] = []
+        """When runs were found missing, since anything last succeeded. Any part may find that."""
         self.stages: list[list[Part]] = []
         """Those that have begun."""
         self.open: dict[int, Attempt] = {}
@@ -98,15 +100,16 @@ class Reduction:
         def takers(part: Part) -> list[str]:
             return [name for name in others if name not in part.shunned] or list(others)
 
+        queue = self._dispatcher.queue("sweep")
         choose = takers if any(part.shunned for part in todo) else None
-        placement = assign(todo, lambda _: cost, others, lambda m: m.wait("sweep", now), choose)
+        placement = assign(todo, lambda _: cost, others, lambda m: m.wait(queue, now), choose)
         for name, assignment in placement.assignments.items():
             machine = machines[name]
             for part in assignment:
                 first, held = part.task.partition, self._sources(stage, part.task.partition)
                 own = {} if stage else fold.select(inline, first, first + part.task.span)
                 task = replace(part.task, held=held, inline=own)
-                machine.book("sweep", cost / machine.speed, now)
+                machine.book(queue, cost / machine.speed, now)
                 number = self._dispatcher.send(machine, "sweep", task, now, holders_of(held))
                 self.open[number] = Attempt(part, now)
 
@@ -117,7 +120,7 @@ class Reduction:
         if isinstance(outcome, Failed):
             self._note_failure(attempt.part, worker, outcome, now)
             return
-        attempt.part.outcome, self._setback = outcome, ""
+        attempt.part.outcome, self._setback, self._losses = outcome, "", []
         self._durations.append(now - attempt.began)
         for number in [n for n, other in self.open.items() if other.part is attempt.part]:
             self._abandon(number)
@@ -184,9 +187,14 @@ class Reduction:
             part.failures += 1
             part.shunned.add(worker)
             self._setback = f"{outcome.message}, on {worker}"
-        is_patient = now < part.first_failure + self._tuning.reduce_patience
-        if part.failures >= self._tuning.reduce_tries and not is_patient:
-            raise Error(f"a reduce has failed {part.failures} times: {self._setback}")
+            self._losses += [now] if outcome.missing else []
+        losses = len(self._losses), min(self._losses, default=now)
+        for failures, first in ((part.failures, part.first_failure), losses):
+            if (
+                failures >= self._tuning.reduce_tries
+                and now >= first + self._tuning.reduce_patience
+            ):
+                raise Error(f"a reduce has failed {failures} times: {self._setback}")
         self._retry_at = now + min(0.125 * 2**part.failures, self._tuning.reduce_patience / 8)
 
     def _abandon(self, number: int) -> None:
@@ -198,7 +206,8 @@ class Reduction:
         limit = None
         if 2 * len(self._durations) > len(self.stages[-1]):
             limit = self._dispatcher.speculation.allowance(median(self._durations))
-        spare = sum(m.wait("sweep", now) <= NEARLY_IDLE for m in machines.values())
+        queue = self._dispatcher.queue("sweep")
+        spare = sum(m.wait(queue, now) <= NEARLY_IDLE for m in machines.values())
         late = set()
         for number, attempt in self.open.items():
             machine = self._dispatcher.open[number]

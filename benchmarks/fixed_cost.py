@@ -77,7 +77,7 @@ def report(name, times, before, after):
 
 def alone(cluster, data, count):
     first = duckdb.sql(f"SELECT min(ts) FROM '{min(data.glob('*.parquet'))}'").fetchall()[0][0]
-    for name, condition in ("pruned", f"ts < '{first}'"), ("small", f"ts <= '{first}'"):
+    for name, condition in ("pruned", "ts < '1970-01-01'"), ("small", f"ts = '{first}'"):
         for number in range(30):
             run_job(cluster.url, "warm", query(number, condition), 0)
         before = cpu_seconds(cluster)

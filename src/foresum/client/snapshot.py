@@ -4,7 +4,6 @@ A snapshot is a view of a manifest, and outlives its connection and its cluster.
 a large answer are left behind, to be fetched when first asked for.
 """
 
-import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
@@ -29,25 +28,25 @@ PAGES_IN_FLIGHT = 4
 VERSIONS_KEPT = 16
 NOTEBOOK_ROWS = 50
 
+_paths: dict[tuple[str, str], dict[int, str]] = {}
+"""By cluster and version of a table. A version never changes, so all connections share these."""
+
 
 class Store:
     """Fetches what manifests only name, for all the jobs of one connection."""
 
     def __init__(self, transport: Transport) -> None:
         self.transport = transport
-        self._paths: dict[str, dict[int, str]] = {}
-        self._lock = threading.Lock()
 
     def paths(self, manifest: Manifest, near: int | None = None) -> dict[int, str]:
         """By chunk id. They are fetched once for each version of a table."""
-        if (paths := self._paths.get(manifest.table)) is None:
+        version = self.transport.url, manifest.table
+        if (paths := _paths.get(version)) is None:
             reply = self.transport.call("GET", route("jobs", manifest.job, "chunks"), near=near)
             listed = reply.json(ChunkList)
-            paths = dict(zip(listed.ids, listed.paths, strict=True))
-            with self._lock:
-                self._paths[manifest.table] = paths
-                if len(self._paths) > VERSIONS_KEPT:
-                    del self._paths[next(iter(self._paths))]
+            paths = _paths[version] = dict(zip(listed.ids, listed.paths, strict=True))
+            for old in list(_paths)[:-VERSIONS_KEPT]:
+                _paths.pop(old, None)
         return paths
 
     def pages(self, pages: list[Page]) -> Iterator[pa.Table]:

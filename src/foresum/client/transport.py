@@ -90,6 +90,7 @@ class Transport:
     def __init__(
         self, url: str, user: str | None, token: str | None, ca: str | None, timeout: float
     ) -> None:
+        self.url = url
         scheme, addresses = parse_url(url)
         self._headers = {"Prefer": "respond-async"}
         if user is not None:

@@ -44,7 +44,9 @@ def stale_read():
 def early_ack():
     """A blob is acknowledged from memory, and reaches the disk four seconds later."""
     from foresum.blobs.local import LocalBlobStore
+    from foresum.coordinator.jobs import manifests
 
+    manifests.BUDGET = 0  # so that every snapshot is a blob
     write, read, lacks, unwritten = (
         LocalBlobStore.write,
         LocalBlobStore.read,

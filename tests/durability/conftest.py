@@ -1,5 +1,6 @@
 import pytest
 
+from foresum.coordinator.jobs import manifests
 from foresum.ledger import MemoryLedger
 from foresum.model.config import Limits
 from tests.durability.rig import Node
@@ -10,8 +11,16 @@ def ledger():
     return MemoryLedger()
 
 
+@pytest.fixture(params=["inline", "in blobs"])
+def is_inline(request, monkeypatch):
+    """Where manifests are kept."""
+    if request.param == "in blobs":
+        monkeypatch.setattr(manifests, "BUDGET", 0)
+    return request.param == "inline"
+
+
 @pytest.fixture
-async def start(ledger, tmp_path):
+async def start(ledger, tmp_path, is_inline):
     """Starts a coordinator that has a table `events`."""
     nodes = []
 

@@ -10,6 +10,7 @@ from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.detector import FailureDetector
+from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
@@ -98,15 +99,18 @@ class Node:
             Workers(),
         )
         self.store = JobStore(self.wire, mirror := Mirror(self.wire))
+        manifests = Manifests(self.store, self.blobs)
         self.retention = Retention(limits, self.store, self.blobs)
         self.planner, self.planners = PlannerLink(), Planners(config, me, folder / "spill")
         self.planners.attach(self.planner, 0)
         detector = FailureDetector(config, me, self.wire, mirror, workers)
-        self.ownership = Ownership(config, me, self.store, self.blobs, self.planners, detector)
+        self.ownership = Ownership(config, me, self.store, manifests, self.planners, detector)
         self.entries = Entries(self.wire, self.blobs)
         catalog = Catalog(self.wire, mirror, self.blobs, workers, limits)
-        stories = Stories(config, self.store, self.blobs, self.planners)
-        self.jobs = Jobs(limits, self.store, self.blobs, catalog, self.ownership, stories)
+        stories = Stories(config, manifests, self.blobs, self.planners)
+        self.jobs = Jobs(
+            limits, self.store, self.blobs, manifests, catalog, self.ownership, stories
+        )
         self._tasks = [asyncio.create_task(part.run()) for part in (mirror, self.ownership)]
 
     async def set_table(self, content: bytes) -> str:

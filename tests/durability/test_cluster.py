@@ -10,11 +10,14 @@ import pytest
 import foresum
 from foresum.blobs import FEW_BLOBS
 from foresum.cluster import operate
+from foresum.coordinator.jobs.manifests import WORTH_TRYING
 from foresum.coordinator.node import serve_coordinator
 from foresum.model.config import Config, Member
 from tests.waiting import eventually
 
 SQL = "SELECT country, count(*) AS n, sum(price_micros) AS spend FROM events GROUP BY 1 ORDER BY 1"
+BULKY = f"SELECT count(*) AS n, repeat('x', {2 * WORTH_TRYING}) AS padding FROM events"
+"""Its manifests are blobs, where those of `SQL` are in the ledger."""
 
 
 @contextmanager
@@ -42,6 +45,13 @@ def blobs_of(node, job):
 
 def history(job):
     return [job.snapshot(v + 1).values for v in range(job.refresh().version)]
+
+
+def finished(db):
+    jobs = db.submit(SQL), db.submit(BULKY)
+    for job in jobs:
+        job.result()
+    return jobs
 
 
 @pytest.fixture
@@ -84,37 +94,35 @@ def test_a_job_outlives_a_killed_planner_a_paused_owner_and_a_killed_one(cluster
 
 
 def test_jobs_and_snapshots_survive_the_loss_of_every_node_at_once(cluster, db, true_answer):
-    done = db.submit(SQL)
-    done.result()
-    snapshots = history(done)
+    done = finished(db)
+    snapshots = [history(job) for job in done]
     with paused(cluster.nodes[-1]):
         running = db.submit(SQL, reuse=False)
         cluster.close()
     with foresum.LocalCluster(cluster.folder, workers=1, planners=1) as again:
         db = foresum.connect(again.url)
-        assert history(db.job(done.id)) == snapshots
+        assert [history(db.job(job.id)) for job in done] == snapshots
         assert db.job(running.id).result(timeout=120).to_pylist() == true_answer(SQL).to_pylist()
 
 
 def test_every_coordinator_is_replaced_by_an_empty_one_in_turn(cluster, db):
-    job = db.submit(SQL)
-    job.result()
-    snapshots = history(job)
+    small, bulky = finished(db)
+    snapshots = history(small), history(bulky)
     for node in cluster.nodes[:3]:
         node.kill()
         shutil.rmtree(node.folder)
         node.start()
         cluster.wait()
-        assert len(blobs_of(node, job)) == len(snapshots)
-    assert history(job) == snapshots
+        assert (blobs_of(node, small), len(blobs_of(node, bulky))) == ([], len(snapshots[1]))
+    assert (history(small), history(bulky)) == snapshots
 
 
 def test_a_long_history_survives_empty_disks_in_turn_and_reaches_them_all(cluster, db):
     def is_everywhere():
         return all(blobs_of(node, job) for node in cluster.nodes[:3] for job in jobs)
 
-    answer = db.submit(SQL).wait_exact().values
-    jobs = [db.submit(SQL) for _ in range(FEW_BLOBS + 1)]
+    answer = db.submit(BULKY).wait_exact().values
+    jobs = [db.submit(BULKY) for _ in range(FEW_BLOBS + 1)]
     for job in jobs:
         job.wait_exact()
     for node in cluster.nodes[:3]:
@@ -127,12 +135,12 @@ def test_a_long_history_survives_empty_disks_in_turn_and_reaches_them_all(cluste
 
 
 def test_a_node_that_was_down_drops_deleted_jobs_and_gains_new_ones(cluster, db):
-    deleted, down = db.submit(SQL), cluster.nodes[0]
+    deleted, down = db.submit(BULKY), cluster.nodes[0]
     deleted.result()
     eventually(lambda: blobs_of(down, deleted))
     down.kill()
     deleted.delete()
-    new = db.submit(SQL, reuse=False)
+    new = db.submit(BULKY, reuse=False)
     new.result()
     down.start()
     eventually(lambda: not any(blobs_of(node, deleted) for node in cluster.nodes[:3]))
@@ -140,8 +148,7 @@ def test_a_node_that_was_down_drops_deleted_jobs_and_gains_new_ones(cluster, db)
 
 
 def test_a_backup_restores_into_a_cluster_of_another_size(cluster, db, tmp_path, true_answer):
-    done = db.submit(SQL)
-    done.result()
+    done = finished(db)
     with paused(cluster.nodes[-1]):
         running = db.submit(SQL, reuse=False)
         operate.backup(cluster.config, path := tmp_path / "backup.tar")
@@ -153,7 +160,7 @@ def test_a_backup_restores_into_a_cluster_of_another_size(cluster, db, tmp_path,
         with pytest.raises(foresum.Error, match="not a whole Foresum backup"):
             operate.restore(new.config, cut)
         operate.restore(new.config, path)
-        assert history(new_db.job(done.id)) == history(done)
+        assert [history(new_db.job(job.id)) for job in done] == [history(job) for job in done]
         for job in (new_db.job(running.id), new_db.submit(SQL, reuse=False)):
             assert job.result(timeout=120).to_pylist() == true_answer(SQL).to_pylist()
 

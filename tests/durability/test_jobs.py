@@ -90,7 +90,7 @@ async def test_a_commit_whose_reply_is_lost_is_acknowledged_once(node):
 
 
 @pytest.mark.parametrize("commit", ["unsent", "before adoption", "after adoption"])
-async def test_a_crash_while_publishing_leaves_one_history(start, ledger, commit):
+async def test_a_crash_while_publishing_leaves_one_history(start, ledger, commit, is_inline):
     first = await start()
     await first.jobs.submit("a", "ann", COUNT)
     await first.publish("a", 1, value=10)
@@ -110,7 +110,8 @@ async def test_a_crash_while_publishing_leaves_one_history(start, ledger, commit
     history = [value_of(await second.jobs.snapshot("a", v + 1)) for v in range(last.version + 1)]
     assert history == ([10, 20, 30] if commit == "before adoption" else [10, 30])
     await second.retention.sweep()
-    assert sum(id.startswith("a.") for id in second.blobs.local.ids()) == len(history)
+    blobs = sum(id.startswith("a.") for id in second.blobs.local.ids())
+    assert blobs == (0 if is_inline else len(history))
 
 
 @pytest.mark.parametrize("fault", ["ends", "stalls"])

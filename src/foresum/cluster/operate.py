@@ -102,7 +102,7 @@ async def _load(config: Config, tar: tarfile.TarFile) -> Dumped:
         return file.read() if file else b""
 
     dumped = decode(ledger := read(LEDGER), Dumped)
-    if dumped.format != Dumped({}, []).format:
+    if dumped.format > Dumped({}, []).format:
         raise Error(f"the backup has format {dumped.format}, which needs another Foresum")
     async with _coordinator(config) as (channel, _):
         await channel.call(BeginRestore(hashlib.sha256(ledger).hexdigest()), type(None), SECONDS)

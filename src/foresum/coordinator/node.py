@@ -21,6 +21,7 @@ from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.folder import claim
 from foresum.coordinator.http.server import serve
 from foresum.coordinator.jobs.detector import FailureDetector
+from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
@@ -59,6 +60,7 @@ class Coordinator:
             self.ledger = SqliteLedger(folder / "ledger.sqlite")
         self.mirror = Mirror(self.ledger)
         self.store = JobStore(self.ledger, self.mirror)
+        manifests = Manifests(self.store, self.blobs)
         self.retention = Retention(config.limits, self.store, self.blobs)
         self.workers = Workers()
         self.catalog = Catalog(self.ledger, self.mirror, self.blobs, self.workers, config.limits)
@@ -66,11 +68,17 @@ class Coordinator:
         self.mirror.listeners.append(self._preload_tables)
         self.detector = FailureDetector(config, self.member, self.ledger, self.mirror, self.workers)
         self.ownership = Ownership(
-            config, self.member, self.store, self.blobs, self.planners, self.detector
+            config, self.member, self.store, manifests, self.planners, self.detector
         )
-        self._stories = Stories(config, self.store, self.blobs, self.planners)
+        self._stories = Stories(config, manifests, self.blobs, self.planners)
         self.jobs = Jobs(
-            config.limits, self.store, self.blobs, self.catalog, self.ownership, self._stories
+            config.limits,
+            self.store,
+            self.blobs,
+            manifests,
+            self.catalog,
+            self.ownership,
+            self._stories,
         )
 
     @property

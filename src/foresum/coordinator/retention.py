@@ -44,7 +44,7 @@ def blobs_named(key: str, value: bytes) -> list[str]:
     names: Iterable[str | None] = ()
     if key.startswith(rules.SNAPSHOT):
         stored = decode(value, rules.Stored)
-        names = stored.manifest, *stored.pages
+        names = None if stored.inline else stored.manifest, *stored.pages
     elif key.startswith(rules.JOB):
         job = decode(value, Job)
         names = job.table, job.synopsis, *job.lookups.values()
@@ -121,6 +121,7 @@ class Retention:
         await self._store.mirror.sync()
         horizon = self._horizon()
         sizes = await asyncio.to_thread(self._blobs.local.sizes)
+        sizes |= {k: len(r.value) for k, r in self._view.items() if k.startswith(rules.SNAPSHOT)}
         is_over = sum(sizes.values()) > self._limits.kept_mb << 20
         if is_over or len(self._store.jobs) > self._limits.kept_jobs:
             for id in self._excess(sizes, horizon):
@@ -142,11 +143,11 @@ class Retention:
             self._forgot_at = now
 
     def _excess(self, sizes: dict[str, int], horizon: int) -> list[str]:
-        """A blob that several jobs name is charged to the newest."""
+        """`sizes` are of blobs and records. A blob that jobs share is charged to the newest."""
         by_job: dict[str, list[str]] = {}
-        for key, names in self._by_key.items():
-            if not key.startswith(entries.TABLES):
-                by_job.setdefault(key.split("/")[1], []).extend(names)
+        for key in self._view:
+            if key.startswith((rules.JOB, rules.SNAPSHOT)):
+                by_job.setdefault(key.split("/")[1], []).extend([key, *self._by_key.get(key, ())])
         ended = {
             id: self._view[rules.PROGRESS + id].revision
             for id in self._store.jobs.keys() - self._store.running.keys()

@@ -14,7 +14,8 @@ class Dumped(Struct, frozen=True):
     """In the order in which to load them."""
     blobs: list[str]
     """The ids of all that they name."""
-    format: int = 1
+    format: int = 2
+    """In format 1, no snapshot's record holds its manifest."""
 
 
 class BeginRestore(Struct, frozen=True):

@@ -16,13 +16,13 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from foresum.blobs import Blobs
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.detector import FAILOVER_SECONDS, FailureDetector
+from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
-from foresum.model.codec import decode, encode
+from foresum.model.codec import decode
 from foresum.model.config import Config, Member
 from foresum.model.control import Conclude, Publish, Start, Stop
 from foresum.model.errors import Error, Fenced, QueryError, Unavailable
@@ -67,12 +67,12 @@ class Ownership:
         config: Config,
         me: Member,
         store: JobStore,
-        blobs: Blobs,
+        manifests: Manifests,
         planners: Planners,
         detector: FailureDetector,
     ) -> None:
         self.tenures: dict[str, Tenure] = {}
-        self._me, self._store, self._blobs = me.name, store, blobs
+        self._me, self._store, self._manifests = me.name, store, manifests
         self.planners, self._detector = planners, detector
         names = sorted(member.name for member in config.coordinators)
         self._seat = names.index(me.name), len(names)
@@ -111,14 +111,10 @@ class Ownership:
         tenure = self._tenure(order.manifest.job, order.epoch)
         manifest = replace(order.manifest, stale=tenure.job.stale)
         async with tenure.turn:
-            if manifest.answer.cells.nbytes > 1 << 20:
-                data = await asyncio.to_thread(encode, manifest)
-            else:
-                data = encode(manifest)
-            blob = await self._persist(tenure, lambda: self._blobs.put(data, manifest.job))
+            blob, inline = await self._persist(tenure, lambda: self._manifests.put(manifest))
             facts = order.epoch, manifest, blob
             await self._commit(
-                tenure, lambda view: rules.publish(view, *facts, time.time(), source)
+                tenure, lambda view: rules.publish(view, *facts, time.time(), source, inline)
             )
 
     async def conclude(self, order: Conclude) -> None:
@@ -183,9 +179,9 @@ class Ownership:
             last, progress = None, self._store.status(id).progress
             if progress.restarts > MOST_RESTARTS:
                 raise Error(f"it lost its planner {MOST_RESTARTS} times without a new snapshot")
-            if progress.version:
-                blob = self._store.stored(id, progress.version).manifest
-                last = decode(await self._persist(tenure, lambda: self._blobs.get(blob)), Manifest)
+            if version := progress.version:
+                data = await self._persist(tenure, lambda: self._manifests.get(id, version))
+                last = decode(data, Manifest)
             await self._start(tenure, last)
         except (Unavailable, Fenced):
             self._drop(tenure)

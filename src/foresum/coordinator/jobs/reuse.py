@@ -11,8 +11,8 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from foresum.blobs import Blobs
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
 from foresum.model.codec import decode, encode
@@ -35,8 +35,8 @@ def question(job: Job) -> bytes | None:
 
 
 class Reuse:
-    def __init__(self, store: JobStore, blobs: Blobs, ownership: Ownership) -> None:
-        self._store, self._blobs, self._ownership = store, blobs, ownership
+    def __init__(self, store: JobStore, manifests: Manifests, ownership: Ownership) -> None:
+        self._store, self._manifests, self._ownership = store, manifests, ownership
         self._questions: dict[str, bytes | None] = {}
         self._askers: dict[bytes | None, list[str]] = {}
         """In the order of their arrival."""
@@ -71,7 +71,7 @@ class Reuse:
         return None
 
     async def _copy_snapshot(self, tenure: Tenure, version: int, leader: str, of: int) -> None:
-        data = await self._blobs.get(self._store.stored(leader, of).manifest)
+        data = await self._manifests.get(leader, of)
         elapsed = max(time.time() - tenure.job.submitted, 0.0)
         manifest = replace(
             decode(data, Manifest), job=tenure.job.id, version=version, cost=0.0, elapsed=elapsed

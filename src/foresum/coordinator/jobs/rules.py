@@ -7,7 +7,7 @@ timed out is to catch up and apply the rule again.
 
     job/<id>                  the Job, written once
     progress/<id>             its Progress; every change to the job compares and swaps this key
-    snapshot/<id>/<version>   the blobs of an acknowledged snapshot
+    snapshot/<id>/<version>   an acknowledged snapshot: its blobs, and its manifest if that is small
     deleted/<id>              kept for a while, so that a late submit cannot bring it back
 """
 
@@ -28,10 +28,13 @@ JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
 
 
 class Stored(Struct, frozen=True):
-    """The ids of a snapshot's blobs."""
+    """Where a snapshot is."""
 
     manifest: str
     pages: list[str]
+    """These two are ids of blobs."""
+    inline: bytes = b""
+    """The manifest itself, compressed. If it is here, its blob is never written."""
     format: int = 1
 
 
@@ -87,9 +90,15 @@ def create(view: View, job: Job, owner: str, epoch: int, fence: int) -> Change |
 
 
 def publish(
-    view: View, epoch: int, manifest: Manifest, blob: str, now: float, source: str | None = None
+    view: View,
+    epoch: int,
+    manifest: Manifest,
+    blob: str,
+    now: float,
+    source: str | None = None,
+    inline: bytes = b"",
 ) -> Change | None:
-    """The manifest's `blob` must be on a majority already.
+    """The manifest's `blob` must be on a majority already, unless it is `inline`.
 
     A copy of another job's snapshot shares its pages, so its key, `source`, must still stand.
     """
@@ -113,7 +122,7 @@ def publish(
         ),
     )
     pages = [page.blob for page in manifest.answer.pages]
-    change.put[snapshot_key(job, version)] = encode(Stored(blob, pages))
+    change.put[snapshot_key(job, version)] = encode(Stored(blob, pages, inline))
     if source is not None:
         if source not in view:
             raise Fenced(f"{source} was deleted")

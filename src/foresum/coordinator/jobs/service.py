@@ -16,6 +16,7 @@ from foresum.blobs import Blobs
 from foresum.coordinator.catalog.entries import key_of
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
@@ -50,13 +51,14 @@ class Jobs:
         limits: Limits,
         store: JobStore,
         blobs: Blobs,
+        manifests: Manifests,
         catalog: Catalog,
         ownership: Ownership,
         stories: Stories,
     ) -> None:
         self._limits, self._store, self._blobs = limits, store, blobs
         self._catalog, self._ownership, self._stories = catalog, ownership, stories
-        self._reuse = Reuse(store, blobs, ownership)
+        self._manifests, self._reuse = manifests, Reuse(store, manifests, ownership)
         self._pages: dict[str, dict[str, int]] = {}
         """For each running job, the sizes of the pages that were stored through here."""
         self._submitting, self._crowded_at = 0, -inf
@@ -101,7 +103,7 @@ class Jobs:
     async def snapshot(self, id: str, version: int | None = None) -> bytes:
         """That encoded `Manifest`, or the newest."""
         newest = (await self.status(id)).progress.version
-        return await self._manifest(id, newest if version is None else version)
+        return await self._manifests.get(id, newest if version is None else version)
 
     async def next(self, id: str, after: int, timeout: float) -> tuple[bytes | None, Progress]:
         """The first ready snapshot if it is past `after`, or else the newest past it.
@@ -121,7 +123,7 @@ class Jobs:
             progress = self._store.status(id).progress
         if progress.version <= after:
             return None, progress
-        return await self._manifest(id, rules.next_version(progress, after)), progress
+        return await self._manifests.get(id, rules.next_version(progress, after)), progress
 
     async def story(self, id: str) -> Story:
         return await self._stories.tell(await self.status(id))
@@ -196,9 +198,6 @@ class Jobs:
             raise Refused(f"the cluster is running its limit of {most} jobs. Try again later")
         if list(users.values()).count(user) >= (most := self._limits.running_jobs_per_user):
             raise Refused(f"{user} is running the limit of {most} jobs. Wait for one, or cancel it")
-
-    async def _manifest(self, id: str, version: int) -> bytes:
-        return await self._blobs.get(self._store.stored(id, version).manifest)
 
     def _forget_pages(self, id: str) -> None:
         if id not in self._store.running:

@@ -8,7 +8,8 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.coordinator.jobs.manifests import Manifests
+from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.codec import decode
 from foresum.model.config import Config
@@ -23,8 +24,10 @@ SECONDS = 2.0
 
 
 class Stories:
-    def __init__(self, config: Config, store: JobStore, blobs: Blobs, planners: Planners) -> None:
-        self._store, self._blobs, self._planners = store, blobs, planners
+    def __init__(
+        self, config: Config, manifests: Manifests, blobs: Blobs, planners: Planners
+    ) -> None:
+        self._manifests, self._blobs, self._planners = manifests, blobs, planners
         tls = node_context(config.certificates, server=False)
         self._owners = {m.name: Channel(m.address, tls) for m in config.coordinators}
 
@@ -46,8 +49,7 @@ class Stories:
         ids = decode(await self._blobs.get(status.job.table), Table).ids
         states = np.full(len(ids), "waiting")
         if version := status.progress.version:
-            stored = self._store.stored(status.job.id, version)
-            last = decode(await self._blobs.get(stored.manifest), Manifest)
+            last = decode(await self._manifests.get(status.job.id, version), Manifest)
             states[np.isin(ids, last.scanned.to_array())] = "scanned"
             states[np.isin(ids, last.pruned.to_array())] = "pruned"
         chunks = {

@@ -1,0 +1,64 @@
+"""Where manifests are kept: a small one in its snapshot's record, and a large one in a blob.
+
+A blob must be synced on a majority before the commit that names it, which takes as long again as
+the commit. But every coordinator holds the whole ledger in memory, and reads it all as it starts.
+So manifests go inline only while they come to less than a budget, of which estimates may have half.
+"""
+
+import asyncio
+import zlib
+from collections.abc import Mapping
+
+from foresum.blobs import Blobs, blob_id
+from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.store import JobStore
+from foresum.ledger import Record
+from foresum.model.codec import encode
+from foresum.model.errors import Unavailable
+from foresum.model.snapshot import Manifest
+
+INLINE_BYTES = 12 << 10
+"""Once compressed. Past about this, a blob is the quicker."""
+WORTH_TRYING = 64 << 10
+BUDGET = 64 << 20
+THREADED_BYTES = 1 << 20
+
+
+class Manifests:
+    def __init__(self, store: JobStore, blobs: Blobs) -> None:
+        self._store, self._blobs = store, blobs
+        self._sizes: dict[str, int] = {}
+        self._total = 0
+        """Of the snapshots' records."""
+        store.mirror.listeners.append(self._follow)
+
+    async def put(self, manifest: Manifest) -> tuple[str, bytes]:
+        """The `manifest` and `inline` of a `Stored`. Raises `Unavailable` without a majority."""
+        if manifest.answer.cells.nbytes > THREADED_BYTES:
+            data = await asyncio.to_thread(encode, manifest)
+        else:
+            data = encode(manifest)
+        room = (BUDGET // 2 if manifest.grade == "estimate" else BUDGET) - self._total
+        if len(data) <= WORTH_TRYING and room > 0:
+            inline = zlib.compress(data, 1)
+            if len(inline) <= min(INLINE_BYTES, room):
+                return blob_id(data, manifest.job), inline
+        return await self._blobs.put(data, manifest.job), b""
+
+    async def get(self, job: str, version: int) -> bytes:
+        """An encoded `Manifest`."""
+        stored = self._store.stored(job, version)
+        if not stored.inline:
+            return await self._blobs.get(stored.manifest)
+        try:
+            return zlib.decompress(stored.inline)
+        except zlib.error as error:
+            raise Unavailable(f"this copy of a snapshot of {job} is damaged: {error}") from error
+
+    def _follow(self, changes: Mapping[str, Record | None]) -> None:
+        for key, record in changes.items():
+            if key.startswith(rules.SNAPSHOT):
+                self._total -= self._sizes.pop(key, 0)
+                if record:
+                    self._sizes[key] = len(record.value)
+                    self._total += len(record.value)

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from foresum.coordinator.jobs import ownership, rules, service
+from foresum.coordinator.jobs import ownership, rules, submitting
 from foresum.ledger import mirror
 from foresum.model.control import PutPage, Stop
 from foresum.model.errors import Fenced, NotFound, QueryError, Refused, Unavailable
@@ -30,17 +30,19 @@ async def test_racing_and_repeated_submits_make_one_job(node):
 
 
 async def test_submits_are_a_crowd_only_when_they_pile_up(node, monkeypatch):
-    monkeypatch.setattr(service, "CROWD_SECONDS", 3600)
-    for number in range(2 * service.CROWD):
+    monkeypatch.setattr(submitting, "CROWD_SECONDS", 3600)
+    for number in range(2 * submitting.CROWD):
         await node.jobs.submit(f"calm-{number}", "ann", ALONE)
         with pytest.raises(QueryError):
             await node.jobs.submit("bad", "ann", Request("SELECT sum(nonsense) FROM events"))
-    few = range(service.CROWD - 1)
+    few = range(submitting.CROWD - 1)
     await asyncio.gather(*(node.jobs.submit(f"few-{n}", "ann", ALONE) for n in few))
     assert not node.jobs.is_crowded
-    await asyncio.gather(*(node.jobs.submit(f"j{n}", "ann", ALONE) for n in range(service.CROWD)))
+    await asyncio.gather(
+        *(node.jobs.submit(f"j{n}", "ann", ALONE) for n in range(submitting.CROWD))
+    )
     assert node.jobs.is_crowded
-    monkeypatch.setattr(service, "CROWD_SECONDS", 0)
+    monkeypatch.setattr(submitting, "CROWD_SECONDS", 0)
     assert not node.jobs.is_crowded
 
 

@@ -38,10 +38,8 @@ def table_names(sql: str) -> list[str]:
     with pointing_into(sql), _parser_lock:
         query = _checked(parse(_parser(), sql))
         names: dict[str, str] = {}
-        for node in filter(is_table, walk(query)):
+        for node in _tables(query):
             names.setdefault(table_key(node["table_name"]), node["table_name"])
-        if not names:
-            raise unsupported("A query that names no table")
     return list(names.values())
 
 
@@ -105,11 +103,17 @@ def _checked(query: Node) -> Node:
     return query
 
 
+def _tables(query: Node) -> list[Node]:
+    if not (tables := list(filter(is_table, walk(query)))):
+        raise unsupported("A query that names no table")
+    return tables
+
+
 def _lookups_named(query: Node, table: str, lookups: dict[str, pa.Table]) -> dict[str, pa.Table]:
     """Any other name is refused here, as DuckDB would take it for a file."""
     spelling = {table_key(name): name for name in lookups}
     named = {}
-    for node in filter(is_table, walk(query)):
+    for node in _tables(query):
         name = node["table_name"]
         if is_table(node, table):
             continue

@@ -81,9 +81,12 @@ class Ownership:
         self._background = Background()
         store.listeners.append(self._check)
 
-    async def begin(self, job: Job, fence: int, stand_in: StandIn | None) -> None:
+    async def begin(
+        self, job: Job, fence: int, stand_in: StandIn | None, check: Callable[[], Awaitable[None]]
+    ) -> None:
         """Start a new job and record it, while its planner works. Bad SQL leaves no record.
 
+        Nor does a `check` that raises. It is made between the two.
         Raises `Fenced` if it must be tried again from the start.
         """
         tenure = self._open(job, 0)
@@ -92,6 +95,7 @@ class Ownership:
             async with tenure.turn:
                 if stand_in is None:
                     await self._start(tenure, None)
+                await check()
                 await self._store.settle(
                     lambda view: rules.create(view, job, self._me, epoch, fence)
                 )

@@ -7,13 +7,9 @@ began, anywhere. A coordinator that cannot catch up refuses with `Unavailable`.
 import asyncio
 import re
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from functools import partial
-from math import inf
+from collections.abc import Callable
 
 from foresum.blobs import Blobs
-from foresum.coordinator.catalog.entries import key_of
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.manifests import Manifests
@@ -21,26 +17,18 @@ from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.stories import Stories
+from foresum.coordinator.jobs.submitting import Check, Submits
 from foresum.ledger import Change, View, revision_of
-from foresum.model.codec import decode
 from foresum.model.config import Limits
 from foresum.model.control import PutPage, Story
-from foresum.model.entry import FENCE, Entry
-from foresum.model.errors import Fenced, QueryError, Refused, Unavailable
-from foresum.model.job import EDITION, Job, Progress, Request
+from foresum.model.errors import Fenced, QueryError, Unavailable
+from foresum.model.job import Progress, Request
 from foresum.system import Background
 from foresum.tables.storage import CHANGED
 
 __all__ = ["Jobs", "Status"]
 
 CHANGE = re.compile(f"cannot read .*: ({CHANGED}|it is missing)")
-JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
-Check = Callable[[], None]
-"""Raises if the client has hung up. Its call may then be so old that the job's id has been used,
-deleted and forgotten since."""
-SUBMIT_TRIES = 3
-CROWD, CROWD_SECONDS = 16, 2.0
-"""So many submits under way here at once are a crowd, which is taken to last for so long."""
 CHECK_SECONDS = 1.0
 """How often a waiting client's coordinator makes sure that no news means no news."""
 
@@ -57,38 +45,24 @@ class Jobs:
         stories: Stories,
     ) -> None:
         self._limits, self._store, self._blobs = limits, store, blobs
-        self._catalog, self._ownership, self._stories = catalog, ownership, stories
-        self._manifests, self._reuse = manifests, Reuse(store, manifests, ownership)
+        self._catalog, self._manifests, self._stories = catalog, manifests, stories
+        reuse = Reuse(store, manifests, ownership)
+        self._submits = Submits(limits, store, catalog, ownership, reuse)
         self._pages: dict[str, dict[str, int]] = {}
         """For each running job, the sizes of the pages that were stored through here."""
-        self._submitting, self._crowded_at = 0, -inf
         self._running: set[str] = set()
         self._background = Background()
         store.listeners += self._forget_pages, self._note_changed_files
 
     @property
     def is_crowded(self) -> bool:
-        return self._submitting >= CROWD or time.monotonic() - self._crowded_at < CROWD_SECONDS
+        return self._submits.is_crowded
 
     async def submit(
         self, id: str, user: str, request: Request, require_caller: Check = lambda: None
     ) -> Status:
         """Returns once the job is durable. If the id is taken, that job is returned."""
-        if not JOB_ID.fullmatch(id):
-            raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
-        if len(request.sql.encode()) > self._limits.query_bytes:
-            raise Refused(f"a query may take {self._limits.query_bytes} bytes at most")
-        names = await self._ownership.planners.table_names(user, request.sql)
-        with self._in_line():
-            for _ in range(SUBMIT_TRIES):
-                await self._store.mirror.sync()
-                if id not in self._store.jobs:
-                    require_caller()
-                    with suppress(Fenced):
-                        await self._create(id, user, request, names)
-                if id in self._store.jobs:
-                    return self._store.jobs[id]
-        raise Unavailable(f"job {id} could not be started here")
+        return await self._submits.submit(id, user, request, require_caller)
 
     async def status(self, id: str) -> Status:
         await self._store.mirror.sync()
@@ -160,45 +134,6 @@ class Jobs:
                 raise Unavailable(f"job {id} is not recorded")
             await asyncio.sleep(0.005)
 
-    @contextmanager
-    def _in_line(self) -> Iterator[None]:
-        self._submitting += 1
-        try:
-            yield
-        finally:
-            if self._submitting >= CROWD:
-                self._crowded_at = time.monotonic()
-            self._submitting -= 1
-
-    async def _create(self, id: str, user: str, request: Request, names: list[str]) -> None:
-        fence = revision_of(self._store.mirror.records, FENCE)
-        rules.require_undeleted(self._store.mirror.records, id)
-        entries = {name: await self._entry(name) for name in names}
-        main = _main(entries).name
-        for name, entry in entries.items():
-            entries[name] = await self._catalog.refresher.for_job(entry, entry.name != main)
-        if earlier := self._ownership.tenures.get(id):  # another try at the same submit
-            async with earlier.turn:
-                return
-        self._admit(user)
-        job = _pin(id, user, request, entries)
-        leader = self._reuse.leader(job)
-        stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
-        await self._ownership.begin(job, fence, stand_in)
-
-    async def _entry(self, name: str) -> Entry:
-        record = self._store.mirror.records.get(key_of(name))
-        return decode(record.value, Entry) if record else await self._catalog.get(name)
-
-    def _admit(self, user: str) -> None:
-        """Submits that race on other coordinators are not counted."""
-        users = {id: status.job.user for id, status in self._store.running.items()}
-        users |= {id: tenure.job.user for id, tenure in self._ownership.tenures.items()}
-        if len(users) >= (most := self._limits.running_jobs):
-            raise Refused(f"the cluster is running its limit of {most} jobs. Try again later")
-        if list(users.values()).count(user) >= (most := self._limits.running_jobs_per_user):
-            raise Refused(f"{user} is running the limit of {most} jobs. Wait for one, or cancel it")
-
     def _forget_pages(self, id: str) -> None:
         if id not in self._store.running:
             self._pages.pop(id, None)
@@ -216,33 +151,3 @@ class Jobs:
     async def list(self, user: str | None = None) -> list[Status]:  # last: it hides the built-in
         await self._store.mirror.sync()
         return [status for status in self._store.jobs.values() if user in (None, status.job.user)]
-
-
-def _main(entries: dict[str, Entry]) -> Entry:
-    """The largest table of files is the one to aggregate. The others must be small."""
-    tables = [entry for entry in entries.values() if entry.table]
-    main = max(tables, key=lambda entry: (entry.lookup is None, entry.size), default=None)
-    if main is None:
-        raise QueryError("the query must read a table of files")
-    return main
-
-
-def _pin(id: str, user: str, request: Request, entries: dict[str, Entry]) -> Job:
-    main, lookups = _main(entries), {}
-    assert main.table is not None
-    stale = tuple(
-        dict.fromkeys(
-            f"{entry.name} may differ from its files: {entry.refresh_problem}"
-            for entry in entries.values()
-            if entry.refresh_problem
-        )
-    )
-    for name, entry in entries.items():
-        if entry.name != main.name:
-            if entry.lookup is None:
-                why = entry.refresh_problem or "both are large tables"
-                raise QueryError(f"cannot join {main.name} to {name}: {why}")
-            lookups[name] = entry.lookup
-    return Job(
-        id, user, time.time(), request, main.table, main.synopsis, lookups, EDITION, stale=stale
-    )

@@ -1,0 +1,218 @@
+"""Submits: from a request to a job that is running and recorded.
+
+A job pins its tables as they stand after every write that was acknowledged before the submit. To
+know that takes a commit, but the mirror is nearly always up to date already. So the first try does
+not wait: it pins what the mirror shows, and the planner compiles while the mirror catches up. The
+job is recorded only if that changed nothing which it rests on. Otherwise, or if it is refused for
+any reason that may have passed, it starts again in the plain order.
+
+Nor does the first try parse a text that mentions just one table. The planner has to parse it
+anyway, and refuses it unless it names that table and no other.
+"""
+
+import asyncio
+import re
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from math import inf
+
+from foresum.coordinator.catalog.entries import key_of
+from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.ownership import Ownership
+from foresum.coordinator.jobs.reuse import Reuse
+from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.ledger import revision_of
+from foresum.model.codec import decode
+from foresum.model.config import Limits
+from foresum.model.entry import FENCE, Entry
+from foresum.model.errors import Error, Fenced, QueryError, Refused, TableError, Unavailable
+from foresum.model.job import EDITION, Job, Request
+
+JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
+WORD = re.compile(r"\w+")
+Check = Callable[[], None]
+"""Raises if the client has hung up. Its call may then be so old that the job's id has been used,
+deleted and forgotten since."""
+TRIES = 3
+CROWD, CROWD_SECONDS = 16, 2.0
+"""So many submits under way here at once are a crowd, which is taken to last for so long."""
+
+
+class Submits:
+    def __init__(
+        self, limits: Limits, store: JobStore, catalog: Catalog, ownership: Ownership, reuse: Reuse
+    ) -> None:
+        self._limits, self._store, self._catalog = limits, store, catalog
+        self._ownership, self._reuse = ownership, reuse
+        self._view = store.mirror.records
+        self._submitting, self._crowded_at = 0, -inf
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._submitting >= CROWD or time.monotonic() - self._crowded_at < CROWD_SECONDS
+
+    async def submit(self, id: str, user: str, request: Request, require_caller: Check) -> Status:
+        if not JOB_ID.fullmatch(id):
+            raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
+        if len(request.sql.encode()) > self._limits.query_bytes:
+            raise Refused(f"a query may take {self._limits.query_bytes} bytes at most")
+        with self._in_line():
+            parse = partial(self._ownership.planners.table_names, user, request.sql)
+            guess = self._only_table(request.sql)
+            names, failure = guess or await parse(), None
+            try:
+                if await self._create_ahead(id, user, request, names, require_caller):
+                    return self._store.status(id)
+            except QueryError as error:
+                failure = error
+            tried, names = names, await parse() if guess else names
+            if failure and list(map(key_of, names)) == list(map(key_of, tried)):
+                raise failure
+            for _ in range(TRIES):
+                await self._store.mirror.sync()
+                if id not in self._store.jobs:
+                    require_caller()
+                    with suppress(Fenced):
+                        await self._create(id, user, request, names)
+                if id in self._store.jobs:
+                    return self._store.jobs[id]
+        raise Unavailable(f"job {id} could not be started here")
+
+    def _only_table(self, sql: str) -> list[str]:
+        with suppress(TableError):  # a word that is too long to be a name
+            names = [word for word in set(WORD.findall(sql.lower())) if key_of(word) in self._view]
+            if len(names) == 1:
+                return names
+        return []
+
+    async def _create_ahead(
+        self, id: str, user: str, request: Request, names: list[str], require_caller: Check
+    ) -> bool:
+        """Whether the job is recorded. A `QueryError` is true of the tables as they are now."""
+        tables = list(map(key_of, names))
+        if id in self._store.jobs or not all(key in self._view for key in tables):
+            return False
+        keys = *tables, FENCE, rules.JOB + id, rules.DELETED + id
+        before = [revision_of(self._view, key) for key in keys]
+
+        async def was_current() -> bool:
+            await self._store.mirror.sync()
+            return before == [revision_of(self._view, key) for key in keys]
+
+        async def confirm() -> None:
+            if not await current:
+                raise Fenced("the mirror was behind")
+            require_caller()
+
+        require_caller()
+        current = asyncio.create_task(was_current())
+        try:
+            await self._create(id, user, request, names, confirm)
+        except QueryError:
+            if await current:
+                raise
+        except Unavailable:
+            raise
+        except Error:
+            pass
+        else:
+            return await current and id in self._store.jobs
+        finally:
+            if not (current.cancel() or current.cancelled()):
+                current.exception()
+        return False
+
+    async def _create(
+        self,
+        id: str,
+        user: str,
+        request: Request,
+        names: list[str],
+        confirm: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        """With `confirm`, the mirror may be behind until that has returned."""
+        fence = revision_of(self._view, FENCE)
+        rules.require_undeleted(self._view, id)
+        entries = {name: await self._entry(name) for name in names}
+        main = _main(entries).name
+        for name, entry in entries.items():
+            entries[name] = await self._catalog.refresher.for_job(entry, entry.name != main)
+        if earlier := self._ownership.tenures.get(id):  # another try at the same submit
+            async with earlier.turn:
+                return
+        self._admit(id, user)
+        job = _pin(id, user, request, entries)
+        leader = self._reuse.leader(job)
+
+        async def check() -> None:
+            if confirm:
+                await confirm()
+                self._admit(id, user)
+                if leader is None and self._reuse.leader(job):
+                    raise Fenced("there is a job to share with after all")
+
+        stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
+        await self._ownership.begin(job, fence, stand_in, check)
+
+    async def _entry(self, name: str) -> Entry:
+        record = self._view.get(key_of(name))
+        return decode(record.value, Entry) if record else await self._catalog.get(name)
+
+    def _admit(self, id: str, user: str) -> None:
+        """Submits that race on other coordinators are not counted."""
+        running, tenures = self._store.running, self._ownership.tenures
+        most, most_each = self._limits.running_jobs, self._limits.running_jobs_per_user
+        if len(running) + len(tenures) < min(most, most_each):
+            return
+        users = {id: status.job.user for id, status in running.items()}
+        users |= {id: tenure.job.user for id, tenure in tenures.items()}
+        users.pop(id, None)
+        if len(users) >= most:
+            raise Refused(f"the cluster is running its limit of {most} jobs. Try again later")
+        if list(users.values()).count(user) >= most_each:
+            raise Refused(
+                f"{user} is running the limit of {most_each} jobs. Wait for one, or cancel it"
+            )
+
+    @contextmanager
+    def _in_line(self) -> Iterator[None]:
+        self._submitting += 1
+        try:
+            yield
+        finally:
+            if self._submitting >= CROWD:
+                self._crowded_at = time.monotonic()
+            self._submitting -= 1
+
+
+def _main(entries: dict[str, Entry]) -> Entry:
+    """The largest table of files is the one to aggregate. The others must be small."""
+    tables = [entry for entry in entries.values() if entry.table]
+    main = max(tables, key=lambda entry: (entry.lookup is None, entry.size), default=None)
+    if main is None:
+        raise QueryError("the query must read a table of files")
+    return main
+
+
+def _pin(id: str, user: str, request: Request, entries: dict[str, Entry]) -> Job:
+    main, lookups = _main(entries), {}
+    assert main.table is not None
+    stale = tuple(
+        dict.fromkeys(
+            f"{entry.name} may differ from its files: {entry.refresh_problem}"
+            for entry in entries.values()
+            if entry.refresh_problem
+        )
+    )
+    for name, entry in entries.items():
+        if entry.name != main.name:
+            if entry.lookup is None:
+                why = entry.refresh_problem or "both are large tables"
+                raise QueryError(f"cannot join {main.name} to {name}: {why}")
+            lookups[name] = entry.lookup
+    return Job(
+        id, user, time.time(), request, main.table, main.synopsis, lookups, EDITION, stale=stale
+    )

@@ -98,7 +98,7 @@ class Node:
             Blobs(LocalBlobStore(folder), [], None),
             Workers(),
         )
-        self.store = JobStore(self.wire, mirror := Mirror(self.wire))
+        self.store = JobStore(mirror := Mirror(self.wire))
         manifests = Manifests(self.store, self.blobs)
         self.retention = Retention(limits, self.store, self.blobs)
         self.planner, self.planners = PlannerLink(), Planners(config, me, folder / "spill")

@@ -59,7 +59,7 @@ class Coordinator:
         else:
             self.ledger = SqliteLedger(folder / "ledger.sqlite")
         self.mirror = Mirror(self.ledger)
-        self.store = JobStore(self.ledger, self.mirror)
+        self.store = JobStore(self.mirror)
         manifests = Manifests(self.store, self.blobs)
         self.retention = Retention(config.limits, self.store, self.blobs)
         self.workers = Workers()

@@ -10,7 +10,8 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
-from foresum.ledger.base import Ledger, Record
+from foresum.ledger.base import Change, Ledger, Record
+from foresum.ledger.batcher import Batcher
 from foresum.model.errors import Unavailable
 
 SYNC_TRIES = (0.5, 1.0, 1.5)
@@ -26,7 +27,7 @@ class Mirror:
         """Each is told of every change, after `records` has it."""
         self.reached = float("-inf")
         """When one of this coordinator's own reads or commits was last seen to succeed."""
-        self._ledger = ledger
+        self._ledger, self._batcher = ledger, Batcher(ledger)
         self._synced = float("-inf")
         self._moved = asyncio.Event()
         self._one_round = asyncio.Lock()
@@ -47,6 +48,12 @@ class Mirror:
         while self.revision < revision:
             await self._moved.wait()
         self.reached = time.monotonic()
+
+    async def commit(self, change: Change) -> bool:
+        """False if an expectation fails. Otherwise it returns once the copy shows the change."""
+        if (revision := await self._batcher.commit(change)) is not None:
+            await self.reach(revision)
+        return revision is not None
 
     async def sync(self, within: float = 0.0) -> None:
         """Catch up with every commit acknowledged before this call, or `within` seconds of it."""
@@ -72,7 +79,7 @@ class Mirror:
     async def _catch_up(self) -> None:
         while True:
             with suppress(Unavailable):
-                return await self.reach(await self._ledger.revision())
+                return await self.reach(await self._batcher.revision())
             await asyncio.sleep(0.05)
 
     def _differences(self, whole: Mapping[str, Record | None]) -> dict[str, Record | None]:

@@ -10,16 +10,13 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from foresum.coordinator.jobs import rules
-from foresum.ledger import Change, Ledger, Mirror, Record, View
+from foresum.ledger import Change, Mirror, Record, View
 from foresum.model.codec import decode
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.job import Job, Progress
 
 COMMIT_SECONDS = 1.0
 """A commit in flight when etcd's leader dies is never answered, so it is soon tried again."""
-COMMITS_AT_ONCE = 64
-"""A commit's time starts with its turn. Else a crowd's would all run out together, and each retry
-would need a new connection."""
 
 
 class Status(NamedTuple):
@@ -28,14 +25,12 @@ class Status(NamedTuple):
 
 
 class JobStore:
-    def __init__(self, ledger: Ledger, mirror: Mirror) -> None:
+    def __init__(self, mirror: Mirror) -> None:
         self.mirror = mirror
         self.jobs: dict[str, Status] = {}
         self.running: dict[str, Status] = {}
         self.listeners: list[Callable[[str], None]] = []
         """Each is told the id of every job that changes."""
-        self._ledger = ledger
-        self._turns = asyncio.Semaphore(COMMITS_AT_ONCE)
         self._changed: dict[str, asyncio.Event] = {}
         mirror.listeners.append(self._follow)
 
@@ -62,14 +57,13 @@ class JobStore:
         while change := rule(self.mirror.records):
             unanswered += 1
             with suppress(Unavailable, TimeoutError):
-                async with self._turns, asyncio.timeout(COMMIT_SECONDS):
-                    if (revision := await self._ledger.commit(*change)) is not None:
-                        return await self.mirror.reach(revision)
+                async with asyncio.timeout(COMMIT_SECONDS):
+                    if await self.mirror.commit(change):
+                        return
                     unanswered = 0
             if unanswered > 3:
                 raise Unavailable("the ledger is not taking writes")
             await self.mirror.sync()
-        return None
 
     def _follow(self, changes: Mapping[str, Record | None]) -> None:
         ids = [k.removeprefix(rules.PROGRESS) for k in changes if k.startswith(rules.PROGRESS)]

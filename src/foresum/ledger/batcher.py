@@ -1,0 +1,130 @@
+"""Group commit: in a crowd, one commit carries many changes, and the reads that wait for one.
+
+A commit costs every member a sync and some CPU, whatever its size. While few calls are under way,
+each leaves at once. Beyond that they gather for a moment, and changes with no key between them are
+merged into one. If that is refused, each is sent again by itself, so only the stale ones fail.
+The revision of a commit also answers everyone who asked for the revision before it left.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Iterator
+from typing import NamedTuple
+
+from foresum.ledger.base import Change, Ledger
+from foresum.model.errors import Unavailable
+from foresum.system import Background
+
+FEW = 3
+"""Calls under way."""
+GATHER_SECONDS = 0.01
+MOST_KEYS, MOST_BYTES = 120, 1 << 19
+"""etcd takes 128 expectations, 128 writes and 1.5 MB."""
+
+
+class Call(NamedTuple):
+    change: Change | None
+    """None asks for the revision."""
+    reply: "asyncio.Future[int | None]"
+
+
+class Batch:
+    def __init__(self) -> None:
+        self.calls: list[Call] = []
+        self.change = Change({}, {})
+        self._bytes = 0
+
+    def take(self, call: Call) -> bool:
+        """False if it must go in another. Deletions go alone, as they may stand for many keys."""
+        if (change := call.change) is not None:
+            ours, size = self.change, sum(map(len, change.put.values()))
+            if not self.calls:
+                self.change = Change(dict(change.expect), dict(change.put), change.delete)
+            elif (
+                change.delete
+                or ours.delete
+                or max(len(ours.put) + len(change.put), len(ours.expect) + len(change.expect))
+                > MOST_KEYS
+                or self._bytes + size > MOST_BYTES
+                or any(key in ours.put or key in ours.expect for key in change.put)
+                or any(
+                    k in ours.put or ours.expect.get(k, r) != r for k, r in change.expect.items()
+                )
+            ):
+                return False
+            else:
+                ours.expect.update(change.expect)
+                ours.put.update(change.put)
+            self._bytes += size
+        self.calls.append(call)
+        return True
+
+
+class Batcher:
+    """It offers a ledger's `commit` and `revision`, with the same contract."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._under_way = 0
+        self._gathered: list[Call] = []
+        self._background = Background()
+
+    async def commit(self, change: Change) -> int | None:
+        return await self._call(change)
+
+    async def revision(self) -> int:
+        revision = await self._call(None)
+        assert revision is not None
+        return revision
+
+    async def _call(self, change: Change | None) -> int | None:
+        self._under_way += 1
+        try:
+            if self._under_way <= FEW:
+                return await self._alone(change)
+            loop = asyncio.get_running_loop()
+            if not self._gathered:
+                loop.call_later(GATHER_SECONDS, self._send)
+            self._gathered.append(call := Call(change, loop.create_future()))
+            return await call.reply or await self._alone(change)
+        finally:
+            self._under_way -= 1
+
+    def _alone(self, change: Change | None) -> Awaitable[int | None]:
+        return self._ledger.revision() if change is None else self._ledger.commit(*change)
+
+    def _send(self) -> None:
+        gathered, self._gathered = self._gathered, []
+        for batch in _batches([call for call in gathered if not call.reply.done()]):
+            self._background.start(self._carry(batch))
+
+    async def _carry(self, batch: Batch) -> None:
+        """A reply of None has its call made alone. The commit is given up once no caller waits."""
+        replies = [call.reply for call in batch.calls]
+        has_writes = any(call.change is not None for call in batch.calls)
+        commit = asyncio.ensure_future(self._alone(batch.change if has_writes else None))
+        commit.add_done_callback(lambda _: _answer(batch, commit))
+        await asyncio.wait(replies)
+        commit.cancel()
+
+
+def _answer(batch: Batch, commit: "asyncio.Future[int | None]") -> None:
+    error = Unavailable("the commit was given up") if commit.cancelled() else commit.exception()
+    for change, reply in batch.calls:
+        if reply.done():
+            continue
+        if error is None:
+            reply.set_result(commit.result())
+        elif change is None:  # a ledger that takes no writes can still be read
+            reply.set_result(None)
+        else:
+            reply.set_exception(error)
+
+
+def _batches(calls: list[Call]) -> Iterator[Batch]:
+    batch = Batch()
+    for call in sorted(calls, key=lambda call: call.change is None):
+        if not batch.take(call):
+            yield batch
+            (batch := Batch()).take(call)
+    if batch.calls:
+        yield batch

@@ -51,13 +51,24 @@ class Wire:
 
     def __init__(self, ledger: MemoryLedger) -> None:
         self._ledger = ledger
-        self.get, self.list, self.watch = ledger.get, ledger.list, ledger.watch
+        self.get, self.list = ledger.get, ledger.list
         self.is_holding = self.loses_next_reply = self.is_cut = False
         self.held = []
+        self.lag: asyncio.Event | None = None
+        """While there is one, the watch brings nothing until somebody asks for the revision."""
+
+    async def watch(self):
+        async for update in self._ledger.watch():
+            if self.lag:
+                await self.lag.wait()
+            yield update
 
     async def revision(self):
         if self.is_cut:
             raise Unavailable("cut off")
+        if self.lag:
+            await asyncio.sleep(0.01)
+            self.lag.set()
         return await self._ledger.revision()
 
     async def commit(self, *change):
@@ -112,11 +123,12 @@ class Node:
             limits, self.store, self.blobs, manifests, catalog, self.ownership, stories
         )
         self._tasks = [asyncio.create_task(part.run()) for part in (mirror, self.ownership)]
+        self.adopting = self._tasks[-1]
 
-    async def set_table(self, content: bytes) -> str:
+    async def set_table(self, content: bytes, name: str = "events") -> str:
         blob = await self.blobs.put(content, "catalog")
-        _, revision = await self.entries.read("events")
-        assert await self.entries.write(Entry(name="events", table=blob), revision)
+        _, revision = await self.entries.read(name)
+        assert await self.entries.write(Entry(name=name, table=blob), revision)
         return blob
 
     def publish(self, job, version, epoch=None, **facts) -> asyncio.Task[None]:

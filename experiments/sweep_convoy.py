@@ -1,16 +1,15 @@
-"""Two ways to put more jobs in each shared scan. See journal/sweep-convoy.md.
+"""A way to put more jobs in each shared scan. See journal/sweep-convoy.md.
 
-    python -m experiments.sweep_convoy [riders] [convoy]
+    python -m experiments.sweep_convoy [convoy]
 
-It plays three loads on a simulated pool, with the named changes made to the workers.
+It plays three loads on a simulated pool, with or without the change.
 """
 
 import sys
-from collections import Counter
-from contextlib import ExitStack
+from contextlib import nullcontext
 from itertools import islice
 
-from foresum.worker import batching, core, fairness
+from foresum.worker import batching
 from simulation.patching import patched
 from simulation.prices import measure_prices
 from simulation.scale import Setting, run_at_scale
@@ -20,33 +19,18 @@ LOADS = (
     {"chunk_mb": 64, "chunks": 400, "rate": 2, "jobs": 300},
     {"chunk_mb": 64, "chunks": 400, "rate": 1, "jobs": 200},
 )
+able_sharers = batching.able_sharers
 
 
-def more_riders(machine, shares, leader, able):
-    """Each user may also bring a job for every user in the scan beyond the second."""
-    fair = set(fairness.fair_sharers(machine, shares, leader, able))
-    quota, brought, riders = len(set(map(fairness.user_of, [leader, *able]))) - 2, Counter(), []
-    for work in able:
-        brought[fairness.user_of(work)] += 1
-        if work in fair or brought[fairness.user_of(work)] <= quota:
-            riders.append(work)
-    return riders
+def convoy(tuning, leader, scans):
+    """The leader starts with the chunk that most other scans still want."""
+    first = max(islice(leader.queue, 128), key=lambda c: sum(c in w.queue for w in scans))
+    leader.queue = {first: leader.queue[first]} | leader.queue
+    return able_sharers(tuning, leader, scans)
 
-
-def convoy(leader, queued):
-    """The leader starts with the chunk that most other sweeps still want."""
-    if leader.is_scan:
-        first = max(islice(leader.queue, 128), key=lambda c: sum(c in w.queue for w in queued))
-        leader.queue = {first: leader.queue[first]} | leader.queue
-    return batching.able_sharers(leader, queued)
-
-
-CHANGES = {"riders": {"fair_sharers": more_riders}, "convoy": {"able_sharers": convoy}}
 
 if __name__ == "__main__":
-    with ExitStack() as stack:
-        for name in sys.argv[1:]:
-            stack.enter_context(patched(core, **CHANGES[name]))
+    with patched(batching, able_sharers=convoy) if sys.argv[1:] else nullcontext():
         for load in LOADS:
             setting = Setting(workers=20, planners=1, copies=2, **load)
             lines = run_at_scale(setting, measure_prices(setting.chunks), 12_000)

@@ -1,4 +1,4 @@
-"""Other ways for a worker to order its work, tried on the real core in made-up time.
+"""A worker's queueing rule and its rivals, on the real core in made-up time.
 
 python -m experiments.worker_orders
 """
@@ -10,61 +10,57 @@ from unittest.mock import patch
 import numpy as np
 
 from foresum.model.machine import CLASSES
-from foresum.worker import core, fairness
+from foresum.worker import queue
 from tests.worker.rig import Rig, read, scan
 
-JOBS = 1500
+JOBS = 600
 ids = count()
 
 
 def chunks(n: int) -> list[int]:
-    """Never the same twice, so that no scans are fused."""
+    """Never the same twice, so that no scans are shared."""
     return [next(ids) for _ in range(n)]
 
 
-def waits(rig: Rig, began: dict[str, float]) -> str:
-    ended = {outcome.job: at for at, outcome in rig.sent}
-    seconds = [ended[job] - at for job, at in began.items()]
-    p50, p95 = np.percentile(seconds, [50, 95])
-    return f"mean {np.mean(seconds):7.3f}  p50 {p50:7.3f}  p95 {p95:7.3f} s"
-
-
-def reads_beside_scans(lane: str, chunk_cpu: float) -> str:
-    """Each job on a standard machine, 80% busy: a sample read, an early scan and a sweep."""
-    rig, chance, began = Rig(CLASSES["standard"]), random.Random(1), {}
-    rig.chunk_cpu = chunk_cpu
+def play(neighbour: str) -> str:
+    """A standard machine, 60% busy. A job is a read, an urgent scan half the time, and a sweep."""
+    rig, chance = Rig(CLASSES["standard"]), random.Random(1)
+    began: dict[str, dict[str, float]] = {"read": {}, "scan": {}, "sweep": {}}
+    for n in range({"none": 0, "heavy": 1, "flood": 300}[neighbour]):
+        size = 12_000 if neighbour == "heavy" else 40
+        rig.assign(f"neighbour{n}", "sweep", scan(chunks(size), 1e9), "neighbour", urgent=True)
     for n in range(JOBS):
-        user, began[f"read{n}"] = f"user{chance.randrange(50)}", rig.now
-        rig.assign(f"read{n}", lane, read(), user)
-        rig.assign(f"top{n}", lane, scan(chunks(1), 0), user)
-        rig.assign(f"tail{n}", "sweep", scan(chunks(3)), user)
-        rig.run(rig.now + chance.expovariate(0.8 * 0.6 / (4 * chunk_cpu + rig.read_cpu)))
+        user = f"user{chance.choices(range(100), [1 / k for k in range(1, 101)])[0]}"
+        tasks = {"read": read(), "scan": scan(chunks(chance.choice([1, 2, 4, 25])), 1e9)}
+        tasks["sweep"] = scan(chunks(16), 1e9)
+        for name in ("read", "scan", "sweep") if n % 2 else ("read", "sweep"):
+            began[name][f"{name}{n}"] = rig.now
+            rig.assign(f"{name}{n}", "sweep" if name == "sweep" else "early", tasks[name], user)
+        rig.run(rig.now + chance.expovariate(0.6 * 0.6 / (20 * rig.chunk_cpu)))
     rig.run()
-    return waits(rig, began)
+    ended = {outcome.job: at for at, outcome in rig.sent}
+    p95 = {k: np.percentile([ended[j] - at for j, at in v.items()], 95) for k, v in began.items()}
+    return "  ".join(f"{name} p95 {seconds:7.3f} s" for name, seconds in p95.items())
 
 
-def sweeps(jobs: int, rate: float, flood: int) -> str:
-    """Sweeps of 0.4 s, and one in fifty of 4 s. The flooder's own waits are left out."""
-    rig, chance, began = Rig(), random.Random(1), {}
-    for n in range(flood):
-        rig.assign(f"flood{n}", "sweep", scan(chunks(16)), "flooder")
-    for n in range(jobs):
-        began[f"j{n}"] = rig.now
-        size = 160 if chance.random() < 0.02 else 16
-        rig.assign(f"j{n}", "sweep", scan(chunks(size), 1e9), f"user{chance.randrange(600)}")
-        rig.run(rig.now + chance.expovariate(rate))
-    rig.run()
-    return waits(rig, began)
+def oldest_first(account, item):
+    return item.order[0], 0, *item.order
 
 
-for name, cpu in (("64 MB", 0.025), ("2 GB", 0.8)):
-    print(f"{name:6} one slot   ", reads_beside_scans("sweep", cpu))
-    with patch.object(core, "EXPRESS_CPU", 0.0):
-        print(f"{name:6} two slots  ", reads_beside_scans("early", cpu))
-    print(f"{name:6} three slots", reads_beside_scans("early", cpu))
+def least_served_user(account, item):
+    served = np.log2(sum(account.given) + 1e-4) + account.at / 30
+    return served, item.demand.size_class, *item.order
 
-for name, turn in (("oldest first", 1e9), ("equal shares", 1e-6), ("rounds", fairness.ROUND_CPU)):
-    with patch.object(fairness, "ROUND_CPU", turn):
-        print(f"{name:12} 80% busy     ", sweeps(JOBS, 1.7, 0))
-        print(f"{name:12} 200 at once  ", sweeps(200, 1e9, 0))
-        print(f"{name:12} with a flood ", sweeps(200, 1.0, 300))
+
+def smallest_first(account, item):
+    return item.demand.size_class, 0, *item.order
+
+
+RULES = {"least burden": queue._place} | {
+    rule.__name__.replace("_", " "): rule
+    for rule in (oldest_first, least_served_user, smallest_first)
+}
+for name, rule in RULES.items():
+    with patch.object(queue, "_place", rule):
+        for neighbour in ("none", "heavy", "flood"):
+            print(f"{name:18} {neighbour:6}", play(neighbour), flush=True)

@@ -98,6 +98,15 @@ def test_a_flood_neither_delays_another_user_nor_joins_their_scans(lane, flood):
     assert rig.ended("mine") == approx(20 * rig.chunk_cpu)
 
 
+def test_a_crowd_of_users_shares_one_pass_whatever_the_sizes_of_their_jobs():
+    rig = Rig()
+    rig.assign("running", "sweep", scan([999]))
+    for n in range(300):
+        rig.assign(f"j{n}", "sweep", scan(range(1 + n % 32)), f"user{n % 7 if n % 2 else n}")
+    rig.run()
+    assert sum(len(step.chunks) for step in rig.steps) < 1.3 * 32
+
+
 def test_a_flood_is_no_backlog_to_others():
     rig = Rig()
     for n in range(500):

@@ -36,7 +36,7 @@ class Known:
         ):
             stale.append(self._drop(next(iter(self._entries))))
         message = Message()
-        message.add(Preface(fresh, stale, readable))
+        message.add(Preface(fresh, stale, readable), wanted.keys() - fresh.keys())
         for key, value in fresh.items():
             self._entries[key] = self._hold(value), message.size // len(fresh)
             self._bytes += message.size // len(fresh)

@@ -1,14 +1,15 @@
 """Which chunks a scan's next slice takes, and which other jobs' scans share it.
 
-A slice is one DuckDB query. With small state it is just long enough to make the query's own cost
-negligible, so that results and recalls come soon. With large state it is longer,
-since groups that meet in one slice are never sent or folded twice.
+A slice is one query. With small state it is just long enough to make the query's own cost
+negligible, so that results and recalls come soon. With large state it is longer, since groups that
+meet in one slice are never sent or folded twice.
 
 The scan whose turn it is leads. Others that are as urgent, want its first chunk and can be fused
 with it share the slice out of turn, and the slice is then of chunks that all of them want. Each
 makes it slower for the leader. So those whose turn is near may all join, and of the rest only half
-as many again: a flood shares with itself, but cannot weigh down another user's scan. A job
-that has proved far slower than another does not share with it.
+as many again: a flood shares with itself, but cannot weigh down another user's scan. Where many
+users wait, though, all are done sooner with everyone aboard, so the room also grows with the square
+of their number. A job that has proved far slower than another does not share with it.
 """
 
 from math import inf, log2
@@ -30,7 +31,8 @@ def next_slice(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leader
     places = {work: queue.place(work) for work in able_sharers(tuning, leader, scans)}
     due = 1 + sum(place[0] <= near for place in places.values())
     works = [leader, *sorted(places, key=places.__getitem__)]
-    works = works[: min(due + due // 2, leader.most_jobs)]
+    crowd = len({work.user for work in works} - {leader.user}) ** 2 // 2
+    works = works[: min(max(due + due // 2, crowd), leader.most_jobs)]
     chunks = _batch(machine, tuning, works)
     rate = sum(time_rate(machine, work.job) for work in works)
     return Slice(works, rate * sum(map(bulk, chunks)), chunks)

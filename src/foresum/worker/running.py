@@ -48,7 +48,8 @@ class Runner:
             if packs := (kind := kind_of(work.task)).packs(work.task):
                 loan = self._host.packs.lend(packs, kind.columns(work.task, work.job.brief))
             orders = [_order(each, begun) for each in begun.works]
-            reused = [*loan.reused, *(o.brief for o in orders), *work.inputs.lookups.values()]
+            briefs, lookups = [order.brief for order in orders], work.inputs.lookups.values()
+            reused = [*loan.reused, *briefs, work.job.brief.layout, *lookups]
             call = self._executors.start(perform, self._host.context(loan), orders, reused=reused)
         self.calls[begun] = call
         self._waits.start(self._await(begun, call))

@@ -7,17 +7,18 @@ a run, a table or a chore.
 
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, lru_cache
 from math import inf
 from typing import Any, Literal, TypeAlias
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum import scan
 from foresum.fold import Extent, Partition
 from foresum.model.errors import Error
 from foresum.model.snapshot import Run
-from foresum.model.table import BYTE_SECONDS, Chunk
+from foresum.model.table import BYTE_SECONDS, Chunk, Layout
 from foresum.model.tasks import Brief, Held, Outcome, Scan, Task
 from foresum.worker.queue import Demand, Item
 
@@ -35,6 +36,12 @@ class Missing(Error):
     def __init__(self, message: str, ids: list[str] | None = None) -> None:
         super().__init__(message)
         self.ids = ids or []
+
+
+@lru_cache(maxsize=64)
+def _one_copy(layout: Layout) -> Layout:
+    """So that an executor is sent a table's layout once, and not with each job."""
+    return layout
 
 
 @dataclass(eq=False)
@@ -58,6 +65,9 @@ class Job:
     crashed_chunks: int = 0
     """Since it last scanned one."""
     is_forgotten: bool = False
+
+    def __post_init__(self) -> None:
+        self.brief = replace(self.brief, layout=_one_copy(self.brief.layout))
 
     @property
     def is_wide(self) -> bool:

@@ -61,3 +61,9 @@ Against 0.1.0 (`PYTHONPATH=0.1.0/src:.`, `--others 0`):
 
 The first generator met the last fault 3 times in 2,000 queries, and not at all in another 500, so
 ranges with an offset at one end and a typed time at the other were made more common.
+
+## The long run
+
+`--queries 100000 --others 1 --processes 5 --seed 1000`, at 2ba7fd5, does about 30 queries a second on
+a busy host. Its first 29,000 queries showed no difference. DuckDB answered 24,171 of them. It failed
+on the rest, and there the variants agreed with each other.

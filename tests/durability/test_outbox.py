@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 from foresum.coordinator.planners import outbox
+from foresum.model.tuning import PlannerTuning
 
 
 class Line:
@@ -21,11 +22,9 @@ class Line:
 
 
 @pytest.fixture
-async def box(monkeypatch):
+async def box():
     """It may write 50 times at once, and then once in each twentieth of a second."""
-    monkeypatch.setattr(outbox, "WRITES", 20)
-    monkeypatch.setattr(outbox, "SAVED", 2.5)
-    return outbox.Outbox(planners=1)
+    return outbox.Outbox(1, PlannerTuning(writes=20, saved_writes=2.5))
 
 
 async def test_within_its_allowance_each_message_is_written_at_once(box):

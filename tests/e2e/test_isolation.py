@@ -1,5 +1,7 @@
 """One user's query must not hold up or exhaust the coordinator that others share."""
 
+from contextlib import suppress
+
 import psutil
 import pytest
 
@@ -33,12 +35,24 @@ def db(cluster, true_answer):
         assert witness.log()
 
 
-def busiest(cluster) -> psutil.Process:
-    """The executor that is using most CPU: a grandchild of the planner."""
-    front, *others = cluster.nodes[0].pids
-    processes = [psutil.Process(pid) for pid in others]
-    executors = [p for p in processes if front in [q.pid for q in p.parents()[2:3]]]
-    return max(executors, key=lambda process: process.cpu_percent(0.1))
+def descendants(cluster, generation: int) -> list[psutil.Process]:
+    """Of the front process: 1 is its planner, 2 the fork server and 3 the executors."""
+    processes = [psutil.Process(cluster.nodes[0].pids[0])]
+    for _ in range(generation):
+        processes = [child for process in processes for child in process.children()]
+    return processes
+
+
+@pytest.mark.parametrize("generation", [3, 2], ids=["executors", "their parent"])
+def test_jobs_are_exact_though_executors_are_killed_under_them(
+    cluster, db, true_answer, generation
+):
+    for _ in range(3):
+        jobs = [db.submit(SMALL, reuse=False) for _ in range(6)]
+        for process in descendants(cluster, generation):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+        assert all(is_same(SMALL, job.result(), true_answer(SMALL)) for job in jobs)
 
 
 @pytest.mark.parametrize("deadline", [None, 10])
@@ -47,7 +61,7 @@ def test_an_endless_outer_query_holds_up_nobody_and_its_process_ends_with_it(
 ):
     job = db.submit(ENDLESS, deadline=deadline)
     eventually(lambda: job.refresh().message == "finishing on the coordinator")
-    executor = busiest(cluster)
+    executor = max(descendants(cluster, 3), key=lambda process: process.cpu_percent(0.1))
     assert is_same(SMALL, db.submit(SMALL, reuse=False).result(), true_answer(SMALL))
     if deadline is None:
         assert executor.is_running()

@@ -93,3 +93,13 @@ async def test_a_call_that_ends_its_executor_fails_by_name_after_a_few_tries(que
 async def test_a_call_fails_at_its_time_limit(queue, tmp_path):
     with pytest.raises(QueryError, match=r"limit of 0\.2 s while finishing"):
         await ask(queue, "a", wait_at, tmp_path / "gate", seconds=0.2)
+
+
+async def test_a_pause_of_the_planner_does_not_count_against_a_call(queue, tmp_path, monkeypatch):
+    loop, gate = asyncio.get_running_loop(), tmp_path / "gate"
+    call, clock = ask(queue, "a", wait_at, gate, seconds=100), loop.time
+    await until(lambda: pids_at(gate))
+    monkeypatch.setattr(loop, "time", lambda: clock() + 200)
+    await asyncio.sleep(0.1)
+    gate.touch()
+    assert await call == "gate"

@@ -80,7 +80,7 @@ class Job:
 
         Versions may be skipped, but not the first ready one or the last. Raises `JobStopped` if
         the job fails, and `Unavailable` if it is still running after `timeout` seconds.
-        `on_wait` is told whenever the job begins to wait for something, such as a lost worker.
+        `on_wait` is told the job's message: what it waits for, or how far a wide job has got.
         """
         deadline = time.monotonic() + (float("inf") if timeout is None else timeout)
         told = ""

@@ -43,15 +43,33 @@ class PlannerTuning(Section, frozen=True):
     horizon: float = 0.3
     """Ranked chunks are queued only so far ahead, so that re-ranking has something to change."""
 
+    # Deadlines and costs
+    deadline_reserve: float = 0.2
+    """The share of a deadline that is kept for the last fold, and for surprises."""
+    budget_margin: float = 1.3
+    """A choice of classes must fit the limits even if it takes this many times its prediction."""
+    out_of_reach: float = 2.0
+    """A limit is, if the job is predicted to need this many times what is left."""
+    first_stake: float = 0.25
+    """Until a job knows its pace it commits this share of its money, a chunk to a cheap worker."""
+
     # The planner's own time
     step: float = 0.004
     """Of planning, between two looks at the network."""
     planning_share: float = 0.2
     """Of the planner's time, that its jobs together may spend on placing and checking work."""
+    check_gap: float = 0.03
+    """The least time between two straggler checks, as a share of the job's age."""
     round_gap: float = 0.05
     """The least time between two estimation rounds, as a share of the job's age."""
     longest_pause: float = 1.0
-    """The most that either of those two may put a job's planning off."""
+    """The most that any of those three may put a job's planning off."""
+    sweep_rest: float = 3.0
+    """Outside a priority scan, a round is followed by a rest of so many times its own length."""
+    writes: int = 6000
+    saved_writes: float = 2.0
+    """A second, to workers, by all of a coordinator's planners; and the seconds of them that may be
+    spent at once."""
     demotion: float = 0.25
     """The most that a ready job's planning waits behind that of jobs which are not ready."""
     head_start: float = 0.15
@@ -77,6 +95,8 @@ class PlannerTuning(Section, frozen=True):
     least_snapshot_gap: float = 0.25
     longest_snapshot_gap: float = 60.0
     """The time between ordinary snapshots is this share of the job's age, within these limits."""
+    progress_gap: float = 2.0
+    """The least time between two messages that give a job's progress."""
     resume_bytes: int = 1 << 20
     """A snapshot carries a run of up to this size, for the job's next owner."""
 
@@ -86,11 +106,25 @@ class PlannerTuning(Section, frozen=True):
     sent_rows: int = 2_000_000
     """About the most rows that all workers together send in a round of reports. They share the
     coordinator's network with its heartbeats."""
+    least_sent_rows: int = 2_000
+    unready_sent_rows: int = 50_000
+    """Any worker may send a run of so many rows; and of more while readiness hangs on it, as only
+    state that is sent counts towards that."""
 
     @property
     def bug_seconds(self) -> float:
         """For which a job's tasks may meet nothing but bugs: time for a worker's third try."""
         return (self.tries - 1) * self.failure_rest
+
+    @property
+    def least_check_gap(self) -> float:
+        """A young job is checked after about each step of the planner."""
+        return 1.25 * self.step
+
+    @property
+    def priority_sent_rows(self) -> int:
+        """A priority scan has few workers reporting at once, so each may send a tenth of all."""
+        return self.sent_rows // 10
 
     @property
     def longest_check_gap(self) -> float:

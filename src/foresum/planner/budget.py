@@ -14,17 +14,10 @@ from typing import NamedTuple
 from foresum.model.job import Request
 from foresum.model.machine import MachineClass
 from foresum.model.tasks import Probe
+from foresum.model.tuning import PlannerTuning
 from foresum.planner.pool import Machine
 from foresum.planner.scans import Scans
 
-RESERVE = 0.2
-"""The share of a deadline that is kept for the last fold, and for surprises."""
-MARGIN = 1.3
-"""A plan must fit the rest even if it takes this many times as long as predicted."""
-HOPELESS = 2.0
-"""A limit is out of reach if the job is predicted to need this many times what is left."""
-FIRST_STAKE = 0.25
-"""Until a job knows its pace it commits this share of its money, a chunk to each cheap machine."""
 CHECKS = 20
 """About how often in a sweep each worker reports, and the classes are chosen again."""
 LEAST_GAP = 0.05
@@ -41,9 +34,11 @@ class Option(NamedTuple):
 
 
 class Budget:
-    def __init__(self, request: Request, born: float, spent: float, scans: Scans) -> None:
+    def __init__(
+        self, request: Request, born: float, spent: float, scans: Scans, tuning: PlannerTuning
+    ) -> None:
         self._deadline, self._most = request.deadline or inf, request.max_cost or inf
-        self._born, self._scans = born, scans
+        self._born, self._scans, self._tuning = born, scans, tuning
         self._classes: frozenset[MachineClass] = frozenset()
         self._next_review = 0.0
         self._is_too_dear = self._was_measured = False
@@ -72,7 +67,9 @@ class Budget:
         if self._most == inf or not machines:
             return order
         price = _price_of_work(machines)
-        money = (self._most - self.spent) * (1 if self._scans.is_measured else FIRST_STAKE)
+        money = (self._most - self.spent) * (
+            1 if self._scans.is_measured else self._tuning.first_stake
+        )
         for grant in self._scans.grants.values():
             money -= self._scans.work(grant.left) / grant.machine.speed * _price(grant.machine)
         if not self._scans.is_measured:
@@ -91,7 +88,9 @@ class Budget:
         if self._most == inf or not (machines := self._scans.machines(now)):
             return True
         work = sum(self._scans.cost(chunk.id) for chunk in task.chunks) / task.stride
-        return work * _price_of_work(machines) <= FIRST_STAKE * (self._most - self.spent)
+        return work * _price_of_work(machines) <= self._tuning.first_stake * (
+            self._most - self.spent
+        )
 
     def lateness(self, now: float) -> str:
         is_late = now - self._born > self._deadline
@@ -112,11 +111,19 @@ class Budget:
     def _review(self, machines: dict[str, Machine], now: float) -> None:
         seconds, money = self._born + self._deadline - now, self._most - self.spent
         options = list(self._options(machines, now))
-        payable = [option for option in options if option.cost * MARGIN <= money] or options[:1]
+        payable = [
+            option for option in options if option.cost * self._tuning.budget_margin <= money
+        ] or options[:1]
         if self._most < inf and not self._scans.is_measured:
             payable = options[:1]
-        usable = seconds - RESERVE * self._deadline if self._deadline < inf else 0.0
-        timely = (o for o in payable if (o.seconds + o.queueing) * MARGIN <= usable)
+        usable = (
+            seconds - self._tuning.deadline_reserve * self._deadline
+            if self._deadline < inf
+            else 0.0
+        )
+        timely = (
+            o for o in payable if (o.seconds + o.queueing) * self._tuning.budget_margin <= usable
+        )
         chosen = next(timely, payable[-1])
         if self._classes and chosen.classes != self._classes:
             self._scans.recall("sweep")
@@ -124,11 +131,13 @@ class Budget:
         gap = max(LEAST_GAP, min(chosen.seconds, seconds) / CHECKS)
         self.report_every, self._next_review = gap, now + 2 * gap
         self.warning = ""
-        self._is_too_dear = self._scans.is_measured and options[0].cost > HOPELESS * money
+        self._is_too_dear = (
+            self._scans.is_measured and options[0].cost > self._tuning.out_of_reach * money
+        )
         if self._is_too_dear:
             self.warning = f"it cannot keep to its max_cost of {self._most:g}"
             self.warning += f", as it needs about {options[0].cost:.2g} more"
-        elif self._scans.is_measured and options[-1].seconds > HOPELESS * seconds:
+        elif self._scans.is_measured and options[-1].seconds > self._tuning.out_of_reach * seconds:
             self.warning = f"it is not expected to meet its deadline of {self._deadline:g} s"
 
     def _options(self, machines: dict[str, Machine], now: float) -> Iterator[Option]:

@@ -36,9 +36,6 @@ from foresum.planner.scans import Scans
 from foresum.planner.status import Status
 from foresum.planner.sweep import Sweep
 
-LEAST_CHECK_GAP, CHECK_GAP = 0.005, 0.03
-"""The time between straggler checks: the least in seconds, and as a share of the job's age."""
-
 
 class RunningJob:
     def __init__(self, shared: Shared, inputs: Inputs, prepared: Prepared) -> None:
@@ -59,7 +56,8 @@ class RunningJob:
         self.accumulator = runs = Accumulator(self.compute, plan, inputs.resume)
         self.scans = scans = Scans(context, runs, self.wanted)
         self.pack_tasks = PackTasks(self.dispatcher)
-        self._budget = budget = Budget(job.request, life.born, last.cost if last else 0.0, scans)
+        spent = last.cost if last else 0.0
+        self._budget = budget = Budget(job.request, life.born, spent, scans, self._tuning)
         self._rounds = EstimationRounds(
             context, runs, self.pack_tasks, budget, self, prepared.progress
         )
@@ -242,8 +240,8 @@ class RunningJob:
         if is_check_due:
             with self._checking.spending():
                 self._check_stragglers(now)
-            gap = min(max(LEAST_CHECK_GAP, CHECK_GAP * life.age), tuning.longest_check_gap)
-            self._checking.keep_within(gap, tuning.longest_pause)
+            gap = min(tuning.check_gap * life.age, tuning.longest_check_gap)
+            self._checking.keep_within(max(gap, tuning.least_check_gap), tuning.longest_pause)
         self._status.update(now)
         self.wake = min(self._checking.next, self._placing.next if is_put_off else inf)
         if rounds.next > now and not rounds.is_current:

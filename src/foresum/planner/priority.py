@@ -12,7 +12,7 @@ from foresum.planner.budget import Budget
 from foresum.planner.context import Context
 from foresum.planner.scans import Reporting, Scans
 
-REPORTING = Reporting("early", report_every=0.02, inline_rows=200_000)
+REPORT_EVERY = 0.02
 
 
 class PriorityScan:
@@ -58,5 +58,6 @@ class PriorityScan:
         if not (placement.assignments or scans.grants):  # its holders may never come so near
             placement = scans.assign(chunks[:1], machines, "early", now)
         self._dispatcher.need = need
-        scans.grant(placement.assignments, REPORTING, now)
+        reporting = Reporting("early", REPORT_EVERY, self._tuning.priority_sent_rows)
+        scans.grant(placement.assignments, reporting, now)
         return bool(scans.grants or not placement.stranded)

@@ -24,9 +24,6 @@ from foresum.planner.computations import Progress, Round
 from foresum.planner.context import Context
 from foresum.planner.pack_tasks import PackTasks
 
-LEAST_REST, SWEEP_REST = 0.02, 3
-"""Outside a priority scan, a round is followed by a rest of so many times its own length."""
-
 
 class Listener(Protocol):
     def on_estimate(self, estimate: Estimate, scanned: ChunkSet, run: Run | None) -> None: ...
@@ -164,7 +161,7 @@ class EstimationRounds:
         now, life = self._context.shared.clock(), self._context.life
         rest = now - self.began if self._seen else 0.0
         if not life.is_in("ranked"):
-            rest = max(SWEEP_REST * rest, LEAST_REST)
+            rest = self._tuning.sweep_rest * max(rest, self._tuning.least_check_gap)
         # A wrong clock can make a job's age huge.
         least = min(self._tuning.round_gap * life.age, self._tuning.longest_pause)
         self.next = now + max(rest, least)

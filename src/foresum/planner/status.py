@@ -13,8 +13,6 @@ from foresum.planner.context import Context
 from foresum.planner.finishing import Finishing
 from foresum.planner.scans import Scans
 
-LEAST_PROGRESS_GAP = 2.0
-
 
 class Status:
     def __init__(
@@ -29,7 +27,7 @@ class Status:
         self._accumulator, self._scans = accumulator, scans
         self._budget, self._finishing = budget, finishing
         self._said = self._progress = ""
-        self._next_progress = context.shared.clock() + LEAST_PROGRESS_GAP
+        self._next_progress = context.shared.clock() + self._tuning.progress_gap
         self.stranded: AbstractBitMap = BitMap()
         """The chunks that no machine could take, when they were last placed."""
 
@@ -41,7 +39,7 @@ class Status:
         context, tuning = self._context, self._tuning
         if now >= self._next_progress:
             gap = min(tuning.snapshot_gap * context.life.age, tuning.longest_snapshot_gap) / 2
-            least = LEAST_PROGRESS_GAP * max(1.0, context.shared.crowd() / tuning.crowd)
+            least = self._tuning.progress_gap * max(1.0, context.shared.crowd() / tuning.crowd)
             self._progress = (
                 self._describe_progress(now, least) if context.life.age >= least else ""
             )

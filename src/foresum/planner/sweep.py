@@ -18,10 +18,6 @@ from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Reporting, Scans
 
-LEAST_SENT_ROWS, UNREADY_SENT_ROWS = 2_000, 50_000
-"""Any worker may send a run of so many rows; and of more, while readiness hangs on it, as only
-state that is sent counts towards that."""
-
 
 def usual_wait(machines: dict[str, Machine], now: float) -> float:
     return max(0.0, median([m.sweep_free for m in machines.values()] or [now]) - now)
@@ -92,13 +88,13 @@ class Sweep:
         speed = sum(machine.speed for machine in machines.values()) or 1.0
         seconds = self._scans.work(self._scans.waiting) / speed
         until_done = seconds + usual_wait(machines, now)
-        sent_rows = self._context.shared.tuning.planner.sent_rows
-        rows = max(LEAST_SENT_ROWS, sent_rows // max(1, len(machines)))
+        tuning = self._context.shared.tuning.planner
+        rows = max(tuning.least_sent_rows, tuning.sent_rows // max(1, len(machines)))
         if self._rounds.is_hopeless:
             gap, rows = max(10.0, until_done), 0 if self._rounds.is_wide else rows
         elif self._publisher.is_ready:
             gap = max(1.0, until_done * min(max(1 / 3, len(machines) / 500), 2))
         else:
             gap = max(0.05, seconds * min(max(1 / 10, len(machines) / 5000), 1 / 3))
-            rows = max(rows, UNREADY_SENT_ROWS)
+            rows = max(rows, tuning.unready_sent_rows)
         return Reporting("sweep", min(gap, self._budget.report_every), rows)

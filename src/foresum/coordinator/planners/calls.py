@@ -46,6 +46,7 @@ class CallQueue:
         self._running: dict[Ticket, Call[Any]] = {}
         self._served: dict[str, float] = {}
         """When each user's last call began."""
+        self._dispatched = self._loop.time()
         self._timer: asyncio.TimerHandle | None = None
 
     def submit(self, computation: Computation, seconds: float) -> "asyncio.Future[Any]":
@@ -67,6 +68,10 @@ class CallQueue:
 
     def _dispatch(self) -> None:
         now = self._loop.time()
+        if (pause := now - self._dispatched) > self._tuning.slow_call:  # of this whole process
+            for ticket in self._running:
+                ticket.ends += pause
+        self._dispatched = now
         for ticket in [ticket for ticket in self._running if now > ticket.ends]:
             self._running.pop(ticket).cancel()
             purpose = ticket.computation.purpose

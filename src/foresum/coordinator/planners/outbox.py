@@ -9,19 +9,16 @@ gathered meanwhile. So the packets have a ceiling, whatever the number of jobs.
 import asyncio
 from collections import OrderedDict
 
+from foresum.model.tuning import PlannerTuning
 from foresum.wire import Link
 
-WRITES = 6000
-"""A second, by all the planners of one coordinator."""
-SAVED = 2.0
-"""So many seconds' worth may be spent at once."""
 TURN = 0.005
 
 
 class Outbox:
-    def __init__(self, planners: int) -> None:
+    def __init__(self, planners: int, tuning: PlannerTuning) -> None:
         self._loop = asyncio.get_running_loop()
-        self._cost = planners / WRITES
+        self._cost, self._saved = planners / tuning.writes, tuning.saved_writes
         self._paid_until = 0.0
         self._waiting: OrderedDict[Link, None] = OrderedDict()
 
@@ -39,7 +36,7 @@ class Outbox:
         now = self._loop.time()
         if self._paid_until > now:
             return False
-        self._paid_until = max(self._paid_until, now - SAVED) + self._cost
+        self._paid_until = max(self._paid_until, now - self._saved) + self._cost
         return True
 
     def _take_turns(self) -> None:

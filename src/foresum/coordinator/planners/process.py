@@ -71,7 +71,7 @@ class PlannerProcess:
     def __init__(self, config: Config, executors: Executors) -> None:
         self._loop, self._config = asyncio.get_running_loop(), config
         self._planner = Planner(self, time.monotonic, config.tuning, config.limits)
-        self._outbox = Outbox(config.planners)
+        self._outbox = Outbox(config.planners, config.tuning.planner)
         self._calls = CallQueue(executors, config.tuning.planner)
         self._background = Background()
         self._starting: set[str] = set()

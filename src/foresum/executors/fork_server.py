@@ -13,6 +13,7 @@ import select
 import shutil
 import signal
 import socket
+import stat
 import struct
 import traceback
 from collections.abc import Callable
@@ -87,9 +88,12 @@ class _Server:
         notices.setblocking(False)
         signal.set_wakeup_fd(notices.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
+        poll = select.poll()  # `select` cannot take the high numbers of a node with many links
+        for end in (self._orders, deaths):
+            poll.register(end, select.POLLIN)
         try:
             while True:
-                if deaths in select.select([self._orders, deaths], [], [])[0]:
+                if deaths.fileno() in dict(poll.poll()):
                     deaths.recv(4096)
                     self._reap()
                     continue
@@ -150,6 +154,14 @@ def _send_failure(end: socket.socket, error: Exception) -> None:
         reply.send(end)
 
 
+def _let_go(number: int) -> None:
+    """A pipe's number stays taken, as libuv closes its own by number again in each later fork."""
+    if stat.S_ISFIFO(os.fstat(number).st_mode):
+        os.dup2(2, number)
+    else:
+        os.close(number)
+
+
 def _fork(end: socket.socket, main: Callable[[], object], stderr: int = 2) -> int:
     """Run `main` in a child that keeps no file but `end`, and none of the signal handlers."""
     if pid := os.fork():
@@ -165,7 +177,7 @@ def _fork(end: socket.socket, main: Callable[[], object], stderr: int = 2) -> in
         for name in os.listdir("/dev/fd"):  # noqa: PTH208
             if int(name) not in (0, 1, 2, end.fileno()):
                 with suppress(OSError):
-                    os.close(int(name))
+                    _let_go(int(name))
         main()
     except BaseException:
         os.write(2, traceback.format_exc().encode())

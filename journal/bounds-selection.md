@@ -39,6 +39,20 @@ sample rows. And α·k/G holds only on average over the rows: the one contested 
   A test showed it being mistaken for a row of the `OFFSET`, which let `ORDER BY n LIMIT 1` be ready
   with the wrong group. An ascending `LIMIT` now waits until the summaries or the scan rule it out.
 
+## Picks that the first rule missed
+
+Checks from outside found four more ways of being picked, and their siblings followed.
+
+| Pick | Covered before | Cure |
+| --- | --- | --- |
+| A window total whose frame holds little but the row that was found | 7% | Set one unit aside, as for the group's own total. |
+| `greatest` of 24 like counts; `least`; a sum of comparisons near their lines | 70% | Share the miss rate among an expression's picks. The true greatest is one operand, so only its low end pays. |
+| The first 100 rows of a long `LIMIT`, and the 10,000 rows of a cut answer | not measured | The same rule as for the headline, by the sort key. |
+| An `OFFSET`, or a `LIMIT` on keys | wrong rows shown as sure | Bound each row's place from both sides, counting groups that may be unseen. |
+
+Charging `greatest` only for the operands that could win, as rows are charged, was considered and not
+built. It needs a third evaluation, and for two operands the plain rule costs 14% on one side.
+
 ## The ranker keeps its own shortlist
 
 At first the ranking sample was read for the estimating sample's shortlist, and was kept apart by

@@ -31,3 +31,17 @@ fraud rows most of the budget. That was reasoned from the generator, not built.
 
 **Weights are rounded up to four significant bits** before the inclusion test, so that what is stored
 is exactly what was used. They took 0.6 bytes a row in a pack of 120,399 rows.
+
+## When weights go stale
+
+A refresh drew new chunks at the old weights for good. After a window had slid past all its first
+files, a measure that began later had no weight, and bounds many times wider than on a new table.
+
+| Option | Why not |
+| --- | --- |
+| A recipe for each chunk | Every bound, pack and rate assumes one recipe. Old chunks would still serve a new rare value badly. |
+| Sample afresh whenever fresh weights differ | One misspelt value in a new file would draw the whole table, at every refresh. |
+| Afresh once some rows would get twice their chance, and a fifth of the chunks have changed (chosen) | |
+
+Twice the chance is 1.4 times the width. The fifth caps the cost at five draws for each changed
+chunk, and only while the table drifts. Both were set by this arithmetic, not by a sweep.

@@ -102,9 +102,10 @@ _LOOKUPS = {
     "bands": pa.table({"least": _EDGES[:-1], "most": _EDGES[1:], "fee": np.arange(30) % 4 + 1}),
 }
 
+# A bare column's sum is in the summaries. Doubling it leaves the sample to find it alone.
 TRAPS = [
-    Case("giant rows in three chunks", "SELECT sum(giant) FROM events"),
-    Case("giant rows in one row group", "SELECT sum(burst) FROM events"),
+    Case("giant rows in three chunks", "SELECT sum(2 * giant) FROM events"),
+    Case("giant rows in one row group", "SELECT sum(2 * burst) FROM events"),
     Case("giants made by a CASE", f"SELECT sum(CASE WHEN {_RARE} THEN 300 ELSE 1 END) FROM events"),
     Case("infinite variance", "SELECT kind, sum(pareto) FROM events GROUP BY kind"),
     Case("sorted files", "SELECT sum(sorted), avg(sorted) FROM events WHERE sorted > 2000"),
@@ -168,7 +169,9 @@ TRAPS = [
     Case("near ties at an OFFSET", _BY_TEAM, "ORDER BY n DESC OFFSET 35"),
     Case("latest hour, just begun", _BY_HOUR, "ORDER BY hour DESC LIMIT 1"),
     Case("every hour of a chart", _BY_HOUR),
-    Case("a measure that began later", "SELECT sum(launched) FROM events", modes=("warm", "slid")),
+    Case(
+        "a measure that began later", "SELECT sum(2 * launched) FROM events", modes=("warm", "slid")
+    ),
     Case("deviation of a steady level", "SELECT stddev(level) FROM events"),
     Case("deviation of giant rows", "SELECT stddev(giant), stddev(pareto) FROM events"),
     Case(
@@ -180,7 +183,6 @@ TRAPS = [
     Case(
         "share of nearly all",
         "SELECT kind = '3' AS rare, count(*) / sum(count(*)) OVER () FROM events GROUP BY rare",
-        every_row=True,
     ),
     Case(
         "moving total",

@@ -136,7 +136,9 @@ class Bench:
 
     def _rehearsal(self, case: Case) -> Rehearsal:
         sql = f"{case.sql} {case.cut}"
-        request = Request(sql, ERROR, CONFIDENCE, simultaneous=case.simultaneous)
+        request = Request(
+            sql, ERROR, CONFIDENCE, headline=case.headline, simultaneous=case.simultaneous
+        )
         lookups = {name: rows for name, rows in self._suite.lookups.items() if name in sql}
         return Rehearsal(self._engine, self._source, self._store, self.table, request, lookups)
 

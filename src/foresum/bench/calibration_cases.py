@@ -27,6 +27,7 @@ class Case(NamedTuple):
     simultaneous: bool = False
     slowest_first: str | None = None
     """A column whose largest chunks take longest to scan."""
+    headline: int | None = None
     every_row: bool = False
     """Whether all the rows shown are scored, and not just the headline rows."""
     modes: tuple[str, ...] = ("warm", "half warm", "cold")
@@ -151,8 +152,8 @@ TRAPS = [
     ),
     Case(
         "running totals of small groups",
-        "SELECT visitor, day, sum(count(*)) OVER (PARTITION BY visitor ORDER BY day) FROM events "
-        "GROUP BY visitor, day",
+        "SELECT code, day, sum(count(*)) OVER (PARTITION BY code ORDER BY day) FROM events "
+        "GROUP BY code, day",
         every_row=True,
     ),
     Case("greatest of like counts", f"SELECT greatest({', '.join(_TEAMS)}) FROM events"),
@@ -163,8 +164,9 @@ TRAPS = [
     ),
     Case(
         "near ties at the head of a long LIMIT",
-        "SELECT code::INT % 1000 AS bin, count(*) AS n FROM events GROUP BY bin",
+        _BY_TEAM,
         "ORDER BY n DESC LIMIT 1000",
+        headline=3,
     ),
     Case("near ties at an OFFSET", _BY_TEAM, "ORDER BY n DESC OFFSET 35"),
     Case("latest hour, just begun", _BY_HOUR, "ORDER BY hour DESC LIMIT 1"),

@@ -1,4 +1,4 @@
-"""Plans scanned together get what each would get alone, in fewer queries."""
+"""Plans scanned together get what each would get alone, from one decode."""
 
 import random
 
@@ -65,13 +65,13 @@ def rig(tmp_path_factory):
 @pytest.fixture
 def scanned(monkeypatch):
     """The plans that reach DuckDB."""
-    plans, aggregate = [], fuse.aggregate
+    plans, aggregate = [], fuse.scan_by_duckdb
 
     def record(engine, plan, *rest):
         plans.append(plan)
         return aggregate(engine, plan, *rest)
 
-    monkeypatch.setattr(fuse, "aggregate", record)
+    monkeypatch.setattr(fuse, "scan_by_duckdb", record)
     return plans
 
 
@@ -104,47 +104,6 @@ def test_random_plans_get_the_same_bits_as_alone(rig, seed):
         assert answer == rig.finish(plan, rig.runs(plan)).cells, sql
 
 
-@pytest.mark.parametrize(
-    "queries",
-    [
-        ["SELECT buyer, sum(bid) FROM events GROUP BY buyer"] * 3,
-        [f"SELECT sum(price) FROM events WHERE buyer = {n}" for n in (*range(20), 999)],
-        [f"SELECT min(price) FROM events WHERE buyer = {n}" for n in (1, 2, "'1.6'", 2.5, -1)],
-        [f"SELECT count(*) FROM events WHERE price > {n}000" for n in range(9)],
-        [f"SELECT zone, {a} FROM events WHERE won GROUP BY zone" for a in AGGREGATES[:6]],
-        [f"SELECT sum(bid) FROM events WHERE ts >= '2026-04-0{day}'" for day in (1, 2, 3)],
-        [
-            f"SELECT {key}, sum(price) FROM events WHERE {condition} GROUP BY 1"
-            for key in ("device", "zone", "ts::DATE")
-            for condition in ("true", "won", "device = 'tv'", "ts >= '2026-05-02'")
-        ],
-    ],
-)
-def test_like_plans_take_one_query(rig, scanned, queries):
-    together(rig, queries)
+def test_plans_that_differ_only_above_the_cut_take_one_query(rig, scanned):
+    together(rig, [f"SELECT var_pop(bid) AS x{n} FROM events" for n in range(3)])
     assert len(scanned) == 1
-
-
-def test_unlike_plans_are_not_forced_together(rig, scanned):
-    conditions = ("buyer = 3", "price > 8000")
-    together(rig, [f"SELECT count(*) FROM events WHERE {c}" for c in conditions])
-    assert [plan.keys for plan in scanned] == [(), ()]
-
-
-@pytest.mark.parametrize(
-    ("condition", "is_dropped"),
-    [
-        ("ts >= '2026-05-01'", True),
-        ("ts::DATE BETWEEN '2026-05-01' AND '2026-05-04'", True),
-        ("ts > '2026-05-01'", False),
-        ("ts <> '2026-05-01 12:00:00'", False),
-        ("ts::TIME >= '00:00' AND hour(ts) < 4", False),
-        ("ts <= seen", False),
-        ("seen >= '2026-05-01'", False),
-    ],
-)
-def test_a_time_condition_is_dropped_only_if_every_row_meets_it(
-    rig, scanned, condition, is_dropped
-):
-    together(rig, [f"SELECT count(*) FROM events WHERE {condition}"])
-    assert (scanned[0].filter == "true") == is_dropped

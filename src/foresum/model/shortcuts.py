@@ -112,6 +112,12 @@ _JOINS = features("Plan.", "joins lookups fanout lookup_ranges")
 FUSING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT, unsafe=_JOINS, name="fusing")
 """One query scans a chunk for many plans. It has one FROM clause, which must suit them all."""
 
+_VARIANCES = features("Aggregate.function=", "var_pop var_samp")
+KERNEL = Shortcut(
+    Plan, (_AGGREGATION | ABOVE_THE_CUT) - _VARIANCES, unsafe=_JOINS | _VARIANCES, name="kernel"
+)
+"""Compiled loops scan in DuckDB's place. They could not round a variance just as it does."""
+
 PRUNING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT | _JOINS, name="pruning")
 """Summaries prove what a chunk's rows can be. Each joined row comes from one row of the table."""
 

@@ -49,6 +49,14 @@ def aggregate(
         return engine.query(_scan_sql(plan, rows.sql), **rows.tables, **lookups)
 
 
+def aggregate_table(
+    engine: Engine, plan: Plan, table: pa.Table, lookups: dict[str, pa.Table]
+) -> pa.Table:
+    """The raw table of rows that are in memory."""
+    engine.use_time_zone(plan.time_zone)
+    return engine.query(_scan_sql(plan, "_rows_in_memory"), _rows_in_memory=table, **lookups)
+
+
 def stream_rows(
     engine: Engine,
     plan: Plan,

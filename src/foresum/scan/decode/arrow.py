@@ -6,7 +6,7 @@ import pyarrow.compute as pc
 
 from foresum.engine import Engine
 from foresum.scan.decode.numbering import Texts
-from foresum.scan.decode.vector import Unsupported, Values, Vector, counting, take
+from foresum.scan.decode.vector import Unsupported, Values, Vector, own_codes, take
 
 _types: dict[tuple[str, str], pa.DataType] = {}
 
@@ -30,7 +30,7 @@ def from_arrow(array: pa.Array | pa.ChunkedArray, texts: Texts) -> Vector:
             codes = take(np.append(np.uint32(0), entries.codes), codes)
         values, has_nulls = entries.values, entries.has_nulls
     else:
-        codes, has_nulls = counting(len(array) + 1)[1:], False
+        codes, has_nulls = own_codes(len(array)), False
         values = _texts(array, texts) if _is_text(array.type) else _numbers(array)
     if array.null_count:
         codes, has_nulls = codes * array.is_valid().to_numpy(zero_copy_only=False), True

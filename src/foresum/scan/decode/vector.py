@@ -13,7 +13,7 @@ one form. Values may repeat, and some may belong to no row.
 """
 
 import re
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -47,25 +47,29 @@ class Vector(NamedTuple):
         return len(self.values) == 2 and not self.has_nulls
 
     def take(self, rows: Codes) -> "Vector":
-        """Those rows, with a dictionary that is no longer than they are."""
         if self.is_constant:
             return self._replace(codes=ones(len(rows)))
-        taken = self._replace(codes=take(self.codes, rows))
-        return taken.flattened() if len(rows) < len(self.values) - 1 else taken
+        return Vector(take(self.codes, rows), self.values, self.has_nulls).compacted()
 
-    def flattened(self) -> "Vector":
-        """With the value of row i at i + 1."""
-        codes = counting(len(self.codes) + 1)[1:]
+    def compacted(self) -> "Vector":
+        """With a dictionary that is no longer than its rows."""
+        if len(self.codes) >= len(self.values) - 1:
+            return self
+        codes = own_codes(len(self.codes))
         codes = codes * (self.codes != 0) if self.has_nulls else codes
         return Vector(codes, self.by_row(), self.has_nulls)
 
+    def whole_values(self) -> Int64s:
+        """Floats are given as their bits."""
+        values = self.values
+        return values.view(np.int64) if values.itemsize == 8 else values.astype(np.int64)
+
     def by_row(self) -> Values:
         """A zero, and then each row's value."""
-        source = self.values if self.values.itemsize == 8 else self.values.astype(np.int64)
-        values = np.empty(len(self.codes) + 1, source.dtype)
+        values = np.empty(len(self.codes) + 1, np.int64)
         values[0] = 0
-        _take_values(source.view(np.int64), self.codes, values[1:].view(np.int64))
-        return values
+        _take_values(self.whole_values(), self.codes, values[1:])
+        return values.view(np.float64) if self.values.dtype.kind == "f" else values
 
 
 def is_held(kind: str) -> bool:
@@ -101,6 +105,12 @@ def take(table: Codes, places: Codes) -> Codes:
 def counting(length: int) -> Codes:
     """0, 1, 2, ..."""
     return _counting(max(length.bit_length(), 12))[:length]
+
+
+@lru_cache(maxsize=8)
+def own_codes(rows: int) -> Codes:
+    """1, 2, 3, ... Vectors that are given the same array are known to line up."""
+    return counting(rows + 1)[1:]
 
 
 def ones(length: int) -> Codes:

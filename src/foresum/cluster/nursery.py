@@ -23,6 +23,7 @@ from typing import NoReturn
 
 import msgspec
 
+from foresum import native
 from foresum.cluster.launch import run_coordinator, run_worker
 from foresum.cluster.processes import LOG, Launch, Session, kill
 from foresum.model.errors import Error
@@ -32,6 +33,7 @@ def main() -> None:
     parent = os.getppid()
     for module in ("engine", "coordinator.node", "worker.node"):  # the engine configures DuckDB
         import_module(f"foresum.{module}")
+    native.is_ready()
     gc.freeze()  # or each node's collector would write to, and so copy, the shared pages
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps the nodes
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())

@@ -12,7 +12,6 @@ import logging
 import os
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -201,8 +200,8 @@ def _library_of(function: Callable[..., Any]) -> Library:
 def _folders() -> list[Path]:
     """The user's cache, then a temporary one. Code is run only from a folder no other can write."""
     home = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")  # noqa: PTH111
-    found = []
-    for folder in Path(home, "foresum"), Path(tempfile.gettempdir(), f"foresum-code-{os.getuid()}"):
+    scratch, found = os.environ.get("TMPDIR") or "/tmp", []  # `tempfile` has an executor's own
+    for folder in Path(home, "foresum"), Path(scratch, f"foresum-code-{os.getuid()}"):
         with suppress(OSError):
             if folder.is_absolute():
                 folder.mkdir(0o700, parents=True, exist_ok=True)

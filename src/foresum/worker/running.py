@@ -7,6 +7,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from foresum import native
+from foresum.engine import Engine
 from foresum.executors import Call, Executors
 from foresum.executors.pool import GRACE
 from foresum.model.errors import Unavailable
@@ -25,7 +27,12 @@ SPARE_EXECUTORS = 2
 
 def start_executors(folder: Path, memory_mb: int) -> Executors:
     engine_mb = int(memory_mb * ENGINE_SHARE)
-    return Executors(folder / "spill", memory_mb, engine_mb, spare=SPARE_EXECUTORS)
+    return Executors(folder / "spill", memory_mb, engine_mb, spare=SPARE_EXECUTORS, warm=_warm)
+
+
+def _warm(engine: Engine) -> None:
+    engine.warm()
+    native.is_ready()  # loads the compiled loops, or has them compiled meanwhile
 
 
 class Runner:

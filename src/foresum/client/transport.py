@@ -18,8 +18,9 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from itertools import count, zip_longest
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 from urllib.parse import quote, urlsplit
 
@@ -44,6 +45,7 @@ SHUNNED = 10.0
 WRONG_ADDRESS = 8.0
 """The seconds after which a cluster that has never been reached is taken not to exist."""
 DEFAULT_PORT = 7400
+IDLE_SOCKETS = 256
 
 
 class Reply(NamedTuple):
@@ -99,14 +101,8 @@ class Transport:
             if scheme == "http" and not all(is_loopback(host) for host, _ in addresses):
                 raise Denied("a token is never sent in the clear: use an https:// URL")
             self._headers["Authorization"] = f"Bearer {token.strip()}"
-        self._pools: list[urllib3.HTTPConnectionPool]
-        if scheme == "https":
-            tls = _trusting(ca)
-            self._pools = [
-                urllib3.HTTPSConnectionPool(*at, maxsize=256, ssl_context=tls) for at in addresses
-            ]
-        else:
-            self._pools = [urllib3.HTTPConnectionPool(*at, maxsize=256) for at in addresses]
+        tls = _trusting(ca) if scheme == "https" else None
+        self._pools = [_pool(*address, tls) for address in addresses]
         self._timeout = timeout
         self._turns = count(random.randrange(len(addresses)))
         self._shunned_until = [0.0] * len(addresses)
@@ -218,11 +214,28 @@ class Transport:
         return None if response.status == 202 else response.data
 
 
+def _pool(host: str, port: int, tls: ssl.SSLContext | None) -> urllib3.HTTPConnectionPool:
+    pool = (
+        urllib3.HTTPSConnectionPool(host, port, ssl_context=tls)
+        if tls
+        else urllib3.HTTPConnectionPool(host, port)
+    )
+    assert pool.pool is not None
+    pool.pool.maxsize = IDLE_SOCKETS  # given as an option, it costs a step for each empty place
+    return pool
+
+
 def _trusting(ca: str | None) -> ssl.SSLContext:
     try:
-        return ssl.create_default_context(cafile=ca)
+        return _context(ca, Path(ca).read_bytes() if ca else b"")
     except OSError as error:
         raise Error(f"cannot read the certificate {ca}: {error}") from error
+
+
+@lru_cache(maxsize=8)
+def _context(ca: str | None, contents: bytes) -> ssl.SSLContext:
+    """Loading the machine's authorities takes longer than many jobs do."""
+    return ssl.create_default_context(cafile=ca)
 
 
 def _failure(response: urllib3.BaseHTTPResponse) -> Error:

@@ -63,7 +63,8 @@ async def run_etcd(
     async with child(
         "etcd",
         *(f"--{name}={value}" for name, value in flags.items()),
-        env={"PATH": os.environ.get("PATH", "")},  # ETCD_* and proxies would override the flags
+        # ETCD_* and proxies would override the flags. More threads only look for work in vain.
+        env={"PATH": os.environ.get("PATH", ""), "GOMAXPROCS": "2"},
         cwd=sockets,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,

@@ -53,3 +53,19 @@ def test_a_stream_has_the_mended_times_and_ignores_page_indexes():
         10,
     )
     assert [column[0].as_py() for column in rows.columns] == [0, 2024, False]
+
+
+def test_only_new_questions_are_asked_and_each_time_zone_has_its_own(monkeypatch):
+    def recall(*questions):
+        def ask(new):
+            asked.extend(questions[place] for place in new)
+            return [questions[place].upper() for place in new]
+
+        return db.recall(questions, ask)
+
+    db, asked = Engine(), []
+    assert [recall("a", "b"), recall("c", "a")] == [["A", "B"], ["C", "A"]]
+    db.use_time_zone("Asia/Tokyo")
+    recall("a")
+    monkeypatch.setattr("foresum.engine.REMEMBERED_BYTES", 0)
+    assert (recall("a"), asked) == (["A"], list("abcaa"))

@@ -8,10 +8,11 @@ folder costs a new connection.
 
 import os
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
+from typing import Any, TypeVar
 
 # DuckDB's allocator reads this as it loads. By default it keeps the address space that it frees,
 # so one query that reached a worker's memory ceiling would leave none for those that follow.
@@ -24,6 +25,9 @@ from foresum.model import macros
 from foresum.model.errors import OutOfMemory, QueryError
 from foresum.model.table import Column
 
+T = TypeVar("T")
+
+REMEMBERED_BYTES, ENTRY_BYTES = 16 << 20, 300
 WILDCARDS = re.compile(r"[*?\[].*", re.DOTALL)
 MOST_FOLDERS = 8
 """Past this, neighbours give way to their parent, so a table of many folders reconnects seldom."""
@@ -48,6 +52,8 @@ class Engine:
         self._is_confined = False
         self.readable: tuple[str, ...] = ()
         """The folders in which it may open files, if it is confined."""
+        self._remembered: dict[tuple[str, str], Any] = {}
+        self._remembered_bytes = 0
         self._connect()
 
     def warm(self) -> None:
@@ -145,6 +151,22 @@ class Engine:
         with self._session(tables):
             result = self._db.sql(sql)
             return [Column(n, str(t)) for n, t in zip(result.columns, result.types, strict=True)]
+
+    def recall(self, questions: Sequence[str], ask: Callable[[list[int]], Iterable[T]]) -> list[T]:
+        """The answer to each. `ask` is given the places of those that have not been met lately.
+
+        A statement costs most of a millisecond, and the jobs of a drill-down share most of their
+        parts. A question must spell out all that its answer rests on, but for the time zone.
+        """
+        if self._remembered_bytes > REMEMBERED_BYTES:
+            self._remembered, self._remembered_bytes = {}, 0
+        known, keys = self._remembered, [(self._time_zone, question) for question in questions]
+        if new := [place for place, key in enumerate(keys) if key not in known]:
+            for place, answer in zip(new, ask(new), strict=True):
+                known[keys[place]] = answer
+                size = len(questions[place]) + getattr(answer, "nbytes", 0)
+                self._remembered_bytes += ENTRY_BYTES + size
+        return [known[key] for key in keys]
 
     def interrupt(self) -> None:
         """Abort the running query, from any thread."""

@@ -218,3 +218,21 @@ def test_every_listed_function_exists_and_none_is_volatile(messy):
     volatile = {row["name"] for row in known.to_pylist() if row["stability"] == "VOLATILE"}
     assert (SCALARS | AGGREGATES | WINDOWS) - OPERATORS - names == {"date"}  # That one is a cast.
     assert not SCALARS & (volatile | CLOCKS.keys())
+
+
+@pytest.mark.parametrize("ending", ["", ";\n", " -- a note", "; -- a note"])
+def test_a_text_may_end_in_a_semicolon_or_a_comment(messy, ending):
+    assert messy.plan(f"SELECT count(*) FROM events{ending}").outputs[0].name == "count_star()"
+
+
+def test_a_cte_may_hide_the_table(messy):
+    sql = (
+        "WITH events AS (SELECT n AS m FROM events) SELECT m, count(*) AS c FROM events GROUP BY m"
+    )
+    assert [output.name for output in messy.plan(sql).outputs] == ["m", "c"]
+
+
+def test_types_are_not_carried_over_from_another_join(messy):
+    for value, type in ("1", "INTEGER"), ("'a'", "VARCHAR"):
+        joined = f"events JOIN (VALUES (1, {value})) AS v(n, label) USING (n)"
+        assert messy.plan(f"SELECT label, count(*) FROM {joined} GROUP BY 1").keys[0].type == type

@@ -34,7 +34,8 @@ def empty(engine: Engine, plan: Plan) -> Run:
             types[f"w{j}"] = "BIGINT"
     nulls = [f"{to_state(f'NULL::{kind}', kind)} AS {name}" for name, kind in types.items()]
     engine.use_time_zone(plan.time_zone)
-    return Run(ChunkSet(), engine.query(f"SELECT {', '.join(nulls)} LIMIT 0"))
+    sql = f"SELECT {', '.join(nulls)} LIMIT 0"
+    return Run(ChunkSet(), engine.recall([sql], lambda _: [engine.query(sql)])[0])
 
 
 def run_of(engine: Engine, plan: Plan, chunks: ChunkSet, raw: pa.Table) -> Run:

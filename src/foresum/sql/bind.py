@@ -2,8 +2,9 @@
 
 import math
 import re
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import TypeVar
 
 import pyarrow as pa
 
@@ -18,6 +19,8 @@ from foresum.sql.fanout import most_matches_sql
 from foresum.sql.join import Join
 from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.reduce import Primitive
+
+T = TypeVar("T")
 
 _ARITHMETIC = ("sum", "avg", "var_pop", "var_samp")
 _PREDICATES = {"=", "<>", "<", "<=", ">", ">=", "IN", BETWEEN, "IS NULL", "AND", "OR", "NOT", "~~"}
@@ -56,13 +59,19 @@ class Binder:
 
     def check_constants(self, conditions: list[Expr]) -> None:
         """Raise now for a constant such as a malformed date. DuckDB waits until a row meets it."""
-        if conditions := [c for c in conditions if not self._has_plain_constants(c)]:
+
+        def check(items: list[str]) -> list[None]:
             nulls = (f"unnest([CAST(NULL AS {c.type})]) AS {quote(c.name)}" for c in self._columns)
-            items = ", ".join(condition.sql for condition in conditions)
+            row = f"(SELECT {', '.join(nulls) or 1}) AS t"
             try:
-                self._engine.query(f"SELECT {items} FROM (SELECT {', '.join(nulls) or 1}) AS t")
+                self._engine.query(f"SELECT {', '.join(items)} FROM {row}")
             except QueryError as error:  # the place that it shows is in our text
                 raise Mistake(str(error).partition("\n\nLINE")[0]) from None
+            return [None] * len(items)
+
+        self._recall(
+            "check", [c.sql for c in conditions if not self._has_plain_constants(c)], check
+        )
 
     def _has_plain_constants(self, condition: Expr) -> bool:
         """Whether it only compares columns with numbers, or text with text. Most need no call."""
@@ -108,10 +117,20 @@ class Binder:
         return int(self._row(most_matches_sql(join, where, self._types, casts))[0] or 1)
 
     def _types(self, items: list[str]) -> list[str]:
-        if not items:
-            return []
-        sql = f"SELECT {', '.join(items)} {self._from}"
-        return [column.type for column in self._engine.describe(sql, **self._lookups)]
+        def bind(items: list[str]) -> list[str]:
+            sql = f"SELECT {', '.join(items)} {self._from}"
+            return [column.type for column in self._engine.describe(sql, **self._lookups)]
+
+        is_alone = not (self._joins or self._lookups)
+        return self._recall("type", items, bind) if is_alone or not items else bind(items)
+
+    def _recall(self, what: str, items: list[str], ask: Callable[[list[str]], list[T]]) -> list[T]:
+        """For expressions that read nothing but the table's columns."""
+        typed = [(quote(column.name), column.type) for column in self._columns]
+        questions = [
+            f"{what} of {item}, given {[c for c in typed if c[0] in item]}" for item in items
+        ]
+        return self._engine.recall(questions, lambda new: ask([items[place] for place in new]))
 
     def _row(self, sql: str) -> list[float]:
         return [column[0].as_py() for column in self._engine.query(sql, **self._lookups).columns]
@@ -121,7 +140,11 @@ def output_columns(
     engine: Engine, sql: str, table: str, layout: Layout, lookups: dict[str, pa.Table]
 ) -> list[Column]:
     """DuckDB's own verdict on the text as it was written, which must have been checked."""
-    engine.execute(f"CREATE TEMP VIEW {quote(table)} AS {_no_rows(layout.columns)}")
+    named = f"{quote(table)} AS ({_no_rows(layout.columns)})"
+    if "with" not in sql.lower():  # DuckDB would put ours in the place of the query's own
+        with suppress(QueryError):  # one statement for three, unless there is a mistake to show
+            return engine.describe(f"WITH {named} ({sql.rstrip().rstrip(';')}\n)", **lookups)
+    engine.execute(f"CREATE TEMP VIEW {named}")
     try:
         return engine.describe(sql, **lookups)
     except QueryError:

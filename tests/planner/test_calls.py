@@ -30,6 +30,11 @@ def echo(_, value):
     return value
 
 
+def spin(_) -> None:
+    while True:
+        pass
+
+
 def crash(_, gate: Path) -> None:
     gate.touch()
     wait_at(_, gate)
@@ -90,16 +95,15 @@ async def test_a_call_that_ends_its_executor_fails_by_name_after_a_few_tries(que
     assert await ask(queue, "a", echo, 1) == 1
 
 
-async def test_a_call_fails_at_its_time_limit(queue, tmp_path):
-    with pytest.raises(QueryError, match=r"limit of 0\.2 s while finishing"):
-        await ask(queue, "a", wait_at, tmp_path / "gate", seconds=0.2)
+async def test_a_call_fails_at_its_limit_of_cpu(queue):
+    with pytest.raises(QueryError, match=r"limit of 1 s while finishing"):
+        await ask(queue, "a", spin, seconds=1)
 
 
-async def test_a_pause_of_the_planner_does_not_count_against_a_call(queue, tmp_path, monkeypatch):
-    loop, gate = asyncio.get_running_loop(), tmp_path / "gate"
-    call, clock = ask(queue, "a", wait_at, gate, seconds=100), loop.time
+async def test_a_call_whose_executor_is_paused_for_long_is_made_in_another(queue, tmp_path):
+    gate = tmp_path / "gate"
+    call = ask(queue, "a", wait_at, gate, seconds=0.5)
     await until(lambda: pids_at(gate))
-    monkeypatch.setattr(loop, "time", lambda: clock() + 200)
-    await asyncio.sleep(0.1)
+    os.kill(pids_at(gate)[0], signal.SIGSTOP)
     gate.touch()
-    assert await call == "gate"
+    assert (await call, len(pids_at(gate))) == ("gate", 2)

@@ -46,7 +46,7 @@ class Limits(Struct, frozen=True, forbid_unknown_fields=True):
     """For each of the executors in which a planner compiles, estimates and finishes."""
     compile_seconds: float = 20.0
     finish_seconds: float = 600.0
-    """The most for one estimate or finish on a coordinator, such as an outer query."""
+    """These two are of CPU. The second is for one estimate or finish, such as an outer query."""
     kept_jobs: int = 10_000
     kept_mb: int = 32_768
     """Past either of these two, the jobs that ended longest ago are deleted."""

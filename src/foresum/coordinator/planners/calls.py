@@ -5,26 +5,33 @@ users in turn. One that runs for longer stops counting, and another executor sta
 Memory limits how many there can be, so when none is left the newest slow call is ended and put off.
 It starts again, never to be put off again, when the slow calls leave room for the quick ones.
 
-A call that ends its executor is tried a few times, and then fails with the cause.
+A call that ends or stalls its executor is tried a few times, and then fails with the cause.
 """
 
 import asyncio
+import signal
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 from typing import Any
 
+from foresum.engine import Engine
 from foresum.executors import Call, Executors
-from foresum.model.errors import Crashed, OutOfMemory, QueryError, Unavailable
+from foresum.model.errors import Crashed, Error, OutOfMemory, QueryError, Unavailable
 from foresum.model.tuning import PlannerTuning
 from foresum.planner import Computation
+
+OUT_OF_TIME = str(signal.strsignal(signal.SIGPROF))
+STALLED = 5
+"""A call that lasts so many times its limit of CPU, without reaching it, is started again."""
 
 
 @dataclass(eq=False)
 class Ticket:
     computation: Computation
     seconds: float
-    """For which it may run."""
+    """Of CPU, that it may use. So neither a pause nor a busy machine fails a query."""
     result: "asyncio.Future[Any]"
     queued: float
     began: float = inf
@@ -46,7 +53,6 @@ class CallQueue:
         self._running: dict[Ticket, Call[Any]] = {}
         self._served: dict[str, float] = {}
         """When each user's last call began."""
-        self._dispatched = self._loop.time()
         self._timer: asyncio.TimerHandle | None = None
 
     def submit(self, computation: Computation, seconds: float) -> "asyncio.Future[Any]":
@@ -68,15 +74,9 @@ class CallQueue:
 
     def _dispatch(self) -> None:
         now = self._loop.time()
-        if (pause := now - self._dispatched) > self._tuning.slow_call:  # of this whole process
-            for ticket in self._running:
-                ticket.ends += pause
-        self._dispatched = now
         for ticket in [ticket for ticket in self._running if now > ticket.ends]:
             self._running.pop(ticket).cancel()
-            purpose = ticket.computation.purpose
-            why = f"the query took over the limit of {ticket.seconds:g} s while {purpose}"
-            _fail(ticket, QueryError(why))
+            self._retry(ticket, Unavailable("its executor stalled"))
         self._waiting = [ticket for ticket in self._waiting if not ticket.result.done()]
         while self._start_next(now):
             pass
@@ -129,10 +129,13 @@ class CallQueue:
         self._waiting.remove(ticket)
         if ticket.result.done():
             return
-        ticket.began, ticket.ends, self._served[ticket.user] = now, now + ticket.seconds, now
+        ticket.began = self._served[ticket.user] = now
+        ticket.ends = now + STALLED * ticket.seconds
         wanted = ticket.computation
         try:
-            call = self._executors.start(wanted.function, *wanted.args, reused=wanted.reused)
+            call = self._executors.start(
+                _within, ticket.seconds, wanted.function, *wanted.args, reused=wanted.reused
+            )
         except OSError as error:
             _fail(ticket, Unavailable(f"cannot start an executor: {error}"))
             return
@@ -144,16 +147,32 @@ class CallQueue:
         if self._running.get(ticket) is not call:
             return
         del self._running[ticket]
-        ticket.tries += 1
-        if isinstance(error, Crashed | Unavailable) and ticket.tries < self._tuning.tries:
-            self._waiting.append(ticket)
+        if isinstance(error, Crashed) and OUT_OF_TIME in str(error):
+            limit, purpose = f"{ticket.seconds:g} s", ticket.computation.purpose
+            _fail(ticket, QueryError(f"the query took over the limit of {limit} while {purpose}"))
         elif isinstance(error, Crashed | OutOfMemory | Unavailable):
-            _fail(ticket, type(error)(f"while {ticket.computation.purpose}, {error}"))
+            self._retry(ticket, error)
         elif error is not None:
             _fail(ticket, error)
         elif not ticket.result.done():
             ticket.result.set_result(call.result.result())
         self._dispatch()
+
+    def _retry(self, ticket: Ticket, error: Error) -> None:
+        ticket.tries += 1
+        if ticket.tries < self._tuning.tries and not isinstance(error, OutOfMemory):
+            self._waiting.append(ticket)
+        else:
+            _fail(ticket, type(error)(f"while {ticket.computation.purpose}, {error}"))
+
+
+def _within(engine: Engine, seconds: float, function: Callable[..., Any], *args: object) -> Any:
+    """In the executor, which the kernel ends once the call has had so much CPU."""
+    signal.setitimer(signal.ITIMER_PROF, seconds)
+    try:
+        return function(engine, *args)
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)
 
 
 def _fail(ticket: Ticket, error: BaseException) -> None:

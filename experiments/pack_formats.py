@@ -14,9 +14,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum.engine import Engine, literal
-from foresum.samples import PackStore, build_here
+from foresum.samples import PackStore
 from foresum.samples.packfile import rows_of, write_pack
 from foresum.scan.source import ChunkSource
+from foresum.synopses import build_here
 from foresum.tables import survey_here
 
 QUERIES = {  # the key, the filter, the summed column, and the other columns read
@@ -88,6 +89,6 @@ with tempfile.TemporaryDirectory() as scratch:
     table = survey_here(engine, "events", sys.argv[1])
     synopsis = build_here(engine, ChunkSource(Path()), table, 1, store)
     pack = max(synopsis.packs, key=lambda pack: pack.rows)
-    compare_encodings(table.layout, rows_of([store.fetch_bytes(pack.id)], pack.chunks))
+    compare_encodings(table.layout, rows_of([store.fetch_bytes(pack.id)], pack.chunks)[0])
     names = [column.name for column in table.layout.columns]
     compare_reads(engine, store, [pack], names, literal(f"{scratch}/pack.parquet"))

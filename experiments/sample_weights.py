@@ -10,9 +10,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.samples import PackStore, build_here
+from foresum.samples import PackStore
 from foresum.samples.weights import weight_sql
 from foresum.scan.source import ChunkSource
+from foresum.synopses import build_here
 from foresum.tables import survey_here
 
 ROWS = 100_000

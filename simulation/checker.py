@@ -162,7 +162,7 @@ def _inspect_job(job: RunningJob) -> None:
         runs |= run.chunks
     require(runs == accumulator.counted, "{} counts chunks that are in no run", key)
     require(not runs.intersect(scans.waiting), "counted chunks of {} are waiting", key)
-    runs |= scans.waiting
+    runs |= scans.waiting | job.rollups.awaited
     for grant in scans.grants.values():
         if grant.is_trusted:
             runs |= grant.left

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from foresum.estimate import choose_blocks, depth
 from foresum.model.codec import ChunkSet
 from foresum.model.tasks import Probe
-from foresum.samples import build_here
+from foresum.synopses import build_here
 
 TOTAL = "SELECT sum(price + 0) FROM sales"
 """The summaries know `sum(price)`, but not this."""
@@ -40,11 +40,11 @@ def deepened(shop, sql, error):
 @pytest.fixture(scope="module")
 def other_samples(shop):
     """The table's own ranking sample, beside estimating samples of three seeds."""
-    ranking = [pack for pack in shop.synopsis.packs if pack.sample == "rank"]
+    ranking = [pack for pack in shop.synopsis.packs if pack.part == "rank"]
     synopses = [shop.synopsis]
     for seed in (2, 3):
         built = build_here(shop.engine, shop.source, shop.table, seed, shop.store, shop.sizes)
-        estimating = [pack for pack in built.packs if pack.sample == "estimate"]
+        estimating = [pack for pack in built.packs if pack.part == "estimate"]
         synopses.append(replace(shop.synopsis, packs=ranking + estimating))
     return synopses
 
@@ -52,7 +52,7 @@ def other_samples(shop):
 def test_a_broad_query_is_ready_in_two_rounds_without_the_ranking_sample(shop):
     job, estimator = deepened(shop, TOTAL, 0.03)
     (read,) = estimator.wants(NONE)
-    assert {pack.sample for pack in read.packs} == {"estimate"}
+    assert {pack.part for pack in read.packs} == {"estimate"}
     assert job.look(estimator, job.run([])).answer.ready
 
 

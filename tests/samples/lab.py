@@ -7,8 +7,9 @@ import pyarrow as pa
 from foresum.engine import Engine, literal
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
-from foresum.samples import PackStore, Sizes, build_here
+from foresum.samples import PackStore, Sizes
 from foresum.scan.source import ChunkSource
+from foresum.synopses import build_here
 from foresum.tables import survey_here
 
 SMALL = Sizes(budget=0.3, shallowest_rows=500, pack_rows=1500)
@@ -68,14 +69,14 @@ class Lab:
 
 
 def down_to(synopsis: Synopsis, sample: str = "estimate", depth: int = 99) -> list[Pack]:
-    return [pack for pack in synopsis.packs if pack.sample == sample and pack.layer <= depth]
+    return [pack for pack in synopsis.packs if pack.part == sample and pack.layer <= depth]
 
 
 def assert_whole(synopsis: Synopsis, chunks: list[int]) -> None:
     """Each of `chunks`, and no other, is in exactly one pack of every sample and layer."""
     for sample, rates in synopsis.recipe.rates.items():
         for layer in range(len(rates)):
-            packs = [p for p in synopsis.packs if (p.sample, p.layer) == (sample, layer)]
+            packs = [p for p in synopsis.packs if (p.part, p.layer) == (sample, layer)]
             assert sorted(chunk for pack in packs for chunk in pack.chunks) == chunks
 
 

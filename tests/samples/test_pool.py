@@ -19,6 +19,7 @@ from foresum.model.errors import Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.samples import PackStore, calls
 from foresum.scan.source import ChunkSource
+from foresum.synopses import Wanted
 from foresum.wire import Ping, dial, listen
 from foresum.worker import sampling
 from tests.samples.lab import SMALL, assert_whole, down_to
@@ -83,7 +84,9 @@ class Pool:
 
     async def build(self, previous=None, table=None):
         table = table or self.lab.survey()
-        return await coordinator.build_synopsis(self.workers, table, 1, previous, SMALL)
+        return await coordinator.build_synopsis(
+            self.workers, table, Wanted(1, rollups=False), previous, SMALL
+        )
 
     async def sweep(self, packs):
         return await holding.sweep_packs(self.workers, lambda: asyncio.sleep(0, packs))
@@ -239,8 +242,8 @@ async def test_clearing_up_after_a_lost_link_spares_the_rows_drawn_since(drawing
     finally:
         is_drawn.set()
     await ended
-    take = calls.TakeRows(call.build, ChunkSet([call.chunk.id]), "rank", (0, 1))
-    assert len(await link.call(take, pa.Table)) > 0
+    take = calls.TakeRows(call.build, ChunkSet([call.chunk.id]), "rank", 0, (0, 1))
+    assert len(await link.call(take, list[pa.Table])) > 0
 
 
 async def test_chunks_are_read_by_their_holders_and_an_absent_ones_are_sampled_later(pool):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog import upkeep
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.traffic import Traffic
 from foresum.coordinator.workers import Workers
 from foresum.ledger import MemoryLedger
 from foresum.model.entry import Entry
@@ -21,10 +22,12 @@ class Scene:
         self.entries = Entries(MemoryLedger(), Blobs(LocalBlobStore(folder / "blobs"), [], None))
         workers = Workers()
         workers.live["w"] = None
-        self.first, self.second = (upkeep.Upkeep(self.entries, workers) for _ in range(2))
+        self.first, self.second = (
+            upkeep.Upkeep(self.entries, workers, Traffic()) for _ in range(2)
+        )
         self.builds: list[asyncio.Future[str]] = []
 
-    async def build(self, workers, table, seed, previous):
+    async def build(self, workers, table, wanted, previous):
         self.builds.append(asyncio.get_running_loop().create_future())
         marks = [await asyncio.shield(self.builds[-1])] * len(table.chunks)
         return Synopsis(

@@ -26,9 +26,10 @@ from foresum.engine import Engine, literal
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.model.synopsis import Synopsis
-from foresum.samples import PackStore, build_here
+from foresum.samples import PackStore
 from foresum.samples.summary import complete
 from foresum.scan.source import ChunkSource
+from foresum.synopses import build_here
 from foresum.tables import survey_here
 
 MODES = ("warm", "half warm", "cold", "slid")

@@ -2,6 +2,8 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import groupby
+from typing import Any
 
 import click
 
@@ -16,6 +18,7 @@ def show(job: Job, top: int) -> None:
     states = Counter(chunk["state"] for chunk in story)
     counts = ", ".join(f"{states[s]:,} {s}" for s in ("pruned", "scanned", "running", "waiting"))
     _section("Chunks", [f"{len(story):,} in the table: {counts}"])
+    _section("Access paths", list(_access_paths(story)))
 
     ranked = [chunk for chunk in story if chunk["significance"] is not None]
     ranked.sort(key=lambda chunk: -float(chunk["significance"]))
@@ -42,6 +45,13 @@ def show(job: Job, top: int) -> None:
     _section("Readiness", lines or ["there is no snapshot yet"])
     events = [f"{event.age:9.3f} s  {event.state:<10}{event.text}" for event in job.log()]
     _section("Events", events or ["none are on record: the job took another's results, or is old"])
+
+
+def _access_paths(story: list[dict[str, Any]]) -> Iterator[str]:
+    """Every chunk's, a line for each run of neighbours that share one."""
+    for access, run in groupby(story, key=lambda chunk: chunk["access"]):
+        first, *others = (chunk["path"] for chunk in run)
+        yield f"{access:<8}{1 + len(others):>7,}  {first}" + (f" to {others[-1]}" if others else "")
 
 
 def _section(title: str, lines: list[str]) -> None:

@@ -56,7 +56,7 @@ class Table:
         self.name, self.info, self._transport = info.name, info, transport
 
     def wait(self) -> Self:
-        """Return once the table's samples are stored."""
+        """Return once the table's samples are stored, and the rollups that its jobs call for."""
         return self._update(self._transport.call("GET", route("tables", self.name, "sampled")))
 
     def refresh(self, *, forget_absent: bool = False) -> "Table":
@@ -107,6 +107,7 @@ class Connection:
         samples: bool = True,
         seed: int | None = None,
         replace: bool = False,
+        rollups: bool = True,
         *,
         refresh_every: float | None = None,
         forget_absent: bool = False,
@@ -128,6 +129,7 @@ class Connection:
             NewTable,
             source=source,
             samples=samples,
+            rollups=rollups,
             seed=_folded(seed),
             replace=replace,
             refresh_every=refresh_every,

@@ -20,6 +20,7 @@ from foresum.coordinator.catalog.entries import TABLES
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.folder import claim
 from foresum.coordinator.http.server import serve
+from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.detector import FailureDetector
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.ownership import Ownership
@@ -29,7 +30,7 @@ from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.retention import Retention
 from foresum.coordinator.workers import Workers
-from foresum.ledger import EtcdMember, Ledger, Mirror, SqliteLedger
+from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger
 from foresum.model import control
 from foresum.model.codec import decode
 from foresum.model.config import Config
@@ -65,7 +66,7 @@ class Coordinator:
         self.workers = Workers()
         self.catalog = Catalog(self.ledger, self.mirror, self.blobs, self.workers, config.limits)
         self.planners = Planners(config, self.member, folder / "spill")
-        self.mirror.listeners.append(self._preload_tables)
+        self.mirror.listeners += [self._preload_tables, self._note_demands]
         self.detector = FailureDetector(config, self.member, self.ledger, self.mirror, self.workers)
         self.ownership = Ownership(
             config, self.member, self.store, manifests, self.planners, self.detector
@@ -117,6 +118,15 @@ class Coordinator:
     async def _pinned_synopses(self) -> set[str]:
         await self.mirror.sync()
         return {job.synopsis for job, _ in self.store.running.values() if job.synopsis}
+
+    def _note_demands(self, changes: Mapping[str, Record | None]) -> None:
+        for key, record in changes.items():
+            if key.startswith(rules.SNAPSHOT):
+                id = key.removeprefix(rules.SNAPSHOT).rpartition("/")[0]
+                if record is None or id not in self.store.jobs:
+                    self.catalog.traffic.forget(id)
+                elif demand := decode(record.value, rules.Stored).demand:
+                    self.catalog.traffic.note(id, self.store.jobs[id].job.submitted, demand)
 
     def _preload_tables(self, changes: Mapping[str, object]) -> None:
         if any(key.startswith(TABLES) for key in changes):

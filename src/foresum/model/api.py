@@ -64,6 +64,7 @@ class NewTable(Struct, frozen=True):
     forget_absent: bool = False
     """Whether files on workers' own disks may be listed while some workers are down."""
     reader: ReaderOptions = ReaderOptions()
+    rollups: bool = True
 
 
 class TableInfo(Struct, frozen=True):

@@ -2,8 +2,11 @@
 
 from typing import Literal
 
+import numpy as np
+import numpy.typing as npt
 import pyarrow as pa
 from msgspec import Struct
+from pyroaring import AbstractBitMap
 
 from foresum.model.job import Job
 from foresum.model.snapshot import Manifest
@@ -94,8 +97,17 @@ class Event(Struct, frozen=True):
 class Story(Struct, frozen=True):
     chunks: pa.Table
     """By chunk: `id`, `significance` (null until ranked), `state` (pruned, waiting, running or
-    scanned) and `machine` (the class that has or had it)."""
+    scanned), `machine` (the class that has or had it), and `access` (pruned, rollup or scan)."""
     events: list[Event] = []
+
+
+def access_column(
+    ids: npt.NDArray[np.uint32], pruned: AbstractBitMap, rolled: AbstractBitMap
+) -> pa.Array:
+    paths = np.full(len(ids), "scan", object)
+    paths[np.searchsorted(ids, rolled.to_array())] = "rollup"
+    paths[np.searchsorted(ids, pruned.to_array())] = "pruned"
+    return pa.array(paths, pa.string())
 
 
 class Census(Struct, frozen=True):

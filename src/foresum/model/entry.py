@@ -55,6 +55,10 @@ class Entry(Struct, frozen=True, kw_only=True):
     warnings: tuple[str, ...] = ()
     """About columns that may not have the type that was meant."""
     format: int = 1
+    rollups: bool = True
+    """Whether rollups are wanted, along with samples."""
+    reviewed: float | None = None
+    """When the newest job was submitted that its rollups were chosen by. None before any choice."""
 
     @property
     def blobs(self) -> set[str]:

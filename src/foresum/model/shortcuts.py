@@ -121,6 +121,13 @@ KERNEL = Shortcut(
 PRUNING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT | _JOINS, name="pruning")
 """Summaries prove what a chunk's rows can be. Each joined row comes from one row of the table."""
 
+_VARIANCES = features("Aggregate.function=", "var_pop var_samp")
+
+ROLLUPS = Shortcut(
+    Plan, safe=_AGGREGATION - _VARIANCES | ABOVE_THE_CUT | _JOINS, unsafe=_VARIANCES, name="rollups"
+)
+"""Rows that share a rollup's keys are added up beforehand. A variance would round otherwise."""
+
 REUSE = Shortcut(
     Job,
     safe=features("Job.", "id user submitted request table synopsis lookups edition format stale")

@@ -3,9 +3,10 @@
 from itertools import accumulate
 
 import pyarrow as pa
-from msgspec import Struct
+from msgspec import Struct, field
 
 from foresum.model.codec import ChunkSet
+from foresum.model.rollup import Demand
 
 
 class Page(Struct, frozen=True, array_like=True):
@@ -73,6 +74,10 @@ class Manifest(Struct, frozen=True):
     format: int = 1
     stale: tuple[str, ...] = ()
     """The job's own, which the coordinator adds as it publishes."""
+    rolled: ChunkSet = field(default_factory=ChunkSet)
+    """Those of `scanned` that were counted from rollups."""
+    demand: Demand | None = None
+    """In a job's first snapshot, if a rollup could serve it."""
 
     @property
     def grade(self) -> str:

@@ -1,4 +1,4 @@
-"""What is learnt once about a table's chunks and shared by all jobs: summaries and samples.
+"""What is learnt once about a table's chunks and shared by all jobs: summaries, samples and views.
 
 There are two independent samples. One ranks chunks and the other estimates them. In each, a row
 of weight w is kept at depth d with probability `min(1, rates[d] * w)`. Depths are nested, and
@@ -6,14 +6,18 @@ layer d holds just the rows that depth d adds, so a read at depth d covers layer
 """
 
 from collections.abc import Sequence
-from typing import Literal
+from typing import Literal, TypeAlias
 
 import pyarrow as pa
 from msgspec import Struct, field, json
 
 from foresum.model.codec import ChunkSet
+from foresum.model.rollup import Demand, Rollup
+from foresum.model.table import Chunk, Layout
 
 Sample = Literal["estimate", "rank"]
+View: TypeAlias = Rollup
+"""Rows that are derived from each chunk alone, in `layers` layers. See `synopses.kinds`."""
 
 
 class Recipe(Struct, frozen=True):
@@ -31,10 +35,14 @@ class Recipe(Struct, frozen=True):
 
 
 class Pack(Struct, frozen=True, array_like=True):
-    """One layer of one sample, for some chunks: the table's columns, `_chunk` and `_weight`."""
+    """One layer of a sample or a view, for some chunks.
+
+    A sample's has the table's columns, `_chunk` and `_weight`.
+    """
 
     id: str
-    sample: Sample
+    part: str
+    """A `Sample`, or the name of a view."""
     layer: int
     chunks: ChunkSet
     """It may name chunks that have since left the table."""
@@ -45,7 +53,7 @@ class Pack(Struct, frozen=True, array_like=True):
 
 
 class Synopsis(Struct, frozen=True):
-    """Stored as a blob. A chunk is in exactly one pack of each sample and layer, or in none."""
+    """Stored as a blob. A chunk is in exactly one pack of each part and layer, or in none."""
 
     summaries: pa.Table
     """A row for each chunk of the table, in its order. Null always means "not known".
@@ -63,6 +71,33 @@ class Synopsis(Struct, frozen=True):
     recipe: Recipe | None = None
     packs: list[Pack] = []
     format: int = 1
+    views: dict[str, View] = {}
+    """By name, the most useful first."""
+    ranged: dict[str, float] | None = None
+    """The columns that rollups keep by bucket, each with a typical chunk's span. None if the table
+    is to have no rollups."""
+    chosen_at: int = 0
+    """The table's bytes when its views were chosen."""
+
+    @property
+    def has_rollups(self) -> bool:
+        return any(isinstance(view, Rollup) for view in self.views.values())
+
+
+class Choice(Struct, frozen=True):
+    """What a table's views are chosen from."""
+
+    layout: Layout
+    chunks: list[Chunk]
+    """A few to try them on, which the chooser can read."""
+    size: int
+    rows: int
+    """These two are of the whole table."""
+    seed: int
+    ranged: dict[str, float] | None
+    demands: list[Demand]
+    views: list[tuple[View, int]]
+    """The present ones, with their bytes."""
 
 
 def field_summary(end: str, column: int, path: Sequence[str]) -> str:

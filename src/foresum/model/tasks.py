@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
+from foresum.model.rollup import Derivation, Rollup
 from foresum.model.snapshot import Page, Run
 from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk, Layout
@@ -80,6 +81,18 @@ class Probe(Struct, frozen=True, tag=True):
     unsigned: tuple[int, ...] = ()
 
 
+class RollupRead(Struct, frozen=True, tag=True):
+    """Count those of `chunks` that these packs of a rollup hold. It may be split by pack."""
+
+    packs: list[Pack]
+    chunks: ChunkSet
+    rollup: Rollup
+    derivations: list[Derivation]
+    """By aggregate."""
+    inline_rows: int = 0
+    """A run with more rows than this is held on the worker."""
+
+
 class Held(Struct, frozen=True, array_like=True):
     """A large run, which stays on a worker, cut into the job's key partitions."""
 
@@ -123,7 +136,7 @@ class Reduce(Struct, frozen=True, tag=True):
     """In the `answer` stage, the range of sort keys."""
 
 
-Task = Scan | Read | Probe | Gather | Reduce
+Task = Scan | Read | RollupRead | Probe | Gather | Reduce
 
 
 class Assign(Struct, frozen=True):
@@ -207,6 +220,13 @@ class Measured(Outcome, frozen=True):
     moments: pa.Table
 
 
+class RolledUp(Outcome, frozen=True):
+    """The run that a `RollupRead` made. Exactly one of the two is set."""
+
+    run: Run | None = None
+    held: Held | None = None
+
+
 class Gathered(Outcome, frozen=True):
     """What a `Gather` made: a run, a held run, or sketches by section."""
 
@@ -243,7 +263,7 @@ class Failed(Outcome, frozen=True):
 class Report(Struct, frozen=True):
     """Also the heartbeat: sent each quarter second while the link has work, else each second."""
 
-    outcomes: list[Scanned | Released | Measured | Gathered | Reduced | Failed]
+    outcomes: list[Scanned | Released | Measured | RolledUp | Gathered | Reduced | Failed]
     early_backlog: float
     sweep_backlog: float
     """These two are the predicted seconds of queued work, from all planners: what a new small job

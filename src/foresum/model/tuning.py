@@ -37,6 +37,13 @@ class PlannerTuning(Section, frozen=True):
     failure_rest: float = 1.0
     """A worker gets no scans of a job for so long after failing one for a reason of its own."""
 
+    # Jobs on tables with rollups
+    quick_scan: float = 0.08
+    """If the pool can scan what rollups leave in this time, no sample is read: an estimate would
+    come no sooner than the exact answer."""
+    direct_wait: float = 0.5
+    """Such a job, or one whose rollups are late, is estimated after all at this age."""
+
     # Priority scans
     priority_share: float = 0.3
     """A job that needs more of the table than this to be ready is swept, which shares scans."""

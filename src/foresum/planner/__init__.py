@@ -3,6 +3,7 @@
 `planner` gives each job its turns. A `job` moves through the states of `lifecycle`, and drives one
 small part for each kind of work:
 
+    rollups    exact runs without a scan, read through `pack_tasks`
     rounds     estimation rounds, whose reads go through `pack_tasks`
     priority   scans of the top-ranked chunks    ┐ both grant chunks through `scans`,
     sweep      scans of all the rest             ┘ whose runs the `accumulator` counts

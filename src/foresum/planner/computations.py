@@ -1,14 +1,17 @@
 """What a job has its executors do: all that runs a user's expression on a coordinator.
 
 Each function does as much as it can before workers are needed again, as every call is a round trip.
-A job that samples make ready takes two calls, `prepare` and `advance`.
+A job that samples make ready takes two calls, `prepare` and `advance`, and one that rollups
+answer takes `prepare` and `finish`.
 """
 
 import zlib
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
+import numpy as np
 import pyarrow as pa
+from pyroaring import AbstractBitMap
 
 from foresum import fold
 from foresum.engine import Engine
@@ -18,12 +21,13 @@ from foresum.model.errors import QueryError
 from foresum.model.job import Job, Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
-from foresum.model.table import Chunk, Column, Layout, Table
+from foresum.model.table import OPENING_BYTES, Chunk, Column, Layout, Table
 from foresum.model.tasks import Probe, Read
 from foresum.planner import checkpoint
 from foresum.planner.checkpoint import Checkpoint
 from foresum.planner.inputs import Source
-from foresum.sql import compile_query, table_names
+from foresum.rollups.access import Paths, access_paths
+from foresum.sql import compile_query, prune, table_names
 
 T = TypeVar("T")
 
@@ -45,17 +49,28 @@ class Progress(NamedTuple):
     """The round's runs as one, if they were several."""
 
 
+class Quick(NamedTuple):
+    """The bulk that the pool scans as soon as it could estimate: in all, and of one chunk."""
+
+    total: float
+    largest: float
+
+
+NEVER = Quick(-1, -1)
+
+
 class Prepared(NamedTuple):
     plan: Plan
     pruned: ChunkSet
     progress: Progress
-    """Of the first round."""
+    """Of the first round. It has no checkpoint if that round is put off."""
+    paths: Paths = Paths()
 
 
 class Round(NamedTuple):
     """What the planner has for an estimation round, since the last call."""
 
-    after: "Checkpoint | Round"
+    after: "Checkpoint | Round | None"
     runs: list[Run]
     """Disjoint, and together the scanned set."""
     results: list[tuple[Read | Probe, pa.Table | None]]
@@ -85,17 +100,35 @@ def plan_of(engine: Engine, source: Source) -> Plan:
     )
 
 
-def prepare(engine: Engine, source: Source, scanned: ChunkSet) -> Prepared:
-    """Compile and prune, and begin the first round, with these chunks scanned already."""
-    job, plan = source.job, plan_of(engine, source)
+def prepare(engine: Engine, source: Source, scanned: ChunkSet, quick: Quick = NEVER) -> Prepared:
+    """Compile, and give each chunk its access path. These chunks are scanned already.
+
+    The first estimation round is begun, unless the exact answer may come as soon.
+    """
+    plan, table, synopsis, paths = plan_of(engine, source), source.table, source.synopsis, Paths()
     engine.use_time_zone(plan.time_zone)
-    seed = zlib.crc32(job.id.encode()) if job.request.seed is None else job.request.seed
-    estimator = Estimator(
-        engine, plan, job.request, source.table, source.synopsis, source.lookups, seed
-    )
+    if synopsis and synopsis.ranged is not None:
+        is_pruned = prune(engine, plan, table.layout, synopsis.summaries, table.summaries)
+        pruned = ChunkSet(table.ids[is_pruned].tolist())
+        wanted = table.everything - pruned - scanned
+        paths = access_paths(engine, plan, table, synopsis, wanted)
+        if paths.reads or (synopsis.has_rollups and is_quick(table, wanted, quick)):
+            return Prepared(plan, pruned, Progress(None, [], False, False), paths)
+    estimator = _estimator(engine, source, plan)
     tasks, saved = estimator.wants(scanned), checkpoint.save(engine, source, estimator)
     progress = Progress(saved, tasks, estimator.is_hopeless, estimator.is_wide)
-    return Prepared(plan, estimator.pruned, progress)
+    return Prepared(plan, estimator.pruned, progress, paths)
+
+
+def is_quick(table: Table, chunks: AbstractBitMap, quick: Quick) -> bool:
+    sizes = table.sizes[np.searchsorted(table.ids, chunks.to_array())] + OPENING_BYTES
+    return bool(sizes.sum() <= quick.total and sizes.max(initial=0) <= quick.largest)
+
+
+def _estimator(engine: Engine, source: Source, plan: Plan) -> Estimator:
+    job = source.job
+    seed = zlib.crc32(job.id.encode()) if job.request.seed is None else job.request.seed
+    return Estimator(engine, plan, job.request, source.table, source.synopsis, source.lookups, seed)
 
 
 def advance(engine: Engine, source: Source, plan: Plan, round: Round, most_mb: int) -> Progress:
@@ -112,6 +145,8 @@ def _play(
     """Estimate, until that needs more to be read or is as good as it will get."""
     if isinstance(round.after, Round):
         estimator, _ = _play(engine, source, plan, round.after, most_mb)
+    elif round.after is None:
+        estimator = _estimator(engine, source, plan)
     else:
         estimator = checkpoint.load(engine, source, round.after)
     for task, moments in round.results:

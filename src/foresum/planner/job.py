@@ -1,6 +1,7 @@
 """One job, under one epoch, from its first sample read to its exact answer.
 
-A job first reads samples, going deeper while that pays. If that does not make it ready, its
+A job first counts what it can from rollups, and scans the rest at once if that is little.
+Otherwise it reads samples, going deeper while that pays. If that does not make it ready, its
 top-ranked chunks are scanned, and it estimates and ranks again as they arrive. Once it is ready, or
 if the sweep would make it so as soon, the rest goes to the sweep.
 
@@ -19,22 +20,23 @@ from foresum.model.snapshot import Answer, Manifest, Run
 from foresum.model.tasks import Brief, Failed, Outcome, Reduced, Released, Scanned
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.budget import Budget
-from foresum.planner.computations import Prepared
+from foresum.planner.computations import Prepared, is_quick
 from foresum.planner.compute import Compute
 from foresum.planner.context import Context, Shared
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.finishing import Finishing
 from foresum.planner.inputs import Inputs
-from foresum.planner.lifecycle import Lifecycle
+from foresum.planner.lifecycle import Lifecycle, State
 from foresum.planner.pacing import Pace
 from foresum.planner.pack_tasks import PackTasks
 from foresum.planner.pool import Machine
 from foresum.planner.priority import PriorityScan
 from foresum.planner.publisher import Publisher
+from foresum.planner.rollups import RollupReads
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Scans
 from foresum.planner.status import Status
-from foresum.planner.sweep import Sweep
+from foresum.planner.sweep import Sweep, quick_bulk
 
 
 class RunningJob:
@@ -42,7 +44,9 @@ class RunningJob:
         job, table, last, plan = inputs.job, inputs.table, inputs.last, prepared.plan
         self.inputs, self.plan, self._shared = inputs, plan, shared
         self._tuning = shared.tuning.planner
-        self.life = life = Lifecycle(shared.clock, inputs.age)
+        is_direct = prepared.progress.checkpoint is None
+        first: State = "direct" if is_direct else "sampling"
+        self.life = life = Lifecycle(shared.clock, inputs.age, first)
         partitions = shared.tuning.state.partitions
         brief = Brief(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
         self.dispatcher = Dispatcher(inputs.key, brief, shared.pool, shared.outlet, shared.tuning)
@@ -56,6 +60,8 @@ class RunningJob:
         self.accumulator = runs = Accumulator(self.compute, plan, inputs.resume)
         self.scans = scans = Scans(context, runs, self.wanted)
         self.pack_tasks = PackTasks(self.dispatcher)
+        self.rollups = RollupReads(context, runs, scans, self.pack_tasks, prepared.paths.reads)
+        self._demand = prepared.paths.demand
         spent = last.cost if last else 0.0
         self._budget = budget = Budget(job.request, life.born, spent, scans, self._tuning)
         self._rounds = EstimationRounds(
@@ -69,6 +75,8 @@ class RunningJob:
         self._placing, self._checking = Pace(shared), Pace(shared)
         self._first_bug = self._stop_by = inf
         self._excuse = ""
+        patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
+        self._estimates_from = shared.clock() + patience if is_direct else -inf
         self.first_ranking: Ranking | None = None
         self.wake = 0.0
         """When `step` next has something to do. Never, once the job is over."""
@@ -154,6 +162,7 @@ class RunningJob:
             if self.life.is_in("finishing"):
                 self.finishing.advance(now)
             else:
+                self._go_direct(now)
                 self._estimate(now)
             self._scan(self._shared.clock())
 
@@ -209,8 +218,22 @@ class RunningJob:
         if now >= self._stop_by or not (rounds.is_computing or self.finishing.needs_no_runs):
             self.end("stopped", self._excuse)
 
+    def _go_direct(self, now: float) -> None:
+        """Read the rollups. Estimates wait for those, and for the scans too if they are quick."""
+        self.rollups.send(now)
+        if not self.life.is_in("direct"):
+            return
+        quick = quick_bulk(self.scans.machines(now), self._tuning, now)
+        if self.scans.waiting and is_quick(self.inputs.table, self.scans.waiting, quick):
+            self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")
+        elif now >= self._estimates_from or (self.scans.waiting and not self.rollups.awaited):
+            self.life.move("sampling", f"{len(self.scans.uncounted)} chunks are left to estimate")
+            self._estimates_from = now
+
     def _estimate(self, now: float) -> None:
         life, rounds = self.life, self._rounds
+        if now < self._estimates_from:
+            return
         is_eager = not (self.publisher.is_ready or rounds.is_hopeless)
         is_enough = self._priority_scan.is_nearly_done if life.is_in("ranked") else None
         if (is_eager or life.age >= self.publisher.due) and rounds.is_due(now, is_enough):
@@ -292,4 +315,6 @@ class RunningJob:
             elapsed=self.life.age,
             basis=basis,
             resume=resume,
+            rolled=scanned & self.rollups.chunks,
+            demand=self._demand if self.publisher.is_blank else None,
         )

@@ -1,7 +1,7 @@
 """The states of a job, the moves between them, and a bounded log of what happened to it.
 
-    sampling ──▶ ranked ──▶ queued ──▶ sweeping ◀──▶ finishing ──▶ over
-        └──────────────────────▲
+    direct ──▶ sampling ──▶ ranked ──▶ queued ──▶ sweeping ◀──▶ finishing ──▶ over
+       └───────────┴──────────────────────▲
 
 Any state that scans moves to `finishing` once every chunk is counted, and to `stopping` at a limit.
 Any state moves to `over` on a failure or a cancel. Being ready is not a state: it only demotes the
@@ -14,9 +14,13 @@ from typing import Literal
 
 from foresum.model.control import Event
 
-State = Literal["sampling", "ranked", "queued", "sweeping", "finishing", "stopping", "over"]
+State = Literal[
+    "direct", "sampling", "ranked", "queued", "sweeping", "finishing", "stopping", "over"
+]
 
 MOVES: dict[State, set[State]] = {
+    # Rollups are read, and nothing is estimated. A job with none to read starts at the next state.
+    "direct": {"sampling", "queued", "finishing", "stopping", "over"},
     # Samples are read, ever deeper. Nothing is scanned.
     "sampling": {"ranked", "queued", "finishing", "stopping", "over"},
     # The top-ranked chunks are scanned, and ranked again after each estimation round.
@@ -38,9 +42,9 @@ LONGEST_TEXT = 300
 
 
 class Lifecycle:
-    def __init__(self, clock: Callable[[], float], age: float) -> None:
+    def __init__(self, clock: Callable[[], float], age: float, state: State = "sampling") -> None:
         self._clock, self.born = clock, clock() - age
-        self._state: State = "sampling"
+        self._state = state
         self._first: list[Event] = []
         self._last: deque[Event] = deque(maxlen=LAST_EVENTS)
         self._count = 0

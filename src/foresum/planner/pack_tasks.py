@@ -18,12 +18,12 @@ from pyroaring import BitMap
 from foresum.model import costs
 from foresum.model.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, Chunk
-from foresum.model.tasks import Failed, Outcome, Probe, Read
+from foresum.model.tasks import Failed, Outcome, Probe, Read, RollupRead
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.placement import Placement, assign
 from foresum.planner.pool import Machine
 
-PackTask = Read | Probe
+PackTask = Read | RollupRead | Probe
 Item = Pack | Chunk
 Settle = Callable[[Any, Any], None]
 """Takes a part of the task, and its outcome or None. It may be called before `start` returns."""

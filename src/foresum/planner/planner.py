@@ -18,13 +18,14 @@ from foresum.model.machine import Hello
 from foresum.model.tasks import Report
 from foresum.model.tuning import Tuning
 from foresum.planner.affinity import Affinity
-from foresum.planner.computations import Prepared
+from foresum.planner.computations import Prepared, Quick
 from foresum.planner.context import Shared
 from foresum.planner.inputs import Inputs
 from foresum.planner.job import RunningJob
 from foresum.planner.outlet import Computation, Outlet
 from foresum.planner.pool import Pool
 from foresum.planner.story import Record
+from foresum.planner.sweep import quick_bulk
 
 ENDED_KEPT = 128
 log = logging.getLogger(__name__)
@@ -43,6 +44,11 @@ class Planner:
         self._ended: OrderedDict[str, Record] = OrderedDict()
         self._served: dict[str, float] = {}
         """When each analyst last had a turn."""
+
+    def quick(self) -> Quick:
+        """For `prepare`."""
+        now = self._shared.clock()
+        return quick_bulk(self.pool.usable(now), self._tuning, now)
 
     def start(self, inputs: Inputs, prepared: Prepared) -> None:
         """`prepared` is what `prepare` gave for the job, in an executor."""

@@ -41,12 +41,11 @@ class EstimationRounds:
         listener: Listener,
         first: Progress,
     ) -> None:
-        """The first round is under way from the start, and `first` is how far it has got."""
+        """`first` is how far the first round has got, if it has begun."""
         self._context, self._tuning = context, context.shared.tuning.planner
         self._accumulator, self._pack_tasks = accumulator, pack_tasks
         self._budget, self._listener, self._progress = budget, listener, first
-        assert first.checkpoint is not None
-        self._after: Checkpoint | Round = first.checkpoint
+        self._after: Checkpoint | Round | None = first.checkpoint
         self._unsent = first.tasks
         self._results: list[tuple[Read | Probe, pa.Table | None]] = []
         self._unsettled = 0
@@ -60,7 +59,9 @@ class EstimationRounds:
         """The second: the table has no stored sample for this job."""
         self.next = 0.0
         self._freeze(context.shared.clock())
-        if first.is_hopeless and not (first.tasks or self._scanned):  # there is nothing to show
+        if first.checkpoint is None:
+            self.is_open = False
+        elif first.is_hopeless and not (first.tasks or self._scanned):  # there is nothing to show
             self.is_open, self._seen = False, 0
 
     @property

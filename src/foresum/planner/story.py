@@ -8,7 +8,7 @@ import pyarrow as pa
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.estimate import Ranking
-from foresum.model.control import Event, Story
+from foresum.model.control import Event, Story, access_column
 from foresum.planner.job import RunningJob
 
 
@@ -23,6 +23,7 @@ class Record:
     """These two are by machine class."""
     counted: AbstractBitMap
     pruned: AbstractBitMap
+    rolled: AbstractBitMap
     events: list[Event]
 
     @classmethod
@@ -35,6 +36,7 @@ class Record:
             job.scans.scanners,
             job.accumulator.counted,
             job.pruned,
+            job.rollups.chunks,
             job.life.events(),
         )
 
@@ -61,5 +63,6 @@ class Record:
             "significance": pa.array(significance, mask=np.isnan(significance)),
             "state": pa.array(state, pa.string()),
             "machine": pa.array(machine, pa.string()),
+            "access": access_column(ids, self.pruned, self.rolled),
         }
         return Story(pa.table(columns), self.events)

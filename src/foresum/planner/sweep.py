@@ -11,12 +11,17 @@ from statistics import median
 from pyroaring import BitMap
 
 from foresum.estimate import Ranking
+from foresum.model.table import BYTE_SECONDS
+from foresum.model.tuning import PlannerTuning
 from foresum.planner.budget import Budget
+from foresum.planner.computations import Quick
 from foresum.planner.context import Context
 from foresum.planner.pool import NEARLY_IDLE, Machine
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Reporting, Scans
+
+BUSY_SHARE = 0.4
 
 
 def usual_wait(machines: dict[str, Machine], now: float) -> float:
@@ -25,6 +30,14 @@ def usual_wait(machines: dict[str, Machine], now: float) -> float:
 
 def is_busy(machines: dict[str, Machine], now: float) -> bool:
     return usual_wait(machines, now) > NEARLY_IDLE
+
+
+def quick_bulk(machines: dict[str, Machine], tuning: PlannerTuning, now: float) -> Quick:
+    """On a busy pool scans wait and are shared, so only a few chunks count as quick."""
+    speeds = [machine.speed for machine in machines.values()]
+    each = tuning.quick_scan / BYTE_SECONDS
+    share = BUSY_SHARE if is_busy(machines, now) else 1.0
+    return Quick(share * each * sum(speeds), each * max(speeds, default=0.0))
 
 
 class Sweep:

@@ -1,7 +1,6 @@
 """Summaries and stored samples: building them, and reading them back."""
 
 from foresum.samples.executor import Sizes
-from foresum.samples.local import build_here
 from foresum.samples.store import PackStore
 
-__all__ = ["PackStore", "Sizes", "build_here"]
+__all__ = ["PackStore", "Sizes"]

@@ -79,7 +79,7 @@ def _most_rate(table: Table, known: pa.Table, recipe: Recipe, sizes: Sizes) -> f
 
 def _still_suits(table: Table, packs: list[Pack], sizes: Sizes) -> bool:
     """Whether the packs are within the budget, and the shallowest layer is still shallow."""
-    shallowest = sum(pack.rows for pack in packs if (pack.sample, pack.layer) == ("rank", 0))
+    shallowest = sum(pack.rows for pack in packs if (pack.part, pack.layer) == ("rank", 0))
     planned = sizes.shallowest_rows * RANK_SHARE / (1 - RANK_SHARE)
     size, budget = sum(pack.size for pack in packs), _budget(table, layers.chunks_of(packs), sizes)
     return 0 < size <= budget and shallowest <= MOST_GROWTH * planned

@@ -1,9 +1,9 @@
-"""What coordinators and peers ask of a worker about samples. Each class names its reply."""
+"""What coordinators and peers ask of a worker about synopses. Each class names its reply."""
 
 from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Pack, Recipe, Sample
+from foresum.model.synopsis import Choice, Pack, Recipe, View
 from foresum.model.table import Chunk, Layout
 
 
@@ -31,13 +31,29 @@ class Draw(Struct, frozen=True):
     recipe: Recipe
 
 
+class ChooseViews(Struct, frozen=True):
+    """Reply: a list of `View`."""
+
+    choice: Choice
+
+
+class Derive(Struct, frozen=True):
+    """Stage a chunk's rows of some views. Reply: by view, the rows of each layer."""
+
+    build: str
+    layout: Layout
+    chunk: Chunk
+    views: dict[str, View]
+
+
 class TakeRows(Struct, frozen=True):
-    """From a peer. Reply: the staged rows whose priority is within `rates`."""
+    """From a peer. Reply: tables of the staged rows. A sample's are within `rates` in priority."""
 
     build: str
     chunks: ChunkSet
-    sample: Sample
-    rates: tuple[float, float]
+    part: str
+    layer: int
+    rates: tuple[float, float] | None
 
 
 class WritePack(Struct, frozen=True):
@@ -48,6 +64,7 @@ class WritePack(Struct, frozen=True):
     id: str
     sources: dict[str, TakeRows]
     """By the peer's address."""
+    view: View | None = None
 
 
 class MergePacks(Struct, frozen=True):
@@ -59,6 +76,7 @@ class MergePacks(Struct, frozen=True):
     chunks: ChunkSet
     parts: list[Pack]
     peers: dict[str, str]
+    view: View | None = None
 
 
 class Adopt(Struct, frozen=True):

@@ -75,14 +75,14 @@ def _key(seed: int, chunk: int, sample: Sample) -> int:
     return int.from_bytes(blake2b(f"{seed} {chunk} {sample}".encode(), digest_size=8).digest())
 
 
-def between(drawn: pa.Table, sample: Sample, low: float, high: float) -> pa.Table:
+def between(drawn: pa.Table, sample: str, low: float, high: float) -> pa.Table:
     """The rows that `sample` keeps at rate `high` but not at rate `low`, as a pack holds them."""
     return drawn.drop_columns([f"_{s}" for s in SAMPLES]).filter(
         is_between(drawn, sample, low, high)
     )
 
 
-def is_between(drawn: pa.Table, sample: Sample, low: float, high: float) -> pa.Array:
+def is_between(drawn: pa.Table, sample: str, low: float, high: float) -> pa.Array:
     priority = drawn[f"_{sample}"].to_numpy()
     return pa.array((low <= priority) & (priority < high))
 

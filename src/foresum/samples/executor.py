@@ -1,22 +1,25 @@
 """Whoever does the work of a build: this process, or a pool of workers."""
 
+from collections.abc import Mapping
 from typing import Protocol
 
 import pyarrow as pa
 from msgspec import Struct
 
-from foresum.model.synopsis import Pack, Recipe
+from foresum.model.synopsis import Choice, Pack, Recipe, View
 from foresum.model.table import Chunk
 from foresum.samples.draw import Trial
 
 
 class Sizes(Struct, frozen=True):
     budget: float = 0.02
-    """The most that all packs may take, as a share of the table's bytes."""
+    """The most that the samples may take, as a share of the table's bytes."""
     shallowest_rows: int = 100_000
     pack_rows: int = 300_000
     pack_bytes: int = 32 << 20
     """Packs of wide rows have fewer, so as to stay under about this size."""
+    view_rows: int = 400_000
+    """In a pack of a view."""
     draw_bytes: int = 1 << 30
     """A generous bound on the memory for one chunk's draw. It caps the rate for all chunks."""
     least_rows: int = 400
@@ -24,6 +27,13 @@ class Sizes(Struct, frozen=True):
 
 
 DEFAULT_SIZES = Sizes()
+
+
+def spread_few(chunks: list[Chunk]) -> list[Chunk]:
+    """Two to try views on: apart in the table, and neither of them a speck."""
+    usual = sorted(chunk.size for chunk in chunks)[len(chunks) // 2]
+    able = [chunk for chunk in chunks if 2 * chunk.size >= usual]
+    return [able[place] for place in sorted({len(able) // 3, len(able) * 4 // 5})]
 
 
 class BuildExecutor(Protocol):
@@ -39,10 +49,16 @@ class BuildExecutor(Protocol):
     def draw(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, list[float]]:
         """Each chunk's profile."""
 
-    def pack(self, orders: list[Pack], recipe: Recipe) -> list[Pack]:
-        """Write packs from what was drawn last."""
+    def choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
+        """The choice is made on a few of these."""
 
-    def merge(self, orders: list[tuple[Pack, list[Pack]]]) -> list[Pack]:
+    def derive(self, views: Mapping[int, dict[str, View]]) -> dict[int, dict[str, list[int]]]:
+        """By chunk and view, the rows of each layer."""
+
+    def pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
+        """Write packs from what was drawn or derived last."""
+
+    def merge(self, orders: list[tuple[Pack, list[Pack]]], views: Mapping[str, View]) -> list[Pack]:
         """Write each pack from the packs beside it."""
 
     def find(self, packs: list[Pack]) -> list[Pack]:

@@ -4,6 +4,9 @@ A read waits for its slowest pack, so packs go only to the faster half of the po
 proportion to speed. Every job reads the shallow layers, which are small, so those get many holders.
 The others get a third from the whole pool, whose slower half has memory and time to spare: a job
 that finds no holder of a deep pack must scan most of that pack's chunks instead.
+
+Views are larger, a job reads few of their packs, and a scan can stand in for one. So theirs have
+two holders, from the whole pool.
 """
 
 import heapq
@@ -13,12 +16,13 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from foresum.model.synopsis import Pack
+from foresum.samples.draw import SAMPLES
 
 LAYER_ROWS_EACH = 300_000
 """A layer is copied until each eligible worker holds about this many of its rows."""
 LEAST_HOLDERS, MOST_HOLDERS = 2, 128
 """Among the eligible."""
-LEAST_COPIES = 3
+LEAST_COPIES, VIEW_COPIES = 3, 2
 
 
 def eligible(speeds: Mapping[str, float]) -> list[str]:
@@ -37,13 +41,14 @@ def spread(packs: list[Pack], speeds: Mapping[str, float]) -> list[Pack]:
     """Add holders to the packs that have too few."""
     faster, layer_rows = {name: speeds[name] for name in eligible(speeds)}, Counter[object]()
     for pack in packs:
-        layer_rows[pack.sample, pack.layer] += pack.rows
+        layer_rows[pack.part, pack.layer] += pack.rows
 
     def copies(pack: Pack) -> int:
-        even = len(faster) * LAYER_ROWS_EACH // max(layer_rows[pack.sample, pack.layer], 1)
+        even = len(faster) * LAYER_ROWS_EACH // max(layer_rows[pack.part, pack.layer], 1)
         return min(max(even, LEAST_HOLDERS), MOST_HOLDERS)
 
-    return _add(_add(packs, faster, copies), speeds, lambda _: LEAST_COPIES)
+    packs = _add(packs, faster, lambda pack: copies(pack) if pack.part in SAMPLES else 0)
+    return _add(packs, speeds, lambda pack: LEAST_COPIES if pack.part in SAMPLES else VIEW_COPIES)
 
 
 def _add(

@@ -4,9 +4,9 @@ import math
 from collections.abc import Iterable, Mapping
 from hashlib import blake2b
 from itertools import pairwise
+from typing import cast
 
 import numpy as np
-from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.synopsis import Pack, Recipe, Sample
@@ -39,7 +39,7 @@ def nest(profile: Floats, deepest: float, shallowest_share: float) -> list[float
 
 def rates_of(recipe: Recipe, pack: Pack) -> tuple[float, float]:
     """A pack holds the rows whose priority is at least the first, and below the second."""
-    rates = [0.0, *recipe.rates[pack.sample]]
+    rates = [0.0, *recipe.rates[cast(Sample, pack.part)]]
     return rates[pack.layer], rates[pack.layer + 1]
 
 
@@ -72,13 +72,18 @@ def orders(
     ]
 
 
-def order(table: Table, recipe: Recipe, sample: Sample, layer: int, chunks: ChunkSet) -> Pack:
+def order(table: Table, recipe: Recipe, sample: str, layer: int, chunks: ChunkSet) -> Pack:
+    rates = rates_of(recipe, Pack("", sample, layer, chunks, 0, 0, ()))
+    return order_of(
+        table, sample, layer, chunks, (recipe.seed, recipe.scales, recipe.boosts, rates)
+    )
+
+
+def order_of(table: Table, part: str, layer: int, chunks: ChunkSet, how: object = None) -> Pack:
     """A pack yet to be written. Its id follows from all that decides its rows."""
-    pack = Pack("", sample, layer, chunks, 0, 0, ())
     files = [(c.id, c.path, c.fingerprint, c.stamps) for c in map(table.by_id.__getitem__, chunks)]
-    weights = recipe.seed, recipe.scales, recipe.boosts
-    what = table.name, table.layout.columns, weights, sample, rates_of(recipe, pack), files
-    return replace(pack, id=blake2b(encode(what), digest_size=12).hexdigest())
+    what = table.name, table.layout.columns, table.reader, part, layer, how, files
+    return Pack(blake2b(encode(what), digest_size=12).hexdigest(), part, layer, chunks, 0, 0, ())
 
 
 def chunks_of(packs: Iterable[Pack]) -> ChunkSet:

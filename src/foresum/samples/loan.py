@@ -36,6 +36,11 @@ class Outline:
     types: dict[str, str]
     sizes: dict[str, int]
 
+    def names(self, wanted: Iterable[str]) -> list[str]:
+        """Those of them that it has. A name stands for its limbs too, as `sum0` for `sum0:1`."""
+        stems = set(wanted)
+        return [name for name in self.types if name in stems or name.partition(":")[0] in stems]
+
 
 class Decoded(NamedTuple):
     outlines: dict[str, Outline]
@@ -71,9 +76,14 @@ class PackLoan:
                 columns[pack_id, name] = self.fresh.columns[pack_id, name] = decoded
         return [columns[pack_id, name].table[0] for name in names]
 
+    def names(self, pack_id: str, wanted: Iterable[str]) -> list[str]:
+        self.columns(pack_id, [])
+        return self.lent.outlines[pack_id].names(wanted)
+
     def stored_bytes(self, pack: Pack, columns: Iterable[str]) -> int:
         """Of a pack that has been opened."""
-        return sum(self.lent.outlines[pack.id].sizes[name] for name in with_own(columns))
+        outline = self.lent.outlines[pack.id]
+        return sum(outline.sizes[name] for name in outline.names(with_own(columns)))
 
     def warm(self, pack: Pack, room: int) -> None:
         """Check a pack, and decode it ahead of its first read if that should fit in `room`."""

@@ -25,7 +25,11 @@ OWN_TYPES = {"_chunk": "UINTEGER", "_weight": "DOUBLE"}
 
 
 def write_pack(layout: Layout, rows: pa.Table) -> bytes:
-    types = {column.name: column.type for column in layout.columns} | OWN_TYPES
+    """Of a row sample."""
+    return encode_pack({column.name: column.type for column in layout.columns} | OWN_TYPES, rows)
+
+
+def encode_pack(types: dict[str, str], rows: pa.Table) -> bytes:
     rows = rows.select(list(types)).rename_columns([f"c{i}" for i in range(len(types))])
     encodings = {name: e for name in rows.column_names if (e := _plain_encoding(rows[name]))}
     sink = pa.BufferOutputStream()
@@ -51,9 +55,17 @@ def _plain_encoding(values: pa.ChunkedArray) -> str | None:
     kind = values.type
     if not (pa.types.is_integer(kind) or pa.types.is_timestamp(kind) or pa.types.is_floating(kind)):
         return None
+    if pa.types.is_integer(kind) and not values.null_count and _mostly_rises(values):
+        return "DELTA_BINARY_PACKED"
     if 8 * pc.count_distinct(values).as_py() < len(values) - values.null_count:
         return None
     return "DELTA_BINARY_PACKED" if pa.types.is_timestamp(kind) else "BYTE_STREAM_SPLIT"
+
+
+def _mostly_rises(values: pa.ChunkedArray) -> bool:
+    """As the first key of a sorted view does."""
+    falls = pc.sum(pc.less(values[1:], values[:-1]), min_count=0).as_py()
+    return bool(100 * falls < len(values))
 
 
 class PackFile:
@@ -87,8 +99,8 @@ class PackFile:
         return file.read(stored, use_threads=False).select(stored).rename_columns(columns)
 
 
-def rows_of(packs: Iterable[bytes | memoryview], chunks: ChunkSet) -> pa.Table:
-    """What some packs hold of `chunks`, ready to be written as one."""
-    files = map(PackFile, packs)
-    rows = pa.concat_tables(f.read(list(f.types), keep_dictionaries=False) for f in files)
-    return rows.filter(pc.is_in(rows["_chunk"], pa.array(chunks.to_array(), pa.uint32())))
+def rows_of(packs: Iterable[bytes | memoryview], chunks: ChunkSet) -> list[pa.Table]:
+    """What each of some packs holds of `chunks`."""
+    ids = pa.array(chunks.to_array(), pa.uint32())
+    tables = (file.read(list(file.types), keep_dictionaries=False) for file in map(PackFile, packs))
+    return [rows.filter(pc.is_in(rows["_chunk"], ids)) for rows in tables]

@@ -1,4 +1,4 @@
-"""Drawn rows, waiting on the disk of the worker that drew them until they are packed.
+"""Drawn and derived rows, waiting on the disk of the worker that made them until packed.
 
 A chunk's file is compressed, in one batch for each sample and band of priorities, so that taking
 a shallow layer decodes few rows.
@@ -25,6 +25,7 @@ BAND_EDGES = np.array([0, 1 / 128, 1 / 32, 1 / 8, 1 / 4, 1 / 2, 1])
 """As shares of the rate that was drawn at."""
 BANDS = b"foresum.bands"
 OPTIONS = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
+READING = pa.ipc.IpcReadOptions(use_threads=False)
 
 
 class Staging:
@@ -64,25 +65,45 @@ class Staging:
                 columns = [column.combine_chunks() for column in rows.columns]
                 writer.write_batch(pa.record_batch(columns, schema=drawn.schema))
 
-    def take(self, take: TakeRows) -> pa.Table:
+    def put_view(self, build: str, chunk: int, name: str, layers: list[pa.Table]) -> None:
+        """Raises as `put` does."""
+        for layer, rows in enumerate(layers):
+            with (
+                drafted(self._view_path(build, chunk, name, layer)) as draft,
+                pa.OSFile(str(draft), "w") as file,
+                pa.ipc.new_file(file, rows.schema, options=OPTIONS) as writer,
+            ):
+                writer.write_table(rows)
+
+    def take(self, take: TakeRows) -> list[pa.Table]:
         try:
-            return pa.concat_tables(
-                self._take(take, chunk) for chunk in take.chunks
-            ).combine_chunks()
+            if take.rates is None:
+                return [self._take_view(take, chunk) for chunk in take.chunks]
+            tables = (self._take(take, chunk, take.rates) for chunk in take.chunks)
+            return [pa.concat_tables(tables).combine_chunks()]
         except (OSError, pa.ArrowInvalid) as error:
             raise NotFound(f"a chunk is not staged here: {error}") from error
 
-    def _take(self, take: TakeRows, chunk: int) -> pa.Table:
+    def _take_view(self, take: TakeRows, chunk: int) -> pa.Table:
+        with pa.OSFile(str(self._view_path(take.build, chunk, take.part, take.layer))) as file:
+            return pa.ipc.open_file(file, options=READING).read_all()
+
+    def _view_path(self, build: str, chunk: int, name: str, layer: int) -> Path:
+        if not name.isalnum():
+            raise NotFound(f"{name!r} is no view's name")
+        return self._path(build) / f"{chunk}-{name}-{layer}"
+
+    def _take(self, take: TakeRows, chunk: int, rates: tuple[float, float]) -> pa.Table:
         with pa.OSFile(str(self._path(take.build) / str(chunk))) as file:
-            reader = pa.ipc.open_file(file, options=pa.ipc.IpcReadOptions(use_threads=False))
+            reader = pa.ipc.open_file(file, options=READING)
             batches = [
                 reader.get_batch(number)
                 for number, (sample, low, high) in enumerate(
                     json.loads(reader.schema.metadata[BANDS])
                 )
-                if sample == take.sample and low < take.rates[1] and take.rates[0] < high
+                if sample == take.part and low < rates[1] and rates[0] < high
             ]
-        rows = between(pa.Table.from_batches(batches, reader.schema), take.sample, *take.rates)
+        rows = between(pa.Table.from_batches(batches, reader.schema), take.part, *rates)
         return rows.sort_by("_place").drop_columns("_place").replace_schema_metadata()
 
     def _path(self, build: str) -> Path:

@@ -120,9 +120,10 @@ class PackStore:
         for pack in packs:
             source = self._source(pack.id)
             with self._lock:
-                found = {(pack.id, name): self._decoded.get((pack.id, name)) for name in names}
                 if outline := self._outlines.get(pack.id):
                     loan.lent.outlines[pack.id] = outline
+                held = outline.names(names) if outline else []
+                found = {(pack.id, name): self._decoded.get((pack.id, name)) for name in held}
             loan.lent.columns.update((key, each) for key, each in found.items() if each)
             if not (outline and all(found.values())):
                 loan.sources[pack.id] = source

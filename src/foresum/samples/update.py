@@ -5,10 +5,11 @@ then rewritten from the packs themselves, so a table that changes often keeps fe
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 
 from foresum.model.codec import ChunkSet
-from foresum.model.synopsis import Pack, Recipe
+from foresum.model.synopsis import Pack, Recipe, View
 from foresum.model.table import Table
 from foresum.samples import layers
 from foresum.samples.draw import SAMPLES
@@ -33,7 +34,7 @@ def update(
     profiles = executor.draw([table.by_id[chunk] for chunk in needed], recipe)
     chunks -= needed - ChunkSet(profiles)
     orders = [
-        layers.order(table, recipe, pack.sample, pack.layer, pack.chunks & chunks)
+        layers.order(table, recipe, pack.part, pack.layer, pack.chunks & chunks)
         for pack in lost
         if pack.chunks.intersect(chunks)
     ]
@@ -41,21 +42,34 @@ def update(
     for sample in SAMPLES if added else ():
         orders += layers.orders(table, recipe, sample, added, sizes.pack_rows)
     current = [p for p in found if p.chunks.intersect(chunks)] + executor.pack(orders, recipe)
+    return compact(executor, current, chunks, sizes.pack_rows, partial(layers.order, table, recipe))
+
+
+def compact(
+    executor: BuildExecutor,
+    packs: list[Pack],
+    chunks: ChunkSet,
+    most_rows: int,
+    order: Callable[[str, int, ChunkSet], Pack],
+    views: Mapping[str, View] = {},
+) -> list[Pack]:
+    """Merge small packs, and take out of each what is not of `chunks`."""
     kept, merges = [], []
-    for group in _groups(current, sizes.pack_rows):
+    for group in _groups(packs, most_rows):
         first, covered = group[0], layers.chunks_of(group) & chunks
         if len(group) == 1 and covered == first.chunks:
             kept.append(first)
         else:
-            merges.append((layers.order(table, recipe, first.sample, first.layer, covered), group))
-    return sorted(kept + executor.merge(merges), key=lambda p: (p.sample, p.layer, p.chunks.min()))
+            merges.append((order(first.part, first.layer, covered), group))
+    packs = kept + executor.merge(merges, views)
+    return sorted(packs, key=lambda p: (p.part, p.layer, p.chunks.min()))
 
 
 def _groups(packs: list[Pack], most_rows: int) -> Iterator[list[Pack]]:
     """Neighbouring packs of one layer that fit in one."""
     by_layer = defaultdict(list)
     for pack in sorted(packs, key=lambda pack: pack.chunks.min()):
-        by_layer[pack.sample, pack.layer].append(pack)
+        by_layer[pack.part, pack.layer].append(pack)
     for layer in by_layer.values():
         group: list[Pack] = []
         for pack in layer:

@@ -42,12 +42,17 @@ _NAMES_A_THING = re.compile(
 )
 
 
+def names_a_thing(column: str) -> bool:
+    """Whether it is named as ids and times are, which nobody adds up."""
+    return bool(_NAMES_A_THING.search(column))
+
+
 def choose_weights(layout: Layout, summaries: pa.Table, seed: int) -> Recipe:
     """A recipe with no rates yet."""
     rows = pc.sum(summaries["rows"]).as_py()
     scales, boosts = {}, {}
     for i, column in enumerate(layout.columns):
-        if f"mass{i}" in summaries.column_names and not _NAMES_A_THING.search(column.name):
+        if f"mass{i}" in summaries.column_names and not names_a_thing(column.name):
             if scale := _scale(summaries, i, rows):
                 scales[column.name] = scale
         elif f"counts{i}" in summaries.column_names and (rare := _boosts(summaries, i, rows)):

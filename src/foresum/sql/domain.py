@@ -6,8 +6,6 @@ a chunk's range, or the hours, say, in its range of times. DuckDB gives the key 
 drops the atoms that the filter rules out.
 """
 
-import math
-import re
 from typing import NamedTuple
 
 import numpy as np
@@ -16,12 +14,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import Engine
-from foresum.model import macros
 from foresum.model.errors import QueryError
 from foresum.model.plan import Key, Plan
 from foresum.model.table import Layout
 from foresum.model.types import FLOATS, INTEGERS, is_moment
 from foresum.sql.expression import Expr, column, conjuncts
+from foresum.sql.grain import DAY, ZONED, Grains, only_column
 from foresum.sql.infer import simplify
 from foresum.sql.read import read_expressions
 from foresum.sql.span import Flags, Floats
@@ -32,15 +30,6 @@ Places = npt.NDArray[np.intp]
 MOST_ATOMS = 50_000
 MOST_PAIRS = 100_000
 """With more pairs of a chunk and an atom, every chunk is taken to hold every atom."""
-
-_DAY, _ZONE_STEP = 86_400, 900
-"""Time zones differ from UTC by whole quarters of an hour."""
-_ZONED = ("ZONE", "TZ_NS")
-_DAY_PARTS = """date day dayofmonth dayofweek dayofyear dayname dow doy isodow weekday week
-    weekofyear yearweek month monthname last_day quarter year isoyear decade"""
-_UNITS = {"second": 1, "minute": 60, "hour": 3600} | dict.fromkeys(_DAY_PARTS.split(), _DAY)
-_FORMATS = {"S": 1, "M": 60} | dict.fromkeys("HIp", 3600) | dict.fromkeys("aAbBdjmuUVwWyYG%", _DAY)
-_BY_UNIT = {"date_trunc", "datetrunc", "date_part", "datepart"}
 
 
 class KeyValues(NamedTuple):
@@ -80,25 +69,19 @@ def key_values(
     return [finder.find(key, tree, conditions) for key, tree in zip(plan.keys, trees, strict=True)]
 
 
-def _only_column(x: Expr) -> str | None:
-    names, relations = set(x.columns()), {p.text for p in x.walk() if p.kind == "name"}
-    return (
-        names.pop() if len(names) == 1 and relations == {"t"} and not x.find("subquery") else None
-    )
-
-
 class _Finder:
     def __init__(self, engine: Engine, plan: Plan, summaries: Summaries, wanted: Flags) -> None:
         self._engine, self._plan, self._summaries, self._wanted = engine, plan, summaries, wanted
+        self._grains = Grains(engine, summaries.types, plan.time_zone)
 
     def find(self, key: Key, tree: Expr, conditions: list[Expr]) -> KeyValues | None:
-        name = _only_column(tree)
+        name = only_column(tree)
         is_plain = key.type in (*INTEGERS, "VARCHAR", "BOOLEAN") or is_moment(key.type)
         if name is None or not is_plain or "HUGE" in key.type:
             return None
         try:
             atoms = self._atoms(name, tree)
-            own = [each for each in conditions if _only_column(each) == name]
+            own = [each for each in conditions if only_column(each) == name]
             return atoms and self._evaluate(name, key, tree, own, atoms)
         except QueryError:  # such as a date out of range
             return None
@@ -107,11 +90,11 @@ class _Finder:
         known, type = self._summaries, self._summaries.types[name]
         ends = (f"CAST(item AS {type})",) * 2
         if is_moment(type):
-            step = _DAY if type == "DATE" else self._grain(tree)
+            step = DAY if type == "DATE" else self._grains.of(tree)
             if not step:
                 return None
             first, last = (f"make_timestamp({s})" for s in _microseconds(step))
-            if type.endswith(_ZONED):
+            if type.endswith(ZONED):
                 first, last = (f"timezone('UTC', {end})" for end in (first, last))
             span = known.seconds(name)
             ends = (f"CAST({first} AS DATE)",) * 2 if type == "DATE" else (first, last)
@@ -196,53 +179,8 @@ class _Finder:
             sides = [side for side in condition.args if side.find("name")]
             if len(sides) == 1 and sides[0].is_column():
                 return True
-        grain = self._grain(condition)
+        grain = self._grains.of(condition)
         return grain is not None and grain % atoms.seconds == 0
-
-    def _grain(self, x: Expr) -> int | None:
-        """A number of seconds, between whose multiples `x` is constant; 0 if it always is."""
-        if not x.find("name"):
-            return 0
-        if x.is_column():
-            return None
-        for i, arg in enumerate(x.args):
-            shift = self._shift(arg)
-            if shift is not None and (unit := self._unit(x, [*x.args[:i], *x.args[i + 1 :]])):
-                return math.gcd(unit, shift)
-        grains = [self._grain(arg) for arg in x.args]
-        return None if None in grains else math.gcd(*filter(None, grains))
-
-    def _shift(self, x: Expr) -> int | None:
-        """If `x` is the time column in some zone: what its offset is a multiple of."""
-        match x.kind, x.text, x.args:
-            case "field", name, _ if x.is_column():
-                is_zoned = self._summaries.types[name].endswith(_ZONED)
-                return _ZONE_STEP if is_zoned and self._plan.time_zone != "UTC" else 0
-            case "call", macros.WHOLE_MICROS, (inner,):
-                return self._shift(inner)
-            case "call", "timezone", (zone, inner) if zone.string is not None:
-                return None if self._shift(inner) is None else _ZONE_STEP
-            case "cast", type, (inner,) if is_moment(type):
-                return None if self._shift(inner) is None else _ZONE_STEP
-        return None
-
-    def _unit(self, x: Expr, others: list[Expr]) -> int | None:
-        """The seconds to which `x` cuts a time, given its other arguments."""
-        match x.kind, x.text, others:
-            case "cast", "DATE", []:
-                return _DAY
-            case "call", name, []:
-                return _UNITS.get(name)
-            case "call", name, [unit] if name in _BY_UNIT:
-                return _UNITS.get((unit.string or "").lower().removesuffix("s"))
-            case "call", "strftime", [pattern] if pattern.string is not None:
-                codes = re.findall(r"%-?(.)", pattern.string)
-                return min((_FORMATS.get(code, 0) for code in codes), default=None)
-            case "call", "time_bucket", [width] if not width.find("name"):
-                sql = f"SELECT epoch(CAST({width.sql} AS INTERVAL))"
-                seconds = self._engine.query(sql)[0][0].as_py()
-                return math.gcd(int(seconds), _DAY) if seconds and seconds % 1 == 0 else None
-        return None
 
 
 def _microseconds(step: int) -> tuple[str, str]:

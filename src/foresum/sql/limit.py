@@ -55,9 +55,11 @@ class Limits(NamedTuple):
     """The most that one row of the table can add, and take away, over its weight."""
 
 
-def prune(engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table) -> Flags:
+def prune(
+    engine: Engine, plan: Plan, layout: Layout, summaries: pa.Table, footers: pa.Table | None = None
+) -> Flags:
     """By chunk, whether it is proved to hold no matching row."""
-    return limits(engine, replace(plan, aggregates=()), layout, summaries, None).pruned
+    return limits(engine, replace(plan, aggregates=()), layout, summaries, None, footers).pruned
 
 
 @np.errstate(all="ignore")

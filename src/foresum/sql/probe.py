@@ -124,7 +124,7 @@ class _Prober:
         term, *constants = condition.args
         if is_comparison and not term.find("name"):
             symbol, term, constants = MIRRORS[symbol], constants[0], [term]
-        is_fit = _rises(term, type) and all(_is_comparable(c, type) for c in constants)
+        is_fit = _rises(term, type) and all(is_comparable(c, type) for c in constants)
         if not is_fit or len(constants) > _MOST_ITEMS or not self._summaries.name("min", name):
             return None
         is_mixed = len(constants) > 1 and not are_alike(constants)
@@ -179,7 +179,7 @@ def _rises(term: Expr, type: str) -> bool:
     return keeps_order and _rises(inner, type)
 
 
-def _is_comparable(constant: Expr, type: str) -> bool:
+def is_comparable(constant: Expr, type: str) -> bool:
     """Whether it is a constant that the column can meet without a cast that reorders it."""
     if constant.string is not None:
         return True

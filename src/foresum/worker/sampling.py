@@ -17,15 +17,16 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, Crashed, Error, NotFound, Unavailable
-from foresum.model.synopsis import Pack, Recipe
+from foresum.model.synopsis import Pack, Recipe, View
 from foresum.model.table import Chunk, Layout
 from foresum.samples import calls
 from foresum.samples.draw import Trial, draw, profile, try_out
 from foresum.samples.loan import Decoded, PackLoan, UnreadablePack
-from foresum.samples.packfile import rows_of, write_pack
+from foresum.samples.packfile import rows_of
 from foresum.samples.staging import Staging
 from foresum.samples.summary import summarise
 from foresum.scan.source import ChunkSource
+from foresum.synopses import kinds
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 from foresum.worker.retrying import insist
@@ -49,6 +50,8 @@ def handlers(host: WorkerHost) -> Handlers:
         calls.Summarise: sampler.summarise,
         calls.TryOut: sampler.try_out,
         calls.Draw: sampler.draw,
+        calls.ChooseViews: sampler.choose_views,
+        calls.Derive: sampler.derive,
         calls.TakeRows: sampler.take_rows,
         calls.WritePack: sampler.write_pack,
         calls.MergePacks: sampler.merge_packs,
@@ -106,9 +109,31 @@ def _draw(
     return profile(drawn, recipe)
 
 
-def _encode(_: Engine, layout: Layout, gather: Callable[[], pa.Table]) -> tuple[int, memoryview]:
-    rows = gather().sort_by("_chunk")
-    return len(rows), memoryview(write_pack(layout, rows))
+def _derive(
+    engine: Engine,
+    source: ChunkSource,
+    layout: Layout,
+    chunk: Chunk,
+    views: dict[str, View],
+    staging: Staging,
+    build: str,
+) -> dict[str, list[int]]:
+    if not staging.has_begun(build):
+        raise Unavailable("the build has ended")
+    derived = kinds.derive(engine, source, layout, chunk, views)
+    try:
+        for name, layers in derived.items():
+            staging.put_view(build, chunk.id, name, layers)
+    except OSError as error:
+        raise Unavailable(f"a worker cannot store rollups: {error}") from error
+    return kinds.counts(derived)
+
+
+def _encode(
+    _: Engine, layout: Layout, view: View | None, gather: Callable[[], list[pa.Table]]
+) -> tuple[int, memoryview]:
+    rows, data = kinds.pack_of(layout, view, gather())
+    return rows, memoryview(data)
 
 
 def _warm(_: Engine, loan: PackLoan, pack: Pack, room: int) -> Decoded:
@@ -135,10 +160,18 @@ class _Sampler:
         self._join(link, call.build)
         return await self._read(_draw, call, call.recipe, self._staging, call.build)
 
+    async def choose_views(self, _: Link, call: calls.ChooseViews) -> list[View]:
+        host, size = self._host, sum(chunk.size for chunk in call.choice.chunks)
+        return await host.background(kinds.choose, host.source, call.choice, reads=size)
+
+    async def derive(self, link: Link, call: calls.Derive) -> dict[str, list[int]]:
+        self._join(link, call.build)
+        return await self._read(_derive, call, call.views, self._staging, call.build)
+
     async def _read(
         self,
         function: Callable[..., T],
-        call: calls.Summarise | calls.TryOut | calls.Draw,
+        call: calls.Summarise | calls.TryOut | calls.Draw | calls.Derive,
         *args: object,
     ) -> T:
         host, chunk = self._host, call.chunk
@@ -149,16 +182,16 @@ class _Sampler:
         except Crashed as error:
             raise ChunkError(f"cannot read {chunk.path}: {error}", chunk.id) from error
 
-    async def take_rows(self, _: Link, call: calls.TakeRows) -> pa.Table:
+    async def take_rows(self, _: Link, call: calls.TakeRows) -> list[pa.Table]:
         return await asyncio.to_thread(self._staging.take, call)
 
     async def write_pack(self, link: Link, call: calls.WritePack) -> calls.Written:
         turns = asyncio.Semaphore(PEERS_AT_ONCE)
-        failed, parts = [], []
+        failed, parts = [], list[pa.Table]()
 
-        async def take_from(address: str, take: calls.TakeRows) -> pa.Table:
+        async def take_from(address: str, take: calls.TakeRows) -> list[pa.Table]:
             peer = await self._host.peer(address)
-            return await peer.call(take, pa.Table, ROWS_TIMEOUT)
+            return await peer.call(take, list[pa.Table], ROWS_TIMEOUT)
 
         async def gather(address: str) -> None:
             whole, what = call.sources[address], f"take rows from {address}"
@@ -169,13 +202,13 @@ class _Sampler:
                     if (rows := await insist(ask, what, ROWS_TRIES, ROWS_PATIENCE)) is None:
                         failed.append(address)
                         break
-                    parts.append(rows)
+                    parts.extend(rows)
 
         written = self._join(link, call.build)
         await asyncio.gather(*map(gather, call.sources))
         if failed:
             return calls.Written(failed=failed)
-        return await self._write(call, written, partial(pa.concat_tables, parts))
+        return await self._write(call, written, partial(list, parts))
 
     async def merge_packs(self, link: Link, call: calls.MergePacks) -> calls.Written:
         written = self._join(link, call.build)
@@ -228,9 +261,9 @@ class _Sampler:
         self,
         call: calls.WritePack | calls.MergePacks,
         written: set[str],
-        gather: Callable[[], pa.Table],
+        gather: Callable[[], list[pa.Table]],
     ) -> calls.Written:
-        rows, data = await self._host.background(_encode, call.layout, gather)
+        rows, data = await self._host.background(_encode, call.layout, call.view, gather)
         await self._save(call.build, written, call.id, data)
         return calls.Written(rows, len(data))
 

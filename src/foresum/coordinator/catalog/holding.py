@@ -51,12 +51,17 @@ async def take_stock(workers: Workers) -> dict[str, calls.Stock]:
 
 
 async def warm(workers: Workers, holdings: Iterable[tuple[str, Pack]]) -> None:
-    """Have each named worker fetch and decode the pack beside it, shallow layers first."""
+    """Have each named worker fetch and decode the pack beside it, the thinnest first."""
     held = defaultdict(list)
-    for name, pack in sorted(holdings, key=lambda holding: holding[1].layer):
+    for name, pack in sorted(holdings, key=lambda holding: _thickness(holding[1])):
         held[name].append(replace(pack, holders=pack.holders[:SOURCES]))
     holds = {name: calls.Hold(packs, peers_of(workers, packs)) for name, packs in held.items()}
     await ask_all(workers, holds, type(None))
+
+
+def _thickness(pack: Pack) -> float:
+    """The fewer rows it has for a chunk, the more jobs read it."""
+    return pack.rows / len(pack.chunks)
 
 
 def peers_of(workers: Workers, packs: Iterable[Pack]) -> dict[str, str]:

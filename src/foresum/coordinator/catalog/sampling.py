@@ -7,43 +7,52 @@ fault is to do the work again elsewhere.
 
 import asyncio
 import logging
+import random
 from collections import defaultdict
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from time import monotonic
 from typing import Any, TypeVar
 from uuid import uuid4
 
+import msgspec
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.assigning import NO_WORKER_SECONDS, TICK, Errand, assign, speeds
+from foresum.coordinator.catalog.assigning import (
+    NO_WORKER_SECONDS,
+    TICK,
+    Errand,
+    assign,
+    speed,
+    speeds,
+)
 from foresum.coordinator.catalog.holding import ask_all, peers_of, take_stock, unstored, warm
 from foresum.coordinator.workers import Worker, Workers
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import Unavailable
-from foresum.model.synopsis import Pack, Recipe, Synopsis
+from foresum.model.errors import Error, Unavailable
+from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table
 from foresum.samples import calls, holders
-from foresum.samples.build import build
 from foresum.samples.draw import Trial
-from foresum.samples.executor import DEFAULT_SIZES, Sizes
+from foresum.samples.executor import DEFAULT_SIZES, Sizes, spread_few
 from foresum.samples.layers import chunks_of, rates_of
+from foresum.synopses.lifecycle import Wanted, build
 
 T = TypeVar("T")
 
 CALL_TIMEOUT = 120.0
 SLOWEST_BYTES_S = 1e6
 """A call about a chunk gets longer than `CALL_TIMEOUT`, by the time to read it at this speed."""
-ROUNDS = 8
+ROUNDS, CHOOSERS = 8, 3
 log = logging.getLogger(__name__)
 
 
 async def build_synopsis(
     workers: Workers,
     table: Table,
-    seed: int,
+    wanted: Wanted,
     previous: Synopsis | None,
     sizes: Sizes = DEFAULT_SIZES,
 ) -> Synopsis:
@@ -52,11 +61,11 @@ async def build_synopsis(
     executor = _Pool(workers, table)
     packs: list[Pack] = []
     try:
-        synopsis = await executor.build(seed, sizes, previous)
+        synopsis = await executor.build(wanted, sizes, previous)
         for _ in range(ROUNDS):  # a worker may have died with the packs that it wrote
             if not unstored(await take_stock(workers), synopsis.packs):
                 break
-            synopsis = await executor.build(seed, sizes, synopsis)
+            synopsis = await executor.build(replace(wanted, review=False), sizes, synopsis)
         packs = holders.spread(synopsis.packs, speeds(workers.live))
         await warm(workers, [(name, pack) for pack in packs for name in pack.holders])
     finally:
@@ -80,11 +89,12 @@ class _Pool:
         self._loop = asyncio.get_running_loop()
         self._thread = ThreadPoolExecutor(1)  # its own, lest long builds fill the shared ones
         self._ended: Future[Any] = Future()
-        self._drawing: Recipe | None = None
+        self._staging: Callable[[Chunk], object] | None = None
+        """Makes the call that stages a chunk's rows for the packs that come next."""
         self._staged: dict[int, Worker] = {}
 
-    async def build(self, seed: int, sizes: Sizes, previous: Synopsis | None) -> Synopsis:
-        steps = partial(build, self, self._table, seed, sizes, previous)
+    async def build(self, wanted: Wanted, sizes: Sizes, previous: Synopsis | None) -> Synopsis:
+        steps = partial(build, self, self._table, wanted, sizes, previous)
         return await self._loop.run_in_executor(self._thread, steps)
 
     def summarise(self, chunks: list[Chunk]) -> list[pa.Table]:
@@ -108,25 +118,42 @@ class _Pool:
         return trials
 
     def draw(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, list[float]]:
-        self._drawing, self._staged = recipe, {}
-        return self._wait(self._draw(chunks))
+        self._staging = partial(calls.Draw, self._id, self._table.layout, recipe=recipe)
+        self._staged = {}
+        return self._wait(self._stage(chunks, list[float]))
 
-    def pack(self, orders: list[Pack], recipe: Recipe) -> list[Pack]:
-        return self._wait(self._pack(orders, recipe))
+    def choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
+        return self._wait(self._choose(chunks, choice))
 
-    def merge(self, orders: list[tuple[Pack, list[Pack]]]) -> list[Pack]:
+    def derive(self, views: Mapping[int, dict[str, View]]) -> dict[int, dict[str, list[int]]]:
+        layout, chunks = self._table.layout, [self._table.by_id[chunk] for chunk in sorted(views)]
+        self._staging = lambda chunk: calls.Derive(self._id, layout, chunk, views[chunk.id])
+        self._staged = {}
+        return self._wait(self._stage(chunks, dict[str, list[int]]))
+
+    def pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
+        return self._wait(self._pack(orders, source))
+
+    def merge(self, orders: list[tuple[Pack, list[Pack]]], views: Mapping[str, View]) -> list[Pack]:
         written: dict[str, Pack] = {}
 
         async def run(order: Pack, parts: list[Pack], worker: Worker) -> None:
             peers = peers_of(self._workers, parts)
             ask = calls.MergePacks(
-                self._id, self._table.layout, order.id, order.chunks, parts, peers
+                self._id,
+                self._table.layout,
+                order.id,
+                order.chunks,
+                parts,
+                peers,
+                views.get(order.part),
             )
             _record(
                 written, order, worker, await worker.link.call(ask, calls.Written, CALL_TIMEOUT)
             )
 
-        self._wait(self._deal_packs([Errand(partial(run, *order)) for order in orders]))
+        errands = [Errand(partial(run, *order)) for order in orders]
+        self._wait(self._assign_packs(errands, to_anyone=bool(views)))
         return [written[order.id] for order, _ in orders]
 
     def find(self, packs: list[Pack]) -> list[Pack]:
@@ -172,42 +199,59 @@ class _Pool:
             if errand.error:
                 log.warning("%s is left without samples: %s", chunk.path, errand.error)
 
-    async def _draw(self, chunks: list[Chunk]) -> dict[int, list[float]]:
-        profiles = {}
+    async def _choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
+        """On one of the fastest workers, by chunks that it can read."""
+        is_hopeless = False
+        for worker in _fastest(self._workers.live, chunks):
+            own = [c for c in chunks if worker.hello.name in c.holders or not c.holders]
+            ask = calls.ChooseViews(replace(choice, chunks=spread_few(own)))
+            try:
+                return await worker.link.call(ask, list[View], CALL_TIMEOUT)
+            except Error as error:
+                log.warning("the views of %s were not chosen: %s", self._table.name, error)
+                is_hopeless |= not isinstance(error, Unavailable)
+        if not is_hopeless:
+            raise Unavailable("no worker could choose the views")
+        return [view for view, _ in choice.views]
 
-        def collect(chunk: Chunk, worker: Worker, profile: list[float]) -> None:
-            profiles[chunk.id], self._staged[chunk.id] = profile, worker
+    async def _stage(self, chunks: list[Chunk], reply: type[T]) -> dict[int, T]:
+        replies = {}
 
-        assert self._drawing
-        ask = partial(calls.Draw, self._id, self._table.layout, recipe=self._drawing)
-        await self._for_each(chunks, ask, list[float], collect)
-        return profiles
+        def collect(chunk: Chunk, worker: Worker, result: T) -> None:
+            replies[chunk.id], self._staged[chunk.id] = result, worker
 
-    async def _pack(self, orders: list[Pack], recipe: Recipe) -> list[Pack]:
+        assert self._staging
+        await self._for_each(chunks, self._staging, reply, collect)
+        return replies
+
+    async def _pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
         written: dict[str, Pack] = {}
         for _ in range(ROUNDS):
             left = [order for order in orders if order.id not in written]
             if not left:
                 return [written[order.id] for order in orders]
             needed = chunks_of(left)
-            await self._draw([self._table.by_id[c] for c in needed if not self._is_staged(c)])
+            unstaged = [self._table.by_id[c] for c in needed if not self._is_staged(c)]
+            await self._stage(unstaged, msgspec.Raw)
             if not all(map(self._is_staged, needed)):
                 continue
-            await self._deal_packs([Errand(partial(self._write, o, recipe, written)) for o in left])
+            errands = [Errand(partial(self._write, o, source, written)) for o in left]
+            await self._assign_packs(errands, to_anyone=not isinstance(source, Recipe))
         raise Unavailable("workers kept failing while the samples were packed")
 
     def _is_staged(self, chunk: int) -> bool:
         return chunk in self._staged and not self._staged[chunk].link.closed.done()
 
-    async def _deal_packs(self, errands: list[Errand]) -> None:
+    async def _assign_packs(self, errands: list[Errand], to_anyone: bool) -> None:
         """To the workers that should hold packs or, if those cannot, to any."""
 
         def eligible() -> dict[str, Worker]:
             live = self._workers.live
             return {name: live[name] for name in holders.eligible(speeds(live))}
 
-        await assign(errands, eligible)
-        errands = [Errand(errand.run) for errand in errands if errand.error]
+        if not to_anyone:
+            await assign(errands, eligible)
+            errands = [Errand(errand.run) for errand in errands if errand.error]
         await assign(errands, lambda: dict(self._workers.live))
         if error := next((errand.error for errand in errands if errand.error), None):
             raise Unavailable(f"a pack of samples cannot be stored: {error}")
@@ -228,7 +272,11 @@ class _Pool:
         return [pack for pack in await asyncio.gather(*map(find, packs)) if pack]
 
     async def _write(
-        self, order: Pack, recipe: Recipe, written: dict[str, Pack], worker: Worker
+        self,
+        order: Pack,
+        source: Recipe | Mapping[str, View],
+        written: dict[str, Pack],
+        worker: Worker,
     ) -> None:
         """If some of its rows have to be drawn again, the pack is left for the next round."""
         staged_at = defaultdict[str, list[int]](list)
@@ -236,13 +284,13 @@ class _Pool:
             if not self._is_staged(chunk):
                 return
             staged_at[self._staged[chunk].hello.address].append(chunk)
+        rates = rates_of(source, order) if isinstance(source, Recipe) else None
+        view = None if isinstance(source, Recipe) else source[order.part]
         sources = {
-            address: calls.TakeRows(
-                self._id, ChunkSet(chunks), order.sample, rates_of(recipe, order)
-            )
+            address: calls.TakeRows(self._id, ChunkSet(chunks), order.part, order.layer, rates)
             for address, chunks in staged_at.items()
         }
-        ask = calls.WritePack(self._id, self._table.layout, order.id, sources)
+        ask = calls.WritePack(self._id, self._table.layout, order.id, sources, view)
         reply = await worker.link.call(ask, calls.Written, CALL_TIMEOUT)
         if reply.failed:
             log.warning("%d workers gave no rows for a pack", len(reply.failed))
@@ -251,6 +299,13 @@ class _Pool:
             }
         else:
             _record(written, order, worker, reply)
+
+
+def _fastest(live: Mapping[str, Worker], chunks: list[Chunk]) -> list[Worker]:
+    """A few that can read some of these."""
+    names = {name for chunk in chunks for name in chunk.holders or ("",)}
+    able = [worker for name, worker in live.items() if name in names or "" in names]
+    return sorted(random.sample(able, len(able)), key=speed, reverse=True)[:CHOOSERS]
 
 
 def _record(written: dict[str, Pack], order: Pack, worker: Worker, reply: calls.Written) -> None:

@@ -23,6 +23,7 @@ from foresum.coordinator.catalog import receipts, surveying
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import OWNER, Entries
 from foresum.coordinator.catalog.refreshing import Refresher
+from foresum.coordinator.catalog.traffic import Traffic
 from foresum.coordinator.catalog.upkeep import Upkeep
 from foresum.coordinator.tokens import Caller
 from foresum.coordinator.workers import Workers
@@ -48,7 +49,8 @@ class Catalog:
         self._ledger, self._mirror, self._blobs = ledger, mirror, blobs
         self._workers, self._limits = workers, limits
         self._entries = Entries(ledger, blobs)
-        self._upkeep = Upkeep(self._entries, workers)
+        self.traffic = Traffic()
+        self._upkeep = Upkeep(self._entries, workers, self.traffic)
         self.refresher = Refresher(self._entries, workers, limits.lookup_mb)
         self._roster: set[str] = set()
 
@@ -66,6 +68,7 @@ class Catalog:
             source=settle(asked.source),
             reader=asked.reader,
             samples=asked.samples,
+            rollups=asked.rollups,
             seed=secrets.randbits(63) if asked.seed is None else asked.seed,
             refresh_every=asked.refresh_every,
             lineage=secrets.token_hex(8),
@@ -136,9 +139,12 @@ class Catalog:
                     await self.refresher.note(entry, problem)
 
     async def wait_sampled(self, name: str, timeout: float | None = None) -> Entry:
-        """The entry, once it has all the samples that it wants or when time runs out."""
+        """The entry, once it has all the samples and rollups that it wants, or time runs out."""
         started = time.monotonic()
-        while (entry := await self.get(name)).samples and not entry.sampled:
+        await self._mirror.sync()
+        newest = self.traffic.insist(await self.get(name))
+        self._entries.changed.set()
+        while (entry := await self.get(name)).samples and not _is_built(entry, newest):
             if entry.problem:
                 raise TableError(f"cannot sample {entry.name}: {entry.problem}")
             waited = time.monotonic() - started
@@ -230,8 +236,13 @@ class Catalog:
         return await self._entries.all()
 
 
+def _is_built(entry: Entry, newest: float) -> bool:
+    """Whether its rollups, too, take account of a job that was submitted then."""
+    return entry.sampled and (not entry.rollups or (entry.reviewed or 0.0) >= newest)
+
+
 def _is_as_asked(old: Entry, new: Entry, asked: NewTable) -> bool:
-    options = "source", "reader", "samples", "refresh_every"
+    options = "source", "reader", "samples", "rollups", "refresh_every"
     is_alike = all(getattr(old, option) == getattr(new, option) for option in options)
     return is_alike and asked.seed in (None, old.seed)
 

@@ -1,9 +1,10 @@
-"""Keeps every table's samples built, whichever coordinator added it.
+"""Keeps every table's samples and views built, whichever coordinator added it.
 
-A table needs a build when it has new chunks, or when a regular sweep of the workers has for a while
-found one of its packs missing or one of its chunks unsampled. A build starts from the stored
-synopsis, so it redoes only what is missing. The sweep also removes the packs that no table or
-running job refers to, from every worker as it comes to be connected.
+A table needs a build when it has new chunks, when its traffic calls for a new choice of rollups, or
+when a regular sweep of the workers has for a while found one of its packs missing or one of its
+chunks unsampled. A build starts from the stored synopsis, so it redoes only what is missing. The
+sweep also removes the packs that no table or running job refers to, from every worker as it comes
+to be connected.
 
 One coordinator builds a table at a time. It writes a claim in the ledger once, and rewrites a beat
 beside it until its result is committed. Another takes over a claim whose beat it has watched stand
@@ -24,11 +25,14 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.holding import sweep_packs
 from foresum.coordinator.catalog.sampling import build_synopsis
+from foresum.coordinator.catalog.traffic import Traffic
 from foresum.coordinator.workers import Workers
 from foresum.model.entry import Entry
 from foresum.model.errors import Error, Fenced, Unavailable
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
+from foresum.rollups.layout import demand_key
+from foresum.synopses import Wanted
 
 CLAIMS, BEATS = "catalog/claims/", "catalog/beats/"
 BEAT_SECONDS = 1.0
@@ -54,11 +58,12 @@ class _Watch:
         self.lacking_since: float | None = None
         self.grace = GRACE_SECONDS
 
-    def is_due(self, entry: Entry) -> bool:
+    def is_due(self, entry: Entry, traffic: Traffic) -> bool:
         now = time.monotonic()
         if entry.table == self.retry[0] and now < self.retry[1]:
             return False
-        return not entry.sampled or now - (self.lacking_since or now) >= self.grace
+        is_lacking = now - (self.lacking_since or now) >= self.grace
+        return not entry.sampled or is_lacking or traffic.is_due(entry)
 
 
 class _Contents(NamedTuple):
@@ -80,7 +85,8 @@ def _noting_why(table: str) -> Iterator[None]:
 
 
 class Upkeep:
-    def __init__(self, entries: Entries, workers: Workers) -> None:
+    def __init__(self, entries: Entries, workers: Workers, traffic: Traffic) -> None:
+        self._traffic = traffic
         self._entries, self._ledger, self._workers = entries, entries.ledger, workers
         self._watches: dict[str, _Watch] = {}
 
@@ -94,7 +100,7 @@ class Upkeep:
         for lineage, entry in wanted.items():
             watch = self._watches.setdefault(lineage, _Watch())
             is_free = watch.build is None or watch.build.done()
-            if is_free and self._workers.live and watch.is_due(entry):
+            if is_free and self._workers.live and watch.is_due(entry, self._traffic):
                 watch.build = asyncio.create_task(self._claim_and_build(entry, watch))
 
     def stop(self) -> None:
@@ -163,7 +169,13 @@ class Upkeep:
             raise Fenced(f"{name} is gone")
         table = await self._entries.load(entry.table, Table)
         previous = await self._entries.load(entry.synopsis, Synopsis) if entry.synopsis else None
-        return entry, table, await build_synopsis(self._workers, table, entry.seed, previous)
+        demands, newest = self._traffic.recent(entry)
+        key = demand_key(name, table.layout)
+        demands = [demand for demand in demands if demand.table == key]
+        wanted = Wanted(entry.seed, entry.rollups, demands, self._traffic.is_due(entry))
+        if wanted.review:
+            entry = replace(entry, reviewed=newest)
+        return entry, table, await build_synopsis(self._workers, table, wanted, previous)
 
     async def _build_and_commit(self, due: Entry, fence: dict[str, int]) -> bool:
         """Commit the samples, or else why there are none. Says which."""
@@ -194,7 +206,11 @@ class Upkeep:
                 newer = await self._entries.load(entry.table, Table)
                 blob = await self._entries.store_carried(synopsis, table, newer)
             new = replace(
-                entry, synopsis=blob, sampled=is_current, problem=problem if is_current else None
+                entry,
+                synopsis=blob,
+                sampled=is_current,
+                problem=problem if is_current else None,
+                reviewed=built.reviewed,
             )
             if new == entry or await self._entries.write(new, revision, fence):
                 return True

@@ -22,6 +22,7 @@ from foresum.model.codec import decode, encode
 from foresum.model.entry import FENCE
 from foresum.model.errors import Fenced, NotFound
 from foresum.model.job import Job, JobState, Progress
+from foresum.model.rollup import Demand
 from foresum.model.snapshot import Manifest
 
 JOB, PROGRESS, SNAPSHOT, DELETED = "job/", "progress/", "snapshot/", "deleted/"
@@ -36,6 +37,8 @@ class Stored(Struct, frozen=True):
     inline: bytes = b""
     """The manifest itself, compressed. If it is here, its blob is never written."""
     format: int = 1
+    demand: Demand | None = None
+    """The manifest's."""
 
 
 def snapshot_key(job: str, version: int) -> str:
@@ -122,7 +125,9 @@ def publish(
         ),
     )
     pages = [page.blob for page in manifest.answer.pages]
-    change.put[snapshot_key(job, version)] = encode(Stored(blob, pages, inline))
+    change.put[snapshot_key(job, version)] = encode(
+        Stored(blob, pages, inline, demand=manifest.demand)
+    )
     if source is not None:
         if source not in view:
             raise Fenced(f"{source} was deleted")

@@ -11,9 +11,9 @@ from foresum.blobs import Blobs
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.planners.supervisor import Planners
-from foresum.model.codec import decode
+from foresum.model.codec import ChunkSet, decode
 from foresum.model.config import Config
-from foresum.model.control import Describe, Story
+from foresum.model.control import Describe, Story, access_column
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.snapshot import Manifest
 from foresum.model.table import Table
@@ -48,15 +48,18 @@ class Stories:
     async def _from_snapshot(self, status: Status) -> Story:
         ids = decode(await self._blobs.get(status.job.table), Table).ids
         states = np.full(len(ids), "waiting")
+        pruned = rolled = ChunkSet()
         if version := status.progress.version:
             last = decode(await self._manifests.get(status.job.id, version), Manifest)
             states[np.isin(ids, last.scanned.to_array())] = "scanned"
             states[np.isin(ids, last.pruned.to_array())] = "pruned"
+            pruned, rolled = last.pruned, last.rolled
         chunks = {
             "id": ids,
             "significance": pa.nulls(len(ids), pa.float64()),
             "state": states,
             "machine": pa.nulls(len(ids), pa.string()),
+            "access": access_column(ids, pruned, rolled),
         }
         return Story(pa.table(chunks))
 

@@ -192,7 +192,8 @@ class PlannerProcess:
             source = await self._source(job)
             self._require_starting(key)
             resumed = run.chunks if (run := resume_of(job, last)) else ChunkSet()
-            prepared = await self._compile(key, job.user, prepare, (source, resumed), source.reused)
+            args = source, resumed, self._planner.quick()
+            prepared = await self._compile(key, job.user, prepare, args, source.reused)
             self._require_starting(key)
         finally:
             self._starting.discard(key)

@@ -3,10 +3,11 @@
 from typing import Any
 
 from foresum.engine import Engine
-from foresum.model.tasks import Gather, Probe, Read, Reduce, Scan, Task
+from foresum.model.tasks import Gather, Probe, Read, Reduce, RollupRead, Scan, Task
 from foresum.samples.loan import Decoded
 from foresum.worker.kinds.base import Context, Kind, Order
 from foresum.worker.kinds.folds import GatherKind, ReduceKind
+from foresum.worker.kinds.rollups import RollupKind
 from foresum.worker.kinds.samples import ProbeKind, ReadKind
 from foresum.worker.kinds.scans import ScanKind
 from foresum.worker.work import Product
@@ -16,6 +17,7 @@ __all__ = ["Context", "Order", "kind_of", "perform"]
 KINDS: dict[type, Kind[Any]] = {
     Scan: ScanKind(),
     Read: ReadKind(),
+    RollupRead: RollupKind(),
     Probe: ProbeKind(),
     Gather: GatherKind(),
     Reduce: ReduceKind(),

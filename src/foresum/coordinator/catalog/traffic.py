@@ -1,0 +1,60 @@
+"""What each table's jobs have asked of rollups, and when to choose its rollups again.
+
+A job's demand is committed with its first snapshot. So every coordinator knows the whole traffic,
+after a restart too, for as long as the jobs are kept.
+"""
+
+from collections import defaultdict
+
+from foresum.model.entry import Entry
+from foresum.model.rollup import Demand
+
+RECENT_JOBS = 2000
+"""Rollups are chosen from so many."""
+LEAST_NEW, NEW_SHARE = 30, 0.5
+"""A choice is due after so many new jobs, and this share of those that the last one knew."""
+WAIT_SHARE = 0.05
+"""For someone who waits on the table, this share is enough."""
+
+
+class Traffic:
+    def __init__(self) -> None:
+        self._jobs: dict[str, dict[str, tuple[float, Demand]]] = defaultdict(dict)
+        """By table and job, with the time of its submit."""
+        self._tables: dict[str, str] = {}
+        self._insisted: dict[str, float] = {}
+
+    def note(self, job: str, submitted: float, demand: Demand) -> None:
+        self._tables[job] = table = demand.table.rpartition("/")[0]
+        self._jobs[table][job] = submitted, demand
+
+    def forget(self, job: str) -> None:
+        if table := self._tables.pop(job, None):
+            del self._jobs[table][job]
+
+    def recent(self, entry: Entry) -> tuple[list[Demand], float]:
+        """The demands, and a time that is no earlier than any of their jobs'."""
+        jobs = sorted(self._of(entry), key=lambda job: job[0])[-RECENT_JOBS:]
+        times = [self._insisted.get(entry.name.lower(), 0.0), *(at for at, _ in jobs[-1:])]
+        return [demand for _, demand in jobs], max(times)
+
+    def is_due(self, entry: Entry) -> bool:
+        if entry.reviewed is None:  # as in a table that was stored before there were views
+            return True
+        is_awaited = self._insisted.get(entry.name.lower(), 0.0) > entry.reviewed
+        return entry.rollups and (is_awaited or self._has_grown(entry, LEAST_NEW, NEW_SHARE))
+
+    def insist(self, entry: Entry) -> float:
+        """Make a choice due if it might differ. Gives the time that `reviewed` will then reach."""
+        if not self._has_grown(entry, 1, WAIT_SHARE):
+            return 0.0
+        newest = self._insisted[entry.name.lower()] = self.recent(entry)[1]
+        return newest
+
+    def _of(self, entry: Entry) -> list[tuple[float, Demand]]:
+        return list(self._jobs.get(entry.name.lower(), {}).values())
+
+    def _has_grown(self, entry: Entry, least: int, share: float) -> bool:
+        jobs = self._of(entry)
+        new = sum(submitted > (entry.reviewed or 0.0) for submitted, _ in jobs)
+        return new >= max(least, share * min(len(jobs) - new, RECENT_JOBS))

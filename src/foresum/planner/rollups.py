@@ -1,0 +1,55 @@
+"""The chunks that a job counts from rollups.
+
+They are kept from the scans while their packs are read. Any that cannot be had that way, for
+whatever reason, are given back to the scans, so a rollup never stands between a job and its answer.
+"""
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from foresum.model.codec import ChunkSet
+from foresum.model.tasks import RolledUp, RollupRead
+from foresum.planner.accumulator import Accumulator
+from foresum.planner.context import Context
+from foresum.planner.pack_tasks import PackTasks
+from foresum.planner.scans import Scans
+
+
+class RollupReads:
+    def __init__(
+        self,
+        context: Context,
+        accumulator: Accumulator,
+        scans: Scans,
+        pack_tasks: PackTasks,
+        reads: list[RollupRead],
+    ) -> None:
+        self._context, self._accumulator, self._scans = context, accumulator, scans
+        self._pack_tasks, self._unsent = pack_tasks, reads
+        self.awaited = BitMap().union(*(read.chunks for read in reads))
+        last = context.inputs.last
+        self.chunks = self.awaited | (last.rolled & accumulator.inline if last else BitMap())
+        """Those that are counted this way, or are about to be."""
+        scans.waiting -= self.awaited
+
+    def send(self, now: float) -> None:
+        """Once there are workers."""
+        shared = self._context.shared
+        if not (self._unsent and (machines := shared.pool.usable(now))):
+            return
+        reads, self._unsent = self._unsent, []
+        senders = min(len(machines), sum(len(read.packs) for read in reads))
+        tuning = shared.tuning.planner
+        rows = max(tuning.least_sent_rows, tuning.sent_rows // senders)
+        for read in reads:
+            self._pack_tasks.start(replace(read, inline_rows=rows), self._settle, now)
+            self._context.life.note(f"reading {len(read.chunks)} chunks from {read.rollup.title}")
+
+    def _settle(self, task: RollupRead, outcome: RolledUp | None) -> None:
+        chunks = task.chunks & ChunkSet().union(*(pack.chunks for pack in task.packs))
+        self.awaited -= chunks
+        run = outcome and (outcome.run or outcome.held)
+        if not (run and self._accumulator.take(run)):
+            self._context.life.note(f"scanning {len(chunks)} chunks, as their rollup was not read")
+            self._scans.requeue(chunks)
+            self.chunks -= chunks

@@ -1,0 +1,124 @@
+"""In which chunks one value of a time can stand for a whole bucket of them.
+
+A *term* reads a ranged column, and is constant between known points: it compares the column with a
+constant, and so changes once, or it cuts the time to a unit such as an hour. DuckDB evaluates the
+terms at both ends of every chunk and of every such unit, so that any change shows between two
+neighbouring points. A chunk suits buckets of some width if all its changes fall on their edges.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from foresum.engine import Engine, quote
+from foresum.model.errors import QueryError
+from foresum.model.rollup import UNITS, WHOLE
+from foresum.model.table import Column
+from foresum.rollups.layout import is_time
+from foresum.sql import Expr
+from foresum.sql.expression import BETWEEN, operator
+from foresum.sql.grain import DAY, ZONE_STEP, Grains, only_column
+from foresum.sql.probe import is_comparable
+from foresum.sql.summary import Summaries
+
+Integers = npt.NDArray[np.int64]
+
+HOUR, MOST_HOURS = 3600, 20_000
+"""A table that spans more is cut into days, if its terms allow that."""
+MOST_STEPS = 100_000
+"""Chunks that lie further from the middle of the table are scanned."""
+_TICKS = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+
+
+class Term(NamedTuple):
+    sql: str
+    grain: int
+    """It is constant between multiples of so many seconds. With 0, it changes once at most."""
+
+
+def terms_of(engine: Engine, trees: list[Expr], column: Column, zone: str) -> list[Term] | None:
+    """None if the trees read the column in any other way."""
+    grains, found, stack = Grains(engine, {column.name: column.type}, zone), [], list(trees)
+    while stack:
+        x = stack.pop()
+        if only_column(x) == column.name:
+            if comparisons := _comparisons(x, column.type, zone):
+                found += [Term(each.sql, 0) for each in comparisons]
+                continue
+            if is_time(column.type) and (grain := grains.of(x)):
+                found.append(Term(x.sql, grain))
+                continue
+            if x.is_column():
+                return None
+        stack += x.args
+    return found
+
+
+def _comparisons(x: Expr, type: str, zone: str) -> list[Expr]:
+    """Conditions that each change once at most, and that `x` is constant with."""
+    if x.kind == "operator" and x.text == "IS NULL" and x.args[0].is_column():
+        return [x]
+    constants = [arg for arg in x.args if not arg.is_column()]
+    if len(constants) != len(x.args) - 1 or not all(is_comparable(c, type) for c in constants):
+        return []
+    if x.kind == "operator" and x.text in ("<", "<=", ">", ">="):
+        return [x]
+    if x.text == BETWEEN and x.args[0].is_column():
+        forms = {"text" if c.string is not None else c.kind == "cast" and c.text for c in constants}
+        is_alike = len(forms) == 1 and forms != {False}  # or the three might meet in a third type
+        is_whole = all(c.kind == "literal" and c.text.isdigit() for c in constants)
+        if is_alike or is_whole or (zone == "UTC" and is_time(type) and "_MS" not in type):
+            return [operator(">=", *x.args[:2]), operator("<=", *x.args[::2])]
+    return []
+
+
+def widest(engine: Engine, known: Summaries, name: str, terms: list[Term], zone: str) -> Integers:
+    """By chunk, the widest buckets within which all the terms are constant; 0 if there are none."""
+    widths = np.zeros(len(known.table), np.int64)
+    least, most = known.name("min", name), known.name("max", name)
+    if not (least and most):
+        return widths
+    kind = known.table[least].type
+    low, high = (
+        known.table[end].cast(pa.int64()).fill_null(2**62).to_numpy() for end in (least, most)
+    )
+    at = np.flatnonzero((low > -(2**62)) & (high < 2**62))
+    if not len(at):
+        return widths
+    ticks, edges = _TICKS[kind.unit] if pa.types.is_timestamp(kind) else 0, np.zeros(0, np.int64)
+    if ticks:
+        is_long = high[at].max() // ticks - low[at].min() // ticks > MOST_HOURS * HOUR
+        usual = ZONE_STEP if zone != "UTC" else DAY if is_long else HOUR
+        step = ticks * math.gcd(usual, *(term.grain for term in terms))
+        middle = int(np.median(high[at] // step))
+        at = at[np.maximum(middle - low[at] // step, high[at] // step - middle) < MOST_STEPS // 2]
+        if not len(at):
+            return widths
+        edges = np.arange(low[at].min() // step + 1, high[at].max() // step + 1) * step
+    points = np.unique(np.concatenate([low[at], high[at], edges, edges - 1]))
+    values = pa.table({"value": pa.array(points).cast(kind)})
+    selected = ", ".join(f"{sql} AS x{i}" for i, sql in enumerate({term.sql for term in terms}))
+    rows = f"SELECT CAST(value AS {known.types[name]}) AS {quote(name)} FROM _points"
+    try:
+        found = engine.query(f"SELECT {selected} FROM ({rows}) AS t", _points=values)
+        changes = [pc.not_equal(x[1:], x[:-1]).fill_null(True).to_numpy() for x in found.columns]
+    except (QueryError, pa.ArrowException):  # such as a term that fails outside its CASE
+        return widths
+    has_changed = np.logical_or.reduce(changes)
+    first, last = np.searchsorted(points, low[at]), np.searchsorted(points, high[at])
+
+    def suit(flaws: npt.NDArray[np.bool_]) -> Integers:
+        count = np.concatenate([[0], np.cumsum(flaws)])
+        suited: Integers = at[count[first] == count[last]]
+        return suited
+
+    for width in sorted(UNITS) if ticks else ():
+        is_edge = (np.diff(points) == 1) & (points[1:] % (width * ticks) == 0)
+        widths[suit(has_changed & ~is_edge)] = width
+    whole = suit(has_changed)
+    widths[whole[~known.span(name).nullable[whole]]] = WHOLE  # null is a bucket of its own
+    return widths

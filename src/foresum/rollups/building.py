@@ -1,0 +1,86 @@
+"""Rolling up a chunk, which is a scan with the rollups as its plans, and packing the results."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from foresum import fold, scan
+from foresum.engine import Engine, quote
+from foresum.fold.state import narrow, stack
+from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
+from foresum.model.plan import Aggregate, Key, Plan
+from foresum.model.rollup import UNITS, WHOLE, Rollup
+from foresum.model.table import Chunk, Column, Layout
+from foresum.scan.source import ChunkSource
+
+MOST_BYTES = 64 << 20
+"""Of one chunk's rollup, in memory. A chunk that needs more is left to scans."""
+
+
+def bucket_key(column: Column, width: int) -> Key:
+    kind = column.type.removesuffix("_MS")
+    return Key(f"date_trunc('{UNITS[width]}', t.{quote(column.name)})", kind)
+
+
+def roll_up(
+    engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, rollups: list[Rollup]
+) -> list[pa.Table | None]:
+    """The chunk's rows of each rollup, or None where one of its measures fails."""
+    ranged = tuple(dict.fromkeys(column for rollup in rollups for column in rollup.ranged))
+    least = tuple(Aggregate("min", f"t.{quote(c.name)}", c.type, c.type) for c in ranged)
+    plans = [_plan(layout, (), least), *(_plan(layout, _keys(r), r.measures) for r in rollups)]
+    try:
+        raws = scan.scan_many(engine, plans, layout, [chunk], source)
+    except QueryError:
+        if len(rollups) == 1:
+            return [None]
+        return [roll_up(engine, source, layout, chunk, [rollup])[0] for rollup in rollups]
+    ids = ChunkSet([chunk.id])
+    ends, *states = (fold.run_of(engine, plan, ids, raws.pop(0)).state for plan in plans)
+    starts = {column.name: ends[f"min{i}"][0] for i, column in enumerate(ranged)}
+    return [
+        _rows(rollup, state, starts, chunk.id) if state.nbytes <= MOST_BYTES else None
+        for rollup, state in zip(rollups, states, strict=True)
+    ]
+
+
+def _keys(rollup: Rollup) -> tuple[Key, ...]:
+    keys = [Key(f"t.{quote(column.name)}", column.type) for column in rollup.keys]
+    buckets = [bucket_key(c, rollup.width) for c in rollup.ranged if c.name == rollup.bucketed]
+    return (*keys, *buckets)
+
+
+def _plan(layout: Layout, keys: tuple[Key, ...], measures: tuple[Aggregate, ...]) -> Plan:
+    text = " ".join([*(key.sql for key in keys), *(f"{m.argument} {m.filter}" for m in measures)])
+    columns = tuple(c.name for c in layout.columns if f"t.{quote(c.name)}" in text)
+    return Plan("", columns, None, keys, measures, ())
+
+
+def _rows(rollup: Rollup, state: pa.Table, starts: dict[str, pa.Scalar], chunk: int) -> pa.Table:
+    """Rows are put in the order of their keys, in which they compress best."""
+    keys = [f"k{i}" for i in range(len(_keys(rollup)))]
+    state = state.sort_by([(key, "ascending") for key in keys]) if keys else state
+    columns = dict(zip(state.column_names, state.columns, strict=True))
+    for i, column in enumerate(rollup.ranged, len(rollup.keys)):
+        start = starts[column.name]
+        if rollup.width_of(column.name) == WHOLE:
+            columns[f"k{i}"] = pa.repeat(start, len(state))
+        else:  # the first bucket may begin before the chunk does
+            edges = state[keys[-1]].cast(start.type)
+            columns[f"k{i}"] = pc.if_else(pc.less(edges, start), start, edges)
+    return pa.table(columns | {"_chunk": np.full(len(state), chunk, np.uint32)})
+
+
+def arrange(rollup: Rollup, parts: list[pa.Table]) -> tuple[dict[str, str], pa.Table]:
+    """The types and rows of a pack that holds all these."""
+    types = {f"k{i}": c.type for i, c in enumerate((*rollup.keys, *rollup.ranged))}
+    types |= {f"{m.function}{i}": m.type for i, m in enumerate(rollup.measures)}
+    parts = [part for part in parts if len(part)] or parts[:1]
+    rows = stack([part.replace_schema_metadata() for part in parts])
+    if np.any(np.diff(rows["_chunk"].to_numpy().astype(np.int64)) < 0):
+        rows = rows.sort_by("_chunk")
+    rows = narrow(rows, [*types, "_chunk"])
+    implied = [n for n in rows.column_names if n[0] == "n" and rows[n].equals(rows["_rows"])]
+    rows = rows.drop_columns(implied)
+    return {name: types.get(name, "BIGINT") for name in rows.column_names}, rows

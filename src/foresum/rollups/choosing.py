@@ -1,0 +1,146 @@
+"""Which rollups a table should have. No operator declares one.
+
+The candidates are the key sets of the forecast jobs, each also with every label. A survey of a few
+chunks sizes them, and the greedy choice fills the budget. The present rollups stay unless the new
+ones are clearly better, as every change costs a pass over the table.
+"""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from foresum.engine import Engine, quote
+from foresum.model.rollup import UNITS, WHOLE, Demand, Measure, Rollup
+from foresum.model.synopsis import Choice
+from foresum.model.table import Column
+from foresum.rollups import forecast
+from foresum.rollups.building import bucket_key
+from foresum.rollups.greedy import Chooser, Measures, Shape
+from foresum.rollups.layout import can_be_key, is_time
+from foresum.rollups.survey import Survey
+from foresum.scan.source import ChunkSource
+
+FILL = 0.9
+"""Of the budget, as sizes are only estimates."""
+FIRST_FILL, FIRST_ROLLUPS, MOST_ROLLUPS = 0.4, 4, 16
+"""A guess from the columns alone gets less, so that a new table is built quickly."""
+MOST_RATIO = 1 / 6
+"""Of a chunk's rows. A larger rollup would be no quicker than a scan."""
+LABEL_VALUES, LABELS_RATIO = 64, 1 / 100
+"""Labels have so few values in a chunk, and together so few groups."""
+MOST_KEYS, MOST_SHAPES, MOST_MEASURES = 32, 400, 48
+PACK_OVERHEAD = 8000
+LEAST_IMPROVEMENT = 0.04
+
+
+def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -> list[Rollup]:
+    """The most useful first. `budget` is in bytes."""
+    if choice.ranged is None or budget < 2 * PACK_OVERHEAD:
+        return []
+    stored = {view: size for view, size in choice.views if isinstance(view, Rollup)}
+    present = list(stored)
+    ranged = tuple(c for c in choice.layout.columns if c.name in choice.ranged)
+    keys = _possible_keys(choice)
+    sql = {c.name: f"t.{quote(c.name)}" for c in keys}
+    buckets = {(c.name, w): bucket_key(c, w).sql for c in ranged if is_time(c.type) for w in UNITS}
+    asked = {each[:2] for demand in choice.demands for each in demand.left}
+    asked |= {(r.bucketed, r.width) for r in present}
+    buckets = {b: text for b, text in buckets.items() if b[1] >= 3600 or b in asked}
+    survey = Survey(
+        engine, source, choice.layout, choice.chunks, [*sql.values(), *buckets.values()]
+    )
+
+    def ratios(shapes: list[Shape]) -> dict[Shape, float]:
+        sets = [
+            frozenset([*map(sql.__getitem__, s.keys), *([buckets[s[1:]]] if s.bucketed else [])])
+            for s in shapes
+        ]
+        found = survey.ratios(sets)
+        return {shape: found[each] for shape, each in zip(shapes, sets, strict=True)}
+
+    def ratio(names: list[str]) -> float:
+        return ratios([shape := Shape(frozenset(names), "", WHOLE)])[shape]
+
+    alone = {column.name: ratio([column.name]) for column in keys}
+    keys = sorted((c for c in keys if alone[c.name] <= MOST_RATIO), key=lambda c: alone[c.name])
+    labels: list[str] = []
+    for name in (column.name for column in keys):
+        is_few = alone[name] * survey.rows <= LABEL_VALUES * len(choice.chunks)
+        labels += [name] if is_few and ratio([*labels, name]) <= LABELS_RATIO else []
+
+    weights: dict[Demand, float] = dict(forecast.recombine(choice.demands, labels))
+    weights |= forecast.guess(choice.layout.columns, keys, labels, choice.ranged)
+    old = {_shape(r): frozenset(map(Measure.of, r.measures)) for r in present}
+    old = {shape: measures for shape, measures in old.items() if shape.keys <= sql.keys()}
+    shapes = _shapes(weights, {c.name: c for c in keys}, labels, set(buckets))
+    sized = {s: r for s, r in ratios([*shapes, *old]).items() if r <= MOST_RATIO or s in old}
+    measures = {m: survey.measure(m) for m in _measures(weights, choice.demands, old)}
+    usable = {measure: found for measure, found in measures.items() if found}
+    old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
+    costs = {measure: found[1:] for measure, found in usable.items()}
+    chooser = Chooser(weights, sized, costs, PACK_OVERHEAD / choice.rows)
+
+    room = budget / choice.rows * (FILL if choice.demands else FIRST_FILL)
+    if old and (size := sum(stored.values())):
+        room *= min(max(chooser.size(old) * choice.rows / size, 0.5), 1.5)  # by the last error
+    picks = chooser.choose(room, MOST_ROLLUPS if choice.demands else FIRST_ROLLUPS)
+    if old and chooser.cost(picks) > (1 - LEAST_IMPROVEMENT) * chooser.cost(old):
+        return present
+    kept = {_shape(rollup): rollup for rollup in present if rollup.ranged == ranged}
+    return [
+        kept[shape]
+        if shape in kept and old[shape] == wanted
+        else Rollup(
+            tuple(reversed([column for column in keys if column.name in shape.keys])),
+            ranged,
+            *shape[1:],
+            tuple(usable[measure][0] for measure in sorted(wanted, key=repr)),
+        )
+        for shape, wanted in picks.items()
+    ]
+
+
+def _shape(rollup: Rollup) -> Shape:
+    return Shape(frozenset(column.name for column in rollup.keys), rollup.bucketed, rollup.width)
+
+
+def _possible_keys(choice: Choice) -> list[Column]:
+    """Of a wide table, those that jobs have used, and then the first."""
+    uses = Counter(key for demand in choice.demands for key in demand.keys)
+    able = [
+        c for c in choice.layout.columns if can_be_key(c) and c.name not in (choice.ranged or ())
+    ]
+    return sorted(able, key=lambda column: -uses[column.name])[:MOST_KEYS]
+
+
+def _shapes(
+    weights: Mapping[Demand, float],
+    keys: dict[str, Column],
+    labels: list[str],
+    buckets: set[tuple[str, int]],
+) -> list[Shape]:
+    flags = [name for name in labels if keys[name].type == "BOOLEAN"]
+    found: dict[Shape, float] = {}
+    for demand, weight in weights.items():
+        needed = frozenset(demand.keys).union(
+            *(min((way.keys for way in ways), key=len) for ways in demand.aggregates)
+        )
+        by_keys = needed.union(*(ways[-1].keys for ways in demand.aggregates))
+        for names in {needed, by_keys, needed.union(flags), needed.union(labels)}:
+            for bucketed, width, _ in demand.left if names <= keys.keys() else ():
+                if not bucketed or (bucketed, width) in buckets:
+                    shape = Shape(names, bucketed, width)
+                    found[shape] = found.get(shape, 0.0) + weight
+    return sorted(found, key=lambda shape: -found[shape])[:MOST_SHAPES]
+
+
+def _measures(
+    weights: Mapping[Demand, float], demands: list[Demand], old: dict[Shape, Measures]
+) -> set[Measure]:
+    """One that few jobs have named is most likely one analyst's, with a constant of their own."""
+
+    def named(demand: Demand) -> set[Measure]:
+        return {way.measure for ways in demand.aggregates for way in ways if way.measure}
+
+    uses = Counter(measure for demand in demands for measure in named(demand))
+    common = {m for m, count in uses.most_common(MOST_MEASURES) if count > len(demands) / 100}
+    return common.union(*(named(demand) for demand in weights if not demand.table), *old.values())

@@ -1,0 +1,177 @@
+"""Picking rollups and their measures by gain for each byte, within a budget.
+
+A job's cost is the square root of the share of a full scan that it still needs. That lies between
+the pool's load, which a few long jobs decide, and the time that most analysts wait.
+
+A move adds a rollup, or measures to one that has been picked, and the best move is made until the
+budget is spent. A rollup that later picks have made nearly useless then gives its bytes back.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from foresum.model.rollup import Demand, Measure, Way
+from foresum.rollups.survey import KEY_BYTES, ROW_BYTES
+
+Floats = npt.NDArray[np.float64]
+Measures = frozenset[Measure]
+
+FIXED_WORK, EDGE_WORK = 0.01, 0.01
+"""As shares of a full scan: what any job costs, and what it costs to scan anything at all."""
+ROW_WORK = 2.0
+"""Reading a rollup's row, against scanning one of the table's."""
+LEAST_GAIN = 0.002
+"""A rollup must save this share of all jobs' cost, to be worth its build."""
+
+
+class Shape(NamedTuple):
+    """A rollup, but for its measures."""
+
+    keys: frozenset[str]
+    bucketed: str
+    width: int
+
+
+@dataclass
+class _Candidate:
+    ratio: float
+    jobs: npt.NDArray[np.intp]
+    """The places of the demands that it could serve. The next two go with them."""
+    costs: Floats
+    need: npt.NDArray[np.intp]
+    """A place in `needs`."""
+    needs: list[Measures]
+    sizes: dict[Measure, float]
+    base: float
+    """These two are in bytes for each row of the table."""
+
+    def size(self, measures: Measures) -> float:
+        return self.base + sum(self.sizes[measure] for measure in measures)
+
+
+class Chooser:
+    def __init__(
+        self,
+        weights: Mapping[Demand, float],
+        ratios: Mapping[Shape, float],
+        measures: Mapping[Measure, tuple[float, float]],
+        overhead: float,
+    ) -> None:
+        """`measures` gives bytes and fill. `overhead` is any rollup's, for a table's row."""
+        demands = list(weights)
+        self._weights = np.array(list(weights.values()))
+        self._shares = np.array([demand.share for demand in demands])
+        self._unaided = np.sqrt(self._shares + FIXED_WORK)
+        self._keys, self._key_of = _numbered([frozenset(demand.keys) for demand in demands])
+        self._aggregates, self._aggregates_of = _numbered([d.aggregates for d in demands])
+        self._left = {
+            bucket: np.array([_left(demand, *bucket) for demand in demands])
+            for bucket in {shape[1:] for shape in ratios}
+        }
+        self._candidates = {
+            shape: self._candidate(shape, ratio, measures, overhead)
+            for shape, ratio in ratios.items()
+        }
+
+    def cost(self, picks: Mapping[Shape, Measures]) -> float:
+        return float(self._weights @ self._costs(picks))
+
+    def size(self, picks: Mapping[Shape, Measures]) -> float:
+        return sum(self._candidates[shape].size(measures) for shape, measures in picks.items())
+
+    def choose(self, budget: float, most: int) -> dict[Shape, Measures]:
+        """The most useful first. `budget` is in bytes for each row of the table."""
+        picks: dict[Shape, Measures] = {}
+        least = LEAST_GAIN * self.cost({})
+        for _ in range(3):
+            while move := self._best_move(picks, budget - self.size(picks), most, least):
+                picks |= move
+            while picks and min((losses := self._losses(picks)).values()) < least:
+                del picks[min(losses, key=losses.__getitem__)]
+        losses = self._losses(picks)
+        return dict(sorted(picks.items(), key=lambda p: -losses[p[0]] / self.size(dict([p]))))
+
+    def _losses(self, picks: dict[Shape, Measures]) -> dict[Shape, float]:
+        now = self.cost(picks)
+        return {s: self.cost({t: m for t, m in picks.items() if t != s}) - now for s in picks}
+
+    def _costs(self, picks: Mapping[Shape, Measures]) -> Floats:
+        costs: Floats = self._unaided.copy()
+        for shape, measures in picks.items():
+            each = self._candidates[shape]
+            served = np.array([need <= measures for need in each.needs], bool)[each.need]
+            jobs = each.jobs[served]
+            costs[jobs] = np.minimum(costs[jobs], each.costs[served])
+        return costs
+
+    def _best_move(
+        self, picks: dict[Shape, Measures], room: float, most: int, least: float
+    ) -> dict[Shape, Measures]:
+        """A new rollup counts as larger than it is, or specks would use up `most`."""
+        costs, best, move = self._costs(picks), 0.0, {}
+        speck = (room + self.size(picks)) / most / 4
+        for shape, each in self._candidates.items():
+            is_new = shape not in picks
+            if is_new and (len(picks) >= most or each.base > room):
+                continue
+            saved = self._weights[each.jobs] * np.maximum(costs[each.jobs] - each.costs, 0)
+            gains = np.bincount(each.need, saved, len(each.needs))
+            measures = picks.get(shape, frozenset())
+            spent, gain = 0.0 if is_new else each.size(measures), 0.0
+            extras = [each.size(need - measures) - each.base + 1e-9 for need in each.needs]
+            for place in np.argsort(-gains / extras)[: np.count_nonzero(gains)]:
+                more = measures | each.needs[place]
+                if (size := each.size(more) - spent) <= room:
+                    measures, gain = more, gain + gains[place]
+                    worth = gain / (size + speck * is_new + 1e-9)
+                    if worth > best and (gain >= least or not is_new):
+                        best, move = worth, {shape: measures}
+        return move
+
+    def _candidate(
+        self,
+        shape: Shape,
+        ratio: float,
+        measures: Mapping[Measure, tuple[float, float]],
+        overhead: float,
+    ) -> _Candidate:
+        sizes = {m: size * min(ratio, 2 * filled) for m, (size, filled) in measures.items()}
+        wanted = [_need(aggregates, shape.keys, sizes) for aggregates in self._aggregates]
+        needs, need_of = _numbered([need or frozenset() for need in wanted])
+        fits = np.array([keys <= shape.keys for keys in self._keys])[self._key_of]
+        fits &= np.array([need is not None for need in wanted])[self._aggregates_of]
+        jobs = np.flatnonzero(fits)
+        left, shares = self._left[shape[1:]][jobs], self._shares[jobs]
+        work = FIXED_WORK + left + EDGE_WORK * (left > 0) + (shares - left) * ratio * ROW_WORK
+        base = overhead + ratio * (ROW_BYTES + KEY_BYTES * len(shape.keys))
+        need = need_of[self._aggregates_of[jobs]]
+        return _Candidate(ratio, jobs, np.sqrt(work), need, needs, sizes, base)
+
+
+def _need(
+    aggregates: tuple[tuple[Way, ...], ...], keys: frozenset[str], sizes: dict[Measure, float]
+) -> Measures | None:
+    """The measures with which a rollup by these keys would serve. Shared ones are preferred."""
+    need = set()
+    for ways in aggregates:
+        able = [w for w in ways if keys.issuperset(w.keys) and w.measure in (None, *sizes)]
+        if not able:
+            return None
+        if all(way.measure for way in able):
+            need.add(max(able, key=lambda way: len(way.keys)).measure)
+    return frozenset(filter(None, need))
+
+
+def _left(demand: Demand, bucketed: str, width: int) -> float:
+    return min(left for name, most, left in demand.left if name in ("", bucketed) and width <= most)
+
+
+def _numbered(items: list) -> tuple[list, npt.NDArray[np.intp]]:  # type: ignore[type-arg]
+    """The distinct ones, and each item's place among them."""
+    places: dict[object, int] = {}
+    numbers = [places.setdefault(item, len(places)) for item in items]
+    return list(places), np.array(numbers, np.intp)

@@ -1,0 +1,113 @@
+"""How large rollups would be, judged from a few chunks.
+
+Each column is hashed once. A set of columns then has the sum of its members' hashes, and its groups
+are counted among the rows whose sum is small. That takes about a nanosecond a row for each set.
+"""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+
+from foresum.engine import Engine, quote
+from foresum.model.errors import QueryError
+from foresum.model.plan import Aggregate
+from foresum.model.rollup import Measure
+from foresum.model.table import Chunk, Layout
+from foresum.model.types import FLOATS, is_moment
+from foresum.rollups.layout import can_measure
+from foresum.scan.columns import filtered
+from foresum.scan.source import ChunkSource
+
+Hashes = npt.NDArray[np.uint32]
+
+MOST_CELLS, MEASURED_ROWS = 48_000_000, 65_536
+"""The hashes that are kept of all chunks together, and the rows that a measure is tried on."""
+THINNING = 8
+ROW_BYTES, KEY_BYTES, COUNT_BYTES = 1.0, 0.15, 0.6
+"""What a stored row takes for its count and place, for each key, and for one more count."""
+
+
+class Survey:
+    def __init__(
+        self,
+        engine: Engine,
+        source: ChunkSource,
+        layout: Layout,
+        chunks: list[Chunk],
+        keys: list[str],
+    ) -> None:
+        """`keys` is the SQL of all that may be grouped by."""
+        self._engine, self._source, self._layout, self._chunks = engine, source, layout, chunks
+        hashed = [f"(hash({sql}, {i}) >> 32)::UINTEGER AS h{i}" for i, sql in enumerate(keys)]
+        most = MOST_CELLS // len(chunks) // max(len(keys), 1)
+        tables = [self._select(chunk, ", ".join([*hashed, "true"]), most) for chunk in chunks]
+        self.rows = max(1, sum(map(len, tables)))
+        self._hashes = [
+            {key: table[i].to_numpy() for i, key in enumerate(keys)} for table in tables
+        ]
+        self._known: dict[frozenset[str], float] = {}
+
+    def ratios(self, sets: Iterable[frozenset[str]]) -> dict[frozenset[str], float]:
+        """For each set of keys, its groups as a share of the rows."""
+        sets = list(sets)
+        new = set(sets) - self._known.keys()
+        uses = {key: sum(key in each for each in new) for key in self._hashes[0]}
+        lists = sorted(tuple(sorted(each, key=lambda k: (-uses[k], k))) for each in new)
+        for hashes in self._hashes:
+            sums: dict[tuple[str, ...], Hashes] = {}  # of the last list's beginnings
+            for keys in lists:
+                sums = {
+                    start: total for start, total in sums.items() if keys[: len(start)] == start
+                }
+                for n in range(len(sums), len(keys)):
+                    total = hashes[keys[n]]
+                    sums[keys[: n + 1]] = total + sums[keys[:n]] if n else total
+                groups = _count(sums[keys]) if keys else 1
+                self._known[frozenset(keys)] = self._known.get(frozenset(keys), 0) + groups
+        return {each: min(1.0, self._known[each] / self.rows) for each in sets}
+
+    def measure(self, measure: Measure) -> tuple[Aggregate, float, float] | None:
+        """It with its types, its bytes in a row, and the share of rows that have a value."""
+        value = filtered(measure.argument, measure.filter)
+        try:
+            hashes = self._select(self._chunks[0], f"hash({value}), {value} IS NULL", MEASURED_ROWS)
+            nulls = [f"NULL::{c.type} AS {quote(c.name)}" for c in self._layout.columns]
+            outputs = f"any_value({measure.argument}), {measure.function}({measure.argument})"
+            found = self._engine.describe(f"SELECT {outputs} FROM (SELECT {', '.join(nulls)}) AS t")
+        except QueryError:
+            return None
+        kind, result = (column.type for column in found)
+        if not can_measure(measure.function, kind):
+            return None
+        filled = 1 - float(np.mean(hashes[1].to_numpy())) if len(hashes) else 1.0
+        size = _value_bytes(measure.function, kind, len(hashes[0].unique()))
+        size += COUNT_BYTES * (measure.function == "avg" and filled < 1)
+        return (
+            Aggregate(measure.function, measure.argument, kind, result, measure.filter),
+            size,
+            filled,
+        )
+
+    def _select(self, chunk: Chunk, outputs: str, limit: int) -> pa.Table:
+        columns = [c.name for c in self._layout.columns if f"t.{quote(c.name)}" in outputs]
+        with self._source.open(self._engine, self._layout, [chunk], columns) as rows:
+            sql = f"SELECT {outputs} FROM {rows.sql} AS t LIMIT {limit}"
+            return self._engine.query(sql, **rows.tables)
+
+
+def _count(hashes: Hashes) -> float:
+    few = np.sort(np.compress(hashes < 2**32 // THINNING, hashes))
+    return THINNING * float(np.count_nonzero(np.diff(few)) + 1)
+
+
+def _value_bytes(function: str, kind: str, distinct: int) -> float:
+    if function == "count":
+        return COUNT_BYTES
+    if kind in FLOATS and distinct > 1000:
+        return (4.0 if kind == "FLOAT" else 7.5) + 2 * (function == "avg")
+    if is_moment(kind) and kind != "DATE":
+        return 5.0
+    return math.log2(distinct + 1) / 8 + (0.9 if distinct > 2 else 0.4)

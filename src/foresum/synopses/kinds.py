@@ -1,0 +1,72 @@
+"""The kinds of view. A new one is a struct in `model.synopsis.View`, a module, and a line here."""
+
+from collections.abc import Callable, Iterable
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+
+from foresum.engine import Engine
+from foresum.model.rollup import Rollup
+from foresum.model.synopsis import Choice, View
+from foresum.model.table import Chunk, Layout
+from foresum.rollups import building, choosing
+from foresum.samples.packfile import encode_pack, write_pack
+from foresum.scan.source import ChunkSource
+
+Layers = list[pa.Table]
+"""A chunk's rows of one view, by layer. Each table has `_chunk`."""
+
+
+class Kind(NamedTuple):
+    """Its functions run in a worker's executor."""
+
+    budget: float
+    """The most that all views of this kind may take, as a share of the table's bytes."""
+    choose: Callable[[Engine, ChunkSource, Choice, float], list[Any]]
+    """Within so many bytes, the most useful first. To keep a view, it gives it back unchanged."""
+    derive: Callable[[Engine, ChunkSource, Layout, Chunk, list[Any]], list[Layers | None]]
+    """For each of some views. None leaves the chunk out of that one."""
+    arrange: Callable[[Layout, Any, list[pa.Table]], tuple[dict[str, str], pa.Table]]
+    """The SQL types and the rows of a pack, from derived tables or from the rows of other packs."""
+
+
+KINDS: dict[type, Kind] = {
+    Rollup: Kind(
+        0.045,
+        choosing.choose,
+        lambda *args: [None if rows is None else [rows] for rows in building.roll_up(*args)],
+        lambda _, rollup, parts: building.arrange(rollup, parts),
+    ),
+}
+
+
+def choose(engine: Engine, source: ChunkSource, choice: Choice) -> list[View]:
+    return [
+        view
+        for kind in KINDS.values()
+        for view in kind.choose(engine, source, choice, kind.budget * choice.size)
+    ]
+
+
+def derive(
+    engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, views: dict[str, View]
+) -> dict[str, Layers]:
+    found: dict[str, Layers] = {}
+    for view_type, kind in KINDS.items():
+        if own := {name: view for name, view in views.items() if type(view) is view_type}:
+            derived = kind.derive(engine, source, layout, chunk, list(own.values()))
+            found |= {name: layers for name, layers in zip(own, derived, strict=True) if layers}
+    return found
+
+
+def counts(derived: dict[str, Layers]) -> dict[str, list[int]]:
+    return {name: list(map(len, layers)) for name, layers in derived.items()}
+
+
+def pack_of(layout: Layout, view: View | None, parts: Iterable[pa.Table]) -> tuple[int, bytes]:
+    """The number of rows and the bytes of a view's pack or, with no view, of a row sample's."""
+    if view is None:
+        rows = pa.concat_tables(parts).sort_by("_chunk")
+        return len(rows), write_pack(layout, rows)
+    types, rows = KINDS[type(view)].arrange(layout, view, list(parts))
+    return len(rows), encode_pack(types, rows)

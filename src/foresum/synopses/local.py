@@ -1,0 +1,94 @@
+"""Building a synopsis in this process, with all its packs in one store."""
+
+from collections.abc import Mapping
+
+import pyarrow as pa
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
+from foresum.model.table import Chunk, Table
+from foresum.samples.draw import Trial, between, draw, profile, try_out
+from foresum.samples.executor import DEFAULT_SIZES, Sizes, spread_few
+from foresum.samples.layers import rates_of
+from foresum.samples.packfile import rows_of
+from foresum.samples.store import PackStore
+from foresum.samples.summary import summarise
+from foresum.scan.source import ChunkSource
+from foresum.synopses import kinds
+from foresum.synopses.lifecycle import Wanted, build
+
+
+def build_here(
+    engine: Engine,
+    source: ChunkSource,
+    table: Table,
+    seed: int,
+    store: PackStore,
+    sizes: Sizes = DEFAULT_SIZES,
+    previous: Synopsis | None = None,
+    wanted: Wanted | None = None,
+) -> Synopsis:
+    """A `previous` synopsis of the table, even under another seed, saves summarising it again.
+
+    There are rollups only if they are `wanted`.
+    """
+    executor = _Alone(engine, source, table, store)
+    synopsis = build(executor, table, wanted or Wanted(seed, rollups=False), sizes, previous)
+    for unused in executor.written - {pack.id for pack in synopsis.packs}:
+        store.remove(unused)
+    return synopsis
+
+
+class _Alone:
+    def __init__(self, engine: Engine, source: ChunkSource, table: Table, store: PackStore) -> None:
+        self._reading = engine, source, table.layout
+        self._layout, self._chunks = table.layout, table.by_id
+        self._store = store
+        self._drawn: dict[int, pa.Table] = {}
+        self._derived: dict[int, dict[str, kinds.Layers]] = {}
+        self.written: set[str] = set()
+
+    def summarise(self, chunks: list[Chunk]) -> list[pa.Table]:
+        return [summarise(*self._reading, chunk) for chunk in chunks]
+
+    def trial(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, Trial]:
+        return {chunk.id: try_out(*self._reading, chunk, recipe) for chunk in chunks}
+
+    def draw(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, list[float]]:
+        self._drawn = {chunk.id: draw(*self._reading, chunk, recipe) for chunk in chunks}
+        return {chunk: profile(drawn, recipe) for chunk, drawn in self._drawn.items()}
+
+    def choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
+        return kinds.choose(*self._reading[:2], replace(choice, chunks=spread_few(chunks)))
+
+    def derive(self, views: Mapping[int, dict[str, View]]) -> dict[int, dict[str, list[int]]]:
+        self._derived = {
+            chunk: kinds.derive(*self._reading, self._chunks[chunk], views[chunk])
+            for chunk in views
+        }
+        return {chunk: kinds.counts(derived) for chunk, derived in self._derived.items()}
+
+    def pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
+        def rows(order: Pack, chunk: int) -> pa.Table:
+            if isinstance(source, Recipe):
+                return between(self._drawn[chunk], order.part, *rates_of(source, order))
+            return self._derived[chunk][order.part][order.layer]
+
+        views = {} if isinstance(source, Recipe) else source
+        return [self._write(o, views, [rows(o, chunk) for chunk in o.chunks]) for o in orders]
+
+    def merge(self, orders: list[tuple[Pack, list[Pack]]], views: Mapping[str, View]) -> list[Pack]:
+        return [
+            self._write(o, views, rows_of((self._store.fetch_bytes(p.id) for p in parts), o.chunks))
+            for o, parts in orders
+        ]
+
+    def find(self, packs: list[Pack]) -> list[Pack]:
+        return [pack for pack in packs if self._store.has(pack.id)]
+
+    def _write(self, order: Pack, views: Mapping[str, View], parts: list[pa.Table]) -> Pack:
+        self.written.add(order.id)
+        rows, data = kinds.pack_of(self._layout, views.get(order.part), parts)
+        self._store.save(order.id, data)
+        return replace(order, rows=rows, size=len(data), holders=("here",))

@@ -1,0 +1,43 @@
+"""Counting chunks in full from a rollup."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from foresum.engine import Engine
+from foresum.model import costs
+from foresum.model.snapshot import Run
+from foresum.model.synopsis import Pack
+from foresum.model.tasks import Brief, Held, Outcome, RolledUp, RollupRead
+from foresum.rollups import reading
+from foresum.worker.kinds.base import Context, Kind, Order, shuffle_of
+from foresum.worker.work import Job, Product
+
+
+class RollupKind(Kind[RollupRead]):
+    """If it fails, the planner has its chunks scanned."""
+
+    def cost(self, task: RollupRead, job: Job) -> tuple[float, float]:
+        rows, size = sum(p.rows for p in task.packs), sum(p.size for p in task.packs)
+        return rows * costs.SAMPLE_ROW_CPU, size * costs.SHARE_READ
+
+    def packs(self, task: RollupRead) -> Sequence[Pack]:
+        return task.packs
+
+    def columns(self, task: RollupRead, brief: Brief) -> Sequence[str]:
+        return reading.columns_of(brief.plan, task)
+
+    def describe(self, task: RollupRead) -> str:
+        return "a read of a rollup"
+
+    def perform(self, engine: Engine, context: Context, order: Order[RollupRead]) -> Product:
+        task, loan, names = order.task, context.packs, self.columns(order.task, order.brief)
+        run = reading.read(engine, order.brief.plan, task, loan, order.inputs.lookups)
+        context.bytes_read += sum(loan.stored_bytes(pack, names) for pack in task.packs)
+        is_small = len(run.state) <= task.inline_rows
+        return run if is_small else shuffle_of(engine, context, order).hold(run)
+
+    def outcome(self, product: Product) -> Callable[..., Outcome]:
+        if isinstance(product, Held):
+            return partial(RolledUp, held=product)
+        assert isinstance(product, Run)
+        return partial(RolledUp, run=product)

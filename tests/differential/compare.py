@@ -50,6 +50,7 @@ VARIANTS = {
     "no reuse": Variant(job={"reuse": False}),
     "no samples": Variant(table={"samples": False}),
     "no fusing": Variant(without="fusing"),
+    "no kernel": Variant(without="kernel"),
     "no pruning": Variant(without="pruning"),
 }
 

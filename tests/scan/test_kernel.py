@@ -9,9 +9,12 @@ import pytest
 
 from foresum import fold, scan
 from foresum.engine import Engine
+from foresum.fold.runs import combined, state_of
+from foresum.fold.sections import padded
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
+from foresum.model.snapshot import Run
 from foresum.scan import fuse, kernel, query
 from foresum.scan.decode import ParquetChunk
 from foresum.scan.source import ChunkSource
@@ -121,20 +124,36 @@ class Events:
         return fuse.scan_by_duckdb(self.engine, plan, *self.place, {}, self.source)
 
     def groups(self, plan, raw):
-        """As text, which tells all doubles apart and makes NaN equal to itself."""
         run = fold.run_of(self.engine, plan, ChunkSet([0]), raw)
         types = {name: raw[name].type for name in raw.column_names if name[:2] in ("mi", "ma")}
         types |= {name: raw[name].type for name in raw.column_names if name[0] in "k"}
+        return types, self.rows(plan, run)
+
+    def rows(self, plan, run):
+        """As text, which tells all doubles apart and makes NaN equal to itself."""
         groups = fold.groups(self.engine, plan, run)
-        return types, self.engine.query("SELECT g::VARCHAR FROM g ORDER BY 1", g=groups)[
-            0
-        ].to_pylist()
+        return self.engine.query("SELECT g::VARCHAR FROM g ORDER BY 1", g=groups)[0].to_pylist()
+
+    def listed(self, sql):
+        plan, (layout, chunks) = self.plan(sql), self.place
+        blank = fold.empty(self.engine, plan).state
+        states = [
+            padded(state_of(plan, decoded(raw)), blank)
+            for chunk in chunks
+            for raw in scan.stream_rows(self.engine, plan, layout, chunk, {}, self.source, 1000)
+        ]
+        return self.rows(plan, Run(ChunkSet([0]), combined(self.engine, plan, [blank, *states])))
 
     def check(self, queries):
         plans = list(map(self.plan, queries))
         for sql, plan, raw in zip(queries, plans, self.by_kernel(plans), strict=True):
             assert raw is not None, sql
             assert self.groups(plan, raw) == self.groups(plan, self.by_duckdb(plan)), sql
+
+
+def decoded(raw):
+    types = [getattr(kind, "value_type", kind) for kind in raw.schema.types]
+    return raw.cast(pa.schema(zip(raw.column_names, types, strict=True)))
 
 
 def random_events(folder, seed):
@@ -190,6 +209,21 @@ COMMON = [
 
 def test_it_takes_the_common_shapes(events):
     events.check(COMMON)
+
+
+@pytest.mark.parametrize("sql", COMMON[1:])
+def test_listed_rows_add_up_to_the_same_groups(events, monkeypatch, sql):
+    monkeypatch.setattr(kernel.listing, "SPAN_ROWS", 1500)
+    monkeypatch.setattr(query, "stream_rows", None)
+    assert events.listed(sql) == events.groups(plan := events.plan(sql), events.by_duckdb(plan))[1]
+
+
+def test_duckdb_lists_the_rest_of_a_chunk_that_the_kernel_declines(tmp_path, monkeypatch):
+    monkeypatch.setattr(kernel.listing, "SPAN_ROWS", 4)
+    events = events_of(tmp_path, n=[1, 1, 2, 3, 4, 2**62, 1, 1, 5], m=[3] * 5 + [1] + [3] * 3)
+    sql = "SELECT n * m, count(*) FROM events GROUP BY ALL"
+    assert events.listed(sql) == events.groups(plan := events.plan(sql), events.by_duckdb(plan))[1]
+    assert events.by_kernel([plan]) == [None]
 
 
 def test_files_that_duckdb_must_read_are_read_once_for_all(events, tmp_path, monkeypatch):

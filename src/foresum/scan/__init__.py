@@ -2,6 +2,15 @@
 
 from foresum.scan import decode
 from foresum.scan.columns import from_state, to_state
-from foresum.scan.fuse import aggregate_table, fuse_key, scan, scan_many
+from foresum.scan.fuse import aggregate_table, fuse_key, scan, scan_many, stream_rows
 
-__all__ = ["aggregate_table", "decode", "from_state", "fuse_key", "scan", "scan_many", "to_state"]
+__all__ = [
+    "aggregate_table",
+    "decode",
+    "from_state",
+    "fuse_key",
+    "scan",
+    "scan_many",
+    "stream_rows",
+    "to_state",
+]

@@ -1,6 +1,6 @@
 """The ways to a raw table. Each tries the kernel, and has DuckDB do what that declines."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 
 import pyarrow as pa
 
@@ -48,6 +48,24 @@ def scan_many(
                 alone[below] = scan_by_duckdb(engine, plan, layout, chunks, {}, source)
             raws[place] = alone[below]
     return raws
+
+
+def stream_rows(
+    engine: Engine,
+    plan: Plan,
+    layout: Layout,
+    chunk: Chunk,
+    lookups: dict[str, pa.Table],
+    source: ChunkSource,
+    length: int,
+) -> Iterator[pa.Table]:
+    """The chunk's raw table in pieces, grouped little or not at all. They count only if all come.
+
+    A piece may leave out `_rows` with all the aggregates, or some `d{j}`: see `kernel.listing`.
+    """
+    left = yield from kernel.list_rows(engine, plan, layout, chunk, source)
+    if left is not None:
+        yield from query.stream_rows(engine, plan, layout, chunk, lookups, source, length, left)
 
 
 def aggregate_table(

@@ -65,6 +65,7 @@ def stream_rows(
     lookups: dict[str, pa.Table],
     source: ChunkSource,
     length: int,
+    first_block: int = 0,
 ) -> Iterator[pa.Table]:
     """The chunk's raw table in pieces, with a row for each matching row unless it has a variance.
 
@@ -72,7 +73,8 @@ def stream_rows(
     Such a row has a value for every `d{j}`. The pieces count only if the last is reached.
     """
     engine.use_time_zone(plan.time_zone)
-    with source.open(engine, layout, [chunk], plan.columns) as rows:
+    blocks = (lambda _, count: range(first_block, count)) if first_block else None
+    with source.open(engine, layout, [chunk], plan.columns, blocks) as rows:
         if has_variance(plan):
             sql = _scan_sql(plan, rows.sql)
         else:

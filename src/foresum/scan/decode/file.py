@@ -78,7 +78,12 @@ def open_chunk(
             file = files.enter_context(open(path, "rb", buffering=0))  # noqa: PTH123
             status = os.fstat(file.fileno())
             footer = _footer(path, status.st_ino, status.st_ctime_ns)
-        yield ParquetChunk(path, file.fileno(), footer, kinds, texts)
+        try:
+            yield ParquetChunk(path, file.fileno(), footer, kinds, texts)
+            return
+        except Unsupported as error:
+            declined = error
+    raise declined  # only now, since what was read before it may be used
 
 
 @lru_cache(maxsize=32)

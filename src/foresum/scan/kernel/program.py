@@ -1,6 +1,6 @@
 """What the kernel does for a plan, and the cache of those that a process has translated."""
 
-from collections.abc import Mapping
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 from weakref import WeakKeyDictionary, proxy
@@ -11,7 +11,7 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Plan
 from foresum.model.shortcuts import KERNEL
-from foresum.model.table import Column
+from foresum.model.table import Layout
 from foresum.scan.columns import QUANTILES, counts_every_row, is_inexact, value_numbers
 from foresum.scan.decode import Texts, Unsupported, arrow_type
 from foresum.scan.kernel.rows import Node
@@ -63,24 +63,25 @@ class Programs:
 
     @property
     def is_full(self) -> bool:
-        entries = len(self._programs) + sum(map(len, self._translators.values()))
+        entries = len(self._programs) + sum(t.size for t in self._translators.values())
         is_wordy = len(self.texts) > MOST_TEXTS or self.texts.size > MOST_TEXT_BYTES
         return entries > MOST_ENTRIES or is_wordy or self.texts.is_spoilt
 
-    def translator(self, columns: tuple[Column, ...], zone: str) -> Translator:
-        if (columns, zone) not in self._translators:
+    def find(self, plans: Sequence[Plan], layout: Layout) -> list[Program | None]:
+        """None for each that DuckDB should scan for. They have one time zone."""
+        columns, zone = layout.columns, plans[0].time_zone
+        self._engine.use_time_zone(zone)
+        if not (translator := self._translators.get((columns, zone))):
             kinds = {column.name: column.type for column in columns}
-            self._translators[columns, zone] = Translator(self._engine, kinds, zone, self.texts)
-        return self._translators[columns, zone]
+            translator = Translator(self._engine, kinds, zone, self.texts)
+            self._translators[columns, zone] = translator
+        return [self._find(plan, translator, layout) for plan in plans]
 
-    def find(
-        self, plan: Plan, translator: Translator, costs: Mapping[str, float]
-    ) -> Program | None:
-        """None if DuckDB should scan for it. `costs` tells which columns are dearest to decode."""
+    def _find(self, plan: Plan, translator: Translator, layout: Layout) -> Program | None:
         key = (translator, plan)
         if key not in self._programs:
             try:
-                self._programs[key] = self._translate(plan, translator, costs)
+                self._programs[key] = self._translate(plan, translator, layout)
             except (Unsupported, QueryError, RecursionError):
                 self._programs[key] = None
         program = self._programs[key]
@@ -89,7 +90,7 @@ class Programs:
             return None
         return program
 
-    def _translate(self, plan: Plan, translator: Translator, costs: Mapping[str, float]) -> Program:
+    def _translate(self, plan: Plan, translator: Translator, layout: Layout) -> Program:
         if not KERNEL.applies_to(plan):
             raise Unsupported("a feature that is not listed as safe")
         texts = [plan.filter, *(key.sql for key in plan.keys)]
@@ -110,7 +111,8 @@ class Programs:
             return Measure(place, _FUNCTIONS[function], field(each.argument, kind, each.filter))
 
         def cost(condition: Expr) -> tuple[float, str]:
-            return sum(costs.get(name, 0) for name in set(condition.columns())), condition.sql
+            """The columns that are dearest to decode come last, as they may be spared."""
+            return layout.share(set(condition.columns())), condition.sql
 
         conditions = sorted(conjuncts(trees[plan.filter] if plan.filter else TRUE), key=cost)
         numbers, aggregates = value_numbers(plan), plan.aggregates

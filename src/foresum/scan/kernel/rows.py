@@ -1,12 +1,12 @@
 """A batch of a table, and those of its rows that meet some conditions."""
 
 from collections.abc import Callable, Sequence
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 
 from foresum.native import Codes, Flags, compiled
-from foresum.scan.decode import Bounds, Vector
+from foresum.scan.decode import Bounds, ParquetChunk, Vector
 from foresum.scan.decode.vector import constant, counting
 
 MOST_KEPT = 48
@@ -34,6 +34,11 @@ class Batch:
             else:
                 self._columns[name] = self._read(name)
         return self._columns[name]
+
+
+def batch_of(file: ParquetChunk, groups: list[int]) -> Batch:
+    count = sum(file.rows[number] for number in groups)
+    return Batch(count, partial(file.read, groups=groups), partial(file.bounds, groups=groups))
 
 
 class Node:

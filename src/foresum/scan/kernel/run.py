@@ -14,93 +14,88 @@ from foresum.scan import decode
 from foresum.scan.decode import Texts, Unsupported, from_arrow
 from foresum.scan.decode.file import BATCH_ROWS
 from foresum.scan.kernel.aggregation import Aggregation, raw_table
-from foresum.scan.kernel.program import SCANS_OFF, Program, Programs, programs_of
-from foresum.scan.kernel.rows import Batch, Rows
+from foresum.scan.kernel.program import SCANS_OFF, Program, programs_of
+from foresum.scan.kernel.rows import Batch, Rows, batch_of
 from foresum.scan.source import ChunkSource
 
 _kinds: dict[pa.DataType, str] = {}
 
 
+class Kernel:
+    """One pass over some batches, for plans in one time zone."""
+
+    def __init__(self, engine: Engine, plans: Sequence[Plan], layout: Layout) -> None:
+        cache = programs_of(engine)
+        self.texts = cache.texts
+        """The batches must be decoded with these."""
+        self._programs = cache.find(plans, layout) if native.is_ready() else [None] * len(plans)
+        self._parts: dict[Program, list[Aggregation]] = {}
+        shared: dict[object, Aggregation] = {}
+        for program in dict.fromkeys(filter(None, self._programs)):
+            keys, conditions = tuple(key.node for key in program.keys), program.conditions
+            self._parts[program] = [
+                shared.setdefault((conditions, each), Aggregation(conditions, each))
+                for each in [(*keys, value.node) for value in program.values] or [keys]
+            ]
+            for j, part in enumerate(self._parts[program]):
+                part.want(() if j else program.measures)
+        self._live = sorted(shared.values(), key=lambda each: list(map(id, each.conditions)))
+
+    def __len__(self) -> int:
+        """The different plans that it has taken."""
+        return len(self._parts)
+
+    @property
+    def columns(self) -> list[str]:
+        return sorted({name for program in self._parts for name in program.columns})
+
+    def add(self, batch: Batch) -> None:
+        whole = Rows(batch)
+        for each in self._live:
+            try:
+                if rows := whole.meeting(each.conditions):
+                    each.add(rows)
+            except Unsupported:
+                each.is_declined = True
+        self._live = [each for each in self._live if not each.is_declined]
+
+    def finish(self, batches: Iterable[Batch] = ()) -> list[pa.Table | None]:
+        """Each plan's raw table, after these last batches."""
+        try:
+            for batch in batches if self._live else ():
+                self.add(batch)
+                if not self._live:
+                    break
+        except Unsupported:
+            for each in self._live:
+                each.is_declined = True
+        raws = {}
+        for program, parts in self._parts.items():
+            if any(part.is_declined for part in parts) or not parts[0].has(program.measures):
+                program.scans_off = SCANS_OFF
+            else:
+                raws[program] = raw_table(program, parts, self.texts)
+        return [program and raws.get(program) for program in self._programs]
+
+
 def aggregate_chunks(
     engine: Engine, plans: list[Plan], layout: Layout, chunks: list[Chunk], source: ChunkSource
 ) -> list[pa.Table | None]:
-    """A raw table for each plan. They have one time zone."""
-    if not native.is_ready():
-        return [None] * len(plans)
-    cache = programs_of(engine)
-    programs = _find(engine, cache, plans, layout)
-    taken = list(dict.fromkeys(filter(None, programs)))
-    columns = sorted({name for program in taken for name in program.columns})
-    shapes = {chunk.shape: chunk for chunk in chunks}.values()
-    if len(taken) < 2 and not any(decode.can_read(layout, each, columns) for each in shapes):
+    kernel = Kernel(engine, plans, layout)
+    columns, shapes = kernel.columns, {chunk.shape: chunk for chunk in chunks}.values()
+    if len(kernel) < 2 and not any(decode.can_read(layout, each, columns) for each in shapes):
         return [None] * len(plans)  # with nothing to share, DuckDB may as well group what it reads
-
-    def batches() -> Iterator[Batch]:
-        for chunk in chunks:
-            yield from _batches(engine, layout, chunk, columns, source, cache.texts)
-
-    raws = _aggregate(taken, batches(), cache.texts) if taken else {}
-    return [program and raws.get(program) for program in programs]
+    return kernel.finish(
+        batch
+        for chunk in chunks
+        for batch in _batches(engine, layout, chunk, columns, source, kernel.texts)
+    )
 
 
 def aggregate_table(engine: Engine, plan: Plan, table: pa.Table) -> pa.Table | None:
-    if not native.is_ready():
-        return None
-    engine.use_time_zone(plan.time_zone)
-    cache = programs_of(engine)
     columns = tuple(Column(field.name, _kind(engine, field.type)) for field in table.schema)
-    program = cache.find(plan, cache.translator(columns, plan.time_zone), {})
-    return program and _aggregate([program], _slices(table, cache.texts), cache.texts).get(program)
-
-
-def _find(
-    engine: Engine, cache: Programs, plans: list[Plan], layout: Layout
-) -> list[Program | None]:
-    engine.use_time_zone(plans[0].time_zone)
-    translator = cache.translator(layout.columns, plans[0].time_zone)
-    costs = dict(zip((column.name for column in layout.columns), layout.shares, strict=False))
-    return [cache.find(plan, translator, costs) for plan in plans]
-
-
-def _aggregate(
-    programs: Sequence[Program], batches: Iterable[Batch], texts: Texts
-) -> dict[Program, pa.Table]:
-    shared: dict[object, Aggregation] = {}
-    parts: dict[Program, list[Aggregation]] = {}
-    for program in programs:
-        keys = tuple(key.node for key in program.keys)
-        parts[program] = [
-            shared.setdefault((program.conditions, each), Aggregation(program.conditions, each))
-            for each in [(*keys, value.node) for value in program.values] or [keys]
-        ]
-        for j, part in enumerate(parts[program]):
-            part.want(() if j else program.measures)
-    _feed(list(shared.values()), batches)
-    raws = {}
-    for program, own in parts.items():
-        if any(part.is_declined for part in own) or not own[0].has(program.measures):
-            program.scans_off = SCANS_OFF
-        else:
-            raws[program] = raw_table(program, own, texts)
-    return raws
-
-
-def _feed(aggregations: list[Aggregation], batches: Iterable[Batch]) -> None:
-    aggregations.sort(key=lambda each: list(map(id, each.conditions)))
-    try:
-        for batch in batches:
-            whole = Rows(batch)
-            for each in aggregations:
-                try:
-                    if rows := whole.meeting(each.conditions):
-                        each.add(rows)
-                except Unsupported:
-                    each.is_declined = True
-            if not (aggregations := [each for each in aggregations if not each.is_declined]):
-                return
-    except Unsupported:
-        for each in aggregations:
-            each.is_declined = True
+    kernel = Kernel(engine, [plan], Layout("parquet", columns))
+    return kernel.finish(_slices(table, kernel.texts))[0]
 
 
 def _batches(
@@ -113,13 +108,7 @@ def _batches(
 ) -> Iterator[Batch]:
     if decode.can_read(layout, chunk, columns):
         with decode.open_chunk(source, layout, chunk, columns, texts) as file:
-            for groups in file.batches():
-                count = sum(file.rows[number] for number in groups)
-                read, bounds = (
-                    partial(file.read, groups=groups),
-                    partial(file.bounds, groups=groups),
-                )
-                yield Batch(count, read, bounds)
+            yield from (batch_of(file, groups) for groups in file.batches())
         return
     try:
         with source.open(engine, layout, [chunk], columns) as rows:

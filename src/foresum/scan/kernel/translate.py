@@ -57,7 +57,8 @@ class Translator:
         self._answers: dict[str, pa.Table] = {}
         self._filtered: dict[tuple[Node, Node], Node] = {}
 
-    def __len__(self) -> int:
+    @property
+    def size(self) -> int:
         return len(self._terms)
 
     def read(self, texts: Sequence[str]) -> list[Expr]:

@@ -43,13 +43,16 @@ def play(neighbour: str) -> str:
     return "  ".join(f"{name} p95 {seconds:7.3f} s" for name, seconds in p95.items())
 
 
+def rank(account, burden):
+    return np.log2(burden + 1e-4) + account.at / 30
+
+
 def oldest_first(account, item):
-    return item.order[0], 0, *item.order
+    return item.order[0] / 1e6, 0, *item.order
 
 
 def least_served_user(account, item):
-    served = np.log2(sum(account.given) + 1e-4) + account.at / 30
-    return served, item.demand.size_class, *item.order
+    return rank(account, sum(account.given)), item.demand.size_class, *item.order
 
 
 def smallest_first(account, item):

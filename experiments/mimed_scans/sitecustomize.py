@@ -14,7 +14,6 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
 from dataclasses import replace
 from functools import cache
-from unittest.mock import Mock
 
 from msgspec.structs import force_setattr
 
@@ -51,13 +50,7 @@ def mime(self, step):
         return start(self, step)
     ids = ChunkSet(chunk.id for chunk in step.chunks)
     runs = [Run(ids | w.run.chunks if w.run else ids, state(w.job.brief.plan)) for w in step.works]
-
-    def finish():
-        del self.calls[step]
-        self._finished(step, Result(0.0, 0, runs))
-
-    self.calls[step] = Mock()
-    return asyncio.get_running_loop().call_soon(finish)
+    return asyncio.get_running_loop().call_soon(self._finished, step, Result(0.0, 0, runs))
 
 
 def bill(self, step, result, now):

@@ -7,7 +7,8 @@ from pytest import approx
 
 from foresum.model.machine import CLASSES
 from foresum.model.tasks import Forget, Reduce, Scanned, Urgency
-from foresum.worker.work import Abort, Prepare
+from foresum.worker.queue import Demand
+from foresum.worker.work import Abort, Chore, Prepare
 from tests.worker.rig import Rig, read, scan
 
 CHEAP, FAST = CLASSES["cheap"], CLASSES["fast"]
@@ -57,6 +58,17 @@ def test_exact_work_keeps_its_floor_under_endless_urgent_work(task):
         rig.assign(f"j{n}", "early", task(), f"user{n}")
     rig.run(until=15)
     assert scanned(rig, "tail") * rig.chunk_cpu == approx(0.15 * 12.5, rel=0.1)
+
+
+@pytest.mark.parametrize(("user", "share"), [("bob", 0.5), ("ann", 0.15)])
+def test_a_user_with_endless_urgent_work_leaves_half_to_others_exact_work(user, share):
+    rig = Rig()
+    rig.assign("endless", "early", unshared(9000))
+    rig.assign("tail", "sweep", unshared(5000, 0), user)
+    rig.run(until=40)
+    before = scanned(rig, "tail")
+    rig.run(until=100)
+    assert (scanned(rig, "tail") - before) * rig.chunk_cpu == approx(share * 60, rel=0.05)
 
 
 def test_a_users_reads_go_before_their_scans_and_ranked_chunks_before_the_sweep():
@@ -209,6 +221,16 @@ def test_a_cancelled_job_stops_within_a_second_even_in_a_shared_scan():
     assert Abort(shared) in rig.given
     rig.run()
     assert [scanned(rig, job) for job in "abc"] == [8, 8, 8]
+
+
+def test_table_work_that_hangs_soon_yields_to_exact_work():
+    rig = Rig()
+    rig.read_cpu = ENDLESS
+    queued = {"demand": Demand(0.0), "order": (), "is_runnable": True, "left": 0.1}
+    rig.tell(rig.core.add_chore, Chore(user="", is_urgent=True, function=id, args=(), **queued))
+    rig.assign("j", "sweep", unshared(20))
+    rig.run(until=2.0)
+    assert scanned(rig, "j") == 20
 
 
 def test_a_jobs_reduces_do_not_wait_for_another_jobs():

@@ -166,6 +166,8 @@ class WorkerTuning(Section, frozen=True):
     """Urgent work whose burden is under this goes ahead of the floor, and counts as backlog."""
     floor: float = 0.15
     """The share of the machine that exact work keeps while urgent work waits."""
+    floor_under_hog: float = 0.5
+    """The same, while the urgent work is of another user, who has lately been given `hog`."""
     floor_delay: float = 2.0
     """Urgent work may have the whole machine for so long before the floor is owed."""
     sharing_factor: float = 4.0
@@ -197,7 +199,12 @@ class WorkerTuning(Section, frozen=True):
     tries: int = 3
     """Of a task or chunk that ends its executor, even when it has one to itself."""
     open_reduces: int = 3
-    """One is fetched, one folded and one stored."""
+    """For each job. One is fetched, one folded and one stored."""
+
+    @property
+    def hog(self) -> float:
+        """Under what half of the machine adds up to, so that a hog stays one while it goes on."""
+        return self.half_life / 2
 
 
 class StateTuning(Section, frozen=True):

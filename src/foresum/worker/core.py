@@ -291,8 +291,14 @@ class Core:
         return begun
 
     def _meet_overrun(self, overdue: Slice, now: float) -> None:
-        """A shared scan is split, to be rid of its slow job. A lone one only shows its cost."""
-        if len(overdue.works) > 1:
+        """A shared scan is split, to be rid of its slow job. A lone one only shows its cost.
+
+        A chore stops being urgent: nothing would ever cancel one that hangs on a file.
+        """
+        if overdue.chore is not None:
+            overdue.chore.is_urgent = False
+            self._queue.put(overdue.chore)
+        elif len(overdue.works) > 1:
             for work in self._abort(overdue, now):
                 work.most_jobs, work.is_suspect = len(overdue.works) // 2, False
         else:

@@ -253,12 +253,8 @@ class Worker:
         match instruction:
             case Slice():
                 self._runner.start(instruction)
-            case Pause(paused):
-                self._runner.calls[paused].pause()
-            case Resume(resumed):
-                self._runner.calls[resumed].resume()
-            case Abort(aborted):
-                self._runner.calls[aborted].cancel()
+            case Pause() | Resume() | Abort():
+                self._runner.steer(instruction)
             case Send(origin, outcome):
                 self._reporters[origin].add(outcome)
             case Prepare(work):

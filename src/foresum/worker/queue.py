@@ -85,11 +85,6 @@ class Queue:
     def is_empty(self) -> bool:
         return not self._account_of
 
-    @property
-    def has_exact_work(self) -> bool:
-        self._refresh()
-        return bool(self._firsts[False])
-
     def put(self, item: Item) -> None:
         """Add an item, or note that it has changed."""
         key = item.is_urgent, item.user
@@ -132,6 +127,11 @@ class Queue:
     def burden(self, item: Item) -> float:
         return float(2 ** (self.place(item)[0] - self.now / self._tuning.half_life))
 
+    def given(self, item: Item) -> float:
+        """The part of its burden that has been given already."""
+        self._fade(account := self._account_of[item])
+        return sum(account.given[: item.demand.size_class + 1])
+
     def backlogs(self) -> tuple[float, float]:
         """The seconds of work that a new small job would wait for, and of all the rest."""
         self._refresh()
@@ -144,7 +144,7 @@ class Queue:
 
     def is_ahead(self, item: Item) -> bool:
         """Whether it counts in the first of the `backlogs`."""
-        return item in self._account_of and self._is_ahead(item, self.burden(item))
+        return self._is_ahead(item, self.burden(item))
 
     def _is_ahead(self, item: Item, burden: float) -> bool:
         """A large job's few ranked chunks do count, as its planner tops them up by this figure."""

@@ -17,7 +17,7 @@ from foresum.samples.loan import PackLoan, UnreadablePack
 from foresum.system import Background
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import Order, kind_of, perform
-from foresum.worker.work import Missing, Product, Result, Slice, Work
+from foresum.worker.work import Abort, Missing, Pause, Product, Result, Resume, Slice, Work
 
 ENGINE_SHARE, PACK_SHARE = 0.5, 0.375
 """Of a worker's memory: for DuckDB in an executor, and for stored samples."""
@@ -43,23 +43,32 @@ class Runner:
         finished: Callable[[Slice, Result], object],
     ) -> None:
         self._host, self._executors, self._finished = host, executors, finished
-        self.calls: dict[Slice, Call[Any]] = {}
+        self._calls: dict[Slice, Call[Any]] = {}
         """Of the slices that have not finished."""
         self._waits = Background()
 
     def start(self, begun: Slice) -> None:
-        if chore := begun.chore:
-            call = self._executors.start(chore.function, *chore.args)
+        try:
+            call = self._calls[begun] = self._call(begun)
+        except Exception as error:  # the worker is short of processes or files, say
+            asyncio.get_running_loop().call_soon(self._finished, begun, Result(0.0, 0, [], error))
         else:
-            work, loan = begun.works[0], PackLoan()
-            if packs := (kind := kind_of(work.task)).packs(work.task):
-                loan = self._host.packs.lend(packs, kind.columns(work.task, work.job.brief))
-            orders = [_order(each, begun) for each in begun.works]
-            briefs, lookups = [order.brief for order in orders], work.inputs.lookups.values()
-            reused = [*loan.reused, *briefs, work.job.brief.layout, *lookups]
-            call = self._executors.start(perform, self._host.context(loan), orders, reused=reused)
-        self.calls[begun] = call
-        self._waits.start(self._await(begun, call))
+            self._waits.start(self._await(begun, call))
+
+    def steer(self, order: Pause | Resume | Abort) -> None:
+        if call := self._calls.get(order.slice):
+            {Pause: call.pause, Resume: call.resume, Abort: call.cancel}[type(order)]()
+
+    def _call(self, begun: Slice) -> Call[Any]:
+        if chore := begun.chore:
+            return self._executors.start(chore.function, *chore.args)
+        work, loan = begun.works[0], PackLoan()
+        if packs := (kind := kind_of(work.task)).packs(work.task):
+            loan = self._host.packs.lend(packs, kind.columns(work.task, work.job.brief))
+        orders = [_order(each, begun) for each in begun.works]
+        briefs, lookups = [order.brief for order in orders], work.inputs.lookups.values()
+        reused = [*loan.reused, *briefs, work.job.brief.layout, *lookups]
+        return self._executors.start(perform, self._host.context(loan), orders, reused=reused)
 
     async def _await(self, begun: Slice, call: Call[Any]) -> None:
         await asyncio.wait([call.result])
@@ -71,7 +80,7 @@ class Runner:
             result = Result(call.cpu, size, products)
         except Exception as error:
             result = Result(call.cpu, 0, [], self._explain(begun, error))
-        del self.calls[begun]
+        del self._calls[begun]
         self._finished(begun, result)
 
     def _take(self, ended: Slice, reply: Any) -> tuple[list[Product], int]:

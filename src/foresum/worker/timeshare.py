@@ -32,12 +32,12 @@ class Timeshare:
         """All that have begun, and are neither settled nor aborted."""
         self._current: Slice | None = None
         self._is_passing_exact_work = self._is_floors_turn = False
-        self._floor_owed = 0.0
+        self._floor, self._floor_owed = tuning.floor, 0.0
         self._floor_due = tuning.floor * tuning.floor_delay
 
     def advance(self, now: float) -> None:
         seconds, self._queue.now = now - self._queue.now, now
-        share = self._tuning.floor if self._is_passing_exact_work else self._tuning.floor - 1
+        share = self._floor if self._is_passing_exact_work else self._floor - 1
         self._floor_owed = min(max(0.0, self._floor_owed + share * seconds), 2 * self._floor_due)
         if (current := self._current) is not None:
             current.paid += seconds
@@ -52,7 +52,7 @@ class Timeshare:
         if first is None or current is None or current.result is not None:
             return first
         # A pause takes another executor, which is not worth it for a trifle or for an equal.
-        running = next(turn for turn in current.turns if turn.slice is current)
+        running = current.leader
         is_short = max(current.predicted, current.paid) <= self._tuning.short_cpu / 2
         is_equal = self._queue.place(running)[:2] == self._queue.place(first)[:2]
         is_peer = running.is_urgent == first.is_urgent and running.is_early >= first.is_early
@@ -102,8 +102,15 @@ class Timeshare:
                 self._out.append(chosen)
             elif chosen is not None and chosen.result is None:
                 self._out.append(Resume(chosen))
-        is_urgent = chosen is not None and chosen.turns[0].is_urgent
-        self._is_passing_exact_work = is_urgent and self._queue.has_exact_work
+        self._set_floor(chosen.leader if chosen else None)
+
+    def _set_floor(self, running: Turn | None) -> None:
+        """A user who has long kept the machine busy must leave more of it to others."""
+        exact = self._queue.first(is_urgent=False) if running and running.is_urgent else None
+        self._is_passing_exact_work = exact is not None
+        if running and exact:
+            is_hog = running.user != exact.user and self._queue.given(running) > self._tuning.hog
+            self._floor = self._tuning.floor_under_hog if is_hog else self._tuning.floor
 
     def bill(self, ended: Slice, result: Result) -> None:
         ended.result, ended.abort_at = result, inf
@@ -140,7 +147,7 @@ class Timeshare:
         seconds = list(self._queue.backlogs())
         for each in self.slices:
             done = max(0.0, min(each.paid, each.predicted) - each.charged)
-            seconds[not self._queue.is_ahead(each.turns[0])] -= done
+            seconds[not self._queue.is_ahead(each.leader)] -= done
         return max(0.0, seconds[0]), max(0.0, seconds[1])
 
     def _computing(self) -> list[Slice]:

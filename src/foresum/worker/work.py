@@ -176,6 +176,11 @@ class Slice:
     def turns(self) -> "list[Work] | list[Chore]":
         return [self.chore] if self.chore else self.works
 
+    @property
+    def leader(self) -> Turn:
+        """The first that is still in it."""
+        return next(turn for turn in self.turns if turn.slice is self)
+
 
 Product: TypeAlias = Run | Held | Partition | dict[str, pa.Table] | pa.Table
 """A scan's run, which includes `Work.run`; the same but held; a partition; sketches; or moments."""

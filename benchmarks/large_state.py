@@ -3,9 +3,9 @@
     foresum generate FOLDER --chunks 512
     python benchmarks/large_state.py FOLDER --workers 16 --memory-mb 512 campaigns reach
 
-The table has no samples. Every answer is checked against DuckDB's. `--share` takes the table's
-first files, to see how memory grows with the state. A worker's peak is of all its processes, with
-the pages that they share counted once, and is looked at five times a second.
+The table has no samples or rollups. Every answer is checked against DuckDB's. `--share` takes the
+table's first files, to see how memory grows with the state. A worker's peak is of all its
+processes, with the pages that they share counted once, and is looked at five times a second.
 """
 
 import argparse
@@ -74,7 +74,7 @@ def measure(folder: Path, options: argparse.Namespace) -> None:
         foresum.LocalCluster(None, 1, options.workers, limits=limits) as cluster,
         foresum.connect(cluster.url) as db,
     ):
-        db.add_table("events", str(folder), samples=False)
+        db.add_table("events", str(folder), samples=False, rollups=False)
         workers = [node for node in cluster.nodes if node.role == "worker"]
         for name in options.names:
             sql, ours, theirs, watch = QUERIES[name], [], [], Watch(workers)

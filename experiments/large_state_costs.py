@@ -14,7 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from foresum import fold
+from foresum import fold, native
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.model.job import Request
@@ -52,7 +52,7 @@ def timed(seconds: Counter, name: str):
 
 def measure(engine: Engine, table, sql: str, store: HeldRuns) -> tuple[Counter, int]:
     plan = compile_query(engine, Request(sql), "events", table.layout, {}, 0.0)
-    spill, count = fold.Spill.within(store.folder, "job", MEMORY_MB), TUNING.partitions
+    spill, count = fold.Spill.within(store.folder, "job", MEMORY_MB), TUNING.least_partitions
     shuffle, seconds = fold.Shuffle(engine, plan, spill, count, "w"), Counter()
 
     def own(runs):
@@ -91,6 +91,7 @@ def measure(engine: Engine, table, sql: str, store: HeldRuns) -> tuple[Counter, 
 
 
 if __name__ == "__main__":
+    native.wait()
     cap_memory(MEMORY_MB)
     engine = Engine(MEMORY_MB // 2, Path(tempfile.mkdtemp()))
     table = survey_here(engine, "events", sys.argv[1])

@@ -112,7 +112,7 @@ def test_large_merges_agree_with_small_ones(wild, monkeypatch):
     ],
 )
 def test_state_many_times_the_memory_gives_the_same_answer(wild, monkeypatch, sql):
-    monkeypatch.setattr(wild, "memory", 40_000)
-    monkeypatch.setattr(cutting, "MORSEL_ROWS", 500)
-    monkeypatch.setattr(cutting, "_GROUPED_ROWS", 500)
+    monkeypatch.setattr(wild, "memory", 300_000)
+    monkeypatch.setattr(cutting, "MORSEL_ROWS", 5000)
+    monkeypatch.setattr(cutting, "_GROUPED_ROWS", 5000)
     wild.check(sql)

@@ -22,10 +22,19 @@ import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 
-from foresum.model.codec import table_from_bytes, table_to_bytes
+from foresum.model.codec import table_from_bytes
 
 ORDER = "_order"
 _HEADER, _END = struct.Struct("<16sQQ"), struct.Struct("<I")
+
+
+class _Pieces(list[memoryview]):
+    """A file that keeps what it is given."""
+
+    closed = False
+
+    def write(self, data: bytes | pa.Buffer) -> None:
+        self.append(memoryview(data).cast("B"))
 
 
 class Block(Struct, frozen=True, array_like=True):
@@ -33,11 +42,13 @@ class Block(Struct, frozen=True, array_like=True):
     rows: pa.Table
     ends: list[int] = []
 
-    def encode(self) -> list[bytes | memoryview]:
-        rows, ends = table_to_bytes(self.rows.combine_chunks()), np.array(self.ends, np.uint32)
-        padding = bytes(4 * (len(ends) % 2))
-        header = _HEADER.pack(self.section.encode(), len(ends), len(rows))
-        return [header + ends.tobytes() + padding, rows]
+    def encode(self) -> list[memoryview]:
+        """Its columns are not copied, if each is in one piece."""
+        stream, ends = _Pieces(), np.array(self.ends, np.uint32)
+        with pa.ipc.new_stream(pa.PythonFile(stream, "w"), self.rows.schema) as writer:
+            writer.write_table(self.rows.combine_chunks())
+        header = _HEADER.pack(self.section.encode(), len(ends), sum(map(len, stream)))
+        return [memoryview(header + ends.tobytes() + bytes(_END.size * (len(ends) % 2))), *stream]
 
 
 class Extent(Struct, frozen=True, array_like=True):

@@ -1,16 +1,17 @@
 """Which partition a row of state belongs to, and grouping very many rows within the CPU's cache.
 
-With every core busy, memory is the bottleneck. So rows are put in order of their hash a morsel at
-a time, and then grouped a narrow range of hashes at a time. Each step's arrays fit the cache, and a
-row goes to memory and back just once between the two.
+With every core busy, memory is the bottleneck. So rows are put in order of their hash, in one pass,
+and then grouped a narrow range of hashes at a time, whose hash table fits the cache.
 
 The rows of one partition agree in the hash that cut it, so each further cut takes the next `level`
 of hash.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from bisect import bisect_right
+from collections.abc import Iterator
+from functools import cache
 from itertools import pairwise
+from typing import TypeAlias
 
 import numpy as np
 import numpy.typing as npt
@@ -18,38 +19,79 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import Engine
-from foresum.fold.state import stack
+from foresum.fold import loops
+from foresum.fold.numbering import as_integers
 
 Places = npt.NDArray[np.uint16]
+Arranged: TypeAlias = tuple[pa.Table, list[int]]
+"""Rows in order of their partition, with where each begins and the last ends."""
 
 MORSEL_ROWS = 200_000
 RANGES = 256
-"""NumPy sorts so many values in one pass."""
+"""Rows are put in so many places at once about as fast as they are copied."""
 _GROUPED_ROWS = 100_000
 """About the most that are grouped at once."""
+_HASHED_ROWS = 32_768
 _MULTIPLIER = 0x9E3779B97F4A7C15
 
 
 def places(engine: Engine, rows: pa.Table, columns: list[str], level: int, count: int) -> Places:
     """Each row's partition among `count`. Equal keys agree, however they are encoded.
 
-    With k times as many partitions, each is cut into k neighbours.
+    With k times as many partitions, each is cut into k neighbours. Here and in `arrange`, a column
+    may have only one dictionary, as after `state.stack`.
     """
     multiplier = np.uint64(pow(_MULTIPLIER, 2 * level + 1, 2**64))
-    mixed = np.zeros(len(rows), np.uint64)
-    for name in columns:
-        mixed ^= _words(engine, rows[name]).view(np.uint64)
-        mixed *= multiplier
-    mixed >>= np.uint64(32)
-    mixed *= np.uint64(count)
-    mixed >>= np.uint64(32)
-    return mixed.astype(np.uint16)
+    tables = {name: _lookup(engine, rows[name]) for name in columns}
+    words = pa.table({name: _words(engine, rows[name]) for name in columns})
+    found, done = np.zeros(len(rows), np.uint16), 0
+    for batch in words.to_batches(_HASHED_ROWS):
+        mixed = np.zeros(len(batch), np.uint64)
+        for name, table in tables.items():
+            column = batch[name].to_numpy().astype(np.int64, copy=False)
+            mixed ^= (column if table is None else table.take(column)).view(np.uint64)
+            mixed *= multiplier
+        mixed >>= np.uint64(32)
+        mixed *= np.uint64(count)
+        found[done : done + len(batch)] = mixed >> np.uint64(32)
+        done += len(batch)
+    return found
 
 
-def arrange(rows: pa.Table, places: Places, count: int) -> tuple[pa.Table, list[int]]:
-    """The rows in order of their partition, with where each begins and the last ends."""
-    rows = pc.take(rows, np.argsort(places, kind="stable"), boundscheck=False)
-    return rows, [0, *np.cumsum(np.bincount(places, minlength=count)).tolist()]
+def arrange(rows: pa.Table, places: Places, count: int) -> Arranged:
+    ends = np.zeros(count + 1, np.uint32)
+    if not loops.are_worthwhile(len(rows)):
+        ends[1:] = np.cumsum(np.bincount(places, minlength=count))
+        return pc.take(rows, np.argsort(places, kind="stable"), boundscheck=False), ends.tolist()
+    loops.count_places(places, ends[1:])
+    np.cumsum(ends, out=ends)
+
+    def scatter(chunks: list[pa.Array]) -> pa.Array:
+        kind, cursors, done = chunks[0].type, ends.copy(), 0
+        dtype, loop = loops.SCATTERS[kind.bit_width]
+        out = np.empty(len(places), dtype)
+        for chunk in filter(len, chunks):
+            values = np.frombuffer(
+                chunk.buffers()[1], dtype, len(chunk), chunk.offset * out.itemsize
+            )
+            loop(values, places[done : done + len(chunk)], cursors, out)
+            done += len(chunk)
+        return pa.Array.from_buffers(kind, len(out), [None, pa.py_buffer(out)])
+
+    @cache
+    def order() -> pa.Array:
+        return scatter([pa.array(np.arange(len(places), dtype=np.uint32))])
+
+    def arranged(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+        if pa.types.is_dictionary(column.type) and not column.null_count:
+            codes = scatter([chunk.indices for chunk in column.chunks])
+            return pa.DictionaryArray.from_arrays(codes, column.chunk(0).dictionary, safe=False)
+        is_plain = pa.types.is_primitive(column.type) and column.type.bit_width in loops.SCATTERS
+        if is_plain and not column.null_count:
+            return scatter(column.chunks)
+        return pc.take(column.combine_chunks(), order(), boundscheck=False)
+
+    return pa.table(list(map(arranged, rows.columns)), rows.column_names), ends.tolist()
 
 
 def morsels(table: pa.Table, rows: int = MORSEL_ROWS) -> Iterator[pa.Table]:
@@ -57,37 +99,35 @@ def morsels(table: pa.Table, rows: int = MORSEL_ROWS) -> Iterator[pa.Table]:
     return (table.slice(start, rows) for start in range(0, len(table), rows))
 
 
-def by_range(placed: Iterable[tuple[pa.Table, Places]]) -> Iterator[pa.Table]:
-    """The rows of some morsels, a few neighbouring places of `RANGES` at a time, in order."""
-    alike: dict[pa.Schema, list[tuple[pa.RecordBatch, list[int]]]] = defaultdict(list)
-    total = 0
-    for morsel, ranges in placed:
-        arranged, ends = arrange(morsel, ranges, RANGES)
-        alike[arranged.schema] += [
-            (batch, ends) for batch in arranged.combine_chunks().to_batches()
-        ]
-        total += len(morsel)
-    if not total:
-        return
-    counts = np.sum([ends for batches in alike.values() for _, ends in batches], axis=0)
-    marks = np.searchsorted(counts, range(0, total, _GROUPED_ROWS), side="right") - 1
-    for start, end in pairwise([*dict.fromkeys(marks), RANGES]):
-        batches = (
-            pa.concat_batches([b.slice(ends[start], ends[end] - ends[start]) for b, ends in some])
-            for some in alike.values()
-        )
-        yield stack([pa.Table.from_batches([batch]) for batch in batches])
+def ranges(rows: pa.Table, ends: list[int]) -> Iterator[Arranged]:
+    """Arranged rows, as many whole partitions at a time as are quick to group."""
+    firsts = [bisect_right(ends, row) - 1 for row in range(0, len(rows), _GROUPED_ROWS)]
+    for first, last in pairwise([*dict.fromkeys(firsts), len(ends) - 1]):
+        yield rows[ends[first] : ends[last]], [end - ends[first] for end in ends[first : last + 1]]
 
 
-def in_cache(engine: Engine, rows: pa.Table, columns: list[str], level: int) -> Iterator[pa.Table]:
+def in_cache(engine: Engine, rows: pa.Table, columns: list[str], level: int) -> Iterator[Arranged]:
     """The rows in parts that are quick to group. Those that agree in `columns` are in one part."""
-    if len(rows) <= 2 * MORSEL_ROWS:
-        return iter([rows])
-    return by_range((part, places(engine, part, columns, level, RANGES)) for part in morsels(rows))
+    if len(rows) <= MORSEL_ROWS or not columns:
+        return iter([(rows, [])])
+    return ranges(*arrange(rows, places(engine, rows, columns, level, RANGES), RANGES))
 
 
-def _words(engine: Engine, column: pa.ChunkedArray) -> npt.NDArray[np.int64]:
-    if not pa.types.is_integer(column.type):
-        column = engine.query("SELECT hash(k) FROM keys", keys=pa.table({"k": column}))[0]
-    numbers = (column.fill_null(0) if column.null_count else column).to_numpy()
-    return np.asarray(numbers.astype(np.int64, copy=False))
+def _words(engine: Engine, column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Integers that are equal where the keys are, with zero for null; or places in `_lookup`."""
+    if pa.types.is_dictionary(column.type):
+        return pa.chunked_array(
+            [c.indices for c in column.chunks], column.type.index_type
+        ).fill_null(-1)
+    if not pa.types.is_integer((words := as_integers(column)).type):
+        sql = "SELECT if(k IS NULL, 0, hash(k)) FROM keys"
+        return engine.query(sql, keys=pa.table({"k": column}))[0]
+    return words.fill_null(0) if words.null_count else words
+
+
+def _lookup(engine: Engine, column: pa.ChunkedArray) -> npt.NDArray[np.int64] | None:
+    """The words of its dictionary, if it has one, and last that of null."""
+    if not (pa.types.is_dictionary(column.type) and column.num_chunks):
+        return None
+    words = _words(engine, pa.chunked_array([column.chunk(0).dictionary]))
+    return np.append(words.to_numpy().astype(np.int64), 0)

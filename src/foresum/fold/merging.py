@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.fold.blocks import Extent
-from foresum.fold.cutting import RANGES, in_cache, morsels
+from foresum.fold.cutting import RANGES, Arranged, in_cache, morsels
 from foresum.fold.sections import Section
 from foresum.fold.spill import Spill
 from foresum.fold.state import stack
@@ -47,12 +47,12 @@ class Merger:
         if taken:
             yield stack(taken)
 
-    def in_cache(self, section: Section, load: pa.Table) -> Iterator[pa.Table]:
+    def in_cache(self, section: Section, load: pa.Table) -> Iterator[Arranged]:
         """The same again, a cacheful at a time."""
         return in_cache(self.engine, load, section.hashed, _CACHE_LEVEL)
 
     def group(self, section: Section, load: pa.Table) -> pa.Table:
-        return stack([section.group(self.engine, rows) for rows in self.in_cache(section, load)])
+        return stack([section.group(self.engine, *part) for part in self.in_cache(section, load)])
 
     def _cut(self, section: Section, parts: Iterable[pa.Table], level: int) -> Iterator[pa.Table]:
         writer = RunWriter(self.engine, self.spill, RANGES, level)

@@ -3,12 +3,18 @@
 Every row writes its position into the slot that its key hashes to, and then reads the slot back.
 Rows with equal keys all read the same position: if the key there is their own, that row is their
 leader. The few that lost their slot to another key try again, by themselves, with another hash.
-There is no probing, so each step is one tight NumPy loop.
+There is no probing, so each step is one tight NumPy loop. Many rows go to a compiled hash table
+instead.
 """
+
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
+
+from foresum.fold import loops
 
 Positions = npt.NDArray[np.intp]
 Words = npt.NDArray[np.uint64]
@@ -17,24 +23,81 @@ _MULTIPLIER = 0xD6E8FEB86659FD93
 """Unrelated to the hash that cuts partitions, whose rows would otherwise share slots."""
 
 
-def number_rows(keys: list[pa.ChunkedArray]) -> tuple[Positions, Positions]:
-    """The position of one row of each group, and each row's group. There must be a row."""
-    leaders = _leaders([words for key in keys for words in _words(key)])
+def number_rows(
+    keys: list[pa.ChunkedArray], ends: Sequence[int] = ()
+) -> tuple[Positions, Positions]:
+    """The position of one row of each group, and each row's group. There must be a row.
+
+    It is quicker if told the `ends` of stretches of rows that share no key with each other.
+    """
+    columns = _packed([words for key in keys for words in _words(key)])
+    if loops.are_worthwhile(len(columns[0])):
+        return _number_compiled(columns, ends or (0, len(columns[0])))
+    leaders = _leaders([words.astype(np.uint64, copy=False) for words in columns])
     chosen = np.flatnonzero(leaders == np.arange(len(leaders)))
     numbers = np.empty_like(leaders)
     numbers[chosen] = np.arange(len(chosen))
     return chosen, numbers.take(leaders)
 
 
-def _words(key: pa.ChunkedArray) -> list[Words]:
-    """Arrays that are all equal in two rows just when the key is."""
-    if pa.types.is_timestamp(key.type):
-        key = key.cast(pa.int64())
+def _packed(columns: list[npt.NDArray[Any]]) -> list[npt.NDArray[Any]]:
+    """As few unsigned columns as hold their bits."""
+    packed: list[npt.NDArray[Any]] = []
+    used = 8
+    for column in sorted(columns, key=lambda column: column.itemsize):
+        column, size = column.view(f"u{column.itemsize}"), column.itemsize
+        if used + size > 8:
+            packed.append(column)
+            used = size
+        else:
+            used += size
+            wider: npt.NDArray[Any] = packed[-1].astype(np.uint16 if used <= 2 else np.uint64)
+            packed[-1] = wider << 8 * size | column
+    return packed
+
+
+def _number_compiled(
+    columns: list[npt.NDArray[Any]], ends: Sequence[int]
+) -> tuple[Positions, Positions]:
+    """Columns after the first two are taken one at a time, beside the numbers so far."""
+    count, (numbers, *rest) = len(columns[0]), columns
+    chosen = np.empty(count, np.intp)
+    if not rest and numbers.itemsize <= 2:
+        keys, numbers = numbers.astype(np.uint16, copy=False), np.empty(count, np.intp)
+        found = loops.number_short(keys, np.zeros(1 << 16, np.uint32), chosen, numbers)
+        return chosen[:found], numbers
+    stops = np.array(ends, np.int64)
+    longest = int(np.diff(stops).max())
+    for column in rest or [numbers]:
+        firsts, seconds = (
+            c.astype(np.uint64, copy=False).view(np.int64) for c in (numbers, column)
+        )
+        table = np.zeros((4 if len(ends) > 2 else 2) << longest.bit_length(), np.uint32)
+        numbers = np.empty(count, np.intp)
+        found = loops.number_pairs(firsts, seconds, stops, table, chosen, numbers)
+    return chosen[:found], numbers
+
+
+def as_integers(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Times, dates and booleans as the integers that they are, and anything else as it is."""
+    kind = column.type
+    if pa.types.is_timestamp(kind) or pa.types.is_time64(kind):
+        return column.cast(pa.int64())
+    if pa.types.is_date32(kind):
+        return column.cast(pa.int32())
+    return column.cast(pa.int8()) if pa.types.is_boolean(kind) else column
+
+
+def _words(key: pa.ChunkedArray) -> list[npt.NDArray[Any]]:
+    """Arrays of integers that are all equal in two rows just when the key is."""
+    if pa.types.is_dictionary(key.type):
+        key = pa.chunked_array([key.combine_chunks().indices])
+    key = as_integers(key)
     if not pa.types.is_integer(key.type):
         codes = [part.indices for part in key.dictionary_encode(null_encoding="encode").chunks]
         key = pa.chunked_array(codes)
     parts = [key.fill_null(0), key.is_valid()] if key.null_count else [key]
-    return [part.to_numpy().astype(np.int64, copy=False).view(np.uint64) for part in parts]
+    return [part.to_numpy() for part in parts]
 
 
 def _leaders(columns: list[Words]) -> Positions:

@@ -10,14 +10,16 @@ pairs. Every section is cut and merged by itself.
     totals         what `rollup` makes of the others
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 import pyarrow as pa
 
 from foresum.engine import Engine
+from foresum.fold.compact import compact, expand
 from foresum.fold.rollup import group_types, total_extremes
-from foresum.fold.state import combine, narrow, stack
+from foresum.fold.state import are_plain, combine, narrow, stack
 from foresum.model.plan import Plan
 from foresum.scan.columns import QUANTILES, extreme_types, key_types, value_numbers, value_types
 
@@ -45,14 +47,17 @@ class Section:
     def weight(self) -> str:
         return f"w{self.values}"
 
-    def group(self, engine: Engine, rows: pa.Table) -> pa.Table:
-        """One row for each key."""
+    def group(self, engine: Engine, rows: pa.Table, ends: Sequence[int] = ()) -> pa.Table:
+        """One row for each key. `ends` are those of the partitions, if the rows are arranged."""
         if not len(rows):
             return rows  # without keys, even no rows would make a group
-        return self.narrow(combine(engine, stack([rows]), self.keys, self.extremes))
+        return self.narrow(combine(engine, stack([rows]), self.keys, self.extremes, ends))
 
     def narrow(self, rows: pa.Table) -> pa.Table:
         return narrow(rows, self.keys | self.extremes)
+
+    def compact(self, rows: pa.Table) -> pa.Table:
+        return compact(rows, [name for name, kind in self.keys.items() if are_plain([kind])])
 
 
 def state_sections(plan: Plan) -> list[Section]:
@@ -96,10 +101,13 @@ def put_together(blank: pa.Table, parts: dict[str, pa.Table]) -> pa.Table:
 
 
 def padded(rows: pa.Table, blank: pa.Table) -> pa.Table:
-    """With every column of `blank`. Those that it lacked count nothing."""
+    """With every column of `blank`, and its types of keys. Those that it lacked count nothing."""
     for field in blank.schema:
         if field.name not in rows.column_names:
             is_count = field.name.startswith(("_rows", "n", "w"))
             nothing = np.zeros(len(rows), np.int8) if is_count else pa.nulls(len(rows), field.type)
             rows = rows.append_column(field.name, pa.array(nothing) if is_count else nothing)
+        elif field.name[0] in "kd" or field.name == "_set":
+            place = rows.schema.get_field_index(field.name)
+            rows = rows.set_column(place, field.name, expand(rows[place], field.type))
     return rows

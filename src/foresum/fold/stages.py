@@ -26,7 +26,14 @@ from foresum.fold.merging import Merger
 from foresum.fold.paging import Pager, is_unordered, paged_answer
 from foresum.fold.rollup import combine_totals
 from foresum.fold.runs import disjoint_union, empty, state_of
-from foresum.fold.sections import Section, put_together, state_sections, take_apart, totals_section
+from foresum.fold.sections import (
+    Section,
+    padded,
+    put_together,
+    state_sections,
+    take_apart,
+    totals_section,
+)
 from foresum.fold.spill import Spill
 from foresum.fold.state import stack
 from foresum.fold.thinning import SKETCH_ROWS, brackets, can_thin, sketch, thin
@@ -39,9 +46,9 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.table import Chunk, Layout
 from foresum.model.tasks import Gather, Held, Reduce, Reduced, Stage
+from foresum.scan import stream_rows
 from foresum.scan.columns import value_numbers
 from foresum.scan.guard import sparing_excluded_rows
-from foresum.scan.query import stream_rows
 from foresum.scan.source import ChunkSource
 
 _RANKED = "ranked"
@@ -135,7 +142,8 @@ class Shuffle:
         is_totalled = "total" in stages_of(self.plan)
         section = totals_section(self.plan) if is_totalled else state_sections(self.plan)[0]
         loads = (merger.group(section, load) for load in merger.loads(section, rows(section.name)))
-        return self._finish(loads, Totaller(merger).blank[:0], task.inline_rows)
+        blank = Totaller(merger).blank[:0]
+        return self._finish((padded(load, blank) for load in loads), blank, task.inline_rows)
 
     def _finish(self, loads: Iterator[pa.Table], blank: pa.Table, most: int) -> Partition:
         engine, plan = self.engine, self.plan
@@ -165,7 +173,7 @@ class Shuffle:
         digest = None
         if run.rows <= most and run.size <= self.spill.memory:
             parts = [block.rows for block in Extent(str(run.path)).read()]
-            digest = stack(parts or [blank[:0]])
+            digest = padded(stack(parts or [blank[:0]]), blank)
         return Partition(digest, [], self._label(run, ChunkSet()))
 
     def _send_or_hold(self, run: Written, chunks: ChunkSet, most: int) -> Run | Held:
@@ -194,9 +202,10 @@ def _scan(
     writer, sections = new_writer(), state_sections(plan)
     for chunk in chunks:
         for raw in stream_rows(engine, plan, layout, chunk, lookups, source, MORSEL_ROWS):
-            state = state_of(plan, raw)
+            state = sections[0].compact(state_of(plan, raw) if "_rows" in raw.column_names else raw)
             for section in sections:
-                writer.add(section, take_apart(section, state))
+                if ("_rows" if section.values is None else section.value) in raw.column_names:
+                    writer.add(section, take_apart(section, state))
     return writer.close()
 
 
@@ -220,7 +229,7 @@ def find_brackets(
     for section in thinnable(plan):
         parts = [some[section.name] for some in sketches if section.name in some]
         if len(parts) == len(sketches) and (filled := [part for part in parts if len(part)]):
-            found[section.name] = brackets(plan, section, pa.concat_tables(filled))
+            found[section.name] = brackets(plan, section, stack(filled))
     return found
 
 

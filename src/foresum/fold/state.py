@@ -11,7 +11,7 @@ So a state has just the columns that its values need, and combining first brings
 """
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +19,7 @@ import pyarrow.compute as pc
 
 from foresum.engine import Engine, quote
 from foresum.fold import limbs
+from foresum.fold.compact import narrowed, share_dictionaries
 from foresum.fold.limbs import Integers, Limbs
 from foresum.fold.numbering import number_rows
 from foresum.scan import from_state, to_state
@@ -31,7 +32,6 @@ _PLAIN_TYPE = re.compile(
 _MOST_ARROW_BYTES = 96 << 20
 """Arrow groups with a twentieth of DuckDB's cost a call, but it cannot spill."""
 
-_NARROW_TYPES = (pa.int8(), pa.int16(), pa.int32())
 _ZERO_IF_EMPTY = pc.ScalarAggregateOptions(min_count=0)
 
 
@@ -53,6 +53,7 @@ def limb_columns(stem: str, number: Limbs) -> dict[str, Integers]:
 
 def stack(states: list[pa.Table]) -> pa.Table:
     """All their rows in one table, in which no sum of a column's rows can overflow."""
+    states = share_dictionaries(states)
     first = states[0].schema
     if all(state.schema == first for state in states):
         table = pa.concat_tables(states)
@@ -73,22 +74,27 @@ def stack(states: list[pa.Table]) -> pa.Table:
 
 def narrow(state: pa.Table, others: Collection[str]) -> pa.Table:
     """The state in fewer bytes: every column but `others` takes the least type that holds it."""
-    columns = dict(zip(state.column_names, state.columns, strict=True))
-    for name in columns.keys() - others:
-        bits = limbs.largest_size(columns[name]).bit_length()
-        kind = next((kind for kind in _NARROW_TYPES if bits < kind.bit_width), pa.int64())
-        columns[name] = columns[name].cast(kind, safe=False)
-    return pa.table(columns)
+    names = state.column_names
+    return pa.table(
+        {name: state[name] if name in others else narrowed(state[name]) for name in names}
+    )
 
 
 def combine(
-    engine: Engine, table: pa.Table, keys: dict[str, str], extremes: dict[str, str]
+    engine: Engine,
+    table: pa.Table,
+    keys: dict[str, str],
+    extremes: dict[str, str],
+    ends: Sequence[int] = (),
 ) -> pa.Table:
-    """Make one row of all that share their keys. Both dicts give DuckDB's types by column."""
+    """Make one row of all that share their keys. Both dicts give DuckDB's types by column.
+
+    `ends` are as `number_rows` takes them.
+    """
     ordered = [kind for name, kind in extremes.items() if not _is_numbers(table[name])]
     if are_plain([*keys.values(), *ordered]) and table.nbytes <= _MOST_ARROW_BYTES:
         if keys and not extremes and len(table):
-            return _add_up(table, list(keys))
+            return _add_up(table, list(keys), ends)
         calls = {
             name: (name, name[:3], None) if name in extremes else (name, "sum", _ZERO_IF_EMPTY)
             for name in table.column_names
@@ -122,9 +128,9 @@ def _is_numbers(column: pa.ChunkedArray) -> bool:
     return pa.types.is_floating(column.type) and not pc.any(pc.is_nan(column)).as_py()
 
 
-def _add_up(table: pa.Table, keys: list[str]) -> pa.Table:
+def _add_up(table: pa.Table, keys: list[str], ends: Sequence[int]) -> pa.Table:
     whole = table.select(keys).combine_chunks()
-    chosen, numbers = number_rows(whole.columns)
+    chosen, numbers = number_rows(whole.columns, ends)
     columns = dict(zip(keys, pc.take(whole, chosen, boundscheck=False).columns, strict=True))
     for name in table.column_names:
         if name not in keys:

@@ -14,6 +14,7 @@ order but may merge neighbours, which only keeps a few more.
 
 import re
 from collections.abc import Callable, Iterable
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -21,9 +22,9 @@ import numpy.typing as npt
 import pyarrow as pa
 
 from foresum.fold import limbs
-from foresum.fold.cutting import morsels
+from foresum.fold.cutting import arrange, morsels
 from foresum.fold.limbs import Floats, Integers
-from foresum.fold.numbering import Positions, number_rows
+from foresum.fold.numbering import Positions, as_integers, number_rows
 from foresum.fold.sections import Section
 from foresum.fold.state import are_plain, integers, stack
 from foresum.model.plan import Plan
@@ -33,8 +34,8 @@ LEAST_INTERVALS, MOST_INTERVALS = 16, 2048
 """For each group. About four intervals' worth of its values are left."""
 SKETCH_ROWS = 200_000
 """The most intervals in a sketch that stays in one process."""
-_EXACT_ROWS = 400_000
-"""So many values can serve as their own sketch."""
+_SORTED_ROWS = 400_000
+"""The most values that are sorted at once."""
 _NUMBER_TYPE = re.compile(
     r"U?(TINYINT|SMALLINT|INTEGER|BIGINT)|HUGEINT|FLOAT|DOUBLE|DECIMAL\(\d+,\d+\)"
     r"|DATE|TIME|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?"
@@ -52,14 +53,14 @@ def sketch(plan: Plan, section: Section, parts: Iterable[pa.Table], most: int) -
     """At most `most` intervals. None if there are no values, or too many groups."""
     keys = list(key_types(plan))
     sketches: list[pa.Table] = []
-    for rows in (morsel for part in parts for morsel in morsels(part, 2 * _EXACT_ROWS)):
-        found = _coarsen(_intervals(plan, section, rows), keys, SKETCH_ROWS // 4)
+    for rows in (morsel for part in parts for morsel in morsels(part, _SORTED_ROWS)):
+        found = _summarise(plan, section, rows, SKETCH_ROWS // 4)
         if found is not None and sum(map(len, sketches)) > 4 * SKETCH_ROWS:
-            found, sketches = _coarsen(pa.concat_tables([*sketches, found]), keys, SKETCH_ROWS), []
+            found, sketches = _coarsen(stack([*sketches, found]), keys, SKETCH_ROWS), []
         if found is None:
             return None
         sketches.append(found)
-    return _coarsen(pa.concat_tables(sketches), keys, most) if sketches else None
+    return _coarsen(stack(sketches), keys, most) if sketches else None
 
 
 def brackets(plan: Plan, section: Section, intervals: pa.Table) -> pa.Table:
@@ -115,25 +116,52 @@ def thin_whole(
 
 def thin_in_memory(plan: Plan, section: Section, rows: pa.Table) -> pa.Table:
     """Thin all the values of some groups, nearly to those at the wanted ranks."""
-    if len(rows) > _EXACT_ROWS:
+    if len(rows) > _SORTED_ROWS:
         whole = rows
         rows = stack(list(thin_whole(plan, section, lambda: [whole])))
+    if (coarse := _summarise(plan, section, rows, len(rows) // 4, 4 * LEAST_INTERVALS)) is not None:
+        rows = thin(plan, section, rows, brackets(plan, section, coarse))
     return thin(plan, section, rows, brackets(plan, section, _intervals(plan, section, rows)))
 
 
 def _numbers(column: pa.ChunkedArray) -> Floats:
     """In DuckDB's order, where NaN is the greatest."""
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
     if pa.types.is_decimal(column.type):
         return limbs.to_floats(limbs.of_exact(column))
-    if pa.types.is_temporal(column.type):
-        column = column.cast(pa.int32() if pa.types.is_date32(column.type) else pa.int64())
-    return np.asarray(np.fmin(column.to_numpy().astype(np.float64, copy=False), np.inf))
+    return np.asarray(np.fmin(as_integers(column).to_numpy(), np.inf, dtype=np.float64))
 
 
 def _intervals(plan: Plan, section: Section, rows: pa.Table) -> pa.Table:
     values = _numbers(rows[section.value])
     ends = {"low": values, "high": values, "weight": integers(rows, section.weight)}
     return pa.table({name: rows[name] for name in key_types(plan)} | ends)
+
+
+def _summarise(
+    plan: Plan, section: Section, rows: pa.Table, most: int, most_each: int = MOST_INTERVALS
+) -> pa.Table | None:
+    """A sketch of some values. Where each has a weight of one, they can be sorted by themselves,
+    in a fifth of the time that finding their order takes."""
+    keys = list(key_types(plan))
+    chosen, groups = _number(rows, keys)
+    each = min(most // len(chosen), most_each)
+    if each < LEAST_INTERVALS:
+        return None
+    if limbs.largest_size(rows[section.weight]) > 1 or len(chosen) >> 16:
+        return _coarsen(_intervals(plan, section, rows), keys, each * len(chosen))
+    unsorted = pa.table({"value": _numbers(rows[section.value])})
+    arranged, ends = arrange(unsorted, groups.astype(np.uint16), len(chosen))
+    values, sizes = arranged[0].to_numpy().copy(), np.diff(ends)
+    for start, end in pairwise(ends):
+        values[start:end].sort()
+    starts = np.unique(np.array(ends[:-1])[:, None] + sizes[:, None] * np.arange(each) // each)
+    stops, owners = np.append(starts[1:], len(values)), np.searchsorted(ends, starts, "right") - 1
+    columns = {name: rows[name].take(chosen).take(owners) for name in keys}
+    return pa.table(
+        columns | {"low": values[starts], "high": values[stops - 1], "weight": stops - starts}
+    )
 
 
 def _coarsen(intervals: pa.Table, keys: list[str], most: int) -> pa.Table | None:
@@ -174,9 +202,10 @@ def _find(rows: pa.Table, among: pa.Table, keys: list[str]) -> Positions:
     """For each row, the one of `among` that has its keys."""
     if not keys:
         return np.zeros(len(rows), np.intp)
-    chosen, numbers = _number(pa.concat_tables([among.select(keys), rows.select(keys)]), keys)
-    if len(chosen) != len(among):
+    chosen, groups = _number(rows, keys)
+    known, numbers = _number(stack([among.select(keys), rows.select(keys).take(chosen)]), keys)
+    if len(known) != len(among):
         raise ValueError("a group has no brackets")
     found = np.empty(len(among), np.intp)
     found[numbers[: len(among)]] = np.arange(len(among))
-    return found.take(numbers[len(among) :])
+    return found.take(numbers[len(among) :]).take(groups)

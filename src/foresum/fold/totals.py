@@ -5,10 +5,12 @@ in one, so the others have no value for it.
 """
 
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
 
+from foresum.fold.cutting import morsels
 from foresum.fold.merging import Merger
 from foresum.fold.rollup import group_types, roll_up
 from foresum.fold.runs import empty
@@ -38,21 +40,27 @@ class Totaller:
                 yield padded(totals.select(names), self.blank)
 
     def _counts(self, section: Section, load: pa.Table) -> Iterator[pa.Table]:
-        for rows in self._merger.in_cache(section, load):
-            pairs = section.group(self._engine, rows)
+        keys = {name: kind for name, kind in section.keys.items() if name != section.value}
+        by_group, counted = replace(section, keys=keys), []
+        for part in self._merger.in_cache(section, load):
+            pairs = section.group(self._engine, *part)
             if self._plan.grouping_sets is not None:
                 yield self._roll_up(pairs)
                 continue
-            for i in section.aggregates:
-                pairs = pairs.append_column(f"n{i}", pa.array(np.ones(len(pairs), np.int8)))
-            yield pairs
+            ones = pa.array(np.ones(len(pairs), np.int8))
+            counts = {name: pairs[name] for name in keys} | {
+                f"n{i}": ones for i in section.aggregates
+            }
+            counted.append(by_group.group(self._engine, pa.table(counts)))
+        if counted:
+            yield from morsels(stack(counted))
 
     def _quantiles(self, section: Section, load: pa.Table) -> Iterator[pa.Table]:
         if not can_thin(section):
             yield self._roll_up(self._merger.group(section, load))
             return
         parts = self._merger.in_cache(section, load)
-        thinned = stack([thin_in_memory(self._plan, section, rows) for rows in parts])
+        thinned = stack([thin_in_memory(self._plan, section, rows) for rows, _ in parts])
         yield self._roll_up(section.group(self._engine, thinned))
 
     def _roll_up(self, rows: pa.Table) -> pa.Table:

@@ -210,8 +210,9 @@ class WorkerTuning(Section, frozen=True):
 class StateTuning(Section, frozen=True):
     """For state that is held on workers."""
 
-    partitions: int = 4096
-    """That a run is cut into: a power of two. A task takes as many neighbours as suit its size."""
+    least_partitions: int = 256
+    most_partitions: int = 4096
+    """That a run is cut into: powers of two. A task takes as many neighbours as suit its size."""
     task_bytes: int = 48 << 20
     """About the most that one task reduces or gathers. It fits in a worker of 512 MB."""
     fetch_rows: int = 10_000
@@ -227,6 +228,12 @@ class StateTuning(Section, frozen=True):
     reduce_tries: int = 6
     reduce_patience: float = 30.0
     """A job fails when one of its reduces has failed so many times, and for so long."""
+
+    def partitions(self, workers: int, size: float) -> int:
+        """For a job that reads `size` bytes, whose state is seldom twice that. Rows are put in
+        fewer partitions more quickly."""
+        wanted = 2 * max(workers, int(size / self.task_bytes))
+        return min(max(self.least_partitions, 1 << wanted.bit_length()), self.most_partitions)
 
 
 class Tuning(Section, frozen=True):

@@ -47,7 +47,8 @@ class RunningJob:
         is_direct = prepared.progress.checkpoint is None
         first: State = "direct" if is_direct else "sampling"
         self.life = life = Lifecycle(shared.clock, inputs.age, first)
-        partitions = shared.tuning.state.partitions
+        size = table.sizes.sum() * table.layout.share(plan.columns)
+        partitions = shared.tuning.state.partitions(len(shared.pool.machines), size)
         brief = Brief(job.user, job.submitted, plan, table.layout, job.lookups, partitions)
         self.dispatcher = Dispatcher(inputs.key, brief, shared.pool, shared.outlet, shared.tuning)
         self.compute = Compute(inputs, plan.time_zone, shared.outlet, shared.clock)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from foresum.fold import Block, Extent
 from foresum.fold.blocks import find_run
 from foresum.fold.spill import discard, job_folder
+from foresum.fold.state import stack
 
 FOLDER = "held"
 """In the worker's own."""
@@ -62,21 +63,21 @@ class HeldRuns:
         extents, missing = self.extents(request)
         if missing:
             return Fetched([], missing=missing)
-        alike: dict[tuple[str, pa.Schema], list[pa.Table]] = defaultdict(list)
+        sections: dict[str, list[pa.Table]] = defaultdict(list)
         room, rest = REPLY_BYTES, None
         try:
             for number, done, block in _blocks(extents, request.skip):
                 rows, size = block.rows, block.rows.nbytes
                 rows = rows[: len(rows) * room // size + 1] if size > room else rows
-                alike[block.section, rows.schema].append(rows)
+                sections[block.section].append(rows)
                 room -= size
                 if room < 0:
                     rest = replace(request, ids=request.ids[number:], skip=done + len(rows))
                     break
         except OSError:
             return Fetched([], missing=request.ids)
-        blocks = [Block(name, pa.concat_tables(parts)) for (name, _), parts in alike.items()]
-        return Fetched([memoryview(data) for block in blocks for data in block.encode()], rest)
+        blocks = [Block(name, stack(parts)) for name, parts in sections.items()]
+        return Fetched([data for block in blocks for data in block.encode()], rest)
 
     def discard(self, job: str) -> None:
         discard(self.folder, job)

@@ -1,0 +1,11 @@
+import pytest
+
+from foresum.fold import compact, loops, writing
+
+
+@pytest.fixture(autouse=True)
+def _as_if_large(monkeypatch):
+    """These small tables then meet both the compiled loops and NumPy's, and have dictionaries."""
+    monkeypatch.setattr(loops, "LEAST_ROWS", 300)
+    monkeypatch.setattr(compact, "_TRIED_ROWS", 50)
+    monkeypatch.setattr(writing, "_TRIED_ROWS", 100)

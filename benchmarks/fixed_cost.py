@@ -1,17 +1,20 @@
 """What a job costs apart from its own work: the time of one alone, and the CPU of a crowd.
 
-    python benchmarks/fixed_cost.py FOLDER [--runs alone crowd] [--data DATA]
+    python benchmarks/fixed_cost.py FOLDER [--runs alone crowd] [--data DATA] [--no-rollups]
 
-The cluster has three coordinators and is kept in FOLDER, with a table of 512 small chunks unless
-DATA is a folder of `foresum generate`'s ads. Every job has a new connection and a text of its own.
+The cluster has three coordinators and is kept in FOLDER. Its table has 128 chunks of 200,000 rows,
+unless DATA is a folder of `foresum generate`'s ads. Jobs are the load benchmark's plain drill-downs,
+each on a new connection, and they stop when they are ready to within 10%. Rollups are first chosen
+from other such jobs.
 
-`alone` runs jobs one at a time: `pruned` ones need no worker, and `small` ones read one chunk.
-`crowd` submits 600 at once, which stop when they are ready to within 10%. CPU is in milliseconds a
-job, by kind of process; `planners` includes their executors.
+`alone` runs them one at a time, after jobs that are `pruned` whole and so need no worker. `crowd`
+submits 600 at once. CPU is in milliseconds a job, by kind of process, and includes what an idle
+cluster uses meanwhile. `planners` includes their executors.
 """
 
 import argparse
 import multiprocessing
+import random
 import statistics
 import subprocess
 import sys
@@ -19,39 +22,35 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
-import duckdb
 import psutil
 
 import foresum
+from foresum.bench.drilldowns import Drilldowns
 
-KEYS = "region", "device", "format", "region, device"
-MEASURES = "count(*)", "avg(bid_cpm)", "avg(latency_ms)"
-
-
-def query(number, condition):
-    keys, measure = KEYS[number % len(KEYS)], MEASURES[number % len(MEASURES)]
-    return (
-        f"SELECT {keys}, {measure} AS m{number} FROM events WHERE {condition} "
-        f"GROUP BY ALL ORDER BY m{number} DESC"
-    )
+PRUNED = "SELECT region, avg(bid_cpm) FROM events WHERE ts < '{}-01-01' GROUP BY 1 ORDER BY 2"
 
 
-def run_job(url, user, sql, due, **options):
+def drilldowns(count, seed):
+    questions = Drilldowns(0, None).questions(random.Random(seed))
+    return list(islice((sql for kind, sql in questions if kind == "plain"), count))
+
+
+def run_job(url, user, sql, due):
     """Seconds to the submit's return, and to the rows of the first ready snapshot."""
     time.sleep(max(0.0, due - time.time()))
     with foresum.connect(url, user) as db:
-        job = db.submit(sql, reuse=False, **options)
+        job = db.submit(sql, error=0.1, stop_when_ready=True, reuse=False)
         submitted = time.time() - due
         _ = job.wait_ready().values
         return submitted, time.time() - due
 
 
 def run_share(url, jobs, due):
-    options = {"error": 0.1, "stop_when_ready": True}
     with ThreadPoolExecutor(len(jobs)) as threads:
-        running = [threads.submit(run_job, url, *job, due, **options) for job in jobs]
+        running = [threads.submit(run_job, url, *job, due) for job in jobs]
     return [job.result() for job in running]
 
 
@@ -75,31 +74,27 @@ def report(name, times, before, after):
     print(line, "CPU", *(f"{kind} {spent:.1f}" for kind, spent in cpu.items()), flush=True)
 
 
-def alone(cluster, data, count):
-    first = duckdb.sql(f"SELECT min(ts) FROM '{min(data.glob('*.parquet'))}'").fetchall()[0][0]
-    for name, condition in ("pruned", "ts < '1970-01-01'"), ("small", f"ts = '{first}'"):
-        for number in range(30):
-            run_job(cluster.url, "warm", query(number, condition), 0)
+def alone(cluster, count):
+    pruned = [PRUNED.format(year) for year in range(1000, 1000 + count)]
+    for name, queries in ("pruned", pruned), ("alone", drilldowns(count, 2)):
         before = cpu_seconds(cluster)
-        queries = [query(30 + number, condition) for number in range(count)]
         times = [run_job(cluster.url, "ann", sql, time.time()) for sql in queries]
         report(name, times, before, cpu_seconds(cluster))
 
 
 def crowd(cluster, count, clients):
-    jobs = [(f"a{n}", query(n, f"latency_ms < {5000 + n}")) for n in range(count)]
     with ProcessPoolExecutor(clients, multiprocessing.get_context("spawn")) as processes:
 
-        def play(jobs):
-            due = time.time() + 1
+        def play(queries):
+            jobs, due = [(f"a{n}", sql) for n, sql in enumerate(queries)], time.time() + 1
             shares = [
                 processes.submit(run_share, cluster.url, jobs[n::clients], due)
                 for n in range(clients)
             ]
             return [times for share in shares for times in share.result()]
 
-        play([(user, f"{sql} NULLS LAST") for user, sql in jobs[: 6 * clients]])
-        before, times = cpu_seconds(cluster), play(jobs)
+        play(drilldowns(6 * clients, 3))
+        before, times = cpu_seconds(cluster), play(drilldowns(count, 4))
     report("crowd", times, before, cpu_seconds(cluster))
 
 
@@ -112,17 +107,22 @@ def main():
     parser.add_argument("--jobs", type=int, default=200, help="of each kind, alone")
     parser.add_argument("--crowd", type=int, default=600)
     parser.add_argument("--clients", type=int, default=8, help="processes")
+    parser.add_argument("--no-rollups", action="store_true")
     options = parser.parse_args()
+    choices = {"rollups": False} if options.no_rollups else {}
     data = options.data or options.folder / "data"
     if not data.exists():
-        generate = "generate", str(data), "--chunks=512", "--rows=5000"
+        generate = "generate", str(data), "--chunks=128", "--rows=200000"
         subprocess.run([sys.executable, "-m", "foresum", *generate], check=True)
     with foresum.LocalCluster(options.folder / "cluster", 3, options.workers) as cluster:
         with foresum.connect(cluster.url) as db:
-            db.add_table("events", data.absolute(), seed=1).wait()
+            table = db.add_table("events", data.absolute(), seed=1, **choices).wait()
+            for sql in drilldowns(60, 1):
+                run_job(cluster.url, "warm", sql, 0)
+            table.wait()
         for run in options.runs:
             if run == "alone":
-                alone(cluster, data, options.jobs)
+                alone(cluster, options.jobs)
             else:
                 crowd(cluster, options.crowd, options.clients)
 

@@ -3,7 +3,7 @@
     python benchmarks/fixed_cost.py FOLDER [--runs alone crowd] [--data DATA] [--no-rollups]
 
 The cluster has three coordinators and is kept in FOLDER. Its table has 128 chunks of 200,000 rows,
-unless DATA is a folder of `foresum generate`'s ads. Jobs are the load benchmark's plain drill-downs,
+unless DATA is a folder of `foresum generate`'s ads. Jobs are plain drill-downs of `bench load`,
 each on a new connection, and they stop when they are ready to within 10%. Rollups are first chosen
 from other such jobs.
 
@@ -29,6 +29,7 @@ import psutil
 
 import foresum
 from foresum.bench.drilldowns import Drilldowns
+from foresum.model.tuning import PlannerTuning, Tuning
 
 PRUNED = "SELECT region, avg(bid_cpm) FROM events WHERE ts < '{}-01-01' GROUP BY 1 ORDER BY 2"
 
@@ -108,13 +109,18 @@ def main():
     parser.add_argument("--crowd", type=int, default=600)
     parser.add_argument("--clients", type=int, default=8, help="processes")
     parser.add_argument("--no-rollups", action="store_true")
+    parser.add_argument("--executors", type=int, help="of each planner")
     options = parser.parse_args()
     choices = {"rollups": False} if options.no_rollups else {}
     data = options.data or options.folder / "data"
     if not data.exists():
         generate = "generate", str(data), "--chunks=128", "--rows=200000"
         subprocess.run([sys.executable, "-m", "foresum", *generate], check=True)
-    with foresum.LocalCluster(options.folder / "cluster", 3, options.workers) as cluster:
+    many = options.executors
+    tuning = many and Tuning(PlannerTuning(executors=many, most_executors=4 * many))
+    with foresum.LocalCluster(
+        options.folder / "cluster", 3, options.workers, tuning=tuning
+    ) as cluster:
         with foresum.connect(cluster.url) as db:
             table = db.add_table("events", data.absolute(), seed=1, **choices).wait()
             for sql in drilldowns(60, 1):

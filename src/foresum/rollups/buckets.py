@@ -78,6 +78,13 @@ def _comparisons(x: Expr, type: str, zone: str) -> list[Expr]:
 
 def widest(engine: Engine, known: Summaries, name: str, terms: list[Term], zone: str) -> Integers:
     """By chunk, the widest buckets within which all the terms are constant; 0 if there are none."""
+    question = f"buckets of {name} {known.types[name]} in {known.serial} for {sorted(terms)}"
+    return engine.recall([question], lambda _: [_widest(engine, known, name, terms, zone)])[
+        0
+    ].copy()
+
+
+def _widest(engine: Engine, known: Summaries, name: str, terms: list[Term], zone: str) -> Integers:
     widths = np.zeros(len(known.table), np.int64)
     least, most = known.name("min", name), known.name("max", name)
     if not (least and most):

@@ -49,7 +49,16 @@ def probe(
     if not asked:
         return {}
     engine.use_time_zone(time_zone)
-    return _run(engine, summaries.table.select(sorted(prober.read)), asked)
+    order = list(asked)
+
+    def ask(places: list[int]) -> list[Flags | None]:
+        new = {order[place]: asked[order[place]] for place in places}
+        found = _run(engine, summaries.table.select(sorted(prober.read)), new)
+        return [found.get(test) for test in new]
+
+    answers = engine.recall([f"{sql} of {summaries.serial}" for sql in asked.values()], ask)
+    pairs = zip(order, answers, strict=True)
+    return {test: flags.copy() for test, flags in pairs if flags is not None}
 
 
 def are_alike(constants: Sequence[Expr]) -> bool:

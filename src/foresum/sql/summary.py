@@ -1,5 +1,8 @@
 """A table's summaries as arrays, in which whatever is not known is taken at its worst."""
 
+import weakref
+from itertools import count
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -11,11 +14,19 @@ from foresum.sql.span import Floats, Span, between, loosen
 
 _EXACT = 2.0**53
 """Doubles hold every whole number below this."""
+_serials: dict[int, int] = {}
+"""By the `id` of each table of summaries that is alive."""
+_next_serial = count()
 
 
 class Summaries:
     def __init__(self, layout: Layout, table: pa.Table) -> None:
         self.table = table
+        if id(table) not in _serials:
+            _serials[id(table)] = next(_next_serial)
+            weakref.finalize(table, _serials.pop, id(table))
+        self.serial = _serials[id(table)]
+        """Stands for this very table in a question that an engine may recall."""
         self.types = {column.name: column.type for column in layout.columns}
         self._numbers = {column.name: i for i, column in enumerate(layout.columns)}
         self._present = set(table.column_names)

@@ -12,7 +12,7 @@ workers' own disks is about to be listed without some of them.
 import asyncio
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 
 import pyarrow as pa
@@ -21,13 +21,13 @@ from msgspec.structs import replace as changed
 from foresum.blobs import Blobs
 from foresum.coordinator.catalog import receipts, surveying
 from foresum.coordinator.catalog.attempts import Attempt
-from foresum.coordinator.catalog.entries import OWNER, Entries
+from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.traffic import Traffic
 from foresum.coordinator.catalog.upkeep import Upkeep
 from foresum.coordinator.tokens import Caller
 from foresum.coordinator.workers import Workers
-from foresum.ledger import Ledger, Mirror
+from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.api import NewTable
 from foresum.model.codec import decode, encode, table_to_bytes
 from foresum.model.config import Limits
@@ -39,6 +39,8 @@ ROSTER = "catalog/workers"
 UPLOADS = "catalog/uploads"
 """Rewritten by each upload that adds to a count, so that uploads that race cannot pass a limit."""
 TICK_SECONDS = 0.5
+CATCH_UP_SECONDS = 10.0
+"""Catching up costs a commit, so most ticks take the mirror as it stands."""
 EXPIRY_SECONDS = 10.0
 
 
@@ -158,20 +160,34 @@ class Catalog:
 
         `pinned` gives the blob ids of the synopses of all jobs that have been accepted and run.
         """
+        tables: dict[str, Entry] = {}
+
+        def follow(changes: Mapping[str, Record | None]) -> None:
+            for key, record in changes.items():
+                if record and key.startswith(TABLES):
+                    tables[key] = decode(record.value, Entry)
+                else:
+                    tables.pop(key, None)
+
+        follow(self._mirror.records)
+        self._mirror.listeners.append(follow)
         sweeping = asyncio.create_task(self._upkeep.sweep(pinned))
         expiring = asyncio.create_task(self._expire_receipts())
         try:
             while True:
+                within = 0.0 if self._entries.changed.is_set() else CATCH_UP_SECONDS
                 self._entries.changed.clear()
                 with suppress(Unavailable, NotFound):
                     if self._workers.live.keys() - self._roster:
                         await self._enrol(set())
-                    entries = await self._entries.all()
+                    await self._mirror.sync(within)
+                    entries = list(tables.values())
                     await self._upkeep.look_after(entries)
                     await self.refresher.look_after(entries)
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._entries.changed.wait(), TICK_SECONDS)
         finally:
+            self._mirror.listeners.remove(follow)
             sweeping.cancel()
             expiring.cancel()
             self.refresher.stop()

@@ -1,10 +1,11 @@
 """CPU nanoseconds a row, for drill-down queries scanned one at a time and all together.
 
-    python experiments/kernel_speed.py FOLDER SCHEMA [JOBS] [WAY ...]
+    python experiments/kernel_speed.py FOLDER SCHEMA JOBS WAY ...
 
 FOLDER has a few chunks from `foresum generate --schema SCHEMA`. Queries that would skip all of them
 are left out, and so are distinct counts and groups by person, whose cost is in their state. The
 ways are `alone` and `shared`, with the raw table made a run; `duckdb`; and `chdb`, if installed.
+`no-footers` and `by-arrow` turn a part of the kernel off for the ways after them.
 """
 
 import random
@@ -24,7 +25,7 @@ from foresum.model.job import Request
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 
-folder, schema, jobs, *ways = *sys.argv[1:], *["200", "alone", "shared"][len(sys.argv) - 3 :]
+folder, schema, jobs, *ways = sys.argv[1:]
 cap_memory(8000)
 engine, source = Engine(), ChunkSource(Path(folder))
 table = survey_here(engine, "events", folder)
@@ -69,6 +70,12 @@ if hasattr(scan, "decode"):
 
     native.wait()
 for way in ways:
+    if way == "no-footers":
+        scan.decode.ParquetChunk.bounds = lambda *_, **__: None
+        continue
+    if way == "by-arrow":
+        scan.decode.file._is_usual = lambda _: False
+        continue
     if way == "shared":
         for size in (5, 20, len(queries)):
             plans = [plan for *_, plan in queries]

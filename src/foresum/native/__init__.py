@@ -4,7 +4,8 @@
     def total(values: Int64s, count: int) -> int: ...
 
 Such a function takes flat contiguous arrays and integers, and gives an integer or nothing. It may
-not allocate or raise, and nothing checks its indexes. It may call the `helper`s of its own module.
+not allocate or raise, and nothing checks its indexes. It may call `word`, and the `helper`s of its
+own module.
 
 numba compiles each module once for a machine, in one process of its own, into an object file in the
 user's cache. Nodes only load that file, which takes a twentieth of the time and memory of importing
@@ -22,5 +23,17 @@ from foresum.native.library import (
     is_ready,
     wait,
 )
+from foresum.native.words import word
 
-__all__ = ["Bytes", "Codes", "Doubles", "Flags", "Int64s", "compiled", "helper", "is_ready", "wait"]
+__all__ = [
+    "Bytes",
+    "Codes",
+    "Doubles",
+    "Flags",
+    "Int64s",
+    "compiled",
+    "helper",
+    "is_ready",
+    "wait",
+    "word",
+]

@@ -15,6 +15,7 @@ from llvmlite import binding as llvm  # type: ignore[import-untyped, unused-igno
 from numba.extending import register_jitable
 
 from foresum.native.library import Library, libraries, parameter_types, symbol, target_machine
+from foresum.native.words import word
 from foresum.system import drafted
 
 numba: Any = import_module("numba")  # its stubs lack half of what is used here
@@ -22,7 +23,7 @@ OPTIONS: dict[str, Any] = {"error_model": "numpy"}
 
 
 def build(library: Library) -> bytes:
-    for function in (*library.helpers, *library.functions):
+    for function in (word, *library.helpers, *library.functions):
         register_jitable(forceinline=True, **OPTIONS)(function)
     module = llvm.parse_assembly("")
     for function in library.functions:

@@ -33,9 +33,11 @@ F = TypeVar("F", bound=Callable[..., Any])
 RETRY_SECONDS = 600
 """After the compiler has failed."""
 DIGEST_BYTES = 32
+SHARED_SOURCES = ("build.py", "words.py")
 
 log = logging.getLogger(__name__)
 _loading = threading.Lock()
+_view: Callable[[Any], ctypes.c_char] = ctypes.c_char.from_buffer
 
 
 class Library:
@@ -63,7 +65,10 @@ class Library:
 
     @cached_property
     def _name(self) -> str:
-        sources = [Path(inspect.getfile(self.functions[0])), Path(__file__).with_name("build.py")]
+        sources = [
+            Path(inspect.getfile(self.functions[0])),
+            *map(Path(__file__).with_name, SHARED_SOURCES),
+        ]
         parts = [*(path.read_bytes() for path in sources), *map(str.encode, processor())]
         return f"{self.module}-{hashlib.sha256(b''.join(parts)).hexdigest()[:16]}"
 
@@ -147,8 +152,8 @@ def compiled(function: F) -> F:
         for kind, arg in zip(kinds, args, strict=True):
             if kind is None:
                 words.append(arg)
-            elif arg.dtype != kind or not arg.flags.c_contiguous:
-                raise TypeError(f"{name} needs a contiguous array of {kind}")
+            elif arg.dtype is not kind and arg.dtype != kind:
+                raise TypeError(f"{name} needs an array of {kind}")
             else:
                 words += _address(arg), arg.size
         if not library.entries:
@@ -187,8 +192,10 @@ def target_machine() -> Any:
 
 def _address(array: npt.NDArray[Any]) -> int:
     try:
-        return ctypes.addressof(ctypes.c_char.from_buffer(array.data))  # much the quicker
-    except (TypeError, ValueError):  # it is read-only, or empty
+        return ctypes.addressof(_view(array))  # much the quicker
+    except (TypeError, ValueError):  # it is read-only or empty, or has gaps
+        if not array.flags.c_contiguous:
+            raise TypeError("compiled code needs a contiguous array") from None
         return array.ctypes.data
 
 

@@ -8,6 +8,9 @@ from foresum.engine import Engine
 from foresum.scan.decode.numbering import Texts
 from foresum.scan.decode.vector import Unsupported, Values, Vector, own_codes, take
 
+_DTYPES = {pa.from_numpy_dtype(np.dtype(code)).id: np.dtype(code) for code in "bhiqBHIQfd"}
+_DTYPES |= {pa.date32().id: np.dtype(np.int32), pa.timestamp("s").id: np.dtype(np.int64)}
+_TEXTS = {pa.string().id, pa.large_string().id, pa.string_view().id}
 _types: dict[tuple[str, str], pa.DataType] = {}
 
 
@@ -56,7 +59,7 @@ def to_arrow(vector: Vector, kind: pa.DataType, texts: Texts) -> pa.Array:
 
 
 def _is_text(kind: pa.DataType) -> bool:
-    return kind in (pa.string(), pa.large_string(), pa.string_view())
+    return kind.id in _TEXTS
 
 
 def _texts(array: pa.Array, texts: Texts) -> Values:
@@ -68,7 +71,8 @@ def _texts(array: pa.Array, texts: Texts) -> Values:
     offsets = np.frombuffer(ends, np.int32 if array.type == pa.string() else np.int64)
     offsets = offsets[array.offset : array.offset + len(array) + 1].astype(np.int64)
     spans = offsets - offsets[0]
-    heap = np.frombuffer(data or b"", np.uint8)[offsets[0] : offsets[-1]]
+    heap = np.empty(spans[-1] + 8, np.uint8)
+    heap[:-8] = np.frombuffer(data or b"", np.uint8)[offsets[0] : offsets[-1]]
     return texts.number(heap, spans[:-1], spans[1:])
 
 
@@ -86,13 +90,11 @@ def _numbers(array: pa.Array) -> Values:
         stored, high = np.frombuffer(data, np.int64, 2 * span.stop).reshape(-1, 2)[span].T
         if ((high != stored >> 63) & is_valid).any():
             raise Unsupported("a number of over 64 bits")
-    elif pa.types.is_integer(kind) or pa.types.is_floating(kind):
-        stored = np.frombuffer(data, kind.to_pandas_dtype(), span.stop)[span]
-    elif pa.types.is_timestamp(kind) or pa.types.is_date32(kind):
-        stored = np.frombuffer(data, f"i{kind.byte_width}", span.stop)[span]
+    elif kind.id in _DTYPES:
+        stored = np.frombuffer(data, _DTYPES[kind.id], span.stop)[span]
     else:
         raise Unsupported(f"Arrow's type {kind}")
     np.copyto(values[1:], stored, "unsafe", is_valid)
-    if kind == pa.uint64() and values.min() < 0:
+    if stored.dtype == np.uint64 and values.min() < 0:
         raise Unsupported("a number of over 63 bits")
     return values

@@ -10,7 +10,7 @@ from foresum.native import Bytes, Codes, Int64s
 from foresum.scan.decode import hashing
 from foresum.scan.decode.vector import Unsupported
 
-FEWEST_SLOTS = 1024
+FEWEST_KEYS = 512
 MOST_TEXT_BYTES = 2**30
 
 
@@ -28,18 +28,24 @@ def grown(array: npt.NDArray[Any], length: int, fill: int = 0) -> npt.NDArray[An
 class _Table:
     def __init__(self) -> None:
         self._count = np.ones(1, np.int64)
-        self._slots: Codes = np.zeros(FEWEST_SLOTS, np.uint32)
-        self._keys: Int64s = np.zeros(FEWEST_SLOTS // 2, np.int64)
+        self._keys: Int64s = np.zeros(FEWEST_KEYS, np.int64)
+        self._make_slots()
 
     def __len__(self) -> int:
         """The numbers in use, with 0."""
         return int(self._count[0])
 
+    def _make_slots(self) -> None:
+        """A collision costs more than a sparse table does, until that is too large for a cache."""
+        self._slots: Codes = np.zeros(
+            len(self._keys) * (8 if len(self._keys) <= 2**14 else 2), np.uint32
+        )
+        self._shift = 65 - len(self._slots).bit_length()
+
     def _grow(self) -> None:
-        """There are always twice as many slots as keys."""
-        self._keys = grown(self._keys, (4 if len(self) < 2**18 else 2) * len(self._keys))
-        self._slots = np.zeros(2 * len(self._keys), np.uint32)
-        hashing.place_all(self._keys[: len(self)], self._slots)
+        self._keys = grown(self._keys, (4 if len(self) < 2**20 else 2) * len(self._keys))
+        self._make_slots()
+        hashing.place_all(self._keys[: len(self)], self._slots, self._shift)
 
 
 class Numbering(_Table):
@@ -53,7 +59,8 @@ class Numbering(_Table):
     def number(self, items: Int64s) -> Codes:
         out, done = np.empty(len(items), np.uint32), 0
         while True:
-            done = hashing.number_integers(items, done, out, self._slots, self._keys, self._count)
+            table = self._slots, self._shift, self._keys, self._count
+            done = hashing.number_integers(items, done, out, *table)
             if done == len(items):
                 return out
             self._grow()
@@ -74,13 +81,13 @@ class Texts(_Table):
         return int(self._offsets[len(self)])
 
     def number(self, data: Bytes, starts: Int64s, ends: Int64s) -> Int64s:
-        """A 0, and then the number of each of these spans of bytes."""
+        """A 0, and then the number of each of these spans of bytes. Eight must follow the last."""
         if self.size + len(data) > MOST_TEXT_BYTES:
             raise Unsupported("too much text")
         self._heap = grown(self._heap, self.size + len(data))
         out, done = np.zeros(len(starts) + 1, np.int64), 0
         while True:
-            table = self._slots, self._keys, self._count, self._heap, self._offsets
+            table = self._slots, self._shift, self._keys, self._count, self._heap, self._offsets
             done = hashing.number_texts(data, starts, ends, done, out[1:], *table)
             if done == len(starts):
                 break

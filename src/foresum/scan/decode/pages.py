@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from foresum.native import Bytes, Codes, Int64s, compiled, helper
+from foresum.native import Bytes, Codes, Int64s, compiled, helper, word
 
 SLACK = 64
 KIND, SIZE, STORED, START, COUNT, ENCODING, LEVELS, IS_COMPRESSED, VALUES_AT, VALUES = range(10)
@@ -28,17 +28,8 @@ _TRUE, _FALSE, _BYTE, _I16, _I64, _DOUBLE, _BINARY, _STRUCT = 1, 2, 3, 4, 6, 7, 
 
 
 @helper
-def _word(data: Bytes, at: Any) -> Any:
-    """Eight bytes, least first. This compiles to one load."""
-    word = np.uint64(0)
-    for i in range(8):
-        word |= np.uint64(data[np.uint64(at) + np.uint64(i)]) << np.uint64(8 * i)
-    return word
-
-
-@helper
 def _length(data: Bytes, at: int) -> Any:
-    return np.int64(_word(data, at) & np.uint64(0xFFFFFFFF))
+    return np.int64(word(data, at) & np.uint64(0xFFFFFFFF))
 
 
 @helper
@@ -136,17 +127,17 @@ def _unpack(data: Bytes, at: int, width: int, base: int, out: Codes) -> None:
     mask, whole = np.uint64((1 << width) - 1), len(out) >> 3
     if width <= 8:
         for group in range(whole):
-            word = _word(data, at + group * width)
+            bits = word(data, at + group * width)
             for i in range(8):
-                out[8 * group + i] = np.uint32(word >> np.uint64(i * width) & mask) + base
+                out[8 * group + i] = np.uint32(bits >> np.uint64(i * width) & mask) + base
     else:
         for group in range(whole):
             for i in range(8):
-                word = _word(data, at + group * width + (i * width >> 3))
-                out[8 * group + i] = np.uint32(word >> np.uint64(i * width & 7) & mask) + base
+                bits = word(data, at + group * width + (i * width >> 3))
+                out[8 * group + i] = np.uint32(bits >> np.uint64(i * width & 7) & mask) + base
     for i in range(8 * whole, len(out)):
-        word = _word(data, at + (i * width >> 3))
-        out[i] = np.uint32(word >> np.uint64(i * width & 7) & mask) + base
+        bits = word(data, at + (i * width >> 3))
+        out[i] = np.uint32(bits >> np.uint64(i * width & 7) & mask) + base
 
 
 @helper
@@ -305,7 +296,7 @@ def read_numbers(data: Bytes, pages: Int64s, width: int, form: int, values: Int6
                 return -1
         elif width == 8:
             for i in range(len(out)):
-                out[i] = _word(data, at + 8 * i)
+                out[i] = word(data, at + 8 * i)
         else:
             for i in range(len(out)):
                 value = _length(data, at + 4 * i)

@@ -34,6 +34,9 @@ class Memo:
         self._ask, self._kind, self._texts, self.step = ask, kind, texts, step
         self._forget()
 
+    def __len__(self) -> int:
+        return len(self._codes)
+
     def _forget(self) -> None:
         self._operands, self._results = Numbering(), Numbering()
         self._codes: Codes = np.zeros(0, np.uint32)

@@ -7,6 +7,7 @@ done for each row. Where DuckDB might raise, or give an infinity, this raises `U
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import reduce
+from operator import eq, ge, gt, le, lt, ne
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -24,12 +25,12 @@ _ARITHMETIC: dict[str, Callable[..., Any]] = {
     "/": np.divide,
 }
 _COMPARISONS: dict[str, Callable[..., Any]] = {
-    "=": np.equal,
-    "<>": np.not_equal,
-    "<": np.less,
-    "<=": np.less_equal,
-    ">": np.greater,
-    ">=": np.greater_equal,
+    "=": eq,
+    "<>": ne,
+    "<": lt,
+    "<=": le,
+    ">": gt,
+    ">=": ge,
 }
 
 
@@ -77,6 +78,7 @@ class Operation(Node):
     args: tuple[Node, ...]
 
     def apply(self, *operands: Operand) -> Operand:
+        """Its values must be new ones."""
         raise NotImplementedError
 
     def evaluate(self, rows: Rows) -> Vector:
@@ -99,12 +101,10 @@ class Operation(Node):
         with np.errstate(all="ignore"):
             values, is_valid = self.apply(*map(operand, vectors))
         has_nulls = is_shared and varying[0].has_nulls
-        if np.ndim(values) == 0 or np.ndim(is_valid) == 0:
-            values, is_valid = np.full(length, values), np.full(length, is_valid)
-        if not (has_nulls and is_valid[0]) and is_valid[1:].all():
-            if values[0] or values.dtype.kind == "f":
-                values = values.copy()
-                values[0] = 0
+        values = values if values.ndim else np.full(length, values)
+        is_valid = is_valid if is_valid.ndim else np.full(length, is_valid)
+        if is_valid is usual or (not (has_nulls and is_valid[0]) and is_valid[1:].all()):
+            values[0] = 0
             return Vector(codes, values, has_nulls)
         entries = np.zeros(length + 1, values.dtype)
         np.copyto(entries[1:], values, where=is_valid)

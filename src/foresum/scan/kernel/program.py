@@ -15,7 +15,7 @@ from foresum.model.table import Layout
 from foresum.scan.columns import QUANTILES, counts_every_row, is_inexact, value_numbers
 from foresum.scan.decode import Texts, Unsupported, arrow_type
 from foresum.scan.kernel.rows import Node
-from foresum.scan.kernel.translate import Translator
+from foresum.scan.kernel.translate import Memos, Translator
 from foresum.sql import Expr
 from foresum.sql.expression import TRUE, conjuncts
 
@@ -59,11 +59,13 @@ class Programs:
         self._engine: Engine = proxy(engine)
         self.texts = Texts()
         self._translators: dict[object, Translator] = {}
+        self._memos: Memos = {}
         self._programs: dict[object, Program | None] = {}
 
     @property
     def is_full(self) -> bool:
         entries = len(self._programs) + sum(t.size for t in self._translators.values())
+        entries += sum(map(len, self._memos.values())) // 100
         is_wordy = len(self.texts) > MOST_TEXTS or self.texts.size > MOST_TEXT_BYTES
         return entries > MOST_ENTRIES or is_wordy or self.texts.is_spoilt
 
@@ -73,7 +75,7 @@ class Programs:
         self._engine.use_time_zone(zone)
         if not (translator := self._translators.get((columns, zone))):
             kinds = {column.name: column.type for column in columns}
-            translator = Translator(self._engine, kinds, zone, self.texts)
+            translator = Translator(self._engine, kinds, zone, self.texts, self._memos)
             self._translators[columns, zone] = translator
         return [self._find(plan, translator, layout) for plan in plans]
 

@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.engine import Engine
-from foresum.model.errors import OutOfMemory, QueryError
+from foresum.model.errors import QueryError
 from foresum.model.macros import WHOLE_MICROS
 from foresum.model.types import FLOATS, INTEGERS, decimal_scale
 from foresum.scan.decode import Texts, Unsupported, arrow_type, from_arrow, is_held
@@ -41,6 +41,10 @@ _PICKS = {"least": "<", "greatest": ">", "coalesce": ""}
 _OPERAND = Expr("name", "x0")
 
 
+Memos = dict[tuple[str, str, int], Memo]
+"""By query, time zone and step."""
+
+
 class Term(NamedTuple):
     node: Node
     kind: str
@@ -50,11 +54,12 @@ class Term(NamedTuple):
 class Translator:
     """For one time zone, which the engine must be in, and one set of columns."""
 
-    def __init__(self, engine: Engine, kinds: Mapping[str, str], zone: str, texts: Texts) -> None:
-        self._engine, self._kinds, self._zone, self._texts = engine, kinds, zone, texts
-        self._trees: dict[str, Expr] = {}
+    def __init__(
+        self, engine: Engine, kinds: Mapping[str, str], zone: str, texts: Texts, memos: Memos
+    ) -> None:
+        self._engine, self._kinds, self._zone = engine, kinds, zone
+        self._texts, self._memos = texts, memos
         self._terms: dict[Expr, Term] = {}
-        self._answers: dict[str, pa.Table] = {}
         self._filtered: dict[tuple[Node, Node], Node] = {}
 
     @property
@@ -62,9 +67,7 @@ class Translator:
         return len(self._terms)
 
     def read(self, texts: Sequence[str]) -> list[Expr]:
-        if fresh := list(set(texts) - self._trees.keys()):
-            self._trees |= zip(fresh, read_expressions(self._engine, fresh), strict=True)
-        trees = [self._trees[text] for text in texts]
+        trees = read_expressions(self._engine, texts) if texts else []
         if any(tree.find("subquery") for tree in trees):
             raise Unsupported("a subquery")
         return trees
@@ -229,14 +232,17 @@ class Translator:
             self._texts,
             step,
         )
-        return Term(Lookup(operand.node, memo), kind)
+        return Term(
+            Lookup(operand.node, self._memos.setdefault((query, self._zone, step), memo)), kind
+        )
 
     def _all_as(self, args: Sequence[Expr], kind: str) -> tuple[Node, ...]:
         return tuple(self._as(arg, kind) for arg in args)
 
     def _common_kind(self, args: Sequence[Expr]) -> str:
         """In which they are compared. That is the type of a choice among them, unless it rounds."""
-        kind = self._kind_of(Expr("call", "coalesce", tuple(args)))
+        typed = tuple(arg for arg in args if arg.string is None)  # a string takes any type
+        kind = self._kind_of(Expr("call", "coalesce", typed))
         if kind.startswith("DECIMAL(38"):
             kinds = [self._term(arg).kind for arg in args]
             if max(map(decimal_scale, kinds)) > decimal_scale(kind):
@@ -256,14 +262,10 @@ class Translator:
         )
 
     def _ask(self, sql: str) -> pa.Table:
-        if sql not in self._answers:
-            try:
-                self._answers[sql] = self._engine.query(sql)
-            except OutOfMemory:
-                raise
-            except QueryError as error:
-                raise Unsupported("a part that fails by itself") from error
-        return self._answers[sql]
+        try:
+            return self._engine.recall([sql], lambda _: [self._engine.query(sql)])[0]
+        except QueryError as error:
+            raise Unsupported("a part that fails by itself") from error
 
 
 def _is_constant(x: Expr) -> bool:

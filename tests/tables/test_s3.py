@@ -1,89 +1,45 @@
 """Tables in a real S3 server: SeaweedFS, on loopback, if its `weed` is on PATH."""
 
-import json
 import shutil
-import socket
-import subprocess
-import time
 import uuid
-from contextlib import ExitStack
+from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from pyarrow import fs
 
 import foresum
+from benchmarks.seaweed import Proxy, environment, put, seaweed
+from foresum import native
 from foresum.model.errors import ChunkError, TableError
-from foresum.tables import storage
-from foresum.tables.parquet import Wanted
-from tests.tables.rig import PLAIN, add, ask, contents, summary
+from foresum.scan import decode
+from foresum.tables import downloads
+from tests.tables.rig import PLAIN, SOURCE, add, ask, contents, summary
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
-KEY, SECRET = "analyst", "a-secret"
-
-
-def free_ports(count: int) -> list[int]:
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [one.getsockname()[1] for one in sockets]
 
 
 @pytest.fixture(scope="module")
-def store(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("s3")
-    identity = {
-        "name": KEY,
-        "credentials": [{"accessKey": KEY, "secretKey": SECRET}],
-        "actions": ["Admin", "Read", "Write", "List"],
-    }
-    (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
-    names = [
-        f"{part}.port{kind}"
-        for part in ("s3", "master", "volume", "filer")
-        for kind in ("", ".grpc")
-    ]
-    ports = dict(zip(names, free_ports(len(names)), strict=True))
-    command = [
-        *("weed", "-logtostderr", "server", "-s3", "-master.telemetry=false"),
-        *("-ip=127.0.0.1", "-ip.bind=127.0.0.1"),
-        *("-dir=.", "-s3.config=s3.json", "-s3.port.iceberg=0", "-master.volumeSizeLimitMB=64"),
-        *("-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", "-volume.minFreeSpace=0"),
-        *(f"-{name}={port}" for name, port in ports.items()),
-    ]
-    endpoint = f"http://127.0.0.1:{ports['s3.port']}"
-    with pytest.MonkeyPatch.context() as patch, (folder / "log").open("w") as log:
-        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-        patch.setenv("AWS_ENDPOINT_URL_S3", endpoint)
-        patch.setenv("AWS_ACCESS_KEY_ID", KEY)
-        patch.setenv("AWS_SECRET_ACCESS_KEY", SECRET)
-        patch.delenv("AWS_SESSION_TOKEN", raising=False)
-        server = subprocess.Popen(command, cwd=folder, stdout=log, stderr=log)
-        try:
-            yield connect_when_up(server, endpoint)
-        finally:
-            server.kill()
-            server.wait()
+def server(tmp_path_factory):
+    with seaweed(tmp_path_factory.mktemp("s3")) as (port, store), Proxy(port) as proxy:
+        yield store, proxy
 
 
-def connect_when_up(server: subprocess.Popen, endpoint: str) -> fs.S3FileSystem:
-    store = fs.S3FileSystem(
-        endpoint_override=endpoint,
-        region="us-east-1",
-        access_key=KEY,
-        secret_key=SECRET,
-        allow_bucket_creation=True,
-    )
-    while True:
-        try:
-            store.create_dir("logs")
-            put(store, "s3://logs/ready", b"yes")
-            return store
-        except OSError:
-            assert server.poll() is None
-            time.sleep(0.2)
+@pytest.fixture
+def store(server, monkeypatch):
+    monkeypatch.delenv("AWS_SESSION_TOKEN", raising=False)
+    for name, value in environment(server[1].port).items():
+        monkeypatch.setenv(name, value)
+    return server[0]
+
+
+@pytest.fixture
+def proxy(server, store):
+    """It lies between Foresum and the server."""
+    yield server[1]
+    server[1].delay, server[1].on_request = 0.0, None
 
 
 @pytest.fixture
@@ -91,15 +47,23 @@ def url(store) -> str:
     return f"s3://logs/{uuid.uuid4().hex}"
 
 
-def put(store, url: str, data: bytes) -> None:
-    with store.open_output_stream(url.removeprefix("s3://"), compression=None) as file:
-        file.write(data)
-
-
 def parquet(columns: dict, **options) -> bytes:
     sink = pa.BufferOutputStream()
     pq.write_table(pa.table(columns), sink, **options)
     return sink.getvalue().to_pybytes()
+
+
+def fetched(proxy, name="") -> int:
+    return sum(end - start for path, start, end in proxy.requests if path.endswith(name))
+
+
+def add_noise(engine, store, url, files=1, rows=200_000):
+    """Columns a to d, of 400 KB in each row group."""
+    for number in range(files):
+        values = np.random.default_rng(number).integers(2**40, size=(4, rows))
+        columns = dict(zip("abc", values, strict=False)) | {"d": values[3].astype("M8[us]")}
+        put(store, f"{url}/{number}.parquet", parquet(columns, row_group_size=50_000, **PLAIN))
+    return add(engine, url)
 
 
 def test_folders_globs_and_single_objects(engine, store, url):
@@ -119,20 +83,98 @@ def test_compressed_text(engine, store, url):
     assert contents(engine, add(engine, url)) == [(1, "a")]
 
 
-def test_only_the_wanted_columns_are_fetched(engine, store, url):
+def test_only_the_wanted_columns_are_fetched(engine, store, proxy, url):
     columns = {"wide": [f"{n:0200}" for n in range(20_000)], "x": range(20_000)}
     data = parquet(columns, row_group_size=5000, write_page_index=True, **PLAIN)
     put(store, f"{url}/a.parquet", data)
     table = add(engine, url)
-    with storage.download(table.chunks[0].path, Wanted([1])) as (path, _):
-        assert path.read_bytes().count(b"0" * 100) < data.count(b"0" * 100) / 50
-    with storage.download(table.chunks[0].path, Wanted([0], lambda _: [1])) as (path, _):
-        assert 0.2 < path.read_bytes().count(b"0" * 100) / data.count(b"0" * 100) < 0.3
+    for names, blocks, least, most in (["x"], None, 0, 0.05), (["wide"], lambda *_: [1], 0.2, 0.3):
+        proxy.requests.clear()
+        with SOURCE.open(engine, table.layout, table.chunks, names, blocks):
+            assert least < fetched(proxy) / len(data) < most
     assert ask(engine, table, "SELECT sum(x) FROM t WHERE x IN (7, 19999)", ["x"]) == [(20_006,)]
     assert ask(engine, table, "SELECT count(*) FROM t", []) == [(20_000,)]
     assert ask(engine, table, "SELECT min(x), count(*) FROM t", ["x"], lambda *_: [1, 3]) == [
         (5000, 10_000)
     ]
+
+
+def test_near_ranges_merge_and_long_ones_are_cut():
+    gap, most = downloads.GAP_BYTES, downloads.REQUEST_BYTES
+    spans = [(0, 10), (10 + gap, 20 + gap), (21 + 2 * gap, 21 + 2 * gap + 2 * most)]
+    middle = spans[2][0] + most
+    assert downloads.requests(spans) == [
+        (0, 20 + gap),
+        (spans[2][0], middle),
+        (middle, spans[2][1]),
+    ]
+
+
+def test_requests_overlap_and_a_footer_is_fetched_once(engine, store, proxy, url):
+    table = add_noise(engine, store, url, files=3)
+    proxy.requests.clear()
+    proxy.delay, proxy.most_waiting = 0.5, 0
+    ask(engine, table, "SELECT sum(b), sum(c) FROM t", ["b", "c"])
+    assert proxy.most_waiting == 3 * 4 == sum(end > start for _, start, end in proxy.requests)
+
+
+def test_the_next_chunks_are_fetched_while_one_is_read(engine, store, proxy, url):
+    table = add_noise(engine, store, url, files=3)
+    layout, (first, *rest) = table.layout, table.chunks
+    proxy.requests.clear()
+    with SOURCE.reading([first], rest) as source:
+        for _ in range(2):
+            with source.local(layout, first, ["b"]) as path:
+                assert len(pq.read_table(path, columns=["b"])) == 200_000
+    assert not Path(path).exists()
+    eventually(lambda: fetched(proxy, "2.parquet") > 1_600_000)
+    with SOURCE.reading(rest) as source, source.open(engine, layout, rest, ["b"]) as rows:
+        found = engine.query(f"SELECT sum(b) AS b FROM {rows.sql}")["b"][0].as_py()
+    assert fetched(proxy) < 3 * 1_700_000
+    assert [(found,)] == ask(engine, table, "SELECT sum(b) FROM t WHERE _chunk > 0", ["b"])
+
+
+def test_what_is_fetched_ahead_is_bounded(engine, store, proxy, url, monkeypatch):
+    monkeypatch.setattr(downloads, "AHEAD_BYTES", 2_000_000)
+    table = add_noise(engine, store, url, files=4)
+    proxy.requests.clear()
+    first, *rest = table.chunks
+    with SOURCE.reading([first], rest) as source, source.local(table.layout, first, ["a"]):
+        eventually(lambda: fetched(proxy, "2.parquet"))
+    assert not fetched(proxy, "3.parquet")
+
+
+def test_the_decoder_fetches_a_time_only_if_it_reads_it(engine, store, proxy, url):
+    eventually(native.is_ready)
+    table = add_noise(engine, store, url)
+    proxy.requests.clear()
+    with decode.open_chunk(SOURCE, table.layout, table.chunks[0], "bd", decode.Texts()) as file:
+        low, high, _ = file.bounds("d", [0])
+        assert len(file.read("b", [0]).codes) == 50_000
+        assert fetched(proxy) < 1_700_000
+        times = file.read("d", [0]).by_row()[1:]
+    assert (times.min(), times.max()) == (low, high)
+
+
+def test_an_object_that_is_rewritten_during_a_fetch_is_refused(engine, store, proxy, url):
+    def rewrite(method):
+        if method == "GET":
+            proxy.on_request = None
+            put(store, f"{url}/0.parquet", other)
+
+    table = add_noise(engine, store, url)
+    with store.open_input_file(table.chunks[0].path.removeprefix("s3://")) as file:
+        other = bytearray(file.read())
+    other[4000] ^= 1
+    proxy.on_request = rewrite
+    with pytest.raises(ChunkError, match=r"0\.parquet: it has changed"):
+        ask(engine, table, "SELECT sum(a) FROM t", ["a"])
+
+
+def test_a_footer_that_is_longer_than_the_first_guess(engine, store, url):
+    columns = {f"c{n}": range(n, 1000 + n) for n in range(100)}
+    put(store, f"{url}/a.parquet", parquet(columns, row_group_size=50))
+    assert ask(engine, add(engine, url), "SELECT max(c70) FROM t", ["c70"]) == [(1069,)]
 
 
 def test_a_rewritten_or_removed_object_is_named_and_a_refresh_follows_it(engine, store, url):
@@ -155,6 +197,15 @@ def test_a_failed_page_checksum(engine, store, url):
     put(store, f"{url}/a.parquet", bytes(data))
     with pytest.raises(ChunkError, match=r"a\.parquet: .*checksum"):
         contents(engine, add(engine, url))
+
+
+def test_a_failed_checksum_when_the_first_column_is_not_fetched(engine, store, url):
+    columns = {"a": range(100_000), "x": range(100_000)}
+    data = bytearray(parquet(columns, write_page_checksum=True, **PLAIN))
+    data[1_000_000] ^= 1
+    put(store, f"{url}/a.parquet", bytes(data))
+    with pytest.raises(ChunkError, match=r"a\.parquet: .*checksum"):
+        ask(engine, add(engine, url), "SELECT sum(x) FROM t", ["x"])
 
 
 def test_a_wrong_key_is_refused_by_name(engine, store, url, monkeypatch):

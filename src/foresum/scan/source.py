@@ -7,7 +7,7 @@ without it: one that fails alone is at fault, and otherwise the query is.
 
 import os
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path
@@ -19,6 +19,7 @@ from foresum.model.errors import QueryError, Unavailable
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
 from foresum.tables import parquet, s3, storage
+from foresum.tables.downloads import Window
 from foresum.tables.parquet import Wanted
 from foresum.tables.relation import ROW_NUMBER, Part, hides, relation
 
@@ -28,11 +29,24 @@ NEVER_THE_FILE = (duckdb.InterruptException, duckdb.ParserException, duckdb.OutO
 
 
 class ChunkSource:
-    """Safe to share between threads."""
+    """Safe to share between threads, unless it comes from `reading`."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, window: Window | None = None) -> None:
         self._folder = str(folder.absolute())
         """Where this worker's own chunks lie."""
+        self._window = window
+
+    @contextmanager
+    def reading(
+        self, chunks: Sequence[Chunk], ahead: Sequence[Chunk] = ()
+    ) -> Iterator["ChunkSource"]:
+        """A source for reading `chunks` in any number of steps, with each byte fetched once.
+
+        What is asked of one is fetched for them all, and for those `ahead`, which are expected in
+        this process's next calls. It changes nothing for files that are on a disk.
+        """
+        with Window(_remote(chunks), _remote(ahead)) as window:
+            yield self if self._window else ChunkSource(Path(self._folder), window)
 
     @contextmanager
     def open(
@@ -48,21 +62,15 @@ class ChunkSource:
         Raises `ChunkError`, on entry or on exit, if a file is missing, corrupt or rewritten, and
         `Unavailable` if its storage cannot be reached now.
         """
-        stored = {n: _stored(layout, n, columns) for n in {chunk.shape for chunk in chunks}}
-        parts: list[Part] = []
-        stamps: list[tuple[Part, int]] = []
-        with ExitStack() as downloads:
-            for chunk in chunks:
-                choose = blocks and cache(partial(blocks, chunk))
-                is_divisible = choose is not None and _has_row_groups(layout, chunk)
-                if choose and not is_divisible and not len(choose(1)):
-                    continue
-                wanted = None
-                if layout.format == "parquet":
-                    wanted = Wanted(stored[chunk.shape], choose if is_divisible else None)
+        blocks = blocks and cache(blocks)
+        if blocks:
+            chunks = [c for c in chunks if _has_row_groups(layout, c) or len(blocks(c, 1))]
+        with self._reach(layout, chunks, columns, blocks) as (paths, recheck):
+            parts: list[Part] = []
+            for chunk, path in zip(chunks, paths, strict=True):
                 with storage.blame(chunk.path, chunk.id):
-                    path = self._reach(chunk, wanted, downloads, stamps)
-                    chosen = _blocks(path, choose, is_divisible) if choose else None
+                    is_divisible = blocks is not None and _has_row_groups(layout, chunk)
+                    chosen = _blocks(path, partial(blocks, chunk), is_divisible) if blocks else None
                 if chosen != {}:
                     parts.append(Part(chunk, path, chosen))
             engine.allow(part.path for part in parts)
@@ -71,38 +79,60 @@ class ChunkSource:
             except QueryError as error:
                 if storage.is_passing(error.__cause__):
                     raise Unavailable(str(error)) from error
-                _recheck(stamps)
+                recheck()
                 if not isinstance(error.__cause__, NEVER_THE_FILE):
                     _find_unreadable(engine, layout, parts, columns)
                 raise
-            _recheck(stamps)
 
     @contextmanager
     def local(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> Iterator[str]:
         """A path at which to read these columns of a Parquet chunk. It raises as `open` does."""
-        wanted, stamps = Wanted(_stored(layout, chunk.shape, columns)), list[tuple[Part, int]]()
-        with ExitStack() as downloads:
-            with storage.blame(chunk.path, chunk.id):
-                path = self._reach(chunk, wanted, downloads, stamps)
-            yield path
-            _recheck(stamps)
+        with self._reach(layout, [chunk], columns, None) as (paths, _):
+            yield paths[0]
 
+    @contextmanager
     def _reach(
         self,
-        chunk: Chunk,
-        wanted: Wanted | None,
-        downloads: ExitStack,
-        stamps: list[tuple[Part, int]],
-    ) -> str:
-        if s3.is_url(chunk.path):
-            return downloads.enter_context(storage.fetch(chunk, wanted))
-        path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
-        stamps.append((Part(chunk, path), storage.check(path, chunk, wanted)))
-        return path
+        layout: Layout,
+        chunks: Sequence[Chunk],
+        columns: Collection[str],
+        blocks: ChooseBlocks | None,
+    ) -> Iterator[tuple[list[str], Callable[[], None]]]:
+        """A checked path for each chunk, and the second check, which is also made at the end."""
+        numbers = cache(partial(_stored, layout))
+
+        def wanted(chunk: Chunk, names: Collection[str] = columns) -> Wanted | None:
+            choose = partial(blocks, chunk) if blocks and _has_row_groups(layout, chunk) else None
+            stored = numbers(chunk.shape, frozenset(names))
+            return Wanted(stored, choose) if layout.format == "parquet" else None
+
+        def download(window: Window, chunk: Chunk) -> str:
+            if (names := frozenset(columns).union(window.columns or ())) != window.columns:
+                window.start(partial(wanted, names=names), layout.share(names))
+                window.columns = names
+            return window.path(chunk, wanted(chunk))
+
+        paths, stamps = [], list[tuple[Part, int]]()
+        with Window(_remote(chunks)) as own:
+            for chunk in chunks:
+                with storage.blame(chunk.path, chunk.id):
+                    if s3.is_url(chunk.path):
+                        path = download(own if blocks else self._window or own, chunk)
+                    else:
+                        path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
+                        stamp = storage.check(path, chunk, wanted(chunk))
+                        stamps.append((Part(chunk, path), stamp))
+                paths.append(path)
+            yield paths, partial(_recheck, stamps)
+            _recheck(stamps)
 
     def stored_bytes(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> int:
         """About how many bytes a scan of these columns reads."""
         return int(chunk.size * layout.share(columns))
+
+
+def _remote(chunks: Sequence[Chunk]) -> list[Chunk]:
+    return [chunk for chunk in chunks if s3.is_url(chunk.path)]
 
 
 def _stored(layout: Layout, shape: int, columns: Collection[str]) -> list[int]:

@@ -6,7 +6,7 @@ reported, and does not stop the batch, as another worker may hold a sound copy.
 
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +20,7 @@ from foresum.model.errors import ChunkError, QueryError
 from foresum.model.table import Chunk, Column, FileFormat, Layout, ReaderOptions, Shape
 from foresum.tables import delimited, jsonl, parquet, s3, storage
 from foresum.tables.dialect import verify_archive
+from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.listing import Listed, kind_of, root_of
 from foresum.tables.partitions import partition_keys
 from foresum.tables.quirks import find_quirks
@@ -28,6 +29,9 @@ from foresum.tables.schema import stated_types
 
 CLOCK_TICK, S3_TICK = 0.02, 1.2
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
+
+Held = tuple[Path, Listed, str]
+"""A local path for a file, its description and its fingerprint."""
 
 
 class Inspect(Struct, frozen=True):
@@ -77,10 +81,9 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
     problems, stated = {}, stated_types(engine, order.reader.types)
-    for path in order.paths:
+    for path, held in _each_held(order, folder):
         try:
             form, compression = kind_of(path, order.reader.format)
-            held = _held_still(path, folder, is_parquet=form == "parquet")
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
                 if form == "parquet":
                     shape, row = _read_footer(engine, local, described)
@@ -110,19 +113,39 @@ def hash_whole(path: str, folder: Path) -> Hashed:
         return Hashed(file, digest)
 
 
+def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
+    """Objects in S3 are all fetched at once."""
+
+    def hold(path: str) -> AbstractContextManager[Held]:
+        is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
+        return _held_still(path, folder, is_parquet=is_parquet)
+
+    @contextmanager
+    def arrival(path: str) -> Iterator[Held]:
+        with nullcontext(fetches[path].result()) if path in fetches else hold(path) as held:
+            yield held
+
+    with ExitStack() as copies, SmallThreads() as threads:
+        fetches = {
+            url: threads.submit(lambda url: copies.enter_context(hold(url)), url)
+            for url in filter(s3.is_url, order.paths)
+        }
+        yield from ((path, arrival(path)) for path in order.paths)
+
+
 @contextmanager
 def _held_still(
     path: str, folder: Path, whole: bool = False, is_parquet: bool = False
-) -> Iterator[tuple[Path, Listed, str]]:
-    """A local path for the file, its description and its fingerprint, if it does not change."""
+) -> Iterator[Held]:
+    """Raises if it changes."""
     file = _describe(path, folder)
     tick = S3_TICK if s3.is_url(path) else CLOCK_TICK
     if abs(age := time.time() - file.stamp / 1e9) < tick:
         time.sleep(tick - age)
     if s3.is_url(path):
-        wanted = parquet.Wanted(()) if is_parquet else None
-        with storage.download(path, wanted) as (local, fingerprint):
-            yield local, file, fingerprint
+        with Copy(path) as copy:
+            copy.start(parquet.Wanted(()) if is_parquet else None)
+            yield Path(copy.path), file, copy.wait()
     else:
         yield folder / path, file, storage.fingerprint(folder / path, whole)
         if _describe(path, folder) != file:

@@ -11,6 +11,7 @@ from itertools import accumulate, product
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -21,6 +22,11 @@ from foresum.tables.schema import is_ordered
 MICROSECONDS = {"milliseconds": 1000, "microseconds": 1}
 CHECKSUMMED_PAGE = re.compile(rb"(?:\x15[\x80-\xff]*[\x00-\x7f]){4}")
 """A page header opens with three 32-bit Thrift fields. The fourth, if it follows, is the CRC."""
+HEAD_BYTES = 32
+"""Enough of a file to show that."""
+
+Span = tuple[int, int]
+"""A range of bytes, without its end."""
 
 
 class Wanted(NamedTuple):
@@ -86,28 +92,42 @@ def row_starts(path: Path) -> list[int]:
     return list(accumulate(sizes, initial=0))
 
 
-def pieces(footer: pq.FileMetaData, wanted: Wanted) -> set[tuple[int, int]]:
-    """The wanted parts of a file, each a row group and a column."""
-    groups = range(footer.num_row_groups)
-    chosen = groups if wanted.choose is None or not groups else wanted.choose(len(groups))
-    return {(int(group), column) for group in chosen for column in wanted.columns}
+class Places:
+    """Where each stored column of each row group lies in a file."""
 
-
-def unwanted_spans(footer: pq.FileMetaData, wanted: Wanted) -> list[tuple[int, int]]:
-    """The byte ranges, in order, of all other parts."""
-    kept, found = pieces(footer, wanted), []
-    for column, stored in enumerate(leaves(footer)):
-        for group, leaf in product(range(footer.num_row_groups), stored):
-            if (group, column) not in kept:
-                part = footer.row_group(group).column(leaf)
+    def __init__(self, footer: pq.FileMetaData) -> None:
+        self._groups = footer.num_row_groups
+        owners = [column for column, stored in enumerate(leaves(footer)) for _ in stored]
+        found = []
+        for number in range(self._groups):
+            group = footer.row_group(number)
+            for leaf, column in enumerate(owners):
+                part = group.column(leaf)
                 start = part.dictionary_page_offset or part.data_page_offset
-                found.append((start, start + part.total_compressed_size))
-    return sorted(found)
+                found.append((start, start + part.total_compressed_size, number, column))
+        self._parts = np.array(sorted(found), np.int64).reshape(-1, 4)
+        self.nbytes = self._parts.nbytes
+
+    def spans(self, wanted: Wanted, start: int, end: int) -> list[Span]:
+        """All from `start` to `end` but the unwanted columns. A reader may use what lies between
+        columns, such as Bloom filters."""
+        starts, ends, groups, columns = self._parts.T
+        is_wanted = np.isin(columns, list(wanted.columns))
+        is_wanted &= np.isin(groups, _chosen(wanted, self._groups))
+        firsts = np.maximum.accumulate(np.append(start, ends[~is_wanted]))
+        lasts = np.minimum(np.append(starts[~is_wanted], end), end)
+        return [(a, b) for a, b in zip(firsts.tolist(), lasts.tolist(), strict=True) if a < b]
 
 
-def has_checksums(head: bytes) -> bool:
+def _chosen(wanted: Wanted, groups: int) -> list[int]:
+    chosen = wanted.choose(groups) if wanted.choose and groups else range(groups)
+    return sorted(map(int, chosen))
+
+
+def has_checksums(path: Path) -> bool:
     """Whether the first page, which follows the magic number, has a checksum."""
-    return CHECKSUMMED_PAGE.match(head, 4) is not None
+    with path.open("rb") as file:
+        return CHECKSUMMED_PAGE.match(file.read(HEAD_BYTES), 4) is not None
 
 
 def verify_pages(path: Path, wanted: Wanted) -> None:
@@ -115,7 +135,7 @@ def verify_pages(path: Path, wanted: Wanted) -> None:
     options = {"page_checksum_verification": True, "pre_buffer": False, "buffer_size": 2**20}
     with pq.ParquetFile(path, **options) as file:
         names = file.schema_arrow.names
-        for group, column in sorted(pieces(file.metadata, wanted)):
+        for group, column in product(_chosen(wanted, file.num_row_groups), wanted.columns):
             for _ in file.iter_batches(
                 row_groups=[group], columns=[names[column]], use_threads=False
             ):

@@ -10,10 +10,13 @@ for new ones.
 
 import os
 import re
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import cache
 from typing import Any
+
+import pyarrow as pa
 
 from foresum.model.errors import TableError, Unavailable
 
@@ -38,6 +41,9 @@ RENEWABLE = (
 """Any of these has Amazon's SDK find the keys, and renew them as they expire."""
 STALL_SECONDS = 10.0
 """A request that brings nothing for so long is dropped."""
+CONNECTIONS = 192
+"""The most that a process has open to the store."""
+_connecting = threading.Lock()
 
 
 def is_url(path: str) -> bool:
@@ -82,7 +88,8 @@ def open_object(url: str) -> Iterator[tuple[Any, str]]:
 def _store(path: str) -> Iterator[Any]:
     """The store, for requests about `path`."""
     endpoint, region, keys = _settings()
-    store = _connect(endpoint, region, keys)
+    with _connecting:
+        store = _connect(endpoint, region, keys)
     try:
         yield store
     except OSError as error:
@@ -123,6 +130,7 @@ def _settings() -> tuple[str | None, str, tuple[str | None, ...] | None]:
 def _connect(endpoint: str | None, region: str, keys: tuple[str | None, ...] | None) -> Any:
     from pyarrow import fs
 
+    pa.set_io_thread_count(CONNECTIONS)  # Arrow gives a client so many, and starts no thread yet
     key, secret, token = keys or (None, None, None)
     return fs.S3FileSystem(
         endpoint_override=endpoint,

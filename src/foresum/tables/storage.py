@@ -1,4 +1,4 @@
-"""Proof that a file is still the one that was inspected, and a local path to read it at.
+"""Proof that a file is still the one that was inspected, and whose fault a failed read is.
 
 A fingerprint hashes a file's size and both its ends, so copies agree and a footer is covered.
 Small files are hashed whole. A rewrite in the middle of a large file would slip past that, and
@@ -6,8 +6,7 @@ past size and modification time, which programs can set. So each copy also has a
 time, which they cannot. A large file must keep its stamp; a small one may be copied or restored.
 
 Hashes and page checksums are verified once for each stamp, so a read costs one `stat` before and
-one after. An S3 object is copied to a sparse temporary file, without the parts that are not
-wanted, and its ETag is compared before and after.
+one after. For objects in S3, see `downloads`.
 """
 
 import csv
@@ -16,7 +15,6 @@ import hashlib
 import os
 import re
 import struct
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -26,7 +24,6 @@ from pathlib import Path
 import duckdb
 import psutil
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from foresum.model.errors import ChunkError, QueryError, Unavailable
 from foresum.model.table import Chunk
@@ -35,7 +32,6 @@ from foresum.tables.parquet import Wanted
 
 HASHED_WHOLE = 8 * 2**20
 END_BYTES = 64 * 1024
-FETCH_BYTES = 16 * 2**20
 PASSING = (
     *(errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.ECONNRESET, errno.ECONNABORTED),
     *(errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETUNREACH),
@@ -122,12 +118,7 @@ class _Examined:
 
 @lru_cache(maxsize=2**16)
 def _examine(path: str, stamp: int, inode: int) -> _Examined:
-    return _Examined(fingerprint(Path(path)), _has_checksums(Path(path)))
-
-
-def _has_checksums(path: Path) -> bool:
-    with path.open("rb") as file:
-        return parquet.has_checksums(file.read(32))
+    return _Examined(fingerprint(Path(path)), parquet.has_checksums(Path(path)))
 
 
 def check(path: str, chunk: Chunk, wanted: Wanted | None) -> int:
@@ -144,33 +135,3 @@ def check(path: str, chunk: Chunk, wanted: Wanted | None) -> int:
         if wanted.choose is None:
             examined.verified |= fresh
     return stamp
-
-
-@contextmanager
-def download(url: str, wanted: Wanted | None) -> Iterator[tuple[Path, str]]:
-    """A local copy of an object, and its fingerprint. What is not wanted is left as holes."""
-    with tempfile.NamedTemporaryFile(prefix="foresum-") as local:
-        with s3.open_object(url) as (remote, before):
-            size, position = remote.size(), 0
-            holes = parquet.unwanted_spans(pq.read_metadata(remote), wanted) if wanted else []
-            for start, end in [*holes, (size, size)]:
-                local.seek(position)
-                for offset in range(position, start, FETCH_BYTES):
-                    local.write(remote.read_at(min(FETCH_BYTES, start - offset), offset))
-                position = max(position, end)
-        local.flush()
-        with s3.open_object(url) as (_, after):
-            if after != before:
-                raise ValueError(CHANGED)
-        yield Path(local.name), before
-
-
-@contextmanager
-def fetch(chunk: Chunk, wanted: Wanted | None) -> Iterator[str]:
-    """A local copy of an S3 chunk, proved sound in what is wanted of it (None for text)."""
-    with download(chunk.path, wanted) as (path, found):
-        if found != chunk.fingerprint:
-            raise ValueError(CHANGED)
-        if wanted and _has_checksums(path):
-            parquet.verify_pages(path, wanted)
-        yield str(path)

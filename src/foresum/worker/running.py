@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -15,9 +16,20 @@ from foresum.model.errors import Unavailable
 from foresum.model.tasks import Scan
 from foresum.samples.loan import PackLoan, UnreadablePack
 from foresum.system import Background
+from foresum.tables import s3
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import Order, kind_of, perform
-from foresum.worker.work import Abort, Missing, Pause, Product, Result, Resume, Slice, Work
+from foresum.worker.work import (
+    MOST_CHUNKS,
+    Abort,
+    Missing,
+    Pause,
+    Product,
+    Result,
+    Resume,
+    Slice,
+    Work,
+)
 
 ENGINE_SHARE, PACK_SHARE = 0.5, 0.375
 """Of a worker's memory: for DuckDB in an executor, and for stored samples."""
@@ -101,5 +113,8 @@ class Runner:
 def _order(work: Work, begun: Slice) -> Order[Any]:
     if isinstance(work.task, Scan):
         task = replace(work.task, chunks=begun.chunks)
-        return Order(work.job.name, work.job.brief, task, work.inputs, work.run, work.cuts_first)
+        is_remote = work is begun.works[0] and s3.is_url(begun.chunks[0].path)
+        ahead = list(islice(work.queue.values(), MOST_CHUNKS * is_remote))
+        job = work.job
+        return Order(job.name, job.brief, task, work.inputs, work.run, work.cuts_first, ahead)
     return Order(work.job.name, work.job.brief, work.task, work.inputs)

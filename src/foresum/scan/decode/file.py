@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 
 from foresum import native
 from foresum.model.table import Chunk, Layout
-from foresum.model.types import INTEGERS, decimal_scale
+from foresum.model.types import INTEGERS, decimal_scale, is_moment
 from foresum.native import Bytes, Int64s
 from foresum.scan.decode import pages
 from foresum.scan.decode.arrow import from_arrow
@@ -73,13 +73,22 @@ def open_chunk(
 ) -> Iterator["ParquetChunk"]:
     """What is read counts only once the block has ended, when the file is checked again."""
     kinds = {column.name: column.type for column in layout.columns if column.name in columns}
-    with source.local(layout, chunk, columns) as path, ExitStack() as files:
+    # A time is often only filtered on, and the footer often settles that. So it is fetched late.
+    late = {name for name, kind in kinds.items() if is_moment(kind)}
+    with source.reading([chunk]) as source, ExitStack() as files:
+
+        def fetch(name: str) -> None:
+            if name in late:
+                files.enter_context(source.local(layout, chunk, [name]))
+                late.remove(name)
+
+        path = files.enter_context(source.local(layout, chunk, kinds.keys() - late))
         with _left_to_duckdb():
             file = files.enter_context(open(path, "rb", buffering=0))  # noqa: PTH123
             status = os.fstat(file.fileno())
             footer = _footer(path, status.st_ino, status.st_ctime_ns)
         try:
-            yield ParquetChunk(path, file.fileno(), footer, kinds, texts)
+            yield ParquetChunk(path, file.fileno(), footer, kinds, texts, fetch)
             return
         except Unsupported as error:
             declined = error
@@ -101,8 +110,16 @@ def _left_to_duckdb() -> Iterator[None]:
 
 class ParquetChunk:
     def __init__(
-        self, path: str, file: int, footer: pq.FileMetaData, kinds: dict[str, str], texts: Texts
+        self,
+        path: str,
+        file: int,
+        footer: pq.FileMetaData,
+        kinds: dict[str, str],
+        texts: Texts,
+        fetch: Callable[[str], None] = lambda _: None,
     ) -> None:
+        """`fetch` is called before a column is read."""
+        self._fetch = fetch
         self._path, self._file, self._footer, self._texts = path, file, footer, texts
         self._groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
         self.rows = [group.num_rows for group in self._groups]
@@ -147,6 +164,7 @@ class ParquetChunk:
 
     def read(self, name: str, groups: Collection[int]) -> Vector:
         """The column's rows in these row groups, none of which is empty."""
+        self._fetch(name)
         column = self._columns[name]
         parts = [self._groups[number].column(column.leaf) for number in groups]
         sizes = [self.rows[number] for number in groups]

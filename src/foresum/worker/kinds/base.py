@@ -9,6 +9,7 @@ from foresum import fold
 from foresum.engine import Engine
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Pack
+from foresum.model.table import Chunk
 from foresum.model.tasks import Brief, Outcome
 from foresum.samples.loan import PackLoan
 from foresum.scan.source import ChunkSource
@@ -42,6 +43,8 @@ class Order(Generic[T]):
     run: Run | None = None
     """A scan's unreported run, which its product must include."""
     cuts_first: bool = False
+    ahead: Sequence[Chunk] = ()
+    """The scan's next chunks, if they are worth fetching early."""
 
 
 class Kind(Generic[T]):

@@ -1,5 +1,6 @@
 """Counting chunks in full, for one job or for several at once."""
 
+from dataclasses import replace
 from pathlib import Path
 
 from foresum import fold, scan
@@ -25,7 +26,8 @@ class ScanKind(Kind[Scan]):
         columns = {name for order in orders for name in order.brief.plan.columns}
         size = sum(context.source.stored_bytes(layout, chunk, columns) for chunk in chunks)
         before = _bytes_read()
-        made = _scan(engine, context, orders)
+        with context.source.reading(chunks, orders[0].ahead) as source:
+            made = _scan(engine, replace(context, source=source), orders)
         # DuckDB skips a column whose filter holds for a whole row group.
         context.bytes_read += min(size, _bytes_read() - before or size)
         return made

@@ -7,12 +7,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from foresum import fold, scan
+from foresum import fold, native, scan
 from foresum.engine import Engine
 from foresum.fold.runs import combined, state_of
 from foresum.fold.sections import padded
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import QueryError
+from foresum.model.errors import ChunkError, QueryError
 from foresum.model.job import Request
 from foresum.model.snapshot import Run
 from foresum.scan import fuse, kernel, query
@@ -176,6 +176,7 @@ def events(tmp_path_factory):
 @pytest.fixture(autouse=True)
 def _small_batches(monkeypatch):
     monkeypatch.setattr(scan.decode.file, "BATCH_ROWS", 4)
+    monkeypatch.setattr(kernel.totals, "_ROWS_A_CELL", 10)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -237,6 +238,25 @@ def test_files_that_duckdb_must_read_are_read_once_for_all(events, tmp_path, mon
     )
     scan.scan_many(text.engine, list(map(text.plan, COMMON)), *text.place, text.source)
     assert len(opened) == 1
+
+
+def test_duckdb_scans_while_the_loops_are_being_compiled(events, monkeypatch):
+    plan = events.plan(COMMON[2])
+    want = events.groups(plan, events.by_kernel([plan])[0])
+    monkeypatch.setattr(native, "is_ready", lambda: False)
+    assert events.by_kernel([plan]) == [None]
+    (raw,) = scan.scan_many(events.engine, [plan], *events.place, events.source)
+    assert events.groups(plan, raw) == want
+
+
+def test_a_corrupt_page_is_blamed_on_its_file(tmp_path):
+    path = tmp_path / "0.parquet"
+    pq.write_table(pa.table({"n": range(900)}), path)
+    path.write_bytes(b"PAR1" + b"\xff" * 40 + path.read_bytes()[44:])
+    events = Events(tmp_path)
+    with pytest.raises(ChunkError, match=r"cannot read .*0\.parquet"):
+        plan = events.plan("SELECT sum(n) FROM events")
+        scan.scan(events.engine, plan, *events.place, {}, events.source)
 
 
 def test_rows_in_memory_may_be_narrow_sliced_and_encoded(events):

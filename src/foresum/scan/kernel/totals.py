@@ -5,6 +5,7 @@ null. `slots` has one for each row of the batch, or just one for them all. No su
 round within `MOST_ROWS` rows: it is cut into limbs of 32 bits, as `fold.limbs` keeps it.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -18,6 +19,7 @@ from foresum.scan.kernel.groups import comparable
 MOST_ROWS = 2**29
 BITS, MASK = 32, 2**32 - 1
 _TOP = 2**63 - 1
+_LANES, _ROWS_A_CELL = 4, 200
 _FRACTION_BITS, _EXPONENTS = 52, 0x7FF
 _LOWEST_PLACE, _PADDING = -34, 13
 """A double with the biased exponent e counts units of 2^(32 × -34 + 13 + e)."""
@@ -38,10 +40,19 @@ class Count:
                 np.count_nonzero(vector.codes) if vector.has_nulls else len(vector.codes)
             )
         else:
-            _count(slots, vector.codes, self._table)
+            self._run(_count, slots, vector.codes)
 
     def counts(self, slots: Codes) -> Int64s:
         return self._table[:, 0].take(slots)
+
+    def _run(self, loop: Callable[..., None], slots: Codes, codes: Codes, *args: object) -> None:
+        """Rows that add to one place wait for each other, so a small table is added to in turns."""
+        if self._table.size * _ROWS_A_CELL > len(codes):
+            loop(slots, codes, *args, self._table, 0)
+        else:
+            lanes = np.zeros((_LANES, *self._table.shape), np.int64)
+            loop(slots, codes, *args, lanes, self._table.size)
+            self._table += lanes.sum(axis=0)
 
 
 class Sum(Count):
@@ -66,9 +77,9 @@ class WholeSum(Sum):
         else:
             self._high = self._high or WholeSum()
             self._high.fit(len(self._table))
-            _add(slots, vector.codes, values >> BITS, self._high._table)
+            self._high._run(_add, slots, vector.codes, values >> BITS)
             values = values & MASK
-        _add(slots, vector.codes, values, self._table)
+        self._run(_add, slots, vector.codes, values)
 
     def columns(self, i: int, slots: Codes) -> dict[str, Int64s]:
         columns = {f"sum{i}:0": self._table[slots, 1]}
@@ -95,7 +106,7 @@ class FloatSum(Sum):
         low, high = ((max(int(end), 1) + _PADDING) // BITS for end in ends)
         self._cover(*((low, high) if low <= high else [self._places.start or -_LOWEST_PLACE] * 2))
         first, width = self._places.start, self._table.shape[1]
-        _add_floats(slots, vector.codes, values.view(np.int64), first, width, self._table)
+        self._run(_add_floats, slots, vector.codes, values.view(np.int64), first, width)
 
     def columns(self, i: int, slots: Codes) -> dict[str, Int64s]:
         columns = {f"sum{i}:0": np.zeros(len(slots), np.int64)}
@@ -155,14 +166,19 @@ def _start(slots: Codes, i: int, width: int) -> Any:
     return np.uint64(slots[i]) * np.uint64(width)
 
 
+@helper
+def _lane(i: int, stride: int) -> Any:
+    return np.uint64((i & _LANES - 1) * stride)
+
+
 @compiled
-def _count(slots: Codes, codes: Codes, table: Int64s) -> None:
+def _count(slots: Codes, codes: Codes, table: Int64s, stride: int) -> None:
     for i in range(len(codes)):
-        table[slots[i]] += codes[i] != 0
+        table[_start(slots, i, 1) + _lane(i, stride)] += codes[i] != 0
 
 
 @compiled
-def _add(slots: Codes, codes: Codes, values: Int64s, table: Int64s) -> None:
+def _add(slots: Codes, codes: Codes, values: Int64s, table: Int64s, stride: int) -> None:
     if len(slots) == 1:
         count = total = 0
         for i in range(len(codes)):
@@ -172,7 +188,7 @@ def _add(slots: Codes, codes: Codes, values: Int64s, table: Int64s) -> None:
         table[2 * slots[0] + 1] += total
         return
     for i in range(len(codes)):
-        at, code = _start(slots, i, 2), codes[i]
+        at, code = _start(slots, i, 2) + _lane(i, stride), codes[i]
         count, total = table[at] + (code != 0), table[at + np.uint64(1)] + values[code]
         table[at], table[at + np.uint64(1)] = count, total
 
@@ -200,11 +216,11 @@ def _find_exponents(bits: Int64s, ends: Int64s) -> None:
 
 @compiled
 def _add_floats(
-    slots: Codes, codes: Codes, bits: Int64s, first: int, width: int, table: Int64s
+    slots: Codes, codes: Codes, bits: Int64s, first: int, width: int, table: Int64s, stride: int
 ) -> None:
     step = len(slots) > 1
     for i in range(len(codes)):
-        at, code = _start(slots, i * step, width), codes[i]
+        at, code = _start(slots, i * step, width) + _lane(i, stride), codes[i]
         value = bits[code]
         exponent, sign = value >> _FRACTION_BITS & _EXPONENTS, value >> 63
         digits = value & (1 << _FRACTION_BITS) - 1 | min(exponent, 1) << _FRACTION_BITS

@@ -11,7 +11,7 @@ from importlib import import_module
 from pathlib import Path
 from typing import Any
 
-from llvmlite import binding as llvm  # type: ignore[import-untyped, unused-ignore]
+from llvmlite import binding as llvm
 from numba.extending import register_jitable
 
 from foresum.native.library import Library, libraries, parameter_types, symbol, target_machine

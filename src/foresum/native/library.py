@@ -88,7 +88,7 @@ class Library:
         return None
 
     def _link(self, code: bytes) -> None:
-        from llvmlite import binding as llvm  # type: ignore[import-untyped, unused-ignore]
+        from llvmlite import binding as llvm
 
         self._linker = llvm.create_mcjit_compiler(llvm.parse_assembly(""), target_machine())
         self._linker.add_object_file(llvm.ObjectFileRef.from_data(code))

@@ -10,8 +10,10 @@ cluster is kept in FOLDER, so its synopses are built only once.
 """
 
 import argparse
+import json
 import multiprocessing
 import os
+import threading
 import time
 from collections import defaultdict
 from math import inf
@@ -25,6 +27,8 @@ from foresum.bench.load import run_load, warm_up
 
 HEAVY = """SELECT campaign_id, count(DISTINCT user_id) FROM events
            GROUP BY 1 ORDER BY 2 DESC LIMIT 10"""
+LINGER = 30
+"""The neighbour leaves so many seconds after the last arrival, if the others have not ended."""
 
 
 def be_a_bad_neighbour(url, texts, at_once, has_begun, must_stop, ended):
@@ -51,9 +55,11 @@ def play(url, run, arrivals, flood):
     neighbour = context.Process(target=be_a_bad_neighbour, args=details)
     neighbour.start()
     has_begun.wait()
+    (timer := threading.Timer(arrivals[-1].at + LINGER, must_stop.set)).start()
     try:
         return run_load(url, arrivals, clients=2), ended.value
     finally:
+        timer.cancel()
         must_stop.set()
         neighbour.join()
         time.sleep(1)
@@ -94,6 +100,7 @@ def main():
                 for kind in (job["kind"], "all"):
                     times[run][kind].append(job["ready"] or inf)
             failed, load = sum(job["error"] is not None for job in jobs), os.getloadavg()[0]
+            (options.folder / f"{run}.json").write_text(json.dumps(jobs))
             print(f"{run}: {failed} failed, the neighbour ended {ended}, load average {load:.0f}")
     report(times)
 

@@ -44,7 +44,7 @@ def play(neighbour: str) -> str:
 
 
 def rank(account, burden):
-    return np.log2(burden + 1e-4) + account.at / 30
+    return np.log2(burden + 1e-4) + account.at / 60
 
 
 def oldest_first(account, item):

@@ -7,6 +7,7 @@ from pytest import approx
 
 from foresum.model.machine import CLASSES
 from foresum.model.tasks import Forget, Reduce, Scanned, Urgency
+from foresum.model.tuning import WorkerTuning
 from foresum.worker.queue import Demand
 from foresum.worker.work import Abort, Chore, Prepare
 from tests.worker.rig import Rig, read, scan
@@ -65,9 +66,9 @@ def test_a_user_with_endless_urgent_work_leaves_half_to_others_exact_work(user, 
     rig = Rig()
     rig.assign("endless", "early", unshared(9000))
     rig.assign("tail", "sweep", unshared(5000, 0), user)
-    rig.run(until=40)
+    rig.run(until=60)
     before = scanned(rig, "tail")
-    rig.run(until=100)
+    rig.run(until=120)
     assert (scanned(rig, "tail") - before) * rig.chunk_cpu == approx(share * 60, rel=0.05)
 
 
@@ -119,6 +120,25 @@ def test_a_crowd_of_users_shares_one_pass_whatever_the_sizes_of_their_jobs():
     assert sum(len(step.chunks) for step in rig.steps) < 1.3 * 32
 
 
+def test_a_floods_small_jobs_do_not_pass_another_users_larger_one():
+    rig = Rig()
+    for n in range(100):
+        rig.assign(f"flood{n}", "early", unshared(20 if n < 3 else 200), "flooder")
+    rig.assign("mine", "early", unshared(120), "bob")
+    rig.run(until=4)
+    assert rig.ended("mine") == approx(120 * rig.chunk_cpu)
+
+
+def test_no_slice_is_killed_for_an_executor_that_will_soon_be_free():
+    rig = Rig()
+    rig.chunk_cpu = 0.45
+    for n, chunks in enumerate([200, 40, 10, 2, 1]):
+        rig.assign(f"j{n}", "early", unshared(chunks), f"user{n}", urgent=True, need=chunks)
+        rig.run(until=rig.now + 0.2)
+    rig.run()
+    assert not any(isinstance(each, Abort) for each in rig.given)
+
+
 def test_a_flood_is_no_backlog_to_others():
     rig = Rig()
     for n in range(500):
@@ -150,7 +170,7 @@ def test_users_who_always_have_work_get_equal_shares_however_many_jobs():
 def test_a_large_job_is_not_starved_by_a_stream_of_small_ones():
     rig = Rig()
     rig.assign("large", "early", unshared(100, 0))
-    for n in range(600):
+    for n in range(int(10 * WorkerTuning().half_life / 0.5)):
         rig.assign(f"small{n}", "early", unshared(20), f"user{n}")
         rig.run(until=0.5 * (n + 1))
     assert scanned(rig, "large") == 100

@@ -158,7 +158,7 @@ class WorkerTuning(Section, frozen=True):
     """Times that end in `_cpu` are of a full core, and so last longer on a throttled machine."""
 
     # The queue
-    half_life: float = 30.0
+    half_life: float = 60.0
     """Of the time that a user has been given, and of the time that their waiting work will need."""
     short_cpu: float = 0.05
     """The top of the smallest size class. A task under it that scans nothing is short."""
@@ -189,7 +189,8 @@ class WorkerTuning(Section, frozen=True):
     executors: int = 4
     """The most slices that are computing or paused at once. At least three."""
     evict_after: float = 0.5
-    """When all executors are taken, a slice that has run so long may be killed for shorter work."""
+    """When all executors are taken, and none should be free so soon, a slice is killed for shorter
+    work. One that is predicted to compute for longer counts as long."""
     overdue: float = 0.5
     overdue_factor: float = 8.0
     """A shared scan that has run for both so long and so many times its prediction is split.

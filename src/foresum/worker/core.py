@@ -267,22 +267,23 @@ class Core:
         length = costs.shortest_slice(self._machine, first)
         is_scan = isinstance(first, Work) and first.is_scan
         while not self._time.has_room(length, is_scan=is_scan):
-            if (evicted := self._time.evictable(length)) is None:
-                return self._time.best_computing()
-            self._abort(evicted, now)
+            if soonest := self._time.soonest_to_end(length):
+                return soonest
+            self._abort(evicted := self._time.youngest(), now)
+            ran = evicted.paid / len(evicted.turns) / max(len(evicted.chunks), 1)
             for turn in evicted.turns:
-                turn.least_length = evicted.paid / len(evicted.turns) / max(len(evicted.chunks), 1)
+                turn.least_length = max(turn.least_length, ran)
         return self._begin(first)
 
     def _begin(self, first: Turn) -> Slice:
         if isinstance(first, Chore):
-            first.slice = Slice([], first.left, chore=first)
+            first.slice = Slice([], max(first.left, first.least_length), chore=first)
             return first.slice
         assert isinstance(first, Work)
         if first.is_scan:
             begun = next_slice(self._machine, self._tuning, self._queue, first)
         else:
-            begun = Slice([first], first.left)
+            begun = Slice([first], max(first.left, first.least_length))
         for work in begun.works:
             work.state, work.slice = "running", begun
             self._unreported.pop(work, None)

@@ -1,9 +1,10 @@
 """The queueing rule: whose turn it is, among urgent work and among exact work.
 
 Work is ranked by its *burden*: the machine time that its user has lately been given, and is still
-waiting for, for things no larger than it. The least burden goes first. A thing's size is the time
-that it has used and will need, in classes that grow fourfold; a job's pass over its table is one
-thing, and any other task is one by itself. So:
+waiting for, for things no larger than it. Each larger thing that they wait for counts as one more
+of its own size. The least burden goes first. A thing's size is the time that it has used and will
+need, in classes that grow fourfold; a job's pass over its table is one thing, and any other task is
+one by itself. So:
 
 - Short work passes long work, its own user's too, and a job sinks as it outruns its forecast.
 - A flood ranks by its total from the moment it arrives, behind the users who ask for less.
@@ -170,12 +171,17 @@ class Queue:
         queued: dict[Demand, float] = {}
         for item in account.items:
             queued[item.demand] = queued.get(item.demand, 0.0) + item.left
-        by_class = account.given.copy()
+        by_class, counts = account.given.copy(), [0.0] * CLASSES
         for demand, left in queued.items():
             awaited = max(left, demand.need)
             demand.size_class = self._class_of(demand.used + awaited)
-            by_class[demand.size_class] += awaited * 2 ** ((demand.since - now) / half_life)
-        burdens = list(accumulate(by_class))
+            kept = 2 ** ((demand.since - now) / half_life)
+            by_class[demand.size_class] += awaited * kept
+            counts[demand.size_class] += kept
+        burdens = [
+            no_larger + sum(counts[place + 1 :]) * self._smallest * 4**place / 2
+            for place, no_larger in enumerate(accumulate(by_class))
+        ]
         account.ranks = [log2(burden + LEAST_BURDEN) + now / half_life for burden in burdens]
         self._total[account] = sum(queued.values())
         if account.is_urgent:

@@ -2,8 +2,8 @@
 
 The machine goes to whatever the queue puts first: urgent work before exact work, but for the floor
 that exact work keeps. A slice that loses its turn is paused where it is, so nothing waits for the
-end of a longer one. A paused slice keeps its executor, and those are few. When none is free, a
-slice that has run far longer than the newcomer should is killed, and done again later.
+end of a longer one. A paused slice keeps its executor, and those are few. When none is free, the
+slice nearest its end is finished first. If all are far from it, one is killed and done again later.
 
 A slice computes at the host's full speed. It then owes what it would have taken on a machine of the
 worker's class, and its result is held back until it has had the machine for that long.
@@ -76,20 +76,20 @@ class Timeshare:
         kept = (is_scan or cpu > tuning.short_cpu) + (cpu >= tuning.evict_after)
         return len(self._computing()) < tuning.executors - kept
 
-    def evictable(self, length: float) -> Slice | None:
-        """What may be killed for a slice of this length. The youngest, so that the others end."""
-        least = max(self._tuning.evict_after, MUCH_LONGER * length)
-        able = (each for each in self._computing() if each.paid >= least)
-        return min(able, key=lambda each: each.paid, default=None)
+    def soonest_to_end(self, length: float) -> Slice | None:
+        """What to run until an executor is free for a slice of this length, if that is not long."""
 
-    def best_computing(self) -> Slice:
-        """What runs while the first in the queue waits for an executor."""
+        def left(each: Slice) -> float:
+            """One that is past its prediction is taken to need as long again."""
+            return abs(each.predicted * self._machine.cpu - each.paid)
 
-        def place(each: Slice) -> tuple[float, ...]:
-            live = (turn for turn in each.turns if turn.slice is each)
-            return min((not turn.is_urgent, *self._queue.place(turn)) for turn in live)
+        soonest = min(self._computing(), key=left)
+        is_soon = left(soonest) <= max(self._tuning.evict_after, MUCH_LONGER * length)
+        return soonest if is_soon else None
 
-        return min(self._computing(), key=place)
+    def youngest(self) -> Slice:
+        """What to kill for its executor. The others keep theirs, and so end some day."""
+        return min(self._computing(), key=lambda each: each.paid)
 
     def run(self, chosen: Slice | None) -> None:
         """Give it the machine. One that has not begun does so."""

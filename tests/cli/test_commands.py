@@ -202,6 +202,7 @@ def test_explain_shows_the_plan_the_pruning_and_the_state(run, db):
     assert re.search(r"filter .*region.*emea", shown)
     assert "24 in the table: 18 pruned" in shown
     assert "Readiness" in shown
+    assert re.search(r"Events\n.* s  \w+ +compiled: 18 of 24 chunks are pruned", shown)
     assert not db.jobs("curious")
 
 

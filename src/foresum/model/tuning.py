@@ -65,6 +65,8 @@ class PlannerTuning(Section, frozen=True):
     """Of planning, between two looks at the network."""
     planning_share: float = 0.2
     """Of the planner's time, that its jobs together may spend on placing and checking work."""
+    checking_part: float = 0.15
+    """Of that share, for straggler checks, most of which find nothing."""
     check_gap: float = 0.03
     """The least time between two straggler checks, as a share of the job's age."""
     round_gap: float = 0.05

@@ -73,7 +73,8 @@ class RunningJob:
         self.finishing = Finishing(context, runs, scans, self._on_answer)
         self._status = Status(context, runs, scans, budget, self.finishing)
 
-        self._placing, self._checking = Pace(shared), Pace(shared)
+        self._placing = Pace(shared, 1 - self._tuning.checking_part)
+        self._checking = Pace(shared, self._tuning.checking_part)
         self._first_bug = self._stop_by = inf
         self._excuse = ""
         patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)

@@ -12,17 +12,17 @@ from foresum.planner.context import Shared
 
 
 class Pace:
-    def __init__(self, shared: Shared) -> None:
-        self._shared = shared
+    def __init__(self, shared: Shared, part: float) -> None:
+        """`part` is this activity's, of the budget."""
+        self._shared, self._share = shared, part * shared.tuning.planner.planning_share
         self.next = 0.0
         """When the activity may next be done."""
 
     @contextmanager
     def spending(self) -> Iterator[None]:
-        shared, began = self._shared, self._shared.clock()
+        shared, share, began = self._shared, self._share, self._shared.clock()
         yield
         self._ended = shared.clock()
-        share = shared.tuning.planner.planning_share
         self.next = self._ended + (self._ended - began) * shared.crowd() * (1 - share) / share
 
     def keep_within(self, least: float, most: float) -> None:

@@ -6,6 +6,7 @@ that each report corrects, so being wrong costs time and never an answer.
 
 from dataclasses import dataclass, field
 from math import inf
+from operator import attrgetter
 from typing import Literal
 
 from foresum.model.machine import Hello
@@ -145,7 +146,8 @@ class Pool:
         if now >= survey:
             survey = now + SURVEY_GAP_EACH * len(self.machines)
             candidates = list(self.machines.values())
-        idle = [machine for machine in candidates if machine.wait(queue, now) <= NEARLY_IDLE]
+        soon, free = now + NEARLY_IDLE, attrgetter(f"{queue}_free")
+        idle = [m for m in candidates if free(m) <= soon and m.early_free <= soon]
         self._idle[queue] = survey, idle
         return idle
 

@@ -13,10 +13,11 @@ from foresum.model.rollup import UNITS, WHOLE, Demand, Measure, Rollup
 from foresum.model.synopsis import Choice
 from foresum.model.table import Column
 from foresum.rollups import forecast
-from foresum.rollups.building import bucket_key
+from foresum.rollups.building import arrange, bucket_key, roll_up
 from foresum.rollups.greedy import Chooser, Measures, Shape
 from foresum.rollups.layout import can_be_key, is_time
 from foresum.rollups.survey import Survey
+from foresum.samples.packfile import encode_pack
 from foresum.scan.source import ChunkSource
 
 FILL = 0.9
@@ -36,8 +37,7 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     """The most useful first. `budget` is in bytes."""
     if choice.ranged is None or budget < 2 * PACK_OVERHEAD:
         return []
-    stored = {view: size for view, size in choice.views if isinstance(view, Rollup)}
-    present = list(stored)
+    present = [view for view, _ in choice.views if isinstance(view, Rollup)]
     ranged = tuple(c for c in choice.layout.columns if c.name in choice.ranged)
     keys = _possible_keys(choice)
     sql = {c.name: f"t.{quote(c.name)}" for c in keys}
@@ -79,24 +79,42 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     costs = {measure: found[1:] for measure, found in usable.items()}
     chooser = Chooser(weights, sized, costs, PACK_OVERHEAD / choice.rows)
 
-    room = budget / choice.rows * (FILL if choice.demands else FIRST_FILL)
-    if old and (size := sum(stored.values())):
-        room *= min(max(chooser.size(old) * choice.rows / size, 0.5), 1.5)  # by the last error
-    picks = chooser.choose(room, MOST_ROLLUPS if choice.demands else FIRST_ROLLUPS)
-    if old and chooser.cost(picks) > (1 - LEAST_IMPROVEMENT) * chooser.cost(old):
-        return present
-    kept = {_shape(rollup): rollup for rollup in present if rollup.ranged == ranged}
-    return [
-        kept[shape]
-        if shape in kept and old[shape] == wanted
-        else Rollup(
-            tuple(reversed([column for column in keys if column.name in shape.keys])),
-            ranged,
-            *shape[1:],
-            tuple(usable[measure][0] for measure in sorted(wanted, key=repr)),
-        )
-        for shape, wanted in picks.items()
-    ]
+    def defined(picks: dict[Shape, Measures]) -> list[Rollup]:
+        kept = {_shape(rollup): rollup for rollup in present if rollup.ranged == ranged}
+        return [
+            kept[shape]
+            if shape in kept and old[shape] == wanted
+            else Rollup(
+                tuple(reversed([column for column in keys if column.name in shape.keys])),
+                ranged,
+                *shape[1:],
+                tuple(usable[measure][0] for measure in sorted(wanted, key=repr)),
+            )
+            for shape, wanted in picks.items()
+        ]
+
+    room = budget / choice.rows
+    if not choice.demands:
+        return defined(chooser.choose(room * FIRST_FILL, FIRST_ROLLUPS))
+    picks = chooser.choose(room, MOST_ROLLUPS)
+    if size := _trial_size(engine, source, choice, defined(picks)):
+        error = chooser.size(picks) * choice.rows / size
+        picks = chooser.choose(room * FILL * min(max(error, 0.5), 2), MOST_ROLLUPS)
+    is_better = not old or chooser.cost(picks) < (1 - LEAST_IMPROVEMENT) * chooser.cost(old)
+    return defined(picks) if is_better else present
+
+
+def _trial_size(
+    engine: Engine, source: ChunkSource, choice: Choice, rollups: list[Rollup]
+) -> float:
+    """Their bytes for the whole table, going by one chunk that is really rolled up."""
+    chunk, size = choice.chunks[0], 0
+    tables = roll_up(engine, source, choice.layout, chunk, rollups) if rollups else []
+    for rollup, rows in zip(rollups, tables, strict=True):
+        if rows is not None:
+            whole, empty = (len(encode_pack(*arrange(rollup, [t]))) for t in (rows, rows[:1]))
+            size += whole - empty
+    return size / chunk.size * choice.size + PACK_OVERHEAD * len(rollups)
 
 
 def _shape(rollup: Rollup) -> Shape:

@@ -45,7 +45,7 @@ def guess(
     """Totals by the labels, alone or with one other key. `spans` is by ranged column."""
     flags = tuple(c.name for c in keys if c.name in labels and c.type == "BOOLEAN")
     groupings: dict[tuple[str, ...], float] = {tuple(labels): 4.0}
-    for key in (key for key in keys if key.name not in labels):
+    for key in (key for key in keys if key.name not in labels and "DECIMAL" not in key.type):
         weight = 1.0 if names_a_thing(key.name) or key.type in ("VARCHAR", "DATE") else 0.3
         groupings |= {(key.name, *flags): weight, (key.name, *labels): 0.6 * weight}
     weights = {

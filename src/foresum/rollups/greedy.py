@@ -24,6 +24,9 @@ FIXED_WORK, EDGE_WORK = 0.01, 0.01
 """As shares of a full scan: what any job costs, and what it costs to scan anything at all."""
 ROW_WORK = 2.0
 """Reading a rollup's row, against scanning one of the table's."""
+TOLLS = (0.5, 3.0)
+"""Only so many rollups are built, so each new one is charged some more bytes than it has, or specks
+would take every place. These are the charges that are tried, as shares of an even part."""
 LEAST_GAIN = 0.002
 """A rollup must save this share of all jobs' cost, to be worth its build."""
 
@@ -85,15 +88,20 @@ class Chooser:
 
     def choose(self, budget: float, most: int) -> dict[Shape, Measures]:
         """The most useful first. `budget` is in bytes for each row of the table."""
+        tries = [self._fill(budget, most, toll * budget / most) for toll in TOLLS]
+        picks = min(tries, key=self.cost)
+        losses = self._losses(picks)
+        return dict(sorted(picks.items(), key=lambda p: -losses[p[0]] / self.size(dict([p]))))
+
+    def _fill(self, budget: float, most: int, toll: float) -> dict[Shape, Measures]:
         picks: dict[Shape, Measures] = {}
         least = LEAST_GAIN * self.cost({})
         for _ in range(3):
-            while move := self._best_move(picks, budget - self.size(picks), most, least):
+            while move := self._best_move(picks, budget - self.size(picks), most, least, toll):
                 picks |= move
             while picks and min((losses := self._losses(picks)).values()) < least:
                 del picks[min(losses, key=losses.__getitem__)]
-        losses = self._losses(picks)
-        return dict(sorted(picks.items(), key=lambda p: -losses[p[0]] / self.size(dict([p]))))
+        return picks
 
     def _losses(self, picks: dict[Shape, Measures]) -> dict[Shape, float]:
         now = self.cost(picks)
@@ -109,11 +117,9 @@ class Chooser:
         return costs
 
     def _best_move(
-        self, picks: dict[Shape, Measures], room: float, most: int, least: float
+        self, picks: dict[Shape, Measures], room: float, most: int, least: float, toll: float
     ) -> dict[Shape, Measures]:
-        """A new rollup counts as larger than it is, or specks would use up `most`."""
         costs, best, move = self._costs(picks), 0.0, {}
-        speck = (room + self.size(picks)) / most / 4
         for shape, each in self._candidates.items():
             is_new = shape not in picks
             if is_new and (len(picks) >= most or each.base > room):
@@ -127,7 +133,7 @@ class Chooser:
                 more = measures | each.needs[place]
                 if (size := each.size(more) - spent) <= room:
                     measures, gain = more, gain + gains[place]
-                    worth = gain / (size + speck * is_new + 1e-9)
+                    worth = gain / (size + toll * is_new + 1e-9)
                     if worth > best and (gain >= least or not is_new):
                         best, move = worth, {shape: measures}
         return move

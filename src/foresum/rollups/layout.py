@@ -8,6 +8,7 @@ import re
 import zlib
 
 import numpy as np
+import pyarrow as pa
 
 from foresum.model.codec import encode
 from foresum.model.table import Column, Layout
@@ -15,9 +16,10 @@ from foresum.sql.summary import Summaries
 
 STATE = "_state "
 """Comes before the name of a state's column, where a query reads it beside the table's own."""
+MOST_RANGED = 4
 LEAST_COUNTER_SPAN, MOST_COUNTER_SHARE = 10_000, 0.25
 """An integer column counts up, as an epoch time does, if a chunk spans so many values, and no more
-than this share of the table's."""
+than this share of the way that both its ends move through the table."""
 
 _EXACT = r"U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\(\d+, ?\d+\)"
 _KEY = re.compile(rf"{_EXACT}|BOOLEAN|VARCHAR|DATE")
@@ -45,9 +47,15 @@ def can_measure(function: str, type: str) -> bool:
     return function != "avg" and (is_time(type) or type in ("DATE", "BOOLEAN"))
 
 
+def ranged_columns(layout: Layout, summaries: pa.Table) -> dict[str, float]:
+    """The first few times and counters, with what a typical chunk spans: seconds, or values."""
+    known = Summaries(layout, summaries)
+    spans = {column.name: _span(known, column.name) for column in layout.columns}
+    return dict([(name, span) for name, span in spans.items() if span is not None][:MOST_RANGED])
+
+
 @np.errstate(all="ignore")
-def ranged_span(summaries: Summaries, name: str) -> float | None:
-    """For a time or a counter, what a typical chunk spans: seconds, or values."""
+def _span(summaries: Summaries, name: str) -> float | None:
     type = summaries.types[name]
     if not (is_time(type) or type in ("BIGINT", "UINTEGER", "INTEGER")):
         return None
@@ -56,5 +64,5 @@ def ranged_span(summaries: Summaries, name: str) -> float | None:
     if not len(low) or name.lower().startswith(STATE):
         return None
     span = float(np.median(high - low))
-    is_counter = LEAST_COUNTER_SPAN <= span <= MOST_COUNTER_SHARE * (high.max() - low.min())
+    is_counter = LEAST_COUNTER_SPAN <= span <= MOST_COUNTER_SHARE * min(np.ptp(low), np.ptp(high))
     return span if is_time(type) or is_counter else None

@@ -16,18 +16,16 @@ from foresum.model.codec import ChunkSet, encode
 from foresum.model.rollup import Demand
 from foresum.model.synopsis import Choice, Pack, Synopsis, View
 from foresum.model.table import Table
-from foresum.rollups.layout import ranged_span
+from foresum.rollups.layout import ranged_columns
 from foresum.samples import layers
 from foresum.samples.build import build as build_samples
 from foresum.samples.draw import SAMPLES
 from foresum.samples.executor import BuildExecutor, Sizes
 from foresum.samples.update import compact
-from foresum.sql.summary import Summaries
 from foresum.synopses.kinds import KINDS
 
 MOST_GROWTH = 4
 """Views are chosen again once the table has grown so many times, as its budget has."""
-MOST_RANGED = 4
 
 
 class Wanted(Struct, frozen=True):
@@ -51,7 +49,10 @@ def build(
     if previous and not wanted.review and size <= MOST_GROWTH * previous.chosen_at:
         views, ranged, chosen_at = previous.views, previous.ranged, previous.chosen_at
     else:
-        ranged, chosen_at = _ranged(table, synopsis) if wanted.rollups else None, size
+        ranged, chosen_at = (
+            ranged_columns(table.layout, synopsis.summaries) if wanted.rollups else None,
+            size,
+        )
         present = list(_sizes(previous.views, packs).items()) if previous else []
         rows = int(np.sum(synopsis.summaries["rows"].drop_null().to_numpy()))
         choice = Choice(table.layout, [], size, rows, wanted.seed, ranged, wanted.demands, present)
@@ -65,12 +66,6 @@ def build(
 
 def _name(view: View) -> str:
     return blake2b(encode(view), digest_size=8).hexdigest()
-
-
-def _ranged(table: Table, synopsis: Synopsis) -> dict[str, float]:
-    known = Summaries(table.layout, synopsis.summaries)
-    spans = {column.name: ranged_span(known, column.name) for column in table.layout.columns}
-    return dict([(name, span) for name, span in spans.items() if span is not None][:MOST_RANGED])
 
 
 def _sizes(views: dict[str, View], packs: list[Pack]) -> dict[View, int]:

@@ -3,8 +3,8 @@
     python experiments/rollup_choice.py DATA WARM TEST [JOBS...]
 
 WARM and TEST have a JSON line with `sql` for each job on the table `events`. For each number of
-JOBS to choose from, it builds the rollups of one chunk and plans every job of TEST. `scanned` is the
-share of unpruned chunks that would still be scanned.
+JOBS to choose from, it builds the rollups of one chunk and plans every job of TEST. `scanned` is
+the share of unpruned chunks that would still be scanned.
 """
 
 import json
@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
-from foresum.model.rollup import Rollup
 from foresum.model.synopsis import Choice, Pack, Synopsis
 from foresum.rollups import building, choosing
 from foresum.rollups.access import access_paths
@@ -26,7 +25,7 @@ from foresum.rollups.layout import ranged_columns
 from foresum.samples.executor import spread_few
 from foresum.scan.source import ChunkSource
 from foresum.sql import compile_query, prune
-from foresum.synopses.kinds import KINDS, pack_of
+from foresum.synopses.kinds import pack_of
 from foresum.tables import survey_here
 
 engine, source = Engine(), ChunkSource(Path())
@@ -61,7 +60,7 @@ for jobs in map(int, sys.argv[4:] or ["0", "150", "600"]):
     asked = list(filter(None, demands[:jobs]))
     choice = Choice(layout, spread_few(table.chunks), size, rows, 1, bare.ranged, asked, [])
     began = time.process_time()
-    rollups = choosing.choose(engine, source, choice, KINDS[Rollup].budget * size)
+    rollups = choosing.choose(engine, source, choice, choice.tuning.budget * size)
     choosing_seconds = time.process_time() - began
     synopsis, share, seconds = built(rollups)
     counts = Counter()

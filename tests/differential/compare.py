@@ -43,12 +43,17 @@ class Variant(NamedTuple):
     """Options of `add_table`."""
     job: Mapping[str, Any] = {}
     """Options of `submit`."""
+    is_eager: bool = False
+    """Whether its cluster rolls up all that a batch asks for, however little that saves. The batch
+    is then asked again. Left to itself, a table this small gets few rollups or none."""
 
 
 VARIANTS = {
     "default": Variant(),
     "no reuse": Variant(job={"reuse": False}),
     "no samples": Variant(table={"samples": False}),
+    "no rollups": Variant(table={"rollups": False}),
+    "every rollup": Variant(job={"reuse": False}, is_eager=True),
     "no fusing": Variant(without="fusing"),
     "no kernel": Variant(without="kernel"),
     "no pruning": Variant(without="pruning"),
@@ -81,6 +86,10 @@ def run_round(
         for start in range(0, queries, BATCH):
             batch = analysts.batch(min(BATCH, queries - start))
             names = dict.fromkeys(["default", *islice(turns, others)])
+            for name in names:
+                if VARIANTS[name].is_eager:
+                    list(sites[name].ask_all(threads, batch))
+                    sites[name].users[0].table(sites[name].table).wait()
             asked = {name: sites[name].ask_all(threads, batch) for name in names}
             result.counts.update(dict.fromkeys(names, len(batch)))
             truths = [_truth(oracle, query) for query in batch]
@@ -93,6 +102,7 @@ def run_round(
                     result.faults.append(
                         Fault(query, complaints, not _differs(query, alone, truth))
                     )
+        result.counts["rolled up"] = sum(len(site.rolled) for site in sites.values())
     return result
 
 
@@ -102,6 +112,8 @@ class _Site(NamedTuple):
     users: list[foresum.Connection]
     table: str
     options: Mapping[str, Any]
+    rolled: list[str]
+    """The jobs that rollups served."""
 
     def ask_all(self, threads: ThreadPoolExecutor, batch: list[Query]) -> Iterator[Outcome]:
         return threads.map(self.ask, cycle(self.users), batch)
@@ -110,30 +122,41 @@ class _Site(NamedTuple):
         sql = query.sql.replace("events", self.table)
         try:
             job = db.submit(sql, params=query.params, time_zone=query.time_zone, **self.options)
-            return job.result(SECONDS)
+            answer = job.result(SECONDS)
+            if getattr(job.snapshot().manifest, "rolled", None):
+                self.rolled.append(job.id)
+            return answer
         except (foresum.Error, TimeoutError) as error:
             return error
 
 
 def _sites(stack: ExitStack, folder: Path, seed: int) -> Iterator[tuple[str, _Site]]:
     """Variants share a cluster where they can. Each has a table of its own."""
-    clusters: dict[str, list[foresum.Connection]] = {}
+    clusters: dict[tuple, list[foresum.Connection]] = {}
     for number, (name, variant) in enumerate(VARIANTS.items()):
-        if variant.without not in clusters:
+        setting = variant.without, variant.is_eager
+        tuning = {"tuning": _eager()} if variant.is_eager else {}
+        if setting not in clusters:
             with patch.dict(os.environ, FORESUM_WITHOUT=variant.without):
                 cluster = stack.enter_context(
-                    foresum.LocalCluster(workers=1 + seed % 2, planners=1)
+                    foresum.LocalCluster(workers=1 + seed % 2, planners=1, **tuning)
                 )
             stack.enter_context(_in_bursts(cluster))
             users = (foresum.connect(cluster.url, f"user{i}") for i in range(USERS))
-            clusters[variant.without] = list(map(stack.enter_context, users))
+            clusters[setting] = list(map(stack.enter_context, users))
             for lookup, rows in LOOKUPS.items():
-                clusters[variant.without][0].upload(lookup, rows)
-        site = _Site(clusters[variant.without], f"events{number}", variant.job)
+                clusters[setting][0].upload(lookup, rows)
+        site = _Site(clusters[setting], f"events{number}", variant.job, [])
         table = site.users[0].add_table(site.table, folder, seed=seed, **variant.table)
         if variant.table.get("samples", True):
             table.wait()
         yield name, site
+
+
+def _eager():
+    from foresum.model.tuning import RollupTuning, Tuning
+
+    return Tuning(rollups=RollupTuning(budget=1000, most_count=32, most_ratio=1, row_work=0))
 
 
 @contextmanager

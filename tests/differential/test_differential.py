@@ -7,3 +7,4 @@ def test_every_variant_gives_duckdbs_answers():
     result = run_round(seed=1, queries=96)
     assert result.faults == []
     assert result.counts["answered"] > 64
+    assert result.counts["rolled up"] > 8

@@ -117,7 +117,7 @@ class Node:
         detector = FailureDetector(config, me, self.wire, mirror, workers)
         self.ownership = Ownership(config, me, self.store, manifests, self.planners, detector)
         self.entries = Entries(self.wire, self.blobs)
-        catalog = Catalog(self.wire, mirror, self.blobs, workers, limits)
+        catalog = Catalog(self.wire, mirror, self.blobs, workers, config)
         stories = Stories(config, manifests, self.blobs, self.planners)
         self.jobs = Jobs(
             limits, self.store, self.blobs, manifests, catalog, self.ownership, stories

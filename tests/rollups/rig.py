@@ -57,7 +57,9 @@ class Rig(Lab):
         )
 
     def store_rollups(self, *rollups, budget=100.0):
-        kind = kinds.KINDS[Rollup]._replace(budget=budget, choose=lambda *_: list(rollups))
+        kind = kinds.KINDS[Rollup]._replace(
+            budget=lambda _: budget, choose=lambda *_: list(rollups)
+        )
         self._monkeypatch.setitem(kinds.KINDS, Rollup, kind)
         return self.update(review=True)
 

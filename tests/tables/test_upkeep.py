@@ -14,6 +14,7 @@ from foresum.ledger import MemoryLedger
 from foresum.model.entry import Entry
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.synopsis import Synopsis
+from foresum.model.tuning import RollupTuning
 from tests.tables.rig import add, write
 
 
@@ -23,7 +24,7 @@ class Scene:
         workers = Workers()
         workers.live["w"] = None
         self.first, self.second = (
-            upkeep.Upkeep(self.entries, workers, Traffic()) for _ in range(2)
+            upkeep.Upkeep(self.entries, workers, Traffic(RollupTuning())) for _ in range(2)
         )
         self.builds: list[asyncio.Future[str]] = []
 

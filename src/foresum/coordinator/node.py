@@ -64,7 +64,7 @@ class Coordinator:
         manifests = Manifests(self.store, self.blobs)
         self.retention = Retention(config.limits, self.store, self.blobs)
         self.workers = Workers()
-        self.catalog = Catalog(self.ledger, self.mirror, self.blobs, self.workers, config.limits)
+        self.catalog = Catalog(self.ledger, self.mirror, self.blobs, self.workers, config)
         self.planners = Planners(config, self.member, folder / "spill")
         self.mirror.listeners += [self._preload_tables, self._note_demands]
         self.detector = FailureDetector(config, self.member, self.ledger, self.mirror, self.workers)

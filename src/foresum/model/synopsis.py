@@ -14,6 +14,7 @@ from msgspec import Struct, field, json
 from foresum.model.codec import ChunkSet
 from foresum.model.rollup import Demand, Rollup
 from foresum.model.table import Chunk, Layout
+from foresum.model.tuning import RollupTuning
 
 Sample = Literal["estimate", "rank"]
 View: TypeAlias = Rollup
@@ -98,6 +99,7 @@ class Choice(Struct, frozen=True):
     demands: list[Demand]
     views: list[tuple[View, int]]
     """The present ones, with their bytes."""
+    tuning: RollupTuning = RollupTuning()
 
 
 def field_summary(end: str, column: int, path: Sequence[str]) -> str:

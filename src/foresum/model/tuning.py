@@ -239,7 +239,22 @@ class StateTuning(Section, frozen=True):
         return min(max(self.least_partitions, 1 << wanted.bit_length()), self.most_partitions)
 
 
+class RollupTuning(Section, frozen=True):
+    budget: float = 0.045
+    """The most that a table's rollups may take, as a share of its bytes."""
+    first_share: float = 0.4
+    first_count: int = 4
+    """Of the budget, and how many, before any job has shown what is wanted. So a new table is built
+    quickly."""
+    most_count: int = 16
+    most_ratio: float = 1 / 6
+    """Of a chunk's rows. A larger rollup would be little quicker than a scan."""
+    row_work: float = 2.0
+    """Reading a rollup's row, against scanning one of the table's."""
+
+
 class Tuning(Section, frozen=True):
     planner: PlannerTuning = PlannerTuning()
     worker: WorkerTuning = WorkerTuning()
     state: StateTuning = StateTuning()
+    rollups: RollupTuning = RollupTuning()

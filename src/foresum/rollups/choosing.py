@@ -22,10 +22,6 @@ from foresum.scan.source import ChunkSource
 
 FILL = 0.9
 """Of the budget, as sizes are only estimates."""
-FIRST_FILL, FIRST_ROLLUPS, MOST_ROLLUPS = 0.4, 4, 16
-"""A guess from the columns alone gets less, so that a new table is built quickly."""
-MOST_RATIO = 1 / 6
-"""Of a chunk's rows. A larger rollup would be no quicker than a scan."""
 LABEL_VALUES, LABELS_RATIO = 64, 1 / 100
 """Labels have so few values in a chunk, and together so few groups."""
 MOST_KEYS, MOST_SHAPES, MOST_MEASURES = 32, 400, 48
@@ -37,6 +33,7 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     """The most useful first. `budget` is in bytes."""
     if choice.ranged is None or budget < 2 * PACK_OVERHEAD:
         return []
+    tuning = choice.tuning
     present = [view for view, _ in choice.views if isinstance(view, Rollup)]
     ranged = tuple(c for c in choice.layout.columns if c.name in choice.ranged)
     keys = _possible_keys(choice)
@@ -61,7 +58,9 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
         return ratios([shape := Shape(frozenset(names), "", WHOLE)])[shape]
 
     alone = {column.name: ratio([column.name]) for column in keys}
-    keys = sorted((c for c in keys if alone[c.name] <= MOST_RATIO), key=lambda c: alone[c.name])
+    keys = sorted(
+        (c for c in keys if alone[c.name] <= tuning.most_ratio), key=lambda c: alone[c.name]
+    )
     labels: list[str] = []
     for name in (column.name for column in keys):
         is_few = alone[name] * survey.rows <= LABEL_VALUES * len(choice.chunks)
@@ -72,12 +71,12 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     old = {_shape(r): frozenset(map(Measure.of, r.measures)) for r in present}
     old = {shape: measures for shape, measures in old.items() if shape.keys <= sql.keys()}
     shapes = _shapes(weights, {c.name: c for c in keys}, labels, set(buckets))
-    sized = {s: r for s, r in ratios([*shapes, *old]).items() if r <= MOST_RATIO or s in old}
+    sized = {s: r for s, r in ratios([*shapes, *old]).items() if r <= tuning.most_ratio or s in old}
     measures = {m: survey.measure(m) for m in _measures(weights, choice.demands, old)}
     usable = {measure: found for measure, found in measures.items() if found}
     old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
     costs = {measure: found[1:] for measure, found in usable.items()}
-    chooser = Chooser(weights, sized, costs, PACK_OVERHEAD / choice.rows)
+    chooser = Chooser(weights, sized, costs, PACK_OVERHEAD / choice.rows, tuning.row_work)
 
     def defined(picks: dict[Shape, Measures]) -> list[Rollup]:
         kept = {_shape(rollup): rollup for rollup in present if rollup.ranged == ranged}
@@ -95,11 +94,11 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
 
     room = budget / choice.rows
     if not choice.demands:
-        return defined(chooser.choose(room * FIRST_FILL, FIRST_ROLLUPS))
-    picks = chooser.choose(room, MOST_ROLLUPS)
+        return defined(chooser.choose(room * tuning.first_share, tuning.first_count))
+    picks = chooser.choose(room, tuning.most_count)
     if size := _trial_size(engine, source, choice, defined(picks)):
         error = chooser.size(picks) * choice.rows / size
-        picks = chooser.choose(room * FILL * min(max(error, 0.5), 2), MOST_ROLLUPS)
+        picks = chooser.choose(room * FILL * min(max(error, 0.5), 2), tuning.most_count)
     is_better = not old or chooser.cost(picks) < (1 - LEAST_IMPROVEMENT) * chooser.cost(old)
     return defined(picks) if is_better else present
 

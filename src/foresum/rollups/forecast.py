@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterator
 from msgspec.structs import replace
 
 from foresum.engine import quote
+from foresum.model.plan import Function
 from foresum.model.rollup import WHOLE, Demand, Measure, Way
 from foresum.model.table import Column
 from foresum.rollups.layout import can_measure, is_time
@@ -22,6 +23,7 @@ GUESSED_JOBS, DEALT = 20, 3000
 MOST_GUESSED_MEASURES = 12
 WINDOW = 0.25
 """Of the table, that a guessed job with a span of time reads."""
+_EXTREMES: tuple[Function, ...] = ("min", "max")
 
 
 def recombine(demands: list[Demand], labels: Collection[str]) -> Counter[Demand]:
@@ -48,24 +50,27 @@ def guess(
     for key in (key for key in keys if key.name not in labels and "DECIMAL" not in key.type):
         weight = 1.0 if names_a_thing(key.name) or key.type in ("VARCHAR", "DATE") else 0.3
         groupings |= {(key.name, *flags): weight, (key.name, *labels): 0.6 * weight}
+    measured = [column for column in columns if column.name not in spans]
     weights = {
         Demand("", grouping, aggregates, share, left): first * second * third
         for grouping, first in groupings.items()
-        for aggregates, second in _measures([c for c in columns if c.name not in spans])
+        for aggregates, second in _measures(measured, has_extremes=grouping == tuple(labels))
         for share, left, third in _times([c for c in columns if c.name in spans], spans)
     }
     total = sum(weights.values())
     return {demand: GUESSED_JOBS * weight / total for demand, weight in weights.items()}
 
 
-def _measures(columns: list[Column]) -> Iterator[tuple[tuple[tuple[Way, ...], ...], float]]:
+def _measures(
+    columns: list[Column], has_extremes: bool
+) -> Iterator[tuple[tuple[tuple[Way, ...], ...], float]]:
     yield (), 1.0
     numbers = [c for c in columns if can_measure("avg", c.type) and not names_a_thing(c.name)]
     for column in numbers[:MOST_GUESSED_MEASURES]:
         sql = f"t.{quote(column.name)}"
         yield ((Way((), Measure("avg", sql)),),), 1.0
-        yield ((Way((), Measure("min", sql)),),), 0.02
-        yield ((Way((), Measure("max", sql)),),), 0.05
+        for function in _EXTREMES if has_extremes else ():
+            yield ((Way((), Measure(function, sql)),),), 0.05
 
 
 def _times(

@@ -22,8 +22,6 @@ Measures = frozenset[Measure]
 
 FIXED_WORK, EDGE_WORK = 0.01, 0.01
 """As shares of a full scan: what any job costs, and what it costs to scan anything at all."""
-ROW_WORK = 2.0
-"""Reading a rollup's row, against scanning one of the table's."""
 TOLLS = (0.5, 3.0)
 """Only so many rollups are built, so each new one is charged some more bytes than it has, or specks
 would take every place. These are the charges that are tried, as shares of an even part."""
@@ -63,9 +61,10 @@ class Chooser:
         ratios: Mapping[Shape, float],
         measures: Mapping[Measure, tuple[float, float]],
         overhead: float,
+        row_work: float,
     ) -> None:
         """`measures` gives bytes and fill. `overhead` is any rollup's, for a table's row."""
-        demands = list(weights)
+        demands, self._row_work = list(weights), row_work
         self._weights = np.array(list(weights.values()))
         self._shares = np.array([demand.share for demand in demands])
         self._unaided = np.sqrt(self._shares + FIXED_WORK)
@@ -152,7 +151,7 @@ class Chooser:
         fits &= np.array([need is not None for need in wanted])[self._aggregates_of]
         jobs = np.flatnonzero(fits)
         left, shares = self._left[shape[1:]][jobs], self._shares[jobs]
-        work = FIXED_WORK + left + EDGE_WORK * (left > 0) + (shares - left) * ratio * ROW_WORK
+        work = FIXED_WORK + left + EDGE_WORK * (left > 0) + (shares - left) * ratio * self._row_work
         base = overhead + ratio * (ROW_BYTES + KEY_BYTES * len(shape.keys))
         need = need_of[self._aggregates_of[jobs]]
         return _Candidate(ratio, jobs, np.sqrt(work), need, needs, sizes, base)

@@ -9,6 +9,7 @@ from foresum.engine import Engine
 from foresum.model.rollup import Rollup
 from foresum.model.synopsis import Choice, View
 from foresum.model.table import Chunk, Layout
+from foresum.model.tuning import RollupTuning
 from foresum.rollups import building, choosing
 from foresum.samples.packfile import encode_pack, write_pack
 from foresum.scan.source import ChunkSource
@@ -20,7 +21,7 @@ Layers = list[pa.Table]
 class Kind(NamedTuple):
     """Its functions run in a worker's executor."""
 
-    budget: float
+    budget: Callable[[RollupTuning], float]
     """The most that all views of this kind may take, as a share of the table's bytes."""
     choose: Callable[[Engine, ChunkSource, Choice, float], list[Any]]
     """Within so many bytes, the most useful first. To keep a view, it gives it back unchanged."""
@@ -32,7 +33,7 @@ class Kind(NamedTuple):
 
 KINDS: dict[type, Kind] = {
     Rollup: Kind(
-        0.045,
+        lambda tuning: tuning.budget,
         choosing.choose,
         lambda *args: [None if rows is None else [rows] for rows in building.roll_up(*args)],
         lambda _, rollup, parts: building.arrange(rollup, parts),
@@ -44,7 +45,7 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice) -> list[View]:
     return [
         view
         for kind in KINDS.values()
-        for view in kind.choose(engine, source, choice, kind.budget * choice.size)
+        for view in kind.choose(engine, source, choice, kind.budget(choice.tuning) * choice.size)
     ]
 
 

@@ -16,6 +16,7 @@ from foresum.model.codec import ChunkSet, encode
 from foresum.model.rollup import Demand
 from foresum.model.synopsis import Choice, Pack, Synopsis, View
 from foresum.model.table import Table
+from foresum.model.tuning import RollupTuning
 from foresum.rollups.layout import ranged_columns
 from foresum.samples import layers
 from foresum.samples.build import build as build_samples
@@ -35,6 +36,7 @@ class Wanted(Struct, frozen=True):
     """Of recent jobs."""
     review: bool = False
     """Whether to choose views again, though the table is as it was."""
+    tuning: RollupTuning = RollupTuning()
 
 
 def build(
@@ -55,11 +57,21 @@ def build(
         )
         present = list(_sizes(previous.views, packs).items()) if previous else []
         rows = int(np.sum(synopsis.summaries["rows"].drop_null().to_numpy()))
-        choice = Choice(table.layout, [], size, rows, wanted.seed, ranged, wanted.demands, present)
+        choice = Choice(
+            table.layout,
+            [],
+            size,
+            rows,
+            wanted.seed,
+            ranged,
+            wanted.demands,
+            present,
+            wanted.tuning,
+        )
         readable = [table.by_id[chunk] for chunk in chunks]
         views = {_name(view): view for view in executor.choose(readable, choice)} if rows else {}
     packs = _update(executor, table, chunks, views, packs, sizes)
-    views = _within_budget(views, packs, size)
+    views = _within_budget(views, packs, size, wanted.tuning)
     packs = synopsis.packs + [pack for pack in packs if pack.part in views]
     return replace(synopsis, packs=packs, views=views, ranged=ranged, chosen_at=chosen_at)
 
@@ -72,8 +84,10 @@ def _sizes(views: dict[str, View], packs: list[Pack]) -> dict[View, int]:
     return {view: sum(p.size for p in packs if p.part == name) for name, view in views.items()}
 
 
-def _within_budget(views: dict[str, View], packs: list[Pack], size: int) -> dict[str, View]:
-    room, kept = {view_type: kind.budget * size for view_type, kind in KINDS.items()}, {}
+def _within_budget(
+    views: dict[str, View], packs: list[Pack], size: int, tuning: RollupTuning
+) -> dict[str, View]:
+    room, kept = {view_type: kind.budget(tuning) * size for view_type, kind in KINDS.items()}, {}
     for name, (view, taken) in zip(views, _sizes(views, packs).items(), strict=True):
         if 0 < taken <= room[type(view)]:
             kept[name] = view

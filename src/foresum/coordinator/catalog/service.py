@@ -30,7 +30,7 @@ from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.api import NewTable
 from foresum.model.codec import decode, encode, table_to_bytes
-from foresum.model.config import Limits
+from foresum.model.config import Config
 from foresum.model.entry import Entry
 from foresum.model.errors import Denied, NotFound, Refused, TableError, Unavailable
 from foresum.tables import ON_WORKERS, settle
@@ -46,14 +46,14 @@ EXPIRY_SECONDS = 10.0
 
 class Catalog:
     def __init__(
-        self, ledger: Ledger, mirror: Mirror, blobs: Blobs, workers: Workers, limits: Limits
+        self, ledger: Ledger, mirror: Mirror, blobs: Blobs, workers: Workers, config: Config
     ) -> None:
         self._ledger, self._mirror, self._blobs = ledger, mirror, blobs
-        self._workers, self._limits = workers, limits
+        self._workers, self._limits = workers, config.limits
         self._entries = Entries(ledger, blobs)
-        self.traffic = Traffic()
+        self.traffic = Traffic(config.tuning.rollups)
         self._upkeep = Upkeep(self._entries, workers, self.traffic)
-        self.refresher = Refresher(self._entries, workers, limits.lookup_mb)
+        self.refresher = Refresher(self._entries, workers, config.limits.lookup_mb)
         self._roster: set[str] = set()
 
     async def get(self, name: str) -> Entry:

@@ -8,6 +8,7 @@ from collections import defaultdict
 
 from foresum.model.entry import Entry
 from foresum.model.rollup import Demand
+from foresum.model.tuning import RollupTuning
 
 RECENT_JOBS = 2000
 """Rollups are chosen from so many."""
@@ -18,7 +19,8 @@ WAIT_SHARE = 0.05
 
 
 class Traffic:
-    def __init__(self) -> None:
+    def __init__(self, tuning: RollupTuning) -> None:
+        self.tuning = tuning
         self._jobs: dict[str, dict[str, tuple[float, Demand]]] = defaultdict(dict)
         """By table and job, with the time of its submit."""
         self._tables: dict[str, str] = {}

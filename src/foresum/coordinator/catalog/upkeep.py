@@ -172,7 +172,8 @@ class Upkeep:
         demands, newest = self._traffic.recent(entry)
         key = demand_key(name, table.layout)
         demands = [demand for demand in demands if demand.table == key]
-        wanted = Wanted(entry.seed, entry.rollups, demands, self._traffic.is_due(entry))
+        is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
+        wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning)
         if wanted.review:
             entry = replace(entry, reviewed=newest)
         return entry, table, await build_synopsis(self._workers, table, wanted, previous)

@@ -41,6 +41,9 @@ The part and the rest are estimated from different rows, so they are independent
 inverse variance is the regression estimator, and is a signed total, which the gamma limits already
 handle. On paper it beats switching to the complement by 4% at a 92% share and by 29% at a half.
 
+The weight comes from the same sample as the estimate. `experiments/known_total_coverage.py` tries
+5 to 100,000 sampled rows and shares from 0.1 to 0.999, a million times each: 95.0 to 99.2% covered.
+
 It costs a second pass over the sample with no filter: 6.8 ms became 13.6 at the shallowest depth. So
 it is tried only there, and kept for deeper reads if some row gives it a fifth of the weight. It is
 not tried where the least headline row must be a small part of the whole, as in a top 10. Terms that

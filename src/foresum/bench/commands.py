@@ -191,7 +191,7 @@ def check(answers: TextIO, data: Path, threads: int) -> None:
 def calibrate(
     suite: str, only: tuple[str, ...], seeds: int, first_seed: int, processes: int
 ) -> None:
-    """Measure how often the error bars hold: warm, half warm and cold."""
+    """Measure how often the error bars hold: warm, half warm, cold, and after a refresh."""
     from foresum.bench.calibration import calibrate
     from foresum.bench.calibration_cases import SUITES
 

@@ -5,7 +5,7 @@
 
 The table has no samples or rollups. Every answer is checked against DuckDB's. `--share` takes the
 table's first files, to see how memory grows with the state. A worker's peak is of all its
-processes, with the pages that they share counted once, and is looked at five times a second.
+processes, with their share of the pages that others map too (PSS), looked at every 0.3 s.
 """
 
 import argparse
@@ -53,13 +53,12 @@ class Watch(threading.Thread):
         self.over, self.peak_mb = threading.Event(), 0
 
     def run(self) -> None:
-        while not self.over.wait(0.2):
+        while not self.over.wait(0.3):
             for leader in self._leaders:
                 with suppress(psutil.Error):
                     family = [leader, *leader.children(recursive=True)]
-                    memories = [process.memory_info() for process in family]
-                    own = sum(memory.rss - memory.shared for memory in memories)
-                    self.peak_mb = max(self.peak_mb, own + max(m.shared for m in memories) >> 20)
+                    used = sum(process.memory_full_info().pss for process in family)
+                    self.peak_mb = max(self.peak_mb, used >> 20)
 
 
 def cpu(nodes: list) -> float:

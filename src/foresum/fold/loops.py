@@ -109,3 +109,13 @@ def number_pairs(
                 table[slot], chosen[count], numbers[row] = row + _ONE, row, count
                 count += 1
     return count
+
+
+@compiled
+def weigh_texts(data: Bytes, offsets: Int64s, weights: Int64s, out: Int64s) -> None:
+    """Each text's sum of its bytes times their weights, which are 256 and repeat."""
+    for row in range(len(out)):
+        total, text = 0, data[offsets[row] : offsets[row + 1]]
+        for place in range(len(text)):
+            total += text[place] * weights[place & 255]
+        out[row] = total

@@ -79,9 +79,13 @@ class RunWriter:
     def _flush(self) -> None:
         for name in list(self._buffers):
             section = self._sections[name]
-            rows, ends = self._arrange(section, stack(self._buffers.pop(name)))
-            if self._gains(section, rows, ends):
-                rows, ends = self._group(section, rows, ends)
+            rows = stack(self._buffers.pop(name))
+            if len(rows) <= MORSEL_ROWS:
+                rows, ends = self._arrange(section, section.group(self._engine, rows))
+            else:
+                rows, ends = self._arrange(section, rows)
+                if self._gains(section, rows, ends):
+                    rows, ends = self._group(section, rows, ends)
             self.write(Block(name, rows, ends))
         self._buffered = 0
 
@@ -96,8 +100,6 @@ class RunWriter:
 
     def _gains(self, section: Section, rows: pa.Table, ends: list[int]) -> bool:
         """Whether to group these rows. A key with very many would be missed by the sample."""
-        if len(rows) <= MORSEL_ROWS:
-            return True
         if section.shares:  # whole groups share a partition, so there is no sample
             return self._is_repetitive.get(section.name, False)
         if np.diff(ends).max() > _LEAST_GAIN * len(rows) / 2:

@@ -92,6 +92,10 @@ class Plan(Struct, frozen=True):
         """Whether a LIMIT or an OFFSET may leave groups out."""
         return self.limit is not None or self.offset > 0
 
+    @property
+    def counts_distinct(self) -> bool:
+        return any(aggregate.function == "count_distinct" for aggregate in self.aggregates)
+
     def rows(self, relation: str) -> str:
         """The FROM and WHERE clauses that give the matching rows of `relation`."""
         return f"FROM {relation} AS t {self.joins} WHERE ({self.filter or 'true'})"

@@ -226,6 +226,9 @@ class StateTuning(Section, frozen=True):
     dial_bytes: int = 1 << 20
     """Between the two, runs are gathered unless each pair of workers would exchange this much,
     which costs about what their connection does."""
+    sent_pairs: int = 20_000
+    """The most rows that a worker sends of a distinct count. Those of different workers seldom
+    merge, so the coordinator would have them all to count by itself."""
     thinned_rows: int = 500_000
     """With more rows than this, a quantile's values are thinned where they lie."""
     reduce_tries: int = 6

@@ -103,6 +103,8 @@ class Sweep:
         until_done = seconds + usual_wait(machines, now)
         tuning = self._context.shared.tuning.planner
         rows = max(tuning.least_sent_rows, tuning.sent_rows // max(1, len(machines)))
+        if self._context.plan.counts_distinct:
+            rows = min(rows, self._context.shared.tuning.state.sent_pairs)
         if self._rounds.is_hopeless:
             gap, rows = max(10.0, until_done), 0 if self._rounds.is_wide else rows
         elif self._publisher.is_ready:

@@ -73,10 +73,6 @@ class Job:
     def is_wide(self) -> bool:
         return self.held_rows is not None
 
-    @property
-    def counts_distinct(self) -> bool:
-        return any(each.function == "count_distinct" for each in self.brief.plan.aggregates)
-
     @cached_property
     def fusion_key(self) -> Hashable | None:
         """Jobs with the same one gain from scanning together."""
@@ -136,7 +132,7 @@ class Work(Turn):
         """
         assert isinstance(self.task, Scan)
         rows = self.job.held_rows
-        is_likely = not self.job.time_rate and self.job.counts_distinct
+        is_likely = not self.job.time_rate and self.job.brief.plan.counts_distinct
         is_vast = (is_likely or not self.task.inline_rows) if rows is None else rows > CACHED_GROUPS
         return (is_vast or self.failures > 0) and self.run is None
 

@@ -95,6 +95,22 @@ def test_rollups_follow_the_traffic_and_the_files(db, data):
     assert ask(db, data, sql.format("banner"))[1] == {"rollup": 23}
 
 
+def test_a_rewritten_file_fails_a_job_that_a_rollup_could_answer(db, data):
+    AdLog(chunks=24, rows=60_000, seed=2).write(data, 3)
+    with pytest.raises(foresum.Error, match=r"chunk-00003.parquet: it has changed"):
+        db.submit(SPEND).result()
+
+
+def test_a_change_that_no_job_meets_still_makes_the_table_stale(db, data):
+    def is_stale():
+        db.submit("SELECT count(*) FROM events WHERE ts >= '2026-11-26'").result()
+        return "chunk-00003.parquet" in db.table("events").info.stale
+
+    assert not is_stale()
+    (data / "chunk-00003.parquet").unlink()
+    eventually(is_stale)
+
+
 def test_damaged_rollups_cost_a_scan_and_are_built_again(cluster, db, data):
     for node in cluster.nodes[1:]:
         for pid in node.pids:

@@ -91,6 +91,8 @@ class RollupRead(Struct, frozen=True, tag=True):
     """By aggregate."""
     inline_rows: int = 0
     """A run with more rows than this is held on the worker."""
+    files: dict[str, list[Chunk]] = {}
+    """By pack, those of the chunks that any worker can check to be unchanged, with a `stat`."""
 
 
 class Held(Struct, frozen=True, array_like=True):

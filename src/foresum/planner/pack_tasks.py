@@ -184,4 +184,7 @@ class PackTasks:
 
 
 def _part(task: PackTask, items: list[Item]) -> PackTask:
+    if isinstance(task, RollupRead) and task.files:
+        ids = (pack.id for pack in items if isinstance(pack, Pack))
+        task = replace(task, files={id: task.files[id] for id in ids})
     return replace(task, chunks=items) if isinstance(task, Probe) else replace(task, packs=items)

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from foresum.model.codec import ChunkSet
+from foresum.model.table import Chunk
 from foresum.model.tasks import RolledUp, RollupRead
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.context import Context
 from foresum.planner.pack_tasks import PackTasks
 from foresum.planner.scans import Scans
+from foresum.tables.s3 import is_url
 
 
 class RollupReads:
@@ -42,8 +44,16 @@ class RollupReads:
         tuning = shared.tuning.planner
         rows = max(tuning.least_sent_rows, tuning.sent_rows // senders)
         for read in reads:
-            self._pack_tasks.start(replace(read, inline_rows=rows), self._settle, now)
+            task = replace(read, inline_rows=rows, files=self._files(read))
+            self._pack_tasks.start(task, self._settle, now)
             self._context.life.note(f"reading {len(read.chunks)} chunks from {read.rollup.title}")
+
+    def _files(self, read: RollupRead) -> dict[str, list[Chunk]]:
+        """Files in S3 or on workers' own disks are watched by the catalog instead."""
+        table = self._context.inputs.table
+        if table.is_local or is_url(table.chunks[0].path):
+            return {}
+        return {p.id: [table.by_id[chunk] for chunk in p.chunks & read.chunks] for p in read.packs}
 
     def _settle(self, task: RollupRead, outcome: RolledUp | None) -> None:
         chunks = task.chunks & ChunkSet().union(*(pack.chunks for pack in task.packs))

@@ -6,7 +6,7 @@ without it: one that fails alone is at fault, and otherwise the query is.
 """
 
 import os
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cache, partial
 from itertools import pairwise
@@ -125,6 +125,14 @@ class ChunkSource:
                 paths.append(path)
             yield paths, partial(_recheck, stamps)
             _recheck(stamps)
+
+    def require_unchanged(self, chunks: Iterable[Chunk]) -> None:
+        """For an answer that does not read these local files. Raises as `open` does."""
+        for chunk in chunks:
+            path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
+            with storage.blame(chunk.path, chunk.id):
+                if os.stat(path).st_ctime_ns not in chunk.stamps:  # noqa: PTH116
+                    storage.check(path, chunk, None)
 
     def stored_bytes(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> int:
         """About how many bytes a scan of these columns reads."""

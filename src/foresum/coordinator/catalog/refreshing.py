@@ -35,6 +35,8 @@ MOST_WARNINGS = 10
 SUBMIT_WAIT_SECONDS = 5.0
 """How long submits wait for a refresh that is due, before they say that the table is stale."""
 RETRY_SECONDS = 30.0
+WATCH_SECONDS = 30.0
+"""The files of a table that is being queried are listed so often, in the background."""
 log = logging.getLogger(__name__)
 
 
@@ -45,6 +47,7 @@ class Refresher:
         self._unasked: dict[str, tuple[asyncio.Task[None], float]] = {}
         """By lineage, the refresh that is under way for a late worker or a join, and since when."""
         self._failed_at: dict[str, float] = {}
+        self._next_watch: dict[str, float] = {}
         self._background = Background()
         self._listed = alru_cache(maxsize=1024)(self._load_listed)
         self._small_table = alru_cache(maxsize=256)(self._load_table)
@@ -124,7 +127,21 @@ class Refresher:
                 entry = _doubted(entry, f"the files on {in_brief(late)} are not yet counted")
         if is_joined and entry.lookup and entry.table:
             entry = await self._verify_lookup(entry)
+        elif entry.table and not entry.refresh_problem:
+            now = time.monotonic()
+            if now >= self._next_watch.setdefault(entry.lineage, now + WATCH_SECONDS):
+                self._next_watch[entry.lineage] = now + WATCH_SECONDS
+                self._background.start(self._watch(entry))
         return entry
+
+    async def _watch(self, entry: Entry) -> None:
+        """Jobs that rollups, pruning or reuse answer read no file, and would notice no change."""
+        with suppress(Error):
+            table = await self._load_table(entry.table)
+            found = await surveying.differences(self._workers, entry.source, table)
+            if found.changed or found.missing:
+                paths = in_brief(found.changed + found.missing)
+                await self.note(entry, f"{paths} has changed or gone since its last refresh")
 
     async def look_after(self, entries: list[Entry]) -> None:
         """Every coordinator runs the timers. A refresh that finds no change writes nothing."""
@@ -133,7 +150,8 @@ class Refresher:
             self._timers.pop(lineage).cancel()
         for lineage in timed.keys() - self._timers.keys():
             self._timers[lineage] = self._background.start(self._refresh_often(timed[lineage]))
-        now = time.monotonic()
+        now, lineages = time.monotonic(), {entry.lineage for entry in entries}
+        self._next_watch = {k: at for k, at in self._next_watch.items() if k in lineages}
         self._failed_at = {k: at for k, at in self._failed_at.items() if now - at < RETRY_SECONDS}
         for entry in entries:
             if entry.lineage not in self._failed_at and await self._unlisted(entry):

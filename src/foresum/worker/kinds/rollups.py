@@ -31,6 +31,7 @@ class RollupKind(Kind[RollupRead]):
 
     def perform(self, engine: Engine, context: Context, order: Order[RollupRead]) -> Product:
         task, loan, names = order.task, context.packs, self.columns(order.task, order.brief)
+        context.source.require_unchanged(chunk for each in task.files.values() for chunk in each)
         run = reading.read(engine, order.brief.plan, task, loan, order.inputs.lookups)
         context.bytes_read += sum(loan.stored_bytes(pack, names) for pack in task.packs)
         is_small = len(run.state) <= task.inline_rows

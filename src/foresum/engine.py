@@ -126,6 +126,11 @@ class Engine:
         with self._session(tables):
             return self._db.sql(sql).to_arrow_table()
 
+    def text(self, expression: str) -> str:
+        """The value of a constant. It is parsed and bound once, where a `query` is twice."""
+        with self._session({}):
+            return str(self._db.execute(f"SELECT {expression}").fetchall()[0][0])
+
     def stream(self, sql: str, rows: int, /, **tables: pa.Table) -> Iterator[pa.Table]:
         """As `query`, in at least one piece of up to `rows`. Other queries may run between them."""
         with self._session({}), self._db.cursor() as cursor:

@@ -24,7 +24,7 @@ def parse(engine: Engine, sql: str) -> Node:
     """The one query in `sql`."""
     if "\0" in sql:
         raise Mistake("The query holds a NUL character.")
-    tree = msgspec.json.decode(_text(engine, f"json_serialize_sql({literal(sql)})"))
+    tree = msgspec.json.decode(engine.text(f"json_serialize_sql({literal(sql)})"))
     if tree["error"] and tree["error_type"] == "not implemented":
         raise unsupported("A statement other than SELECT")
     if tree["error"]:
@@ -38,11 +38,7 @@ def parse(engine: Engine, sql: str) -> Node:
 
 def unparse(engine: Engine, query: Node) -> str:
     tree = msgspec.json.encode({"error": False, "statements": [{"node": query}]})
-    return _text(engine, f"json_deserialize_sql({literal(tree.decode())})")
-
-
-def _text(engine: Engine, expression: str) -> str:
-    return str(engine.query(f"SELECT {expression} AS text")[0][0].as_py())
+    return engine.text(f"json_deserialize_sql({literal(tree.decode())})")
 
 
 def children(node: Node) -> Iterator[Node]:

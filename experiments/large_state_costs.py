@@ -92,8 +92,10 @@ def measure(engine: Engine, table, sql: str, store: HeldRuns) -> tuple[Counter, 
 
 if __name__ == "__main__":
     native.wait()
+    scratch = tempfile.TemporaryDirectory()
+    engine = Engine(MEMORY_MB // 2, Path(scratch.name))
+    engine.warm()
     cap_memory(MEMORY_MB)
-    engine = Engine(MEMORY_MB // 2, Path(tempfile.mkdtemp()))
     table = survey_here(engine, "events", sys.argv[1])
     rows = engine.query(f"SELECT count(*) FROM '{sys.argv[1]}/*.parquet'")[0][0].as_py()
     with tempfile.TemporaryDirectory() as folder:

@@ -57,10 +57,13 @@ def true_answer(ad_log: Path) -> Callable[[str], pa.Table]:
 
 @pytest.fixture(scope="session")
 def shared_cluster(ad_log: Path) -> Iterator[foresum.LocalCluster]:
-    """One coordinator and two workers, with the ad log sampled as `events`. Do it no harm."""
+    """One coordinator and two workers, with the ad log sampled as `events`. Do it no harm.
+
+    The table has no rollups, so that its jobs have early snapshots and scans.
+    """
     with foresum.LocalCluster(workers=2, planners=1) as cluster:
         with foresum.connect(cluster.url) as db:
-            db.add_table("events", ad_log, seed=1).wait()
+            db.add_table("events", ad_log, seed=1, rollups=False).wait()
         yield cluster
 
 

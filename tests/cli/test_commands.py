@@ -89,7 +89,7 @@ def stuck(ad_log, monkeypatch):
         shutil.copytree(ad_log, up.folder / "chunks")
         (down.folder / "chunks").mkdir()
         shutil.move(max((up.folder / "chunks").iterdir()), down.folder / "chunks")
-        db.add_table("events", "workers:", seed=1).wait()
+        db.add_table("events", "workers:", seed=1, rollups=False).wait()
         down.kill()
         monkeypatch.setenv("FORESUM_URL", cluster.url)
         yield db

@@ -102,7 +102,10 @@ def test_a_folder_reopens_its_tables_and_jobs_for_one_cluster_at_a_time(tmp_path
 def test_a_killed_node_stays_down_until_it_is_started(ad_log, true_answer):
     with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
         db.add_table("events", ad_log, samples=False)
-        assert [(n.role, len(n.pids)) for n in cluster.nodes] == [("coordinator", 2), ("worker", 1)]
+        assert [node.role for node in cluster.nodes] == ["coordinator", "worker"]
+        processes = [psutil.Process(node.pids[0]) for node in cluster.nodes]
+        for node, first in zip(cluster.nodes, processes, strict=True):
+            eventually(lambda n=node, p=first: {*n.pids[1:]} == {c.pid for c in p.children(True)})
         for node in cluster.nodes:
             node.kill()
         assert [node.pids for node in cluster.nodes] == [[], []]
@@ -118,8 +121,9 @@ def test_no_node_outlives_its_parent(tmp_path, victim):
     command = [sys.executable, tmp_path / "unguarded.py", tmp_path / "cluster"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as script:
         nodes = [psutil.Process(int(pid)) for pid in script.stdout.readline().split()]
-        assert len(nodes) == 3
+        assert len(nodes) > 3  # two nodes, a planner, and their executors
         if victim == "script":
+            [node for node in nodes if node.ppid() == nodes[0].ppid()][-1].suspend()
             nodes[-1].suspend()
         os.kill(script.pid if victim == "script" else nodes[0].ppid(), signal.SIGKILL)
         await_gone(nodes)

@@ -12,6 +12,7 @@ import pytest
 import foresum
 from faults.cluster import Cluster
 from faults.inject import paused
+from tests.waiting import eventually
 
 SQL = "SELECT region, sum(price_micros) AS spend, count(*) AS n FROM {} GROUP BY 1 ORDER BY 1"
 VICTIM = "chunk-00003.parquet"
@@ -88,7 +89,7 @@ def test_a_bad_copy_is_read_from_its_other_holder(
 ) -> None:
     first, second = (copy_chunks(chunks, cluster.copy_path(w, "")) for w in cluster.workers)
     expected = truth(first)
-    db.add_table("events", "workers:logs", replace=True).wait()
+    db.add_table("events", "workers:logs", replace=True, rollups=False).wait()
     for number, file in enumerate(sorted(first.iterdir())):
         damage((first, second)[number % 2] / file.name)
     assert db.submit(SQL.format("events"), reuse=False).result().to_pylist() == expected
@@ -96,6 +97,23 @@ def test_a_bad_copy_is_read_from_its_other_holder(
     damage(first / VICTIM)
     with pytest.raises(foresum.JobStopped, match=VICTIM):
         db.submit(SQL.format("events"), reuse=False).wait_exact(timeout=120)
+
+
+def test_a_rollup_answers_for_bad_copies_as_they_were_added_and_the_table_goes_stale(
+    cluster: Cluster, db: foresum.Connection, chunks: Path
+) -> None:
+    folders = [copy_chunks(chunks, cluster.copy_path(w, "")) for w in cluster.workers]
+    expected = truth(folders[0])
+    db.add_table("events", "workers:logs", replace=True).wait()
+    for folder in folders:
+        corrupt(folder / VICTIM)
+
+    def is_stale() -> bool:
+        job = db.submit(SQL.format("events"), reuse=False)
+        assert job.result().to_pylist() == expected
+        return any(VICTIM in reason for reason in job.snapshot().stale)
+
+    eventually(is_stale)
 
 
 def test_a_query_that_exhausts_memory_fails_alone(

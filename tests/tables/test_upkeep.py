@@ -138,3 +138,11 @@ async def test_a_failed_build_says_why(scene):
     scene.builds[0].set_exception(QueryError("no memory"))
     entry = await scene.look(scene.first, until=lambda entry: entry.problem)
     assert (entry.sampled, entry.problem) == (False, "no memory")
+
+
+async def test_a_blob_that_is_swept_before_its_entry_is_written_is_stored_again(tmp_path):
+    entries = Entries(MemoryLedger(), Blobs(LocalBlobStore(tmp_path), [], None))
+    blob = await entries.put(b"rows that a dropped table had too")
+    await entries.blobs.remove(entries.blobs.local.condemn())
+    assert await entries.write(Entry(name="t", lookup=blob), 0)
+    assert entries.blobs.local.read(blob) == b"rows that a dropped table had too"

@@ -1,6 +1,7 @@
 """Where tables are kept: an `Entry` in the ledger, changed only by compare-and-swap, and blobs."""
 
 import asyncio
+from collections import OrderedDict
 from collections.abc import Mapping
 from difflib import get_close_matches
 from typing import TypeVar
@@ -10,7 +11,7 @@ from foresum.blobs import Blobs
 from foresum.ledger import Ledger
 from foresum.model.codec import decode, encode
 from foresum.model.entry import FENCE, Entry, Places
-from foresum.model.errors import NotFound, TableError
+from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import carry_over
@@ -19,6 +20,7 @@ T = TypeVar("T")
 
 TABLES = "catalog/tables/"
 OWNER = "catalog"
+MOST_UNNAMED = 8
 
 
 def key_of(name: str) -> str:
@@ -33,6 +35,9 @@ class Entries:
         self.ledger, self.blobs = ledger, blobs
         self.changed = asyncio.Event()
         """Set by each write that is made through here."""
+        self._unnamed: OrderedDict[str, bytes | memoryview] = OrderedDict()
+        """The last blobs that were stored for entries yet to be written. If an older entry had the
+        same blob, a sweep may take it in between."""
 
     async def read(self, name: str) -> tuple[Entry | None, int]:
         """The entry, and the revision to expect when writing it."""
@@ -68,9 +73,11 @@ class Entries:
             swept = await self.ledger.get(FENCE)
             fence = {**fence, FENCE: swept.revision if swept else 0}
             for blob in new:
-                await self.blobs.put(await self.blobs.get(blob), OWNER)
+                await self.blobs.put(self._unnamed.get(blob) or await self._kept(blob), OWNER)
         done = await self.ledger.commit({key: revision, **fence}, {key: encode(entry), **put})
         self.changed.set()
+        for blob in entry.blobs if done is not None else ():
+            self._unnamed.pop(blob, None)
         return done is not None
 
     async def remove(
@@ -86,7 +93,22 @@ class Entries:
         return await asyncio.to_thread(decode, await self.blobs.get(blob), kind)
 
     async def store(self, value: Table | Synopsis | Places) -> str:
-        return await self.blobs.put(await asyncio.to_thread(encode, value), OWNER)
+        return await self.put(await asyncio.to_thread(encode, value))
+
+    async def put(self, data: bytes | memoryview) -> str:
+        self._unnamed[blob := await self.blobs.put(data, OWNER)] = data
+        self._unnamed.move_to_end(blob)
+        if len(self._unnamed) > MOST_UNNAMED:
+            self._unnamed.popitem(last=False)
+        return blob
+
+    async def _kept(self, blob: str) -> bytes:
+        try:
+            return await self.blobs.get(blob)
+        except NotFound as error:  # the change is worked out again
+            raise Unavailable(
+                f"a part of the table was swept before its commit: {error}"
+            ) from error
 
     async def store_carried(self, synopsis: Synopsis, before: Table, after: Table) -> str | None:
         """Store what of one version's synopsis still serves a later one, if anything does."""

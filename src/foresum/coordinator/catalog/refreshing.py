@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog import surveying
 from foresum.coordinator.catalog.attempts import Attempt
-from foresum.coordinator.catalog.entries import OWNER, Entries
+from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.surveying import Surveyed, in_brief
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import table_to_bytes
@@ -93,7 +93,7 @@ class Refresher:
         if is_reachable and max(size, 4 * rows * len(table.layout.columns)) <= limit:
             with suppress(ChunkError):  # the queries that read the damage will name it
                 data = table_to_bytes(await surveying.read_whole(self._workers, table))
-                lookup = await self._entries.blobs.put(data, OWNER) if len(data) <= limit else None
+                lookup = await self._entries.put(data) if len(data) <= limit else None
         return replace(
             entry,
             version=entry.version + 1,

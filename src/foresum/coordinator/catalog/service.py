@@ -21,7 +21,7 @@ from msgspec.structs import replace as changed
 from foresum.blobs import Blobs
 from foresum.coordinator.catalog import receipts, surveying
 from foresum.coordinator.catalog.attempts import Attempt
-from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
+from foresum.coordinator.catalog.entries import TABLES, Entries
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.traffic import Traffic
 from foresum.coordinator.catalog.upkeep import Upkeep
@@ -48,7 +48,7 @@ class Catalog:
     def __init__(
         self, ledger: Ledger, mirror: Mirror, blobs: Blobs, workers: Workers, config: Config
     ) -> None:
-        self._ledger, self._mirror, self._blobs = ledger, mirror, blobs
+        self._ledger, self._mirror = ledger, mirror
         self._workers, self._limits = workers, config.limits
         self._entries = Entries(ledger, blobs)
         self.traffic = Traffic(config.tuning.rollups)
@@ -112,7 +112,7 @@ class Catalog:
             old, revision = await self._entries.read(name)
             counted = await self._admit_upload(old, caller.user)
             if entry.lookup is None:
-                entry = changed(entry, lookup=await self._blobs.put(data, OWNER))
+                entry = changed(entry, lookup=await self._entries.put(data))
             if old and old.is_lookup and old.lookup == entry.lookup:
                 return await attempt.commit(old, revision)
             if old and not replace:

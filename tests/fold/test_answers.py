@@ -92,6 +92,7 @@ def test_keys_keep_their_types_and_stay_apart(rig, key):
         "var_pop(price), stddev(money), var_samp(id) FILTER (id = 3), var_pop(id) FILTER (id = 3)",
         "median(ratio), quantile_cont(id, 0.9), quantile_cont(price, 0), quantile_cont(price, 1)",
         "quantile_disc(id, 0.3), quantile_disc(word, 0.5), quantile_disc(price, 0), median(word)",
+        "median((id * 7654321.001 - 26e9)::DECIMAL(15, 3)), median(-id::DECIMAL(9, 0))",
         "median(money), quantile_cont(money, 0.37), median(ts), quantile_cont(ts::DATE, 0.41)",
         "median(fortune + money), quantile_cont(money, 0.1), median(ts::TIMESTAMP_NS)",
         "median(single), median(id) FILTER (won), count(DISTINCT id) FILTER (won), median(instant)",

@@ -102,4 +102,6 @@ def _between_sql(low: str, high: str, part: str, kind: str) -> str:
         digits = f"{low} + trunc(({high} - {low}) * {part})::HUGEINT"
     else:
         digits = f"trunc({_between_sql(low, high, part, 'DOUBLE')})::HUGEINT"
-    return f"({digits})::VARCHAR || 'e-{decimal_scale(kind)}'"
+    scale, size = decimal_scale(kind), f"abs({digits})"
+    whole, fraction = (f"({size} {sign} {10**scale}::HUGEINT)::VARCHAR" for sign in ("//", "%"))
+    return f"if({digits} < 0, '-', '') || {whole} || '.' || lpad({fraction}, {scale}, '0')"

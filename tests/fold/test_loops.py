@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.engine import Engine
-from foresum.fold import loops
+from foresum.fold import loops, texts
 from foresum.fold.compact import compact
 from foresum.fold.cutting import arrange, places
 from foresum.fold.numbering import number_rows
@@ -27,13 +27,21 @@ def table(seed, rows=3000):
             "unsigned": some([0, 2**63, 2**64 - 1], pa.uint64()),
             "flag": some([True, False], nulls=0.1),
             "text": some(["", *(f"t{n * seed}" for n in range(100))], nulls=0.1),
+            "id": some(["", "é" * 300, *(f"u{n}" for n in range(5000))]),
             "day": some([0, 1, 19_000 + seed], pa.date32(), nulls=0.1),
             "moment": some([0, 10**15 * seed], pa.timestamp("us", "UTC")),
         }
     )[7:]
 
 
-KEYS = [["tiny"], ["long"], ["tiny", "flag"], ["short", "text"], table(1).column_names]
+KEYS = [
+    ["tiny"],
+    ["long"],
+    ["tiny", "flag"],
+    ["short", "text"],
+    ["tiny", "id"],
+    table(1).column_names,
+]
 
 
 @pytest.fixture(params=[1, 10**9], ids=["compiled", "numpy"])
@@ -59,3 +67,9 @@ def test_rows_are_cut_and_numbered_by_their_keys_however_those_are_encoded(keys)
         chosen, numbers = number_rows(arranged.select(keys).columns, stretches)
         assert len(chosen) == len(set(tuples))
         assert [tuples[row] for row in chosen[numbers]] == tuples
+
+
+def test_texts_whose_hashes_collide_stay_apart(monkeypatch):
+    monkeypatch.setattr(texts, "_WEIGHTS", np.ones(256, np.int64))
+    chosen, numbers = number_rows([pa.chunked_array([["ab", "ba", "", None] * 1000])])
+    assert len(chosen) == 4 == len(set(numbers[:4]))

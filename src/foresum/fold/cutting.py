@@ -10,7 +10,6 @@ of hash.
 from bisect import bisect_right
 from collections.abc import Iterator
 from functools import cache
-from hashlib import shake_128
 from itertools import pairwise
 from typing import TypeAlias
 
@@ -20,7 +19,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import Engine
-from foresum.fold import loops
+from foresum.fold import loops, texts
 from foresum.fold.numbering import as_integers
 
 Places = npt.NDArray[np.uint16]
@@ -34,9 +33,6 @@ _GROUPED_ROWS = 100_000
 """About the most that are grouped at once."""
 _HASHED_ROWS = 32_768
 _MULTIPLIER = 0x9E3779B97F4A7C15
-_TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
-_WEIGHTS = np.frombuffer(shake_128().digest(8 * 256), "<i8").astype(np.int64)
-"""Random numbers that are the same on every machine."""
 
 
 def places(engine: Engine, rows: pa.Table, columns: list[str], level: int, count: int) -> Places:
@@ -90,6 +86,8 @@ def arrange(rows: pa.Table, places: Places, count: int) -> Arranged:
         if pa.types.is_dictionary(column.type) and not column.null_count:
             codes = scatter([chunk.indices for chunk in column.chunks])
             return pa.DictionaryArray.from_arrays(codes, column.chunk(0).dictionary, safe=False)
+        if column.type in texts.TEXT_TYPES and not column.null_count:
+            return texts.scatter(column, places, ends)
         is_plain = pa.types.is_primitive(column.type) and column.type.bit_width in loops.SCATTERS
         if is_plain and not column.null_count:
             return scatter(column.chunks)
@@ -123,28 +121,12 @@ def _words(engine: Engine, column: pa.ChunkedArray) -> pa.ChunkedArray:
         return pa.chunked_array(
             [c.indices for c in column.chunks], column.type.index_type
         ).fill_null(-1)
-    if column.type in _TEXT_TYPES:
-        return pa.chunked_array(map(_weigh, column.cast(pa.large_binary()).chunks), pa.int64())
+    if column.type in texts.TEXT_TYPES:
+        return texts.hashes(column)
     if not pa.types.is_integer((words := as_integers(column)).type):
         sql = "SELECT if(k IS NULL, 0, hash(k)) FROM keys"
         return engine.query(sql, keys=pa.table({"k": column}))[0]
     return words.fill_null(0) if words.null_count else words
-
-
-def _weigh(texts: pa.Array) -> npt.NDArray[np.int64]:
-    """A hash that, unlike a call to DuckDB, costs next to nothing for a few texts."""
-    if not len(texts):
-        return np.zeros(0, np.int64)
-    _, bounds, content = texts.buffers()
-    offsets = np.frombuffer(bounds, np.int64, len(texts) + 1, 8 * texts.offset)
-    data, words = np.frombuffer(content or b"", np.uint8), np.empty(len(texts), np.int64)
-    if loops.are_worthwhile(int(offsets[-1] - offsets[0])):
-        loops.weigh_texts(data, offsets, _WEIGHTS, words)
-    else:
-        spots = np.arange(offsets[0], offsets[-1])
-        terms = data[spots] * _WEIGHTS[spots - np.repeat(offsets[:-1], np.diff(offsets)) & 255]
-        words = np.diff(np.append(0, np.cumsum(terms))[offsets - offsets[0]])
-    return words * texts.is_valid().to_numpy(zero_copy_only=False) if texts.null_count else words
 
 
 def _lookup(engine: Engine, column: pa.ChunkedArray) -> npt.NDArray[np.int64] | None:

@@ -119,3 +119,16 @@ def weigh_texts(data: Bytes, offsets: Int64s, weights: Int64s, out: Int64s) -> N
         for place in range(len(text)):
             total += text[place] * weights[place & 255]
         out[row] = total
+
+
+@compiled
+def scatter_texts(
+    data: Bytes, offsets: Int64s, places: Shorts, cursors: Int64s, out: Bytes
+) -> None:
+    """As `_scatter`, with cursors that count bytes."""
+    for row in range(len(places)):
+        start, at = np.uint64(offsets[row]), np.uint64(cursors[places[row]])
+        length = np.uint64(offsets[row + 1]) - start
+        for place in range(length):
+            out[at + place] = data[start + place]
+        cursors[places[row]] += np.int64(length)

@@ -14,7 +14,7 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from foresum.fold import loops
+from foresum.fold import loops, texts
 
 Positions = npt.NDArray[np.intp]
 Words = npt.NDArray[np.uint64]
@@ -30,6 +30,19 @@ def number_rows(
 
     It is quicker if told the `ends` of stretches of rows that share no key with each other.
     """
+    if long := [
+        key for key in keys if key.type in texts.TEXT_TYPES and loops.are_worthwhile(len(key))
+    ]:
+        hashed = [texts.hashes(key) if key.type in texts.TEXT_TYPES else key for key in keys]
+        chosen, numbers = _number(hashed + [key.is_valid() for key in long if key.null_count], ends)
+        leaders = chosen.take(numbers)
+        led = np.flatnonzero(leaders != np.arange(len(leaders)))
+        if all(key.take(led).equals(key.take(leaders[led])) for key in long):  # no hashes collided
+            return chosen, numbers
+    return _number(keys, ends)
+
+
+def _number(keys: list[pa.ChunkedArray], ends: Sequence[int]) -> tuple[Positions, Positions]:
     columns = _packed([words for key in keys for words in _words(key)])
     if loops.are_worthwhile(len(columns[0])):
         return _number_compiled(columns, ends or (0, len(columns[0])))

@@ -1,0 +1,61 @@
+"""Hashing and arranging columns of text or bytes, which are often ids with a value to a row."""
+
+from hashlib import shake_128
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+
+from foresum.fold import loops
+from foresum.fold.limbs import Integers
+
+TEXT_TYPES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
+_WEIGHTS = np.frombuffer(shake_128().digest(8 * 256), "<i8").astype(np.int64)
+"""Random numbers that are the same on every machine."""
+
+
+def hashes(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Zero for null. Unlike a call to DuckDB, it costs next to nothing for a few texts."""
+    return pa.chunked_array([_weigh(chunk) for chunk in column.chunks if len(chunk)], pa.int64())
+
+
+def scatter(
+    column: pa.ChunkedArray, places: loops.Shorts, ends: npt.NDArray[np.uint32]
+) -> pa.Array:
+    """In order of their places, which begin at `ends`. None may be null."""
+    parts = [_buffers(chunk) for chunk in column.chunks if len(chunk)]
+    lengths, offsets = (
+        np.concatenate([np.diff(o) for _, o in parts]),
+        np.zeros(len(places) + 1, np.int64),
+    )
+    loops.SCATTERS[64][1](lengths, places, ends.copy(), offsets[1:])
+    np.cumsum(offsets, out=offsets)
+    out, cursors, done = np.empty(offsets[-1], np.uint8), offsets[ends], 0
+    for data, own in parts:
+        loops.scatter_texts(data, own, places[done : done + len(own) - 1], cursors, out)
+        done += len(own) - 1
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(out)]
+    is_text = column.type in (pa.string(), pa.large_string())
+    large = pa.Array.from_buffers(
+        pa.large_string() if is_text else pa.large_binary(), done, buffers
+    )
+    return large.cast(column.type)
+
+
+def _buffers(texts: pa.Array) -> tuple[npt.NDArray[np.uint8], Integers]:
+    """The bytes, and where in them each text begins and the last ends."""
+    _, bounds, content = texts.buffers()
+    width = 8 if texts.type in (pa.large_string(), pa.large_binary()) else 4
+    offsets = np.frombuffer(bounds, f"i{width}", len(texts) + 1, width * texts.offset)
+    return np.frombuffer(content or b"", np.uint8), offsets.astype(np.int64, copy=False)
+
+
+def _weigh(texts: pa.Array) -> Integers:
+    (data, offsets), words = _buffers(texts), np.empty(len(texts), np.int64)
+    if loops.are_worthwhile(int(offsets[-1] - offsets[0])):
+        loops.weigh_texts(data, offsets, _WEIGHTS, words)
+    else:
+        spots = np.arange(offsets[0], offsets[-1])
+        terms = data[spots] * _WEIGHTS[spots - np.repeat(offsets[:-1], np.diff(offsets)) & 255]
+        words = np.diff(np.append(0, np.cumsum(terms))[offsets - offsets[0]])
+    return words * texts.is_valid().to_numpy(zero_copy_only=False) if texts.null_count else words

@@ -1,6 +1,6 @@
 """The 95% error of a 100,000-row sample under four ways of weighting rows, by true variances.
 
-python experiments/sample_weights.py FOLDER     # a folder of the ad log
+python -m experiments.sample_weights FOLDER     # a folder of the ad log
 """
 
 import sys
@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.samples import PackStore
-from foresum.samples.weights import weight_sql
 from foresum.scan.source import ChunkSource
 from foresum.synopses import build_here
 from foresum.tables import survey_here
+from tests.samples.oracle import weight_sql
 
 ROWS = 100_000
 TOTALS = {

@@ -129,7 +129,7 @@ def reads(monkeypatch):
 
         return read
 
-    for name in ("draw", "summarise"):
+    for name in ("draw_chunk", "read_chunk"):
         monkeypatch.setattr(local, name, spy(getattr(local, name)))
     return seen
 

@@ -141,7 +141,8 @@ async def test_rows_are_taken_a_few_chunks_at_a_time(pool, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "step", [calls.Summarise, calls.Draw, calls.TakeRows, calls.WritePack, calls.TakeStock]
+    "step",
+    [calls.ReadChunk, calls.TryOut, calls.Draw, calls.TakeRows, calls.WritePack, calls.TakeStock],
 )
 async def test_a_worker_dies_at_each_step(pool, step):
     pool.hosts["a"].before[step] = pool.hosts["a"].die
@@ -149,7 +150,7 @@ async def test_a_worker_dies_at_each_step(pool, step):
     assert pool.hosts["a"].is_frozen
 
 
-@pytest.mark.parametrize("step", [calls.Draw, calls.WritePack])
+@pytest.mark.parametrize("step", [calls.ReadChunk, calls.Draw, calls.WritePack])
 async def test_a_paused_worker_is_worked_around(pool, step, monkeypatch):
     monkeypatch.setattr(sampling, "ROWS_TIMEOUT", 2.0)
     monkeypatch.setattr(holding, "TIMEOUT", 1.0)
@@ -199,7 +200,7 @@ async def drawing(pool):
 @pytest.mark.parametrize("has_begun", [False, True])
 async def test_a_draw_that_outlives_its_build_is_no_bug(pool, drawing, monkeypatch, has_begun):
     (link, call), before = drawing, pool.files()
-    loop, real_draw, background = asyncio.get_running_loop(), sampling.draw, Host.background
+    loop, real_draw, background = asyncio.get_running_loop(), sampling.draw_chunk, Host.background
     draws, errors = [], []
 
     def end():
@@ -218,7 +219,7 @@ async def test_a_draw_that_outlives_its_build_is_no_bug(pool, drawing, monkeypat
             errors.append(type(error))  # a real worker logs all but the product's own
             raise
 
-    monkeypatch.setattr(sampling, "draw", draw)
+    monkeypatch.setattr(sampling, "draw_chunk", draw)
     monkeypatch.setattr(Host, "background", step)
     with pytest.raises(Unavailable):
         await link.call(call, list[float])

@@ -9,8 +9,8 @@ import pytest
 
 from foresum.model.errors import QueryError
 from foresum.model.synopsis import Recipe
-from foresum.samples.weights import weight_sql
 from foresum.sql import limits
+from tests.samples.oracle import weight_sql
 from tests.sql.generate import Writer
 from tests.sql.harness import Bench
 from tests.sql.messy import write_messy

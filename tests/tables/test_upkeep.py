@@ -28,7 +28,7 @@ class Scene:
         )
         self.builds: list[asyncio.Future[str]] = []
 
-    async def build(self, workers, table, wanted, previous):
+    async def build(self, workers, table, wanted, previous, commit):
         self.builds.append(asyncio.get_running_loop().create_future())
         marks = [await asyncio.shield(self.builds[-1])] * len(table.chunks)
         return Synopsis(

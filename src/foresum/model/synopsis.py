@@ -33,6 +33,8 @@ class Recipe(Struct, frozen=True):
     """For a text column, the weight of each rare value."""
     chosen_for: ChunkSet = field(default_factory=ChunkSet)
     """The chunks whose summaries the weights were chosen from."""
+    is_provisional: bool = False
+    """Whether its samples are thin ones, which serve only until a long build ends."""
 
 
 class Pack(Struct, frozen=True, array_like=True):

@@ -1,5 +1,7 @@
 """Rolling up a chunk, which is a scan with the rollups as its plans, and packing the results."""
 
+from functools import partial
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,6 +14,8 @@ from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Key, Plan
 from foresum.model.rollup import UNITS, WHOLE, Rollup
 from foresum.model.table import Chunk, Column, Layout
+from foresum.scan.kernel import Kernel
+from foresum.scan.pieces import Piece
 from foresum.scan.source import ChunkSource
 
 MOST_BYTES = 64 << 20
@@ -23,22 +27,61 @@ def bucket_key(column: Column, width: int) -> Key:
     return Key(f"date_trunc('{UNITS[width]}', t.{quote(column.name)})", kind)
 
 
+def columns_of(layout: Layout, rollup: Rollup) -> set[str]:
+    return {name for plan in _plans(layout, [rollup]) for name in plan.columns}
+
+
+class Roller:
+    """As `roll_up`, from pieces that are being read anyway. Each rollup has one layer."""
+
+    def __init__(
+        self, engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, views: list[Rollup]
+    ) -> None:
+        self._plans = _plans(layout, views)
+        self._kernel = Kernel(engine, self._plans, layout)
+        self._alone = partial(roll_up, engine, source, layout, chunk, views)
+        self._tables = partial(_tables, engine, chunk, views, self._plans)
+
+    def add(self, piece: Piece) -> None:
+        if piece.count:
+            self._kernel.add(piece.batch(self._kernel.texts))
+
+    def finish(self) -> list[list[pa.Table] | None]:
+        raws = [raw for raw in self._kernel.finish() if raw is not None]
+        tables = self._tables(raws) if len(raws) == len(self._plans) else self._alone()
+        return [None if rows is None else [rows] for rows in tables]
+
+
 def roll_up(
     engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, rollups: list[Rollup]
 ) -> list[pa.Table | None]:
     """The chunk's rows of each rollup, or None where one of its measures fails."""
-    ranged = tuple(dict.fromkeys(column for rollup in rollups for column in rollup.ranged))
-    least = tuple(Aggregate("min", f"t.{quote(c.name)}", c.type, c.type) for c in ranged)
-    plans = [_plan(layout, (), least), *(_plan(layout, _keys(r), r.measures) for r in rollups)]
+    plans = _plans(layout, rollups)
     try:
         raws = scan.scan_many(engine, plans, layout, [chunk], source)
     except QueryError:
         if len(rollups) == 1:
             return [None]
         return [roll_up(engine, source, layout, chunk, [rollup])[0] for rollup in rollups]
+    return _tables(engine, chunk, rollups, plans, raws)
+
+
+def _ranged(rollups: list[Rollup]) -> tuple[Column, ...]:
+    return tuple(dict.fromkeys(column for rollup in rollups for column in rollup.ranged))
+
+
+def _plans(layout: Layout, rollups: list[Rollup]) -> list[Plan]:
+    """One for where the chunk begins in each ranged column, and then one for each rollup."""
+    least = tuple(Aggregate("min", f"t.{quote(c.name)}", c.type, c.type) for c in _ranged(rollups))
+    return [_plan(layout, (), least), *(_plan(layout, _keys(r), r.measures) for r in rollups)]
+
+
+def _tables(
+    engine: Engine, chunk: Chunk, rollups: list[Rollup], plans: list[Plan], raws: list[pa.Table]
+) -> list[pa.Table | None]:
     ids = ChunkSet([chunk.id])
     ends, *states = (fold.run_of(engine, plan, ids, raws.pop(0)).state for plan in plans)
-    starts = {column.name: ends[f"min{i}"][0] for i, column in enumerate(ranged)}
+    starts = {column.name: ends[f"min{i}"][0] for i, column in enumerate(_ranged(rollups))}
     return [
         _rows(rollup, state, starts, chunk.id) if state.nbytes <= MOST_BYTES else None
         for rollup, state in zip(rollups, states, strict=True)

@@ -1,5 +1,6 @@
 """What coordinators and peers ask of a worker about synopses. Each class names its reply."""
 
+import pyarrow as pa
 from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
@@ -7,16 +8,37 @@ from foresum.model.synopsis import Choice, Pack, Recipe, View
 from foresum.model.table import Chunk, Layout
 
 
-class Summarise(Struct, frozen=True):
-    """Reply: a table of one row."""
+class Reading(Struct, frozen=True):
+    """What to make of one pass over a chunk."""
 
+    summarise: bool = False
+    guess: Recipe | None = None
+    """By which to keep candidates for the samples. They need the summary."""
+    views: dict[str, View] = {}
+
+
+class Findings(Struct, frozen=True):
+    summary: pa.Table | None
+    counts: dict[str, list[int]]
+    """By view, the rows of each layer."""
+    has_candidates: bool
+
+
+class ReadChunk(Struct, frozen=True):
+    """Stage what is made of a chunk until the build ends. Reply: `Findings`."""
+
+    build: str
     layout: Layout
     chunk: Chunk
+    reading: Reading
+    ahead: list[Chunk] = []
+    """Those that this worker will be asked for next."""
 
 
 class TryOut(Struct, frozen=True):
     """Reply: `Trial`."""
 
+    build: str
     layout: Layout
     chunk: Chunk
     recipe: Recipe
@@ -35,15 +57,6 @@ class ChooseViews(Struct, frozen=True):
     """Reply: a list of `View`."""
 
     choice: Choice
-
-
-class Derive(Struct, frozen=True):
-    """Stage a chunk's rows of some views. Reply: by view, the rows of each layer."""
-
-    build: str
-    layout: Layout
-    chunk: Chunk
-    views: dict[str, View]
 
 
 class TakeRows(Struct, frozen=True):
@@ -91,6 +104,13 @@ class Written(Struct, frozen=True):
     size: int = 0
     failed: list[str] = []
     """The peers that did not give their rows. If there are any, nothing was written."""
+
+
+class Keep(Struct, frozen=True):
+    """These packs are about to be committed, so they must outlast the build."""
+
+    build: str
+    ids: list[str]
 
 
 class EndBuild(Struct, frozen=True):

@@ -3,9 +3,12 @@
 For each sample, a row gets a uniform number u by hashing its place in the chunk with a key made of
 the seed, the chunk and the sample. Its priority is u / weight, and it is kept at any rate above its
 priority. So depths nest, a rate can be lowered after the draw, and a draw can be repeated.
+
+A draw has two steps. A `Sieve` takes the rows that a recipe may keep, each with its u, and `refine`
+weighs them. The sieve may use a more generous recipe than the final one: see `candidates`.
 """
 
-import re
+from collections.abc import Callable
 from hashlib import blake2b
 from typing import get_args
 
@@ -13,18 +16,18 @@ import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 
-from foresum.engine import Engine, quote
+from foresum.engine import Engine
 from foresum.model.synopsis import Recipe, Sample
-from foresum.model.table import Chunk, Column, Layout
+from foresum.model.table import Chunk, Layout
 from foresum.samples.packfile import write_pack
-from foresum.samples.weights import STEP, Floats, round_up, weight_sql
+from foresum.samples.weights import STEP, Floats, round_up, weigh
+from foresum.scan.pieces import Entries, Piece, read_pieces
 from foresum.scan.source import ChunkSource
 
 SAMPLES: tuple[Sample, ...] = get_args(Sample)
 RATES: Floats = 2.0 ** (np.arange(-68, 1) / 2)
 """A profile holds the number of rows that a sample is expected to have at each of these rates."""
-_STORED_AS_TEXT = re.compile(r"\b(INTERVAL|TIME WITH TIME ZONE|U?HUGEINT|BIT)\b")
-"""These types do not come back the same from Arrow and Parquet."""
+_MIXER, _HALF = np.uint64(0xD6E8FEB86659FD93), np.uint64(32)
 
 
 class Trial(Struct, frozen=True):
@@ -36,39 +39,66 @@ class Trial(Struct, frozen=True):
     """The bytes of a pack with next to no rows."""
 
 
-def draw(
-    engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, recipe: Recipe
-) -> pa.Table:
-    """The rows that either sample may keep at its deepest rate, in the chunk's order.
+class Sieve:
+    """Gives `keep` the rows of each piece that the recipe may draw, with u as `_{sample}`."""
+
+    def __init__(
+        self, layout: Layout, chunk: Chunk, recipe: Recipe, keep: Callable[[pa.Table], object]
+    ) -> None:
+        self.columns = [column.name for column in layout.columns]
+        self._chunk, self._recipe, self._keep = chunk, recipe, keep
+
+    def add(self, piece: Piece) -> None:
+        recipe, is_kept, hashes = self._recipe, np.zeros(piece.count, bool), {}
+        weights = weigh(recipe, piece.count, piece.entries)
+        places = np.arange(piece.count, dtype=np.uint64) + np.uint64(piece.start + 1)
+        for sample in SAMPLES:
+            hashes[sample] = _mix(places ^ np.uint64(_key(recipe.seed, self._chunk.id, sample)))
+            halves = (hashes[sample] >> np.uint64(1)).view(np.int64)  # these convert quickly
+            is_kept |= halves <= weights * (recipe.rates[sample][-1] * STEP * 2.0**63)
+        rows = np.flatnonzero(is_kept)
+        table = piece.take(self.columns, rows)
+        for sample in SAMPLES:
+            table = table.append_column(f"_{sample}", pa.array(hashes[sample][rows] * 2.0**-64))
+        self._keep(table)
+
+
+def refine(sieved: pa.Table, chunk: Chunk, recipe: Recipe) -> pa.Table:
+    """The rows that either sample keeps at its deepest rate.
 
     They have `_chunk`, `_weight`, and their priorities as `_estimate` and `_rank`.
     """
-    uniforms = ", ".join(
-        f"hash(xor(_place, {_key(recipe.seed, chunk.id, s)}::UBIGINT)) * {2.0**-64!r} AS _{s}"
-        for s in SAMPLES
-    )
-    may_keep = " OR ".join(
-        f"_{s} <= _weight * '{recipe.rates[s][-1] * STEP!r}'::DOUBLE" for s in SAMPLES
-    )
-    stored = ", ".join(_storable(column) for column in layout.columns)
-    with source.open(engine, layout, [chunk], [column.name for column in layout.columns]) as rows:
-        drawn = engine.query(
-            f"""SELECT {stored}, _chunk, _weight, _estimate, _rank FROM (
-                SELECT * EXCLUDE (_place), {weight_sql(recipe)} AS _weight, {uniforms}
-                FROM (SELECT *, (row_number() OVER ())::UBIGINT AS _place FROM {rows.sql} AS t)
-            ) WHERE {may_keep}""",
-            **rows.tables,
-        )
-    columns = dict(zip(drawn.column_names, drawn.columns, strict=True))
-    weights = round_up(drawn["_weight"].to_numpy())
+    weights = round_up(weigh(recipe, len(sieved), lambda name: Entries(sieved[name])))
+    columns = dict(zip(sieved.column_names, sieved.columns, strict=True))
+    priorities = {s: columns.pop(f"_{s}").to_numpy() / weights for s in SAMPLES}
+    columns["_chunk"] = np.full(len(sieved), chunk.id, np.uint32)
     columns["_weight"] = weights.astype(np.float32)
-    columns |= {f"_{s}": drawn[f"_{s}"].to_numpy() / weights for s in SAMPLES}
-    return pa.table(columns)
+    columns |= {f"_{s}": priorities[s] for s in SAMPLES}
+    is_kept = np.logical_or(*(priorities[s] < recipe.rates[s][-1] for s in SAMPLES))
+    return pa.table(columns).filter(is_kept)
 
 
-def _storable(column: Column) -> str:
-    name = quote(column.name)
-    return f"{name}::VARCHAR AS {name}" if _STORED_AS_TEXT.search(column.type) else name
+def draw(
+    engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, recipe: Recipe
+) -> pa.Table:
+    """As `refine` gives them, in the chunk's order."""
+    parts: list[pa.Table] = []
+
+    def begin() -> list[Sieve]:
+        parts.clear()
+        return [Sieve(layout, chunk, recipe, lambda t: parts.append(refine(t, chunk, recipe)))]
+
+    read_pieces(engine, source, layout, chunk, begin)
+    return pa.concat_tables(parts)
+
+
+def _mix(numbers: np.ndarray) -> np.ndarray:
+    """In place. Stored samples were drawn with this function, so it must not change."""
+    for _ in range(2):
+        numbers ^= numbers >> _HALF
+        numbers *= _MIXER
+    numbers ^= numbers >> _HALF
+    return numbers
 
 
 def _key(seed: int, chunk: int, sample: Sample) -> int:
@@ -97,11 +127,8 @@ def profile(drawn: pa.Table, recipe: Recipe) -> list[float]:
     return expected
 
 
-def try_out(
-    engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, recipe: Recipe
-) -> Trial:
-    """Draw and pack a chunk's ranking sample, only to measure it."""
-    drawn = draw(engine, source, layout, chunk, recipe)
+def try_out(layout: Layout, drawn: pa.Table, recipe: Recipe) -> Trial:
+    """Pack a chunk's ranking sample, only to measure it."""
     rows = between(drawn, "rank", 0, recipe.rates["rank"][-1])
     overhead, size = len(write_pack(layout, rows[:1])), len(write_pack(layout, rows))
     return Trial(profile(drawn, recipe), len(rows), size - overhead, overhead)

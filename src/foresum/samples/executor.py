@@ -6,8 +6,9 @@ from typing import Protocol
 import pyarrow as pa
 from msgspec import Struct
 
-from foresum.model.synopsis import Choice, Pack, Recipe, View
+from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk
+from foresum.samples.calls import Findings, Reading
 from foresum.samples.draw import Trial
 
 
@@ -36,13 +37,36 @@ def spread_few(chunks: list[Chunk]) -> list[Chunk]:
     return [able[place] for place in sorted({len(able) // 3, len(able) * 4 // 5})]
 
 
+class Harvest:
+    """The findings of many chunks."""
+
+    def __init__(self) -> None:
+        self.summaries: list[pa.Table] = []
+        self.counts: dict[int, dict[str, list[int]]] = {}
+        """By chunk and view, the rows of each layer."""
+
+    def add(self, chunk: Chunk, findings: Findings) -> None:
+        self.counts[chunk.id] = findings.counts
+        if findings.summary is not None:
+            self.summaries.append(findings.summary)
+        if len(loose := self.summaries[-64:]) == 64 and all(len(t) == 1 for t in loose):
+            self.summaries[-64:] = [pa.concat_tables(loose).combine_chunks()]  # far smaller so
+
+
 class BuildExecutor(Protocol):
     """Methods that take chunks leave out those that cannot be read.
 
     An order is a pack yet to be written. It comes back with its rows, size and first holder.
     """
 
-    def summarise(self, chunks: list[Chunk]) -> list[pa.Table]: ...
+    def first_wave(self, chunks: list[Chunk]) -> int:
+        """How many of these are worth reading before what there is gets published."""
+
+    def read(self, readings: Mapping[int, Reading]) -> Harvest:
+        """Read each chunk once. Its candidates and its views' rows stay where it was read."""
+
+    def publish(self, synopsis: Synopsis) -> None:
+        """Let jobs use it, while the build goes on."""
 
     def trial(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, Trial]: ...
 
@@ -52,11 +76,8 @@ class BuildExecutor(Protocol):
     def choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
         """The choice is made on a few of these."""
 
-    def derive(self, views: Mapping[int, dict[str, View]]) -> dict[int, dict[str, list[int]]]:
-        """By chunk and view, the rows of each layer."""
-
     def pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
-        """Write packs from what was drawn or derived last."""
+        """Write packs from what was drawn or read last."""
 
     def merge(self, orders: list[tuple[Pack, list[Pack]]], views: Mapping[str, View]) -> list[Pack]:
         """Write each pack from the packs beside it."""

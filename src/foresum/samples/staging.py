@@ -50,6 +50,9 @@ class Staging:
             ended = self._path(build)
         return partial(shutil.rmtree, ended, ignore_errors=True)
 
+    def candidates(self, build: str, chunk: int) -> Path:
+        return self._path(build) / f"{chunk}-candidates"
+
     def put(self, build: str, chunk: int, drawn: pa.Table, recipe: Recipe) -> None:
         """Raises `OSError` if the disk is full or the build has ended."""
         bands = [(s, *ends) for s in SAMPLES for ends in pairwise(BAND_EDGES * recipe.rates[s][-1])]

@@ -1,26 +1,31 @@
 """Exact summaries of one chunk, laid out as `Synopsis.summaries` says.
 
-One pass finds each column's range and roughly how many values it has. A second counts the values
-of the columns that have few, so no summary ever needs memory in proportion to the chunk.
+They are gathered a piece at a time. Where a piece has dictionary codes, those are only counted, and
+all else is done once for each entry of the dictionary. No summary needs memory in proportion to the
+chunk.
 """
 
 import re
+from collections import Counter
 from collections.abc import Iterator
 from itertools import islice
+from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import Engine, quote
 from foresum.model.synopsis import field_summary
-from foresum.model.table import Chunk, Column, Layout
+from foresum.model.table import Chunk, Layout
+from foresum.native import Codes, Int64s, compiled
+from foresum.samples.weights import as_floats
+from foresum.scan.pieces import Entries, Piece, read_pieces
 from foresum.scan.source import ChunkSource
 
 MOST_VALUES = 512
 MOST_FIELDS = 64
 """Of one struct, that are given a range."""
-COLUMNS_AT_ONCE = 16
-"""DuckDB takes megabytes to count the values of each, however few they are."""
 LONGEST_TEXT = 128
 """In bytes. A longer minimum, maximum or value is left unknown, to keep summaries small."""
 
@@ -33,50 +38,127 @@ _LISTED = re.compile(rf"{_INTEGER.pattern}|VARCHAR")
 
 def summarise(engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk) -> pa.Table:
     """One row. Raises `ChunkError`."""
-    listed = {i: c for i, c in enumerate(layout.columns) if _LISTED.fullmatch(c.type)}
-    terms = [f"{chunk.id}::UINTEGER AS id", "count(*) AS rows"]
-    for i, column in enumerate(layout.columns):
-        terms += _range_terms(i, column)
-        for path in islice(_numeric_fields(engine, column.type), MOST_FIELDS):
-            x = f"{'.'.join(map(quote, ('t', column.name, *path)))}::DOUBLE"
-            for end in ("min", "max"):
-                terms.append(f"coalesce({end}({x}), 0) AS {field_summary(end, i, path)}")
-    terms += [f"approx_count_distinct({quote(c.name)}) AS _about{i}" for i, c in listed.items()]
-    with source.open(engine, layout, [chunk], [column.name for column in layout.columns]) as rows:
-        first = engine.query(f"SELECT {', '.join(terms)} FROM {rows.sql} AS t", **rows.tables)
-        parts = [first]
-        by_column = [
-            ", ".join(_value_terms(i, column, first[f"_about{i}"][0].as_py() <= 2 * MOST_VALUES))
-            for i, column in listed.items()
-        ]
-        terms = [term for term in by_column if term]
-        for start in range(0, len(terms), COLUMNS_AT_ONCE):
-            some = ", ".join(terms[start : start + COLUMNS_AT_ONCE])
-            parts.append(engine.query(f"SELECT {some} FROM {rows.sql} AS t", **rows.tables))
-    summary = {name: part[name] for part in parts for name in part.column_names}
-    for i, column in listed.items():
-        counts = dict(summary[f"_counts{i}"][0].as_py() or ()) if f"_counts{i}" in summary else None
-        if counts and not _worth_listing(list(counts)):
-            counts = None
-        values, tallies = (None, None) if counts is None else (list(counts), list(counts.values()))
-        summary[f"values{i}"] = pa.array([values], pa.list_(summary[f"min{i}"].type))
-        if column.type == "VARCHAR":
-            summary[f"counts{i}"] = pa.array([tallies], pa.list_(pa.int64()))
-    return pa.table({name: values for name, values in summary.items() if name[0] != "_"})
+    fields = fields_of(engine, layout)
+    readers = read_pieces(engine, source, layout, chunk, lambda: [Summary(layout, fields)], fields)
+    return readers[0].finish(chunk)
 
 
-def _range_terms(i: int, column: Column) -> Iterator[str]:
-    x = quote(column.name)
-    yield f"count(*) - count({x}) AS nulls{i}"
-    if _FLOAT.fullmatch(column.type):
-        number, finite = f"if(isnan({x}), NULL, {x})", f"if(isfinite({x}), {x}, NULL)"
-        yield f"min({number}) AS min{i}, max({number}) AS max{i}"
-        yield f"count({number}) < count({x}) AS nan{i}, count({x}) - count({finite}) AS wild{i}"
-        yield f"coalesce(sum(abs({finite}::DOUBLE)), 0) AS mass{i}"
-    elif _ORDERED.fullmatch(column.type):
-        yield f"min({x}) AS min{i}, max({x}) AS max{i}"
-        if _MAGNITUDE.fullmatch(column.type):
-            yield f"coalesce(sum(abs({x}::DOUBLE)), 0) AS mass{i}"
+def fields_of(engine: Engine, layout: Layout) -> dict[str, str]:
+    """The computed columns that a `Summary` needs: the numbers inside structs."""
+    return {
+        field_summary("_", i, path): f"{'.'.join(map(quote, ('t', column.name, *path)))}::DOUBLE"
+        for i, column in enumerate(layout.columns)
+        for path in islice(_numeric_fields(engine, column.type), MOST_FIELDS)
+    }
+
+
+class Summary:
+    def __init__(self, layout: Layout, fields: dict[str, str]) -> None:
+        self.columns = [column.name for column in layout.columns]
+        self._tallies = {column.name: _Tally(column.type) for column in layout.columns}
+        self._fields = {name: _Tally("DOUBLE") for name in fields}
+        self._rows = 0
+
+    def add(self, piece: Piece) -> None:
+        self._rows += piece.count
+        for name, tally in (self._tallies | self._fields).items():
+            tally.add(piece.entries(name))
+
+    def finish(self, chunk: Chunk) -> pa.Table:
+        row = {"id": pa.scalar(chunk.id, pa.uint32()), "rows": pa.scalar(self._rows)}
+        for i, tally in enumerate(self._tallies.values()):
+            row |= {f"{name}{i}": value for name, value in tally.finish()}
+        for name, tally in self._fields.items():
+            found = {stem: value.as_py() for stem, value in tally.finish()}
+            missing = np.nan if found["nan"] else 0.0
+            row[f"min{name[1:]}"] = pa.scalar(missing if found["min"] is None else found["min"])
+            row[f"max{name[1:]}"] = pa.scalar(np.nan if found["nan"] else found["max"] or 0.0)
+        return pa.table({name: pa.repeat(value, 1) for name, value in row.items()})
+
+
+class _Tally:
+    """Of one column."""
+
+    def __init__(self, kind: str) -> None:
+        self._is_text, self._is_float = kind == "VARCHAR", bool(_FLOAT.fullmatch(kind))
+        self._is_ordered = self._is_text or bool(_ORDERED.fullmatch(kind))
+        self._is_listed = bool(_LISTED.fullmatch(kind))
+        self._mass = 0.0 if _MAGNITUDE.fullmatch(kind) else None
+        self._counts: Counter[Any] | None = Counter() if self._is_listed else None
+        self._nulls = self._nans = self._wild = 0
+        self._ends: list[pa.Scalar] = []
+
+    def add(self, entries: Entries) -> None:
+        values, counts = self._present(entries)
+        if self._mass is not None:
+            sizes = np.abs(as_floats(values))
+            if self._is_float and not (is_finite := np.isfinite(sizes)).all():
+                self._wild += int(counts[~is_finite].sum())
+                self._nans += int(np.isnan(sizes).any())
+                values, sizes = values.filter(~np.isnan(sizes)), np.where(is_finite, sizes, 0)
+            with np.errstate(over="ignore"):
+                self._mass += float((sizes * counts).sum())
+        if self._counts is not None:
+            values = self._list(values, counts)
+        if self._is_ordered:
+            self._ends += pc.min_max(values).values()
+            if len(self._ends) > 64:
+                self._ends = self._range()
+
+    def _present(self, entries: Entries) -> tuple[pa.Array, Int64s]:
+        """The values that rows have, and how many rows have each."""
+        values, codes = entries
+        if codes is None:
+            self._nulls += values.null_count
+            values = values.drop_null() if self._is_ordered else values
+            return values, np.broadcast_to(np.int64(1), len(values))
+        counts = np.zeros(len(values), np.int64)
+        _count(codes, counts)
+        self._nulls += int(counts[0])
+        values, counts = values[1:], counts[1:]
+        if np.count_nonzero(counts) == len(counts):
+            return values, counts
+        return values.filter(counts > 0), counts[counts > 0]
+
+    def _list(self, values: pa.Array, counts: Int64s) -> pa.Array:
+        """Count the distinct values while they are few. Gives values with the same range."""
+        assert self._counts is not None
+        if len(values[: 4 * MOST_VALUES].unique()) <= MOST_VALUES:
+            coded = values.dictionary_encode()
+            if len(values := coded.dictionary) <= MOST_VALUES:
+                totals = np.bincount(coded.indices.to_numpy(), counts).astype(np.int64)
+                self._counts.update(dict(zip(values.to_pylist(), totals.tolist(), strict=True)))
+                if len(self._counts) <= MOST_VALUES:
+                    return values
+        self._counts = None
+        return values
+
+    def _range(self) -> list[pa.Scalar]:
+        return list(pc.min_max(pa.array(self._ends, self._ends[0].type)).values())
+
+    def finish(self) -> Iterator[tuple[str, pa.Scalar]]:
+        yield "nulls", pa.scalar(self._nulls)
+        for name, end in zip(("min", "max"), self._range() if self._ends else (), strict=False):
+            is_long = self._is_text and len((end.as_py() or "").encode()) > LONGEST_TEXT
+            yield name, pa.scalar(None, end.type) if is_long else end
+        if self._is_float:
+            yield from (("nan", pa.scalar(self._nans > 0)), ("wild", pa.scalar(self._wild)))
+        if self._mass is not None:
+            yield "mass", pa.scalar(self._mass)
+        if self._is_listed:
+            counts = dict(sorted((self._counts or {}).items()))
+            is_known = self._counts is not None and (not counts or _worth_listing(list(counts)))
+            kind = pa.list_(self._ends[0].type)
+            yield "values", pa.scalar(list(counts) if is_known else None, kind)
+            if self._is_text:
+                totals = list(counts.values()) if is_known else None
+                yield "counts", pa.scalar(totals, pa.list_(pa.int64()))
+
+
+@compiled
+def _count(codes: Codes, counts: Int64s) -> None:
+    for i in range(len(codes)):
+        counts[codes[i]] += 1
 
 
 def _numeric_fields(engine: Engine, kind: str) -> Iterator[tuple[str, ...]]:
@@ -85,16 +167,6 @@ def _numeric_fields(engine: Engine, kind: str) -> Iterator[tuple[str, ...]]:
         for field in engine.describe(f"SELECT s.* FROM (SELECT NULL::{kind} AS s)"):
             yield from [(field.name,)] if _MAGNITUDE.fullmatch(field.type) else []
             yield from ((field.name, *path) for path in _numeric_fields(engine, field.type))
-
-
-def _value_terms(i: int, column: Column, has_few: bool) -> Iterator[str]:
-    """Comparing text is slow, so its range is taken from its values where they are few."""
-    x = quote(column.name)
-    if has_few:
-        yield f"histogram({x}) AS _counts{i}"
-    for end in ("min", "max") if column.type == "VARCHAR" else ():
-        text = f"list_{end}(map_keys(histogram({x})))" if has_few else f"{end}({x})"
-        yield f"if(strlen({text}) <= {LONGEST_TEXT}, {text}, NULL) AS {end}{i}"
 
 
 def _worth_listing(values: list[object]) -> bool:

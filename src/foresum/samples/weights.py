@@ -6,16 +6,17 @@ or that a uniform sample serves as well, therefore get none.
 """
 
 import re
+from collections.abc import Callable
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from foresum.engine import literal, quote
 from foresum.model.codec import ChunkSet
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Layout
+from foresum.scan.pieces import Entries
 
 Floats = npt.NDArray[np.float64]
 
@@ -47,15 +48,23 @@ def names_a_thing(column: str) -> bool:
     return bool(_NAMES_A_THING.search(column))
 
 
-def choose_weights(layout: Layout, summaries: pa.Table, seed: int) -> Recipe:
+def choose_weights(
+    layout: Layout,
+    summaries: pa.Table,
+    seed: int,
+    skew: float = LEAST_SKEW,
+    boost: float = LEAST_BOOST,
+) -> Recipe:
     """A recipe with no rates yet."""
     rows = pc.sum(summaries["rows"]).as_py()
     scales, boosts = {}, {}
     for i, column in enumerate(layout.columns):
         if f"mass{i}" in summaries.column_names and not names_a_thing(column.name):
-            if scale := _scale(summaries, i, rows):
+            if scale := _scale(summaries, i, rows, skew):
                 scales[column.name] = scale
-        elif f"counts{i}" in summaries.column_names and (rare := _boosts(summaries, i, rows)):
+        elif f"counts{i}" in summaries.column_names and (
+            rare := _boosts(summaries, i, rows, boost)
+        ):
             boosts[column.name] = rare
     crowding = max(1.0, len(scales) / MOST_COLUMNS)
     scales = {name: scale * crowding for name, scale in scales.items()}
@@ -83,22 +92,26 @@ def is_stale(recipe: Recipe, layout: Layout, summaries: pa.Table) -> bool:
 
 
 def _floats(summaries: pa.Table, name: str) -> Floats:
-    values: Floats = pc.cast(summaries[name], pa.float64(), safe=False).fill_null(0).to_numpy()
-    return values
+    return as_floats(summaries[name])
 
 
-def _scale(summaries: pa.Table, i: int, rows: int) -> float | None:
+def largest(summaries: pa.Table, i: int) -> Floats:
+    """By chunk, the greatest magnitude in column `i`, NaN aside."""
+    return np.maximum(*(np.abs(_floats(summaries, f"{end}{i}")) for end in ("min", "max")))
+
+
+def _scale(summaries: pa.Table, i: int, rows: int, skew: float) -> float | None:
     if (
         f"wild{i}" in summaries.column_names
         and _floats(summaries, f"wild{i}").sum() > MOST_WILD * rows
     ):
         return None
-    mean = float((_floats(summaries, f"mass{i}") / rows).sum())
-    largest = max(np.abs(_floats(summaries, f"{end}{i}")).max() for end in ("min", "max"))
-    return mean if 1e-300 < mean < largest / LEAST_SKEW else None
+    # A sum's last bits depend on how its chunk was read, and a recipe must not.
+    mean = float(f"{(_floats(summaries, f'mass{i}') / rows).sum():.9g}")
+    return mean if 1e-300 < mean < largest(summaries, i).max() / skew else None
 
 
-def _boosts(summaries: pa.Table, i: int, rows: int) -> dict[str, float]:
+def _boosts(summaries: pa.Table, i: int, rows: int, least: float) -> dict[str, float]:
     values, counts = summaries[f"values{i}"], summaries[f"counts{i}"]
     if values.null_count:
         return {}
@@ -108,7 +121,7 @@ def _boosts(summaries: pa.Table, i: int, rows: int) -> dict[str, float]:
         return {}
     weights = BOOST * rows / max(len(totals), 2) / totals["count_sum"].to_numpy()
     named = zip(totals["value"].to_pylist(), weights.tolist(), strict=True)
-    return {value: w for value, w in named if w >= LEAST_BOOST and "\0" not in value}
+    return {value: w for value, w in named if w >= least and "\0" not in value}
 
 
 def loads(layout: Layout, summaries: pa.Table, recipe: Recipe) -> Floats:
@@ -120,14 +133,26 @@ def loads(layout: Layout, summaries: pa.Table, recipe: Recipe) -> Floats:
     return load
 
 
-def weight_sql(recipe: Recipe) -> str:
-    """A row's weight, before rounding. DuckDB orders NaN above all, so it weighs the most."""
-    terms = ["1::DOUBLE"]
-    terms += [f"abs({quote(name)}::DOUBLE) / '{x!r}'::DOUBLE" for name, x in recipe.scales.items()]
-    for name, rare in recipe.boosts.items():
-        cases = " ".join(f"WHEN {literal(value)} THEN '{w!r}'::DOUBLE" for value, w in rare.items())
-        terms.append(f"CASE {quote(name)} {cases} END")
-    return f"least(greatest({', '.join(terms)}), {HEAVIEST!r})"
+def as_floats(values: pa.Array | pa.ChunkedArray) -> Floats:
+    """Null counts as zero."""
+    floats: Floats = pc.cast(values, pa.float64(), safe=False).fill_null(0).to_numpy()
+    return floats
+
+
+def weigh(recipe: Recipe, count: int, entries: Callable[[str], Entries]) -> Floats:
+    """The weight of each of `count` rows, before rounding. NaN weighs the most."""
+    weights = np.ones(count)
+    for name in (*recipe.scales, *recipe.boosts):
+        values, codes = entries(name)
+        if name in recipe.scales:
+            with np.errstate(over="ignore"):
+                each = np.abs(as_floats(values)) / recipe.scales[name]
+        else:
+            rare = recipe.boosts[name]
+            places = pc.index_in(values, pa.array(rare.keys(), values.type)).fill_null(len(rare))
+            each = np.array([*rare.values(), 1.0])[places.to_numpy()]
+        np.maximum(weights, each if codes is None else each.take(codes, mode="clip"), out=weights)
+    return np.fmin(weights, HEAVIEST, out=weights)
 
 
 def round_up(weights: Floats) -> Floats:

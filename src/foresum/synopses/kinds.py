@@ -1,7 +1,7 @@
 """The kinds of view. A new one is a struct in `model.synopsis.View`, a module, and a line here."""
 
-from collections.abc import Callable, Iterable
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple, Protocol
 
 import pyarrow as pa
 
@@ -12,10 +12,20 @@ from foresum.model.table import Chunk, Layout
 from foresum.model.tuning import RollupTuning
 from foresum.rollups import building, choosing
 from foresum.samples.packfile import encode_pack, write_pack
+from foresum.scan.pieces import Piece
 from foresum.scan.source import ChunkSource
 
 Layers = list[pa.Table]
 """A chunk's rows of one view, by layer. Each table has `_chunk`."""
+
+
+class Deriver(Protocol):
+    """Derives some views of one kind from a chunk, as its pieces go by."""
+
+    def add(self, piece: Piece) -> None: ...
+
+    def finish(self) -> Sequence[Layers | None]:
+        """For each view. None leaves the chunk out of that one."""
 
 
 class Kind(NamedTuple):
@@ -25,8 +35,9 @@ class Kind(NamedTuple):
     """The most that all views of this kind may take, as a share of the table's bytes."""
     choose: Callable[[Engine, ChunkSource, Choice, float], list[Any]]
     """Within so many bytes, the most useful first. To keep a view, it gives it back unchanged."""
-    derive: Callable[[Engine, ChunkSource, Layout, Chunk, list[Any]], list[Layers | None]]
-    """For each of some views. None leaves the chunk out of that one."""
+    columns: Callable[[Layout, Any], Iterable[str]]
+    """Those of the table that a view is derived from."""
+    derive: Callable[[Engine, ChunkSource, Layout, Chunk, list[Any]], Deriver]
     arrange: Callable[[Layout, Any, list[pa.Table]], tuple[dict[str, str], pa.Table]]
     """The SQL types and the rows of a pack, from derived tables or from the rows of other packs."""
 
@@ -35,7 +46,8 @@ KINDS: dict[type, Kind] = {
     Rollup: Kind(
         lambda tuning: tuning.budget,
         choosing.choose,
-        lambda *args: [None if rows is None else [rows] for rows in building.roll_up(*args)],
+        building.columns_of,
+        building.Roller,
         lambda _, rollup, parts: building.arrange(rollup, parts),
     ),
 }
@@ -49,19 +61,39 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice) -> list[View]:
     ]
 
 
-def derive(
-    engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, views: dict[str, View]
-) -> dict[str, Layers]:
-    found: dict[str, Layers] = {}
-    for view_type, kind in KINDS.items():
-        if own := {name: view for name, view in views.items() if type(view) is view_type}:
-            derived = kind.derive(engine, source, layout, chunk, list(own.values()))
-            found |= {name: layers for name, layers in zip(own, derived, strict=True) if layers}
-    return found
+def columns_of(layout: Layout, views: Iterable[View]) -> set[str]:
+    return {name for view in views for name in KINDS[type(view)].columns(layout, view)}
 
 
-def counts(derived: dict[str, Layers]) -> dict[str, list[int]]:
-    return {name: list(map(len, layers)) for name, layers in derived.items()}
+class Views:
+    """A reader of one chunk's pieces, for views of any kinds."""
+
+    def __init__(
+        self,
+        engine: Engine,
+        source: ChunkSource,
+        layout: Layout,
+        chunk: Chunk,
+        views: dict[str, View],
+    ) -> None:
+        self.columns = columns_of(layout, views.values())
+        self._derivers: list[tuple[list[str], Deriver]] = []
+        for view_type, kind in KINDS.items():
+            if own := {name: view for name, view in views.items() if type(view) is view_type}:
+                deriver = kind.derive(engine, source, layout, chunk, list(own.values()))
+                self._derivers.append((list(own), deriver))
+
+    def add(self, piece: Piece) -> None:
+        for _, deriver in self._derivers:
+            deriver.add(piece)
+
+    def finish(self) -> dict[str, Layers]:
+        return {
+            name: layers
+            for names, deriver in self._derivers
+            for name, layers in zip(names, deriver.finish(), strict=True)
+            if layers
+        }
 
 
 def pack_of(layout: Layout, view: View | None, parts: Iterable[pa.Table]) -> tuple[int, bytes]:

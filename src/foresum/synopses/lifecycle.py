@@ -2,31 +2,43 @@
 
 The first build, a refresh, a repair and a new choice of views are all the same steps. They differ
 only in what is found to be there already, so each costs only what is missing.
+
+1. If weights or views are to be chosen, summarise a *pilot* of a few chunks, and choose from it.
+2. Read each chunk that lacks anything, once: for its summary, its views and its candidate rows.
+3. Pack the views.
+4. Draw the samples from the candidates, by weights that come from all the summaries.
+
+Each part is published as soon as it exists. A long build does steps 2 and 3 in *waves*, newest
+chunks first, and until its last wave it publishes thin samples of what it has read.
 """
 
-from collections import defaultdict
+from collections.abc import Iterator
 from functools import partial
 from hashlib import blake2b
 
 import numpy as np
+import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.rollup import Demand
-from foresum.model.synopsis import Choice, Pack, Synopsis, View
+from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Table
 from foresum.model.tuning import RollupTuning
 from foresum.rollups.layout import ranged_columns
+from foresum.samples import build as samples
 from foresum.samples import layers
-from foresum.samples.build import build as build_samples
+from foresum.samples.calls import Reading
 from foresum.samples.draw import SAMPLES
-from foresum.samples.executor import BuildExecutor, Sizes
+from foresum.samples.executor import BuildExecutor, Harvest, Sizes
+from foresum.samples.summary import complete
 from foresum.samples.update import compact
 from foresum.synopses.kinds import KINDS
 
 MOST_GROWTH = 4
 """Views are chosen again once the table has grown so many times, as its budget has."""
+LEAST_PILOT, MOST_PILOT, PILOT_SHARE = 4, 32, 1 / 64
 
 
 class Wanted(Struct, frozen=True):
@@ -43,37 +55,198 @@ def build(
     executor: BuildExecutor, table: Table, wanted: Wanted, sizes: Sizes, previous: Synopsis | None
 ) -> Synopsis:
     """`previous` must be of a table with the same columns."""
-    packs = previous.packs if previous else []
-    samples = previous and replace(previous, packs=[p for p in packs if p.part in SAMPLES])
-    synopsis = build_samples(executor, table, wanted.seed, sizes, samples)
-    chunks = ChunkSet(synopsis.summaries["id"].drop_null().to_pylist())
-    size = sum(table.by_id[chunk].size for chunk in chunks)
-    if previous and not wanted.review and size <= MOST_GROWTH * previous.chosen_at:
-        views, ranged, chosen_at = previous.views, previous.ranged, previous.chosen_at
-    else:
-        ranged, chosen_at = (
-            ranged_columns(table.layout, synopsis.summaries) if wanted.rollups else None,
-            size,
-        )
-        present = list(_sizes(previous.views, packs).items()) if previous else []
-        rows = int(np.sum(synopsis.summaries["rows"].drop_null().to_numpy()))
+    return _Build(executor, table, wanted, sizes, previous or Synopsis(table.summaries)).run()
+
+
+class _Build:
+    def __init__(
+        self, executor: BuildExecutor, table: Table, wanted: Wanted, sizes: Sizes, old: Synopsis
+    ) -> None:
+        self._executor, self._table, self._wanted, self._sizes = executor, table, wanted, sizes
+        self._now = replace(old, summaries=complete(None, pa.array(table.ids), table.summaries))
+        """What jobs could use so far. It has the old views until the new ones can replace them."""
+        self._known: pa.Table | None = None
+        """The summaries of the chunks that have been read."""
+        if "id" in old.summaries.column_names:
+            self._learn([old.summaries.filter(old.summaries["id"].is_valid())])
+        self._views, self._ranged, self._chosen_at = old.views, old.ranged, old.chosen_at
+        self._packs: list[Pack] = []
+        """Of those views."""
+        self._is_growing = False
+        """Whether it has read a chunk for the first time. A repair has nothing to show early."""
+
+    def run(self) -> Synopsis:
+        old, table, seed = self._now, self._table, self._wanted.seed
+        unread, size = table.everything - self._read, _size(table, table.everything)
+        guess = old.recipe if old.recipe and samples.lasts(old.recipe, seed) else None
+        is_first = guess is None
+        is_review = self._wanted.review or size > MOST_GROWTH * old.chosen_at
+        if unread and (is_first or is_review):
+            self._pilot(unread)
+        if is_review:
+            self._choose_views(size)
+        if unread and is_first and self._known is not None:
+            guess = samples.guess(self._executor, table, self._known, seed, self._sizes)
+        waves = self._waves(readings := self._readings(unread, guess))
+        for number, wave in enumerate(waves, 1):
+            self._read_wave({chunk: readings[chunk] for chunk in wave})
+            if number < len(waves) and is_first and self._known is not None:
+                self._take(samples.build_provisional(*self._sampling(self._known)))
+                self._publish()
+        self._compact_views()
+        self._publish()
+        if self._known is not None:
+            had = self._now.recipe, [pack for pack in self._now.packs if pack.part in SAMPLES]
+            self._take(samples.build(*self._sampling(self._known), had))
+        else:
+            self._take((None, []))
+        return self._now
+
+    @property
+    def _read(self) -> ChunkSet:
+        return ChunkSet([] if self._known is None else self._known["id"].to_pylist())
+
+    def _learn(self, parts: list[pa.Table]) -> None:
+        """Take in the summaries of more chunks."""
+        parts = [part for part in (self._known, *parts) if part is not None and len(part)]
+        if parts:
+            found = pa.concat_tables(part.select(parts[-1].column_names) for part in parts)
+            summaries = complete(found, pa.array(self._table.ids), self._table.summaries)
+            self._now = replace(self._now, summaries=summaries)
+            known = summaries.filter(summaries["id"].is_valid())
+            self._known = known.select(parts[-1].column_names) if len(known) else None
+
+    def _read_chunks(self, readings: dict[int, Reading]) -> Harvest:
+        before, harvest = len(self._read), self._executor.read(readings)
+        if harvest.summaries:
+            self._learn(harvest.summaries)
+        self._is_growing |= len(self._read) > before
+        return harvest
+
+    def _pilot(self, unread: ChunkSet) -> None:
+        """Spread evenly by bytes. It goes on, with more, until it has seen a row."""
+        count = int(np.clip(PILOT_SHARE * len(unread), LEAST_PILOT, MOST_PILOT))
+        while unread:
+            ids = list(unread)
+            ends = np.cumsum([self._table.by_id[chunk].size + 1 for chunk in ids])
+            places = np.searchsorted(ends, (np.arange(count) + 0.5) / count * ends[-1])
+            pilot = ChunkSet(ids[place] for place in places)
+            self._read_chunks(dict.fromkeys(pilot, Reading(summarise=True)))
+            if self._known is not None and self._known["rows"].to_numpy().any():
+                return
+            unread, count = unread - pilot, 2 * count
+
+    def _choose_views(self, size: int) -> None:
+        table, wanted, now = self._table, self._wanted, self._now
+        self._ranged = ranged_columns(table.layout, now.summaries) if wanted.rollups else None
+        rows = int(np.sum(now.summaries["rows"].drop_null().to_numpy()))
         choice = Choice(
             table.layout,
             [],
             size,
             rows,
             wanted.seed,
-            ranged,
+            self._ranged,
             wanted.demands,
-            present,
-            wanted.tuning,
+            list(_sizes(now.views, now.packs).items()),
+            tuning=wanted.tuning,
         )
-        readable = [table.by_id[chunk] for chunk in chunks]
-        views = {_name(view): view for view in executor.choose(readable, choice)} if rows else {}
-    packs = _update(executor, table, chunks, views, packs, sizes)
-    views = _within_budget(views, packs, size, wanted.tuning)
-    packs = synopsis.packs + [pack for pack in packs if pack.part in views]
-    return replace(synopsis, packs=packs, views=views, ranged=ranged, chosen_at=chosen_at)
+        readable = [table.by_id[chunk] for chunk in self._read]
+        views = self._executor.choose(readable, choice) if rows and readable else []
+        self._views = {_name(view): view for view in views}
+        self._chosen_at = size if readable else 0
+
+    def _readings(self, unread: ChunkSet, guess: Recipe | None) -> dict[int, Reading]:
+        """For each chunk that lacks a summary or a view."""
+        everything = self._table.everything
+        old = [p for p in self._now.packs if p.part in (*SAMPLES, *self._views)]
+        old = [pack for pack in old if pack.chunks.intersect(everything)]
+        found = self._executor.find(old) if old else []
+        self._packs = [pack for pack in found if pack.part in self._views]
+        ids = {pack.id for pack in found}
+        lost = layers.chunks_of(p for p in old if p.part in SAMPLES and p.id not in ids)
+        views: dict[int, dict[str, View]] = {chunk: {} for chunk in unread}
+        for (name, _), chunks in self._lacking().items():
+            for chunk in chunks:
+                views.setdefault(chunk, {})[name] = self._views[name]
+        return {
+            chunk: Reading(True, guess, own)
+            if chunk in unread or (guess and chunk in lost)
+            else Reading(views=own)
+            for chunk, own in views.items()
+        }
+
+    def _lacking(self) -> dict[tuple[str, int], ChunkSet]:
+        """By view and layer."""
+        views, everything = self._views.items(), self._table.everything
+        lacking = {(name, n): everything for name, view in views for n in range(view.layers)}
+        for pack in self._packs:
+            lacking[pack.part, pack.layer] -= pack.chunks
+        return lacking
+
+    def _waves(self, readings: dict[int, Reading]) -> list[list[int]]:
+        """Each is as large as all before it, so that what is done for every wave stays cheap."""
+        ids = sorted(readings, reverse=True)
+        if not ids or self._now.views.keys() - self._views.keys():
+            return [ids] if ids else []
+        first = self._executor.first_wave([self._table.by_id[chunk] for chunk in ids])
+        return [ids[start:end] for start, end in _doubling(first, len(ids))]
+
+    def _read_wave(self, readings: dict[int, Reading]) -> None:
+        counts = self._read_chunks(dict(sorted(readings.items()))).counts
+        self._publish()
+        lacking, order = self._lacking(), partial(layers.order_of, self._table)
+        for view_type in KINDS:
+            orders = []
+            for (name, layer), ids in lacking.items():
+                made = [c for c in ids if name in counts.get(c, ())]
+                if made and type(self._views[name]) is view_type:
+                    rows = np.array([counts[c][name][layer] for c in made], np.float64)
+                    runs = layers.cut(rows, self._sizes.view_rows)
+                    orders += [order(name, layer, ChunkSet(made[run])) for run in runs]
+            if orders:
+                self._packs += self._executor.pack(orders, self._views)
+                if self._now.views.keys() <= self._views.keys():
+                    self._show_views()
+                    self._publish()
+
+    def _compact_views(self) -> None:
+        order, most = partial(layers.order_of, self._table), self._sizes.view_rows
+        everything = self._table.everything
+        self._packs = compact(self._executor, self._packs, everything, most, order, self._views)
+        self._show_views()
+
+    def _show_views(self) -> None:
+        size, tuning = _size(self._table, self._read), self._wanted.tuning
+        views = _within_budget(self._views, self._packs, size, tuning)
+        packs = [pack for pack in self._now.packs if pack.part in SAMPLES]
+        packs += [pack for pack in self._packs if pack.part in views]
+        self._now = replace(
+            self._now, packs=packs, views=views, ranged=self._ranged, chosen_at=self._chosen_at
+        )
+
+    def _sampling(self, known: pa.Table) -> tuple[BuildExecutor, Table, pa.Table, int, Sizes]:
+        return self._executor, self._table, known, self._wanted.seed, self._sizes
+
+    def _take(self, drawn: samples.Samples) -> None:
+        others = [pack for pack in self._now.packs if pack.part not in SAMPLES]
+        self._now = replace(self._now, recipe=drawn[0], packs=drawn[1] + others)
+
+    def _publish(self) -> None:
+        if self._is_growing:
+            self._executor.publish(self._now)
+
+
+def _doubling(first: int, count: int) -> Iterator[tuple[int, int]]:
+    start, end = 0, first
+    while 2 * end <= count:
+        yield start, end
+        start, end = end, 2 * end
+    yield start, count
+
+
+def _size(table: Table, chunks: ChunkSet) -> int:
+    return sum(table.by_id[chunk].size for chunk in chunks)
 
 
 def _name(view: View) -> str:
@@ -93,31 +266,3 @@ def _within_budget(
             kept[name] = view
             room[type(view)] -= taken
     return kept
-
-
-def _update(
-    executor: BuildExecutor,
-    table: Table,
-    chunks: ChunkSet,
-    views: dict[str, View],
-    packs: list[Pack],
-    sizes: Sizes,
-) -> list[Pack]:
-    """The packs of `views`, for those of `chunks` that have them or can be read."""
-    order = partial(layers.order_of, table)
-    found = executor.find([p for p in packs if p.part in views and p.chunks.intersect(chunks)])
-    lacking = {(name, n): chunks for name, view in views.items() for n in range(view.layers)}
-    for pack in found:
-        lacking[pack.part, pack.layer] -= pack.chunks
-    wanted: dict[int, dict[str, View]] = defaultdict(dict)
-    for (name, _), ids in lacking.items():
-        for chunk in ids:
-            wanted[chunk][name] = views[name]
-    counts, orders = executor.derive(wanted), []
-    for (name, layer), ids in lacking.items():
-        derived = [chunk for chunk in ids if name in counts.get(chunk, ())]
-        rows = np.array([counts[chunk][name][layer] for chunk in derived], np.float64)
-        runs = layers.cut(rows, sizes.view_rows) if derived else []
-        orders += [order(name, layer, ChunkSet(derived[run])) for run in runs]
-    packs = found + executor.pack(orders, views)
-    return compact(executor, packs, chunks, sizes.view_rows, order, views)

@@ -1,6 +1,8 @@
 """Building a synopsis in this process, with all its packs in one store."""
 
 from collections.abc import Mapping
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -8,15 +10,16 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table
-from foresum.samples.draw import Trial, between, draw, profile, try_out
-from foresum.samples.executor import DEFAULT_SIZES, Sizes, spread_few
+from foresum.samples.calls import Reading
+from foresum.samples.draw import Trial, between, profile, try_out
+from foresum.samples.executor import DEFAULT_SIZES, Harvest, Sizes, spread_few
 from foresum.samples.layers import rates_of
 from foresum.samples.packfile import rows_of
 from foresum.samples.store import PackStore
-from foresum.samples.summary import summarise
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds
 from foresum.synopses.lifecycle import Wanted, build
+from foresum.synopses.reading import Kept, draw_chunk, read_chunk
 
 
 def build_here(
@@ -33,15 +36,19 @@ def build_here(
 
     There are rollups only if they are `wanted`.
     """
-    executor = _Alone(engine, source, table, store)
-    synopsis = build(executor, table, wanted or Wanted(seed, rollups=False), sizes, previous)
+    with TemporaryDirectory() as folder:
+        executor = _Alone(engine, source, table, store, Path(folder))
+        synopsis = build(executor, table, wanted or Wanted(seed, rollups=False), sizes, previous)
     for unused in executor.written - {pack.id for pack in synopsis.packs}:
         store.remove(unused)
     return synopsis
 
 
 class _Alone:
-    def __init__(self, engine: Engine, source: ChunkSource, table: Table, store: PackStore) -> None:
+    def __init__(
+        self, engine: Engine, source: ChunkSource, table: Table, store: PackStore, scratch: Path
+    ) -> None:
+        self._scratch, self._kept = scratch, Kept()
         self._reading = engine, source, table.layout
         self._layout, self._chunks = table.layout, table.by_id
         self._store = store
@@ -49,25 +56,35 @@ class _Alone:
         self._derived: dict[int, dict[str, kinds.Layers]] = {}
         self.written: set[str] = set()
 
-    def summarise(self, chunks: list[Chunk]) -> list[pa.Table]:
-        return [summarise(*self._reading, chunk) for chunk in chunks]
+    def first_wave(self, chunks: list[Chunk]) -> int:
+        return len(chunks)
+
+    def publish(self, synopsis: Synopsis) -> None:
+        """No job runs meanwhile."""
+
+    def read(self, readings: Mapping[int, Reading]) -> Harvest:
+        harvest = Harvest()
+        for id, reading in readings.items():
+            chunk, path = self._chunks[id], self._scratch / str(id)
+            found, self._derived[id] = read_chunk(*self._reading, chunk, reading, path)
+            self._kept.note(chunk, reading, found)
+            harvest.add(chunk, found)
+        return harvest
 
     def trial(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, Trial]:
-        return {chunk.id: try_out(*self._reading, chunk, recipe) for chunk in chunks}
+        return {c.id: try_out(self._layout, self._draw(c, recipe), recipe) for c in chunks}
 
     def draw(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, list[float]]:
-        self._drawn = {chunk.id: draw(*self._reading, chunk, recipe) for chunk in chunks}
+        self._drawn = {chunk.id: self._draw(chunk, recipe) for chunk in chunks}
         return {chunk: profile(drawn, recipe) for chunk, drawn in self._drawn.items()}
+
+    def _draw(self, chunk: Chunk, recipe: Recipe) -> pa.Table:
+        is_kept = self._kept.covers(self._layout, chunk, recipe)
+        path = self._scratch / str(chunk.id) if is_kept else None
+        return draw_chunk(*self._reading, chunk, recipe, path)
 
     def choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
         return kinds.choose(*self._reading[:2], replace(choice, chunks=spread_few(chunks)))
-
-    def derive(self, views: Mapping[int, dict[str, View]]) -> dict[int, dict[str, list[int]]]:
-        self._derived = {
-            chunk: kinds.derive(*self._reading, self._chunks[chunk], views[chunk])
-            for chunk in views
-        }
-        return {chunk: kinds.counts(derived) for chunk, derived in self._derived.items()}
 
     def pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
         def rows(order: Pack, chunk: int) -> pa.Table:

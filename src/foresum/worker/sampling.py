@@ -1,13 +1,14 @@
 """A worker's part in building and holding samples.
 
-It summarises and draws chunks in executors, serves the drawn rows to the peers that pack
-them, and writes packs of its own. Rows and packs pass only between workers.
+It reads and draws chunks in executors, serves the staged rows to the peers that pack them,
+and writes packs of its own. Rows and packs pass only between workers.
 """
 
 import asyncio
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from pathlib import Path
 from time import monotonic
 from typing import TypeVar
 from weakref import WeakValueDictionary
@@ -17,16 +18,16 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, Crashed, Error, NotFound, Unavailable
-from foresum.model.synopsis import Pack, Recipe, View
-from foresum.model.table import Chunk, Layout
+from foresum.model.synopsis import Pack, View
+from foresum.model.table import Layout
 from foresum.samples import calls
-from foresum.samples.draw import Trial, draw, profile, try_out
+from foresum.samples.draw import Trial, profile, try_out
 from foresum.samples.loan import Decoded, PackLoan, UnreadablePack
 from foresum.samples.packfile import rows_of
 from foresum.samples.staging import Staging
-from foresum.samples.summary import summarise
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds
+from foresum.synopses.reading import Kept, draw_chunk, read_chunk, stored_bytes
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 from foresum.worker.retrying import insist
@@ -47,17 +48,17 @@ def handlers(host: WorkerHost) -> Handlers:
     """Call it once for a worker."""
     sampler = _Sampler(host)
     return {
-        calls.Summarise: sampler.summarise,
+        calls.ReadChunk: sampler.read_chunk,
         calls.TryOut: sampler.try_out,
         calls.Draw: sampler.draw,
         calls.ChooseViews: sampler.choose_views,
-        calls.Derive: sampler.derive,
         calls.TakeRows: sampler.take_rows,
         calls.WritePack: sampler.write_pack,
         calls.MergePacks: sampler.merge_packs,
         calls.Adopt: sampler.adopt,
         calls.TakeStock: sampler.take_stock,
         calls.Remove: sampler.remove,
+        calls.Keep: sampler.keep,
         calls.EndBuild: sampler.end_build,
         calls.GetPack: sampler.get_pack,
         calls.Hold: sampler.hold,
@@ -90,43 +91,46 @@ async def _download(host: WorkerHost, pack: Pack, peers: Mapping[str, str]) -> b
     raise NotFound(f"no holder gave pack {pack.id}")
 
 
-def _draw(
-    engine: Engine,
-    source: ChunkSource,
-    layout: Layout,
-    chunk: Chunk,
-    recipe: Recipe,
-    staging: Staging,
-    build: str,
-) -> list[float]:
-    if not staging.has_begun(build):
-        raise Unavailable("the build has ended")
-    drawn = draw(engine, source, layout, chunk, recipe)
-    try:
-        staging.put(build, chunk.id, drawn, recipe)
-    except OSError as error:
-        raise Unavailable(f"a worker cannot store samples: {error}") from error
-    return profile(drawn, recipe)
-
-
-def _derive(
-    engine: Engine,
-    source: ChunkSource,
-    layout: Layout,
-    chunk: Chunk,
-    views: dict[str, View],
-    staging: Staging,
-    build: str,
-) -> dict[str, list[int]]:
-    if not staging.has_begun(build):
-        raise Unavailable("the build has ended")
-    derived = kinds.derive(engine, source, layout, chunk, views)
-    try:
-        for name, layers in derived.items():
+def _read(
+    engine: Engine, source: ChunkSource, staging: Staging, call: calls.ReadChunk
+) -> calls.Findings:
+    build, chunk = call.build, call.chunk
+    with _storing(staging, build, "rollups"):
+        path = staging.candidates(build, chunk.id)
+        found, views = read_chunk(
+            engine, source, call.layout, chunk, call.reading, path, call.ahead
+        )
+        for name, layers in views.items():
             staging.put_view(build, chunk.id, name, layers)
+    return found
+
+
+def _try_out(
+    engine: Engine, source: ChunkSource, _: Staging, call: calls.TryOut, kept_at: Path | None
+) -> Trial:
+    drawn = draw_chunk(engine, source, call.layout, call.chunk, call.recipe, kept_at)
+    return try_out(call.layout, drawn, call.recipe)
+
+
+def _draw(
+    engine: Engine, source: ChunkSource, staging: Staging, call: calls.Draw, kept_at: Path | None
+) -> list[float]:
+    with _storing(staging, call.build, "samples"):
+        drawn = draw_chunk(engine, source, call.layout, call.chunk, call.recipe, kept_at)
+        staging.put(call.build, call.chunk.id, drawn, call.recipe)
+        if not call.recipe.is_provisional:
+            staging.candidates(call.build, call.chunk.id).unlink(missing_ok=True)
+    return profile(drawn, call.recipe)
+
+
+@contextmanager
+def _storing(staging: Staging, build: str, what: str) -> Iterator[None]:
+    if not staging.has_begun(build):
+        raise Unavailable("the build has ended")
+    try:
+        yield
     except OSError as error:
-        raise Unavailable(f"a worker cannot store rollups: {error}") from error
-    return kinds.counts(derived)
+        raise Unavailable(f"a worker cannot store {what}: {error}") from error
 
 
 def _encode(
@@ -147,37 +151,49 @@ class _Sampler:
         self._staging = Staging(host.folder / "staging")
         self._builds: dict[str, set[str]] = {}
         """For each build under way, the packs that it has put on this disk."""
+        self._kept: dict[str, Kept] = {}
         self._fresh_until: dict[str, float] = {}
         self._holding = asyncio.Lock()
 
-    async def summarise(self, _: Link, call: calls.Summarise) -> pa.Table:
-        return await self._read(summarise, call)
+    async def read_chunk(self, link: Link, call: calls.ReadChunk) -> calls.Findings:
+        self._join(link, call.build)
+        kept = self._kept[call.build]
+        size = stored_bytes(self._host.source, call.layout, call.chunk, call.reading)
+        found = await self._run(_read, call, reads=size)
+        kept.note(call.chunk, call.reading, found)
+        return found
 
-    async def try_out(self, _: Link, call: calls.TryOut) -> Trial:
-        return await self._read(try_out, call, call.recipe)
+    async def try_out(self, link: Link, call: calls.TryOut) -> Trial:
+        return await self._from_candidates(_try_out, link, call)
 
     async def draw(self, link: Link, call: calls.Draw) -> list[float]:
+        return await self._from_candidates(_draw, link, call)
+
+    async def _from_candidates(
+        self, function: Callable[..., T], link: Link, call: calls.TryOut | calls.Draw
+    ) -> T:
+        """Or from the chunk's file, if they will not do."""
         self._join(link, call.build)
-        return await self._read(_draw, call, call.recipe, self._staging, call.build)
+        if self._kept[call.build].covers(call.layout, call.chunk, call.recipe):
+            path = self._staging.candidates(call.build, call.chunk.id)
+            return await self._run(function, call, path, reads=0)
+        return await self._run(function, call, None, reads=call.chunk.size)
 
     async def choose_views(self, _: Link, call: calls.ChooseViews) -> list[View]:
         host, size = self._host, sum(chunk.size for chunk in call.choice.chunks)
         return await host.background(kinds.choose, host.source, call.choice, reads=size)
 
-    async def derive(self, link: Link, call: calls.Derive) -> dict[str, list[int]]:
-        self._join(link, call.build)
-        return await self._read(_derive, call, call.views, self._staging, call.build)
-
-    async def _read(
+    async def _run(
         self,
         function: Callable[..., T],
-        call: calls.Summarise | calls.TryOut | calls.Draw | calls.Derive,
+        call: calls.ReadChunk | calls.TryOut | calls.Draw,
         *args: object,
+        reads: int,
     ) -> T:
         host, chunk = self._host, call.chunk
         try:
             return await host.background(
-                function, host.source, call.layout, chunk, *args, reads=chunk.size
+                function, host.source, self._staging, call, *args, reads=reads
             )
         except Crashed as error:
             raise ChunkError(f"cannot read {chunk.path}: {error}", chunk.id) from error
@@ -220,9 +236,12 @@ class _Sampler:
         data = await asyncio.to_thread(self._host.packs.fetch_bytes, call.id)
         await self._save(call.build, written, call.id, data)
 
-    async def end_build(self, _: Link, call: calls.EndBuild) -> None:
-        self._builds.get(call.build, set()).difference_update(call.keep)
-        self._fresh_until |= dict.fromkeys(call.keep, monotonic() + FRESH_SECONDS)
+    def keep(self, _: Link, call: calls.Keep) -> None:
+        self._builds.get(call.build, set()).difference_update(call.ids)
+        self._fresh_until |= dict.fromkeys(call.ids, monotonic() + FRESH_SECONDS)
+
+    async def end_build(self, link: Link, call: calls.EndBuild) -> None:
+        self.keep(link, calls.Keep(call.build, call.keep))
         await self._end(call.build)
 
     async def get_pack(self, _: Link, call: calls.GetPack) -> memoryview:
@@ -292,12 +311,13 @@ class _Sampler:
         if build not in self._builds:
             with self._disk():
                 self._staging.begin(build)
-            self._builds[build] = set()
+            self._builds[build], self._kept[build] = set(), Kept()
             link.closed.add_done_callback(lambda _: self._end(build))
         return self._builds[build]
 
     def _end(self, build: str) -> asyncio.Future[None]:
         self._discard(self._builds.pop(build, set()))
+        self._kept.pop(build, None)
         return asyncio.get_running_loop().run_in_executor(None, self._staging.end(build))
 
     def _discard(self, packs: set[str]) -> None:

@@ -20,6 +20,7 @@ ANYONE = ""
 TICK = 0.1
 NO_WORKER_SECONDS = 10.0
 """The seconds for which a call may have no worker that can do it."""
+STUCK_SECONDS = 2.0
 MOST_COPIES, MOST_REFUSALS = 3, 2
 log = logging.getLogger(__name__)
 
@@ -30,6 +31,8 @@ class Errand:
     """Raises `Unavailable` if the fault is the worker's, and another `Error` if it may not be."""
     only: Collection[str] = ()
     """The workers that can do it. Empty means any."""
+    best: str | None = None
+    """One that can do it far more cheaply. Others leave it to that one unless it is stuck."""
     error: Error | None = None
     """Why it was given up, if it was."""
     is_over: bool = False
@@ -58,12 +61,15 @@ class _Assigner:
         self._open = dict.fromkeys(errands)
         self._queues: dict[str, deque[Errand]] = defaultdict(deque)
         self._busy: dict[str, asyncio.Task[None]] = {}
+        self._began: dict[str, float] = {}
+        """When each worker was last given an errand."""
         self._finished = asyncio.Event()
         self._stuck_since = monotonic()
         self._effort = 2.0
         """The seconds that an errand has lately taken at full speed."""
         for errand in sorted(errands, key=self._help_for):
-            for name in errand.only or [ANYONE]:
+            best = [errand.best] if errand.best and errand.best in self._live else None
+            for name in best or errand.only or [ANYONE]:
                 self._queues[name].append(errand)
 
     def _help_for(self, errand: Errand) -> float:
@@ -91,15 +97,20 @@ class _Assigner:
             if len(errand.running) < MOST_COPIES and (helper := self._helper(errand, idle)):
                 del idle[helper]
                 self._start(errand, helper)
-        if any(errand.running for errand in self._open):
+        if any(errand.running or self._awaits_best(errand) for errand in self._open):
             self._stuck_since = monotonic()
         elif monotonic() - self._stuck_since > NO_WORKER_SECONDS:
             for errand in list(self._open):
                 self._close(errand, errand.error or Unavailable("no live worker can do it"))
 
+    def _awaits_best(self, errand: Errand) -> bool:
+        return errand.best in self._busy and not (errand.running or errand.failed_on)
+
     def _helper(self, errand: Errand, idle: Collection[str]) -> str | None:
         """An idle worker for an errand that has been dropped or is late."""
         waited = monotonic() - max(errand.running.values(), default=float("-inf"))
+        if errand.best and self._awaits_best(errand):
+            waited = monotonic() - self._began[errand.best] - STUCK_SECONDS
         for name in errand.only or idle:
             if name in idle and self._live[name].link not in errand.failed_on:
                 is_late = waited > 0.5 + 2 * self._effort / speed(self._live[name])
@@ -115,7 +126,7 @@ class _Assigner:
                     return
 
     def _start(self, errand: Errand, name: str) -> None:
-        errand.running[name] = monotonic()
+        errand.running[name] = self._began[name] = monotonic()
         self._busy[name] = asyncio.create_task(self._attempt(errand, name, self._live[name]))
 
     async def _attempt(self, errand: Errand, name: str, worker: Worker) -> None:

@@ -9,15 +9,15 @@ import asyncio
 import logging
 import random
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from math import inf
 from time import monotonic
 from typing import Any, TypeVar
 from uuid import uuid4
 
 import msgspec
-import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.assigning import (
@@ -33,19 +33,30 @@ from foresum.coordinator.workers import Worker, Workers
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Error, Unavailable
 from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
-from foresum.model.table import Chunk, Table
+from foresum.model.table import Chunk, Table, bulk
 from foresum.samples import calls, holders
 from foresum.samples.draw import Trial
-from foresum.samples.executor import DEFAULT_SIZES, Sizes, spread_few
+from foresum.samples.executor import DEFAULT_SIZES, Harvest, Sizes, spread_few
 from foresum.samples.layers import chunks_of, rates_of
 from foresum.synopses.lifecycle import Wanted, build
+from foresum.system import Background
+from foresum.tables import s3
 
 T = TypeVar("T")
+Commit = Callable[[Synopsis], Awaitable[object]]
+Ask = Callable[[Chunk, list[Chunk]], object]
+"""Makes the call about a chunk, given those that the same worker will be asked about next."""
 
 CALL_TIMEOUT = 120.0
 SLOWEST_BYTES_S = 1e6
 """A call about a chunk gets longer than `CALL_TIMEOUT`, by the time to read it at this speed."""
 ROUNDS, CHOOSERS = 8, 3
+QUIET_SECONDS = 1.0
+"""A build publishes nothing for so long, as a short one is soon done."""
+WAVE_SECONDS, WAVE_CHUNKS, BUILD_BYTES_S = 10.0, 4, 150e6
+"""A first wave takes about so long, at this speed a full core, and gives each worker so many."""
+RUN_CHUNKS = 6
+"""A worker takes up to so many S3 objects in a row, and fetches each while it reads the last."""
 log = logging.getLogger(__name__)
 
 
@@ -55,10 +66,14 @@ async def build_synopsis(
     wanted: Wanted,
     previous: Synopsis | None,
     sizes: Sizes = DEFAULT_SIZES,
+    commit: Commit | None = None,
 ) -> Synopsis:
-    """Chunks that cannot be read now are left without samples. Raises `Unavailable`."""
+    """Chunks that cannot be read now are left without samples. Raises `Unavailable`.
+
+    `commit` is given each part of the work as it becomes usable, but not the result.
+    """
     await _await_holders(workers, previous.packs if previous else [])
-    executor = _Pool(workers, table)
+    executor = _Pool(workers, table, commit)
     packs: list[Pack] = []
     try:
         synopsis = await executor.build(wanted, sizes, previous)
@@ -66,7 +81,7 @@ async def build_synopsis(
             if not unstored(await take_stock(workers), synopsis.packs):
                 break
             synopsis = await executor.build(replace(wanted, review=False), sizes, synopsis)
-        packs = holders.spread(synopsis.packs, speeds(workers.live))
+        packs = executor.place(synopsis.packs)
         await warm(workers, [(name, pack) for pack in packs for name in pack.holders])
     finally:
         await executor.disband(packs)
@@ -83,13 +98,18 @@ async def _await_holders(workers: Workers, packs: list[Pack]) -> None:
 class _Pool:
     """The workers as a `BuildExecutor`. The methods of that protocol are for the build's thread."""
 
-    def __init__(self, workers: Workers, table: Table) -> None:
-        self._workers, self._table = workers, table
+    def __init__(self, workers: Workers, table: Table, commit: Commit | None) -> None:
+        self._workers, self._table, self._commit = workers, table, commit
+        self._began, self._warming = monotonic(), Background()
+        self._published: Synopsis | None = None
+        self._placed: dict[str, tuple[str, ...]] = {}
+        """The holders of the packs that have been published."""
+        self._has_candidates: dict[int, str] = {}
         self._id = uuid4().hex
         self._loop = asyncio.get_running_loop()
         self._thread = ThreadPoolExecutor(1)  # its own, lest long builds fill the shared ones
         self._ended: Future[Any] = Future()
-        self._staging: Callable[[Chunk], object] | None = None
+        self._staging: Ask | None = None
         """Makes the call that stages a chunk's rows for the packs that come next."""
         self._staged: dict[int, Worker] = {}
 
@@ -97,39 +117,86 @@ class _Pool:
         steps = partial(build, self, self._table, wanted, sizes, previous)
         return await self._loop.run_in_executor(self._thread, steps)
 
-    def summarise(self, chunks: list[Chunk]) -> list[pa.Table]:
-        tables: list[pa.Table] = []
-        loose: list[pa.Table] = []
+    def first_wave(self, chunks: list[Chunk]) -> int:
+        machines = [worker.hello.machine for worker in list(self._workers.live.values())]
+        pace = sum(min(m.cpu * BUILD_BYTES_S, (m.read_mb_s or inf) * 1e6) for m in machines)
+        share = WAVE_SECONDS * pace / sum(map(bulk, chunks))
+        least = max(1, WAVE_CHUNKS * len(machines), int(share * len(chunks)))
+        return least if self._commit else len(chunks)
 
-        def collect(_: Chunk, __: Worker, row: pa.Table) -> None:
-            loose.append(row)
-            if len(loose) == 64:
-                tables.append(pa.concat_tables(loose).combine_chunks())
-                loose.clear()
+    def publish(self, synopsis: Synopsis) -> None:
+        is_news = synopsis is not self._published and monotonic() >= self._began + QUIET_SECONDS
+        if self._commit and is_news:
+            self._published = synopsis
+            self._wait(self._publish(self._commit, synopsis))
 
-        ask = partial(calls.Summarise, self._table.layout)
-        self._wait(self._for_each(chunks, ask, pa.Table, collect))
-        return tables + loose
+    def place(self, packs: list[Pack]) -> list[Pack]:
+        """With all their holders. Those that were published stay where they are."""
+        packs = [
+            replace(p, holders=tuple(dict.fromkeys(p.holders + self._placed.get(p.id, ()))))
+            for p in packs
+        ]
+        live = self._workers.live
+        packs = [
+            replace(p, holders=(p.holders[0], *filter(live.__contains__, p.holders[1:])))
+            for p in packs
+        ]
+        return holders.spread(packs, speeds(live))
+
+    async def _publish(self, commit: Commit, synopsis: Synopsis) -> None:
+        packs, keep = self.place(synopsis.packs), defaultdict[str, list[str]](list)
+        new = [pack for pack in packs if pack.id not in self._placed]
+        for pack in new:
+            self._placed[pack.id] = pack.holders
+            keep[pack.holders[0]].append(pack.id)
+        await ask_all(self._workers, {n: calls.Keep(self._id, keep[n]) for n in keep}, type(None))
+        await commit(replace(synopsis, packs=packs))
+        self._warming.start(warm(self._workers, [(n, p) for p in new for n in p.holders]))
+
+    def read(self, readings: Mapping[int, calls.Reading]) -> Harvest:
+        return self._wait(self._read(readings))
+
+    async def _read(self, readings: Mapping[int, calls.Reading]) -> Harvest:
+        ask = partial(calls.ReadChunk, self._id, self._table.layout)
+        self._staging = lambda c, _: ask(c, calls.Reading(views=readings[c.id].views))
+        self._staged, found = {}, Harvest()
+
+        def collect(chunk: Chunk, worker: Worker, findings: calls.Findings) -> None:
+            found.add(chunk, findings)
+            self._staged[chunk.id] = worker
+            if findings.has_candidates:
+                self._has_candidates[chunk.id] = worker.hello.name
+
+        chunks = [self._table.by_id[chunk] for chunk in readings]
+        length = min(RUN_CHUNKS, len(chunks) // (2 * len(self._workers.live) + 1))
+        await self._for_each(
+            chunks,
+            lambda chunk, ahead: ask(chunk, readings[chunk.id], ahead),
+            calls.Findings,
+            collect,
+            length if length and s3.is_url(chunks[0].path) else 1,
+        )
+        return found
 
     def trial(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, Trial]:
         trials: dict[int, Trial] = {}
-        ask = partial(calls.TryOut, self._table.layout, recipe=recipe)
+
+        def ask(chunk: Chunk, _: object) -> calls.TryOut:
+            return calls.TryOut(self._id, self._table.layout, chunk, recipe)
+
         self._wait(self._for_each(chunks, ask, Trial, lambda c, _, t: trials.update({c.id: t})))
         return trials
 
     def draw(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, list[float]]:
-        self._staging = partial(calls.Draw, self._id, self._table.layout, recipe=recipe)
+        self._staging = lambda chunk, _: calls.Draw(self._id, self._table.layout, chunk, recipe)
         self._staged = {}
-        return self._wait(self._stage(chunks, list[float]))
+        profiles = self._wait(self._stage(chunks, list[float]))
+        if not recipe.is_provisional:
+            self._has_candidates.clear()  # their workers have removed them
+        return profiles
 
     def choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
         return self._wait(self._choose(chunks, choice))
-
-    def derive(self, views: Mapping[int, dict[str, View]]) -> dict[int, dict[str, list[int]]]:
-        layout, chunks = self._table.layout, [self._table.by_id[chunk] for chunk in sorted(views)]
-        self._staging = lambda chunk: calls.Derive(self._id, layout, chunk, views[chunk.id])
-        self._staged = {}
-        return self._wait(self._stage(chunks, dict[str, list[int]]))
 
     def pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
         return self._wait(self._pack(orders, source))
@@ -177,21 +244,28 @@ class _Pool:
     async def _for_each(
         self,
         chunks: list[Chunk],
-        ask: Callable[[Chunk], object],
+        ask: Ask,
         reply: type[T],
         collect: Callable[[Chunk, Worker, T], None],
+        length: int = 1,
     ) -> None:
-        """`collect` is called once for each chunk that can be read."""
+        """`collect` is called once for each chunk that can be read. A worker takes `length`."""
         done: set[int] = set()
 
-        async def run(chunk: Chunk, worker: Worker) -> None:
-            timeout = CALL_TIMEOUT + chunk.size / SLOWEST_BYTES_S
-            result = await worker.link.call(ask(chunk), reply, timeout)
-            if chunk.id not in done:
-                done.add(chunk.id)
-                collect(chunk, worker, result)
+        async def run(some: list[Chunk], worker: Worker) -> None:
+            while some := [chunk for chunk in some if chunk.id not in done]:
+                chunk, timeout = some[0], CALL_TIMEOUT + some[0].size / SLOWEST_BYTES_S
+                result = await worker.link.call(ask(chunk, some[1:]), reply, timeout)
+                if chunk.id not in done:
+                    done.add(chunk.id)
+                    collect(chunk, worker, result)
 
-        errands = [Errand(partial(run, chunk), chunk.holders) for chunk in chunks]
+        if length > 1:  # what a bad chunk leaves of its run is then done singly
+            runs = [chunks[start : start + length] for start in range(0, len(chunks), length)]
+            await assign([Errand(partial(run, r)) for r in runs], lambda: dict(self._workers.live))
+            chunks = [chunk for chunk in chunks if chunk.id not in done]
+        best = self._has_candidates
+        errands = [Errand(partial(run, [c]), c.holders, best.get(c.id)) for c in chunks]
         await assign(errands, lambda: dict(self._workers.live))
         for chunk, errand in zip(chunks, errands, strict=True):
             if isinstance(errand.error, Unavailable) and not chunk.holders:

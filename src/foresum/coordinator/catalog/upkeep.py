@@ -2,9 +2,9 @@
 
 A table needs a build when it has new chunks, when its traffic calls for a new choice of rollups, or
 when a regular sweep of the workers has for a while found one of its packs missing or one of its
-chunks unsampled. A build starts from the stored synopsis, so it redoes only what is missing. The
-sweep also removes the packs that no table or running job refers to, from every worker as it comes
-to be connected.
+chunks unsampled. A build starts from the stored synopsis, so it redoes only what is missing, and
+commits each part as it is done. The sweep also removes the packs that no table or running job
+refers to, from every worker as it comes to be connected.
 
 One coordinator builds a table at a time. It writes a claim in the ledger once, and rewrites a beat
 beside it until its result is committed. Another takes over a claim whose beat it has watched stand
@@ -17,6 +17,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -163,9 +164,10 @@ class Upkeep:
                 work.cancel()
                 await self._ledger.commit(fence, {}, [key, beat])
 
-    async def _build(self, name: str) -> tuple[Entry, Table, Synopsis]:
+    async def _build(self, due: Entry, fence: dict[str, int]) -> tuple[Entry, Table, Synopsis]:
+        name = due.name
         entry, _ = await self._entries.read(name)  # under the claim, so it has the last build
-        if entry is None or not entry.samples:
+        if entry is None or not entry.samples or entry.lineage != due.lineage:
             raise Fenced(f"{name} is gone")
         table = await self._entries.load(entry.table, Table)
         previous = await self._entries.load(entry.synopsis, Synopsis) if entry.synopsis else None
@@ -174,14 +176,14 @@ class Upkeep:
         demands = [demand for demand in demands if demand.table == key]
         is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
         wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning)
-        if wanted.review:
-            entry = replace(entry, reviewed=newest)
-        return entry, table, await build_synopsis(self._workers, table, wanted, previous)
+        commit = partial(self._commit, entry, table, fence, is_final=False)
+        synopsis = await build_synopsis(self._workers, table, wanted, previous, commit=commit)
+        return replace(entry, reviewed=newest) if wanted.review else entry, table, synopsis
 
     async def _build_and_commit(self, due: Entry, fence: dict[str, int]) -> bool:
         """Commit the samples, or else why there are none. Says which."""
         try:
-            built, table, synopsis = await self._build(due.name)
+            built, table, synopsis = await self._build(due, fence)
         except (Unavailable, Fenced):
             raise
         except Exception as error:
@@ -192,13 +194,24 @@ class Upkeep:
             if entry and (entry.lineage, entry.table) == (due.lineage, due.table):
                 await self._entries.write(replace(entry, problem=str(error)), revision, fence)
             return False
+        await self._commit(built, table, fence, synopsis)
+        return True
+
+    async def _commit(
+        self,
+        built: Entry,
+        table: Table,
+        fence: dict[str, int],
+        synopsis: Synopsis,
+        is_final: bool = True,
+    ) -> None:
         problem = None
         if unread := _unsampled(synopsis):
             first = table.chunks[unread[0]].path
             problem = f"{len(unread)} of its files could not be sampled, first of them {first}"
         for _ in range(3):  # a refresh may come between the read and the write
-            entry, revision = await self._entries.read(due.name)
-            if entry is None or not entry.lineage == built.lineage == due.lineage:
+            entry, revision = await self._entries.read(built.name)
+            if entry is None or entry.lineage != built.lineage:
                 break
             blob: str | None
             if is_current := entry.table == built.table:
@@ -206,13 +219,10 @@ class Upkeep:
             else:
                 newer = await self._entries.load(entry.table, Table)
                 blob = await self._entries.store_carried(synopsis, table, newer)
-            new = replace(
-                entry,
-                synopsis=blob,
-                sampled=is_current,
-                problem=problem if is_current else None,
-                reviewed=built.reviewed,
-            )
+            new = replace(entry, synopsis=blob)
+            if is_final:
+                problem = problem if is_current else None
+                new = replace(new, sampled=is_current, problem=problem, reviewed=built.reviewed)
             if new == entry or await self._entries.write(new, revision, fence):
-                return True
-        raise Fenced(f"{due.name} was dropped, replaced or taken over")
+                return
+        raise Fenced(f"{built.name} was dropped, replaced or taken over")

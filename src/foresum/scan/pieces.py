@@ -1,0 +1,209 @@
+"""One pass over a chunk for several readers, with each column decoded once.
+
+A `Piece` is a hundred thousand rows or so, whatever the chunk's size. Its columns come as
+dictionary codes straight from a plain Parquet file, and otherwise from DuckDB, so a reader works
+on `Entries`, which are either. If the decoder declines a file halfway, the readers begin again.
+"""
+
+import re
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import closing, suppress
+from typing import NamedTuple, Protocol, TypeVar
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.engine import Engine, quote
+from foresum.model.table import Chunk, Layout
+from foresum.native import Codes
+from foresum.scan import decode
+from foresum.scan.decode import Texts, Unsupported, Vector, from_arrow, to_arrow
+from foresum.scan.decode.vector import counting
+from foresum.scan.kernel.rows import Batch
+from foresum.scan.source import ChunkSource
+
+MOST_CELLS, MOST_BYTES = 24_000_000, 128 << 20
+"""The decoder takes a row group whole. One with more values or stored bytes is left to DuckDB."""
+STREAMED_ROWS, STREAMED_CELLS = 122_880, 4_000_000
+_AS_TEXT = re.compile(r"\b(INTERVAL|TIME WITH TIME ZONE|U?HUGEINT|BIT)\b")
+"""These types do not come back the same from Arrow and Parquet, so they are given as text."""
+
+
+class Entries(NamedTuple):
+    """A column. With codes, `values` may repeat, and some may belong to no row."""
+
+    values: pa.Array
+    codes: Codes | None = None
+
+
+class Piece:
+    def __init__(self, start: int, count: int) -> None:
+        self.start, self.count = start, count
+        """The place of its first row in the chunk, and the number of its rows."""
+
+    def entries(self, name: str) -> Entries:
+        raise NotImplementedError
+
+    def take(self, names: Sequence[str], rows: np.ndarray) -> pa.Table:
+        raise NotImplementedError
+
+    def batch(self, texts: Texts) -> Batch:
+        """For a `Kernel` that has these texts."""
+        raise NotImplementedError
+
+
+class Reader(Protocol):
+    @property
+    def columns(self) -> Collection[str]: ...
+
+    def add(self, piece: Piece) -> None:
+        """There is at least one piece, though it may have no rows."""
+
+
+R = TypeVar("R", bound=Sequence[Reader])
+
+
+def read_pieces(
+    engine: Engine,
+    source: ChunkSource,
+    layout: Layout,
+    chunk: Chunk,
+    begin: Callable[[], R],
+    computed: Mapping[str, str] = {},
+) -> R:
+    """The readers that `begin` made, once they have had every row. Raises as `source.open` does.
+
+    `computed` names further columns, each with its SQL over the table `t`.
+    """
+
+    def feed(readers: R, pieces: Iterator[Piece]) -> R:
+        with closing(pieces):  # type: ignore[type-var]
+            for piece in pieces:
+                for reader in readers:
+                    reader.add(piece)
+        return readers
+
+    readers = begin()
+    wanted = {name for reader in readers for name in reader.columns}
+    kinds = {c.name: c.type for c in layout.columns if c.name in wanted}
+    is_usual = not computed and not any(map(_AS_TEXT.search, kinds.values()))
+    if is_usual and decode.can_read(layout, chunk, kinds):
+        with suppress(Unsupported):
+            return feed(readers, _decoded(engine, source, layout, chunk, kinds))
+        readers = begin()
+    return feed(readers, _streamed(engine, source, layout, chunk, kinds, computed))
+
+
+class _PieceTexts(Texts):
+    """Those of one piece, so that a column of unique texts takes no more memory as it goes on."""
+
+    def clear(self) -> None:
+        super().__init__()
+
+
+def _decoded(
+    engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, kinds: dict[str, str]
+) -> Iterator[Piece]:
+    types = {name: decode.arrow_type(engine, kind) for name, kind in kinds.items()}
+    texts, start = _PieceTexts(), 0
+    with (
+        source.local(layout, chunk, kinds),  # so that an object's columns are fetched together
+        decode.open_chunk(source, layout, chunk, kinds, texts) as file,
+    ):
+        batches = [(groups, sum(file.rows[n] for n in groups)) for groups in file.batches()]
+        most = max((count for _, count in batches), default=0)
+        stored = source.stored_bytes(layout, chunk, kinds) * most / max(sum(file.rows), 1)
+        if not 0 < most <= MOST_CELLS / max(len(kinds), 1) or stored > MOST_BYTES:
+            raise Unsupported("no rows, or too many at once")
+        for groups, count in batches:
+            texts.clear()
+            yield _Decoded(start, count, file, groups, types, texts)
+            start += count
+
+
+class _Decoded(Piece):
+    def __init__(
+        self,
+        start: int,
+        count: int,
+        file: decode.ParquetChunk,
+        groups: list[int],
+        types: dict[str, pa.DataType],
+        texts: Texts,
+    ) -> None:
+        super().__init__(start, count)
+        self._file, self._groups, self._types, self._texts = file, groups, types, texts
+        self._vectors: dict[str, Vector] = {}
+        self._entries: dict[str, Entries] = {}
+
+    def _vector(self, name: str) -> Vector:
+        if name not in self._vectors:
+            self._vectors[name] = self._file.read(name, self._groups)
+        return self._vectors[name]
+
+    def entries(self, name: str) -> Entries:
+        if name not in self._entries:
+            codes, values, _ = self._vector(name)
+            dictionary = Vector(counting(len(values)), values, True)
+            self._entries[name] = Entries(
+                to_arrow(dictionary, self._types[name], self._texts), codes
+            )
+        return self._entries[name]
+
+    def take(self, names: Sequence[str], rows: np.ndarray) -> pa.Table:
+        places = rows.astype(np.uint32)
+        taken = (self._vector(name).take(places) for name in names)
+        types = map(self._types.__getitem__, names)
+        return pa.table(
+            [to_arrow(*each, self._texts) for each in zip(taken, types, strict=True)], names
+        )
+
+    def batch(self, texts: Texts) -> Batch:
+        def read(name: str) -> Vector:
+            vector = self._vector(name)
+            if not pa.types.is_string(self._types[name]):
+                return vector
+            numbers = from_arrow(self.entries(name).values[1:], texts).values
+            return vector._replace(values=numbers)
+
+        return Batch(self.count, read, lambda name: self._file.bounds(name, self._groups))
+
+
+def _streamed(
+    engine: Engine,
+    source: ChunkSource,
+    layout: Layout,
+    chunk: Chunk,
+    kinds: dict[str, str],
+    computed: Mapping[str, str],
+) -> Iterator[Piece]:
+    as_text = {name for name, kind in kinds.items() if _AS_TEXT.search(kind)}
+    outputs = {name: f"t.{quote(name)}{'::VARCHAR' * (name in as_text)}" for name in kinds}
+    outputs |= computed
+    select = ", ".join(f"{sql} AS {quote(name)}" for name, sql in outputs.items()) or "true"
+    length, start = min(STREAMED_ROWS, STREAMED_CELLS // max(len(outputs), 1)), 0
+    with source.open(engine, layout, [chunk], list(kinds)) as rows:
+        for table in engine.stream(f"SELECT {select} FROM {rows.sql} AS t", length, **rows.tables):
+            yield _Streamed(start, table, as_text)
+            start += len(table)
+
+
+class _Streamed(Piece):
+    def __init__(self, start: int, table: pa.Table, as_text: set[str]) -> None:
+        super().__init__(start, len(table))
+        self._table, self._as_text = table, as_text
+
+    def entries(self, name: str) -> Entries:
+        column = self._table[name]
+        return Entries(column.chunk(0) if column.num_chunks == 1 else column.combine_chunks())
+
+    def take(self, names: Sequence[str], rows: np.ndarray) -> pa.Table:
+        return self._table.select(names).take(rows)
+
+    def batch(self, texts: Texts) -> Batch:
+        def read(name: str) -> Vector:
+            if name in self._as_text:
+                raise Unsupported("a column that is given as text")
+            return from_arrow(self._table[name], texts)
+
+        return Batch(self.count, read)

@@ -65,16 +65,6 @@ floats must be grouped chunk by chunk first.
 
 ## Limits
 
-There is one round of reducing, and every worker must choose the same partitioning from the plan.
-
-- A COUNT(DISTINCT) is spread by its values unless a key is a bare integer or UUID column. With
-  millions of text keys the planner then combines large digests.
-- A quantile keeps each group in one partition, so an ungrouped one is finished by one worker.
-  Merging and ranking all its values there was slow: on 36 million distinct doubles (4 workers, a
-  busy host) a median took 25 s, and 35 to 39 s by device, with failed allocations on the way.
-  `fold/thinning.py` first snaps every value that is far from a wanted rank to one of 512 pivots,
-  which brought these to 9 s and 11 s. DuckDB alone takes 2.6 s. Spreading one group's values over
-  the workers would need a second round.
-- Grouping sets, windows and an ORDER BY without a LIMIT send every group to the planner. Ordering
-  9.1 million groups took 12 s and 1.5 GB there. At 20 million DuckDB ran out of memory, so the
-  planner now spills: 19.7 million took 26 s from submit to the exact answer.
+That design had one round of reducing, with whole partitions in memory. An ungrouped median of 36
+million doubles took 9 s on one reducer against DuckDB's 2.6, and ordering 19.7 million groups on the
+coordinator took 26 s. `streamed-state.md` replaces it.

@@ -26,7 +26,7 @@ QUERIES = [
 
 
 def held(cluster):
-    return list(cluster.folder.glob("*/held/*/*"))
+    return list(cluster.folder.glob("*/held*/*/*"))
 
 
 def test_answers_are_exact_though_a_holder_is_killed_and_leave_no_file(ad_log, true_answer):

@@ -44,7 +44,7 @@ def test_a_small_job_that_meets_the_end_of_it_goes_on(tmp_path, disk):
     assert write(tmp_path, "small", 5_000).stat().st_size == 5_000
     with pytest.raises(QueryError, match="has filled a worker's disk"):
         write(tmp_path, "vast", 1)
-    spill.discard(tmp_path, "vast")
+    spill.discard(tmp_path, "vast", tmp_path / "trash")
     assert [path.name for path in tmp_path.iterdir()] == ["small"]
 
 

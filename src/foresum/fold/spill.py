@@ -32,9 +32,13 @@ def job_folder(root: Path, job: str) -> Path:
     return root / quote(job, safe="")
 
 
-def discard(root: Path, job: str) -> None:
+def discard(root: Path, job: str, trash: Path) -> None:
+    """Move its files to `trash`, which is quick, as deleting gigabytes is not."""
     folder = job_folder(root, job)
-    shutil.rmtree(folder, ignore_errors=True)
+    try:
+        folder.rename(trash)
+    except OSError:  # it has none, or the disk is too full even for this
+        shutil.rmtree(folder, ignore_errors=True)
     Path(f"{folder}{_EVICTED}").unlink(missing_ok=True)
 
 

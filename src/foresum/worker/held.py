@@ -7,7 +7,9 @@ A reply has a bounded size, however large a partition is, and the caller asks ag
 import shutil
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from uuid import uuid4
 
 import pyarrow as pa
 from msgspec import Struct
@@ -44,9 +46,11 @@ class Fetched(Struct, frozen=True):
 
 class HeldRuns:
     def __init__(self, folder: Path) -> None:
-        shutil.rmtree(folder, ignore_errors=True)
-        folder.mkdir(parents=True, exist_ok=True)
-        self.folder = folder
+        self.folder, self._trash = folder, folder.with_suffix(".trash")
+        self._deleter = ThreadPoolExecutor(1)
+        for each in self.folder, self._trash:
+            shutil.rmtree(each, ignore_errors=True)
+            each.mkdir(parents=True, exist_ok=True)
 
     def __len__(self) -> int:
         """The number of jobs that have any."""
@@ -80,7 +84,10 @@ class HeldRuns:
         return Fetched([data for block in blocks for data in block.encode()], rest)
 
     def discard(self, job: str) -> None:
-        discard(self.folder, job)
+        """The files are deleted in the background, so that no heartbeat waits for that."""
+        discard(self.folder, job, trash := self._trash / uuid4().hex)
+        if trash.exists():
+            self._deleter.submit(shutil.rmtree, trash, ignore_errors=True)
 
 
 def _blocks(extents: list[Extent], skip: int) -> Iterator[tuple[int, int, Block]]:

@@ -72,7 +72,10 @@ def test_packs_fill_the_budget_and_never_pass_it(lab, to):
     synopsis = lab.build(sizes=Sizes())
     on_disk = sum(path.stat().st_size for path in lab.packs.iterdir())
     assert on_disk == sum(pack.size for pack in synopsis.packs)
-    assert 0.014 < on_disk / sum(chunk.size for chunk in table.chunks) <= 0.02
+    size = sum(chunk.size for chunk in table.chunks)
+    excerpts = sum(pack.size for pack in synopsis.packs if pack.part in synopsis.views)
+    assert 0.014 < (on_disk - excerpts) / size <= 0.02
+    assert excerpts / size <= 0.015
 
 
 def test_the_budget_holds_when_a_few_rows_are_huge(lab):

@@ -20,16 +20,18 @@ import pyarrow as pa
 from msgspec.structs import replace
 from scipy.stats import binom
 
-from foresum.bench.calibration_cases import SUITES, Case
+from foresum.bench.calibration_cases import SUITES
 from foresum.bench.calibration_job import Rehearsal
+from foresum.bench.calibration_suite import Case
 from foresum.engine import Engine, literal
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
 from foresum.samples import PackStore
 from foresum.samples.summary import complete
 from foresum.scan.source import ChunkSource
-from foresum.synopses import build_here
+from foresum.synopses import Wanted, build_here
 from foresum.tables import survey_here
 
 MODES = ("warm", "half warm", "cold", "slid")
@@ -106,17 +108,19 @@ class Bench:
             self.table, chunks=self.table.chunks[:count], summaries=self.table.summaries[:count]
         )
         before = self._summarised.get(mode)
-        built = build_here(
-            self._engine, self._source, old, seed, self._store, self._suite.sizes, before
-        )
+        built = self._build(old, seed, before)
         self._summarised[mode] = Synopsis(built.summaries)
         summaries = complete(built.summaries, pa.array(self.table.ids), self.table.summaries)
         built = replace(built, summaries=summaries)
         if mode == "slid":
-            return build_here(
-                self._engine, self._source, self.table, seed, self._store, self._suite.sizes, built
-            )
+            return self._build(self.table, seed, built)
         return built
+
+    def _build(self, table: Table, seed: int, before: Synopsis | None) -> Synopsis:
+        wanted, sizes = Wanted(seed, rollups=False, tuning=self._suite.views), self._suite.sizes
+        return build_here(
+            self._engine, self._source, table, seed, self._store, sizes, before, wanted
+        )
 
     def score(self, case: Case, answer: Answer, scanned: int) -> Score:
         outputs, cells = self.jobs[case.name].plan.outputs, []

@@ -1,10 +1,8 @@
 """Tables and queries built to fool error bars, and real flights to keep them honest."""
 
 import zipfile
-from collections.abc import Callable
 from importlib.util import find_spec
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -12,32 +10,12 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
+from foresum.bench.calibration_ids import IDS
+from foresum.bench.calibration_suite import Case, Suite
 from foresum.model.errors import Error
 from foresum.samples import Sizes
 
 CHUNKS, BLOCKS, BLOCK_ROWS = 48, 32, 250
-
-
-class Case(NamedTuple):
-    name: str
-    sql: str
-    """It gives every group, so that any row shown early can be looked up in its answer."""
-    cut: str = ""
-    """What follows it in the job: HAVING, ORDER BY and LIMIT."""
-    simultaneous: bool = False
-    slowest_first: str | None = None
-    """A column whose largest chunks take longest to scan."""
-    headline: int | None = None
-    every_row: bool = False
-    """Whether all the rows shown are scored, and not just the headline rows."""
-    modes: tuple[str, ...] = ("warm", "half warm", "cold")
-
-
-class Suite(NamedTuple):
-    write: Callable[[Path], None]
-    sizes: Sizes
-    lookups: dict[str, pa.Table]
-    cases: list[Case]
 
 
 def _trap_chunk(number: int) -> pa.Table:
@@ -220,5 +198,6 @@ FLIGHTS = [
 
 SUITES = {
     "traps": Suite(_write_traps, Sizes(budget=0.05, shallowest_rows=2000), _LOOKUPS, TRAPS),
+    "ids": IDS,
     "flights": Suite(_write_flights, Sizes(budget=0.05, shallowest_rows=2000), {}, FLIGHTS),
 }

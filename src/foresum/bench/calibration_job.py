@@ -15,12 +15,14 @@ import pyarrow as pa
 from foresum import fold, scan, sql
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, choose_blocks, measure
+from foresum.estimate.excerpt_measure import probe_keys, read_excerpt
 from foresum.model.codec import ChunkSet
+from foresum.model.excerpt import OWN_COLUMNS
 from foresum.model.job import Request
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Probe, Read
+from foresum.model.tasks import ExtremesRead, KeyProbe, KeyRead, Probe, Read
 from foresum.samples import PackStore
 from foresum.scan.source import ChunkSource
 
@@ -70,6 +72,13 @@ class Rehearsal:
 
     def moments(self, task: Read | Probe) -> pa.Table:
         engine, columns = self.engine, self.plan.columns
+        if isinstance(task, KeyProbe):
+            return probe_keys(engine, self.plan, task, self.table.layout, self.source, self.lookups)
+        if isinstance(task, KeyRead | ExtremesRead):
+            loan = self.store.lend(task.packs, (*columns, *OWN_COLUMNS))
+            found = read_excerpt(engine, self.plan, task, loan, self.lookups)
+            self.store.take_back(loan.fresh)
+            return found
         if isinstance(task, Read):
             opened = self.store.open(engine, task.packs, columns)
         else:

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pyarrow as pa
 
-from foresum.estimate import gamma, ranges
+from foresum.estimate import binomial, gamma, ranges
 from foresum.estimate.gamma import Flags, Floats
 from foresum.estimate.ranges import Arithmetic, Range
 from foresum.estimate.reach import Design
@@ -30,10 +30,8 @@ class Aggregates:
     def column(self, i: int) -> pa.Array | pa.ChunkedArray:
         """Its values by group, fit to be cast to the aggregate's own type."""
         tally = self._tally
-        if tally.extremes is not None and i in tally.terms.extremes:
-            return tally.extremes[f"seen{i}"]
-        if not tally.terms.of[i]:
-            return tally.exact[f"a{i}"]
+        if not (tally.terms.of[i] or i in tally.drawn):
+            return tally.seen(i)
         value = self.range(i).value[:-1]
         is_float = tally.plan.aggregates[i].type in ("DOUBLE", "FLOAT")
         return pa.array(value, mask=np.isnan(value) if is_float else ~np.isfinite(value))
@@ -42,6 +40,10 @@ class Aggregates:
         function, terms = self._tally.plan.aggregates[i].function, self._tally.terms.of[i]
         if i in self._tally.distributions:
             return self._quantile(i)
+        if i in self._tally.drawn:
+            return self._distinct(i)
+        if i in self._tally.contests:
+            return self._extreme(i)
         if not terms:
             return self._from_values_seen(i)
         if function == "count":
@@ -126,20 +128,37 @@ class Aggregates:
         bounds = bounds.within(*tally.distributions[i].bounds(q, tau, self._math.z))
         return replace(bounds, value=tally.distributions[i].value(q))
 
+    def _distinct(self, i: int) -> Range:
+        """A group that is shown for one drawn id has that id set aside, as in `gamma.lower`."""
+        (ids, chance, bots), z, seen = self._tally.drawn[i], self._math.z, self._from_values_seen(i)
+        is_lucky = bool(self._tally.plan.keys) & (chance < 1)
+        low = np.fmax(binomial.lower(ids - is_lucky, chance, z), np.maximum(ids, seen.value))
+        high = np.maximum(binomial.upper(ids + bots, chance, z), low)
+        low, high = np.where(seen.is_settled, seen.value, [low, high])
+        return Range(np.clip(np.round(ids / chance), low, high), low, high, seen.is_settled)
+
+    def _extreme(self, i: int) -> Range:
+        """The best value seen bounds it on one side, and the chunks' limits on the other."""
+        best, limits = self._tally.contests[i]
+        limit = self._tally.domain.greatest(limits)
+        bounds = ranges.unknown((best >= limit) | (limit == -np.inf))
+        if not is_number(self.column(i).type):
+            return bounds
+        bounds = replace(bounds, value=best).within(best, np.fmax(best, limit))
+        return (
+            bounds if self._tally.plan.aggregates[i].function == "max" else ranges.negative(bounds)
+        )
+
     def _from_values_seen(self, i: int) -> Range:
-        """A value that was seen bounds an extreme on one side, and the summaries on the other."""
-        function, column = self._tally.plan.aggregates[i].function, self.column(i)
-        is_open = self._may_hide(i) if function in ("min", "max") else self._is_unscanned(i)
-        bounds = ranges.unknown(np.full(self._tally.size, not is_open.any()))
+        """The distinct values that were seen are the fewest that there can be."""
+        tally = self._tally
+        bounds = ranges.unknown(np.full(tally.size, not self._is_unscanned(i).any()))
+        column = tally.seen(i)
         if not is_number(column.type):
             return bounds
-        value = floats(column, 0 if function == "count_distinct" else np.nan)
-        bounds, (least, most) = replace(bounds, value=value), self._extent(i, is_open)
-        if function == "max":
-            return bounds.within(value, np.fmax(value, most))
-        if function == "min":
-            return bounds.within(np.fmin(value, least), value)
-        return bounds.within(value, np.inf) if function == "count_distinct" else bounds
+        if tally.plan.aggregates[i].function != "count_distinct":
+            return replace(bounds, value=floats(column, np.nan))
+        return replace(bounds, value=floats(column, 0)).within(floats(column, 0), np.inf)
 
     def _is_unscanned(self, i: int) -> Flags:
         return self._limits.possible[i] & self._design.live
@@ -148,8 +167,8 @@ class Aggregates:
         """The chunks that may hold a row that counts for aggregate i and was not seen."""
         return self._limits.possible[i] & self._design.may_miss(self._limits.weight[i])
 
-    def _extent(self, i: int, chunks: Flags | None = None) -> tuple[float, float]:
-        """The least and greatest that its argument can be, in these chunks or in any."""
-        chunks = self._limits.possible[i] if chunks is None else chunks
+    def _extent(self, i: int) -> tuple[float, float]:
+        """The least and greatest that its argument can be."""
+        chunks = self._limits.possible[i]
         low, high = self._limits.low[i][chunks], self._limits.high[i][chunks]
         return low.min(initial=np.inf), high.max(initial=-np.inf)

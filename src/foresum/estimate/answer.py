@@ -13,11 +13,22 @@ from foresum.estimate.choice import Choice, choose
 from foresum.estimate.formulas import Evaluator
 from foresum.estimate.gamma import Floats, Places
 from foresum.estimate.ranges import Range
-from foresum.estimate.readiness import unseen_shortfall, worst_obstacle
+from foresum.estimate.readiness import Obstacle, obstacles_of, unseen_shortfall
 from foresum.estimate.tally import floats, is_number
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
+
+
+class Findings(NamedTuple):
+    """How a verdict came about, for choosing what to read next."""
+
+    choice: Choice
+    z: Floats
+    """By group."""
+    bounds: dict[int, Range]
+    """By output, for the rows of `choice.values`."""
+    obstacles: list[Obstacle]
 
 
 class Verdict(NamedTuple):
@@ -27,6 +38,7 @@ class Verdict(NamedTuple):
     """How many times wider the bounds are for doubt about the rows, which depth tends to lift."""
     shortlist: Places | None = None
     """Under a LIMIT, the only groups that can be in the answer, if all others are ruled out."""
+    findings: Findings | None = None
 
     def with_unseen(self, unseen: float | None) -> "Verdict":
         return self._replace(answer=replace(self.answer, unseen=unseen))
@@ -63,7 +75,8 @@ def judge(engine: Engine, request: Request, wide: Evaluator) -> Verdict:
             columns[f"sub{i}"] = _subtotal(evaluator, output.subtotal).take(groups)
 
     cells = pa.table(columns)
-    obstacle = worst_obstacle(request, evaluator, choice, bounds)
+    obstacles = obstacles_of(request, evaluator, choice, bounds)
+    obstacle = max(obstacles, key=lambda obstacle: obstacle.shortfall, default=Obstacle(0, ""))
     is_ready = obstacle.shortfall <= 1
     answer = Answer(
         cells.slice(0, len(choice.shown)),
@@ -76,7 +89,8 @@ def judge(engine: Engine, request: Request, wide: Evaluator) -> Verdict:
         omitted=choice.omitted,
     )
     penalty = float(z[choice.shown[choice.headline]].max(initial=plain) / plain)
-    return Verdict(answer, obstacle.shortfall, penalty, _shortlist(wide, choice))
+    findings = Findings(choice, z, bounds, obstacles)
+    return Verdict(answer, obstacle.shortfall, penalty, _shortlist(wide, choice), findings)
 
 
 def no_rows(plan: Plan, waiting_on: str) -> Verdict:

@@ -51,7 +51,9 @@ def next_step(
     """`listed` is the number of groups that further reads are kept to, or 0."""
     wanted = rates[now] * shortfall**2 * MARGIN
     depth = min(max(int(np.searchsorted(rates, wanted)), now + 1), len(rates) - 1)
-    groups, growth = (listed, 0.0) if listed else (len(tally.exact), met_once(tally))
+    groups, growth = (
+        (listed, 0.0) if listed else (int(np.sum(tally.total(ROWS) > 0)), met_once(tally))
+    )
     expected = [groups * (rate / rates[now]) ** growth for rate in rates]
     affordable = max(int(np.searchsorted(expected, MOST_GROUPS)) - 1, now)
     is_short = rates[affordable] < wanted
@@ -67,4 +69,5 @@ def next_step(
 def met_once(tally: Tally) -> float:
     """A group of one sampled row, with chance 1 / n, has n rows and a variance of n² - n."""
     rows, variance = tally.total(ROWS)[:-1], tally.covariance(ROWS, ROWS)[:-1]
+    rows, variance = rows[rows > 0], variance[rows > 0]  # others are known from excerpts alone
     return float(np.mean(variance > 0.999 * rows * (rows - 1) - 0.5)) if len(rows) >= 100 else 0.0

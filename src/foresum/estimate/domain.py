@@ -60,6 +60,13 @@ class Axis:
         holds[row[self._value], self._chunk] = True
         return holds[back]
 
+    def greatest(self, scores: Floats) -> Floats:
+        """By value, and for any other, the greatest score of a chunk that may hold it."""
+        greatest = np.full(len(self.values) + 1, scores[self._holds_any].max(initial=-np.inf))
+        np.maximum.at(greatest, self._value, scores[self._chunk])
+        greatest[-1] = scores[self._is_unknown].max(initial=-np.inf)
+        return greatest
+
     def mean_holders(self, chunks: Flags) -> float:
         """How many of these chunks may hold a value, on average over the values that they hold."""
         pairs, values = chunks[self._chunk].sum(), max(self.held_by(chunks).sum(), 1)
@@ -151,9 +158,16 @@ class Domain:
             )
         return suspects
 
-    def holders(self, groups: Places) -> Flags:
-        """Group × chunk: whether it is live and may hold rows of the group."""
-        holds = np.tile(self.live, (len(groups), 1))
+    def greatest(self, scores: Floats) -> Floats:
+        """By group, and for an unseen one, the most that a chunk which may hold it can score."""
+        greatest = np.full(len(self.groups) + 1, scores.max(initial=-np.inf))
+        for axis, numbers in zip(self.axes, self._numbers, strict=True):
+            greatest[:-1] = np.minimum(greatest[:-1], axis.greatest(scores)[numbers])
+        return greatest
+
+    def holders(self, groups: Places, among: Flags | None = None) -> Flags:
+        """Group × chunk: whether it is live, or `among` those, and may hold rows of the group."""
+        holds = np.tile(self.live if among is None else among, (len(groups), 1))
         for axis, numbers in zip(self.axes, self._numbers, strict=True):
             holds &= axis.holders(numbers[groups])
         return holds

@@ -5,7 +5,7 @@ bounds are predicted to be narrow enough, for all unscanned chunks together. Onl
 will not do is the ranking sample read. It does no input or output, and has no clock.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -15,28 +15,35 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.estimate.answer import Verdict, judge, no_rows
 from foresum.estimate.depth import few_groups, next_step
+from foresum.estimate.distinct import KeyReads, Step
 from foresum.estimate.evidence import Coverage, Stack, places
+from foresum.estimate.extremes import ExtremeReads
+from foresum.estimate.gamma import Flags
 from foresum.estimate.measure import key_names
 from foresum.estimate.probes import PROBED, Probes
 from foresum.estimate.ranker import Ranker
 from foresum.estimate.ranking import Ranking
-from foresum.estimate.reach import summary
+from foresum.estimate.reach import Design, summary
 from foresum.estimate.reads import Reads
 from foresum.estimate.study import Study
 from foresum.estimate.tally import Tally
+from foresum.estimate.terms import aggregates_in
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import QueryError
+from foresum.model.excerpt import KeySample
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Probe, Read
+from foresum.model.tasks import ExtremesRead, KeyProbe, KeyRead, Probe, Read
 
 CLEARLY_SHORT = 2
 """If bounds are expected to stay this many times too wide, the ranking sample is read at once."""
 SHORTLIST_GAIN = 4
 """Reads are kept to a shortlist if it has at most one in this many of the groups."""
+DEEP_READ_SHARE = 0.05
+"""The deepest layers are read for an extreme if that should spare the scans of so many chunks."""
 NO_CHUNKS = ChunkSet()
 
 
@@ -60,6 +67,10 @@ class Basis(Struct, frozen=True):
     unseen: float | None
     is_controlled: bool = False
     format: int = 1
+    key_steps: dict[str, list[Step]] = {}
+    """By id column."""
+    extremes: list[str] = []
+    """The packs of extremes that were read."""
 
 
 class Estimator:
@@ -83,7 +94,15 @@ class Estimator:
         stored = synopsis if plan.outer is None else None
         self._reads = Reads("estimate", stored, self.pruned)
         self._probes = self._plan_probes(seed)
-        self._ranker = Ranker(study, stored, seed)
+        self._keys = {
+            each.view.hashing.column: KeyReads(study, each.view, each.packs, each.aggregates)
+            for each in study.excerpts
+            if isinstance(each.view, KeySample)
+        }
+        self._extremes = ExtremeReads(study)
+        self._contested: Flags | None = None
+        """The chunks that could beat a headline extreme, while one holds up the answer."""
+        self._ranker = Ranker(study, stored, seed, self._extremes)
         self._stack = Stack(engine, plan, table)
         self._by_chunk = False
         self._controls = study.controls.sql
@@ -100,19 +119,15 @@ class Estimator:
         like = Read([], 0, ChunkSet(), self._by_chunk, only=self._listed, controls=self._controls)
         tasks: list[Read | Probe] = [*self._reads.wants(live, like), *self._ranker.wants(live)]
         tasks += self._probes.wants(live)
+        tasks += self._extremes.wants(live)
+        tasks += [task for keys in self._keys.values() for task in keys.wants()]
         return [replace(task, unsigned=study.reach.unsigned) for task in tasks]
 
     def receive(self, task: Read | Probe, moments: pa.Table) -> None:
-        if isinstance(task, Probe):
-            self._probes.receive(task, moments)
-        else:
-            self._reads_of(task).receive(task, moments)
+        self._reads_of(task).receive(task, moments)
 
     def lose(self, task: Read | Probe) -> None:
-        if isinstance(task, Probe):
-            self._probes.lose(task)
-        else:
-            self._reads_of(task).lose(task)
+        self._reads_of(task).lose(task)
 
     def regain(self) -> None:
         """Want the estimating sample's lost packs again. Call it only between looks."""
@@ -131,7 +146,14 @@ class Estimator:
         parts = [*self._reads.parts(live), *self._probes.parts(live)]
         cells = self._stack.cells(parts)
         scanned = study.scanned(run, self._listed)
-        tally = study.tally(study.plan, scanned, cells, coverage, design)
+        excerpted = [
+            *self._extremes.groups,
+            *(keys.groups for keys in self._keys.values() if keys.steps),
+        ]
+        tally = study.tally(study.plan, scanned, cells, coverage, design, excerpted)
+        tally.contests = self._extremes.contests(tally, design)
+        for keys in self._keys.values():
+            tally.drawn |= keys.drawn(tally)
         if self._controls:
             tally.rests = study.controls.rests(tally, study.table, coverage, design, parts)
         try:
@@ -148,11 +170,14 @@ class Estimator:
         self._controls = self._controls if is_controlled or depths[PROBED] else ()
         probes = self._probes
         basis = Basis(depths, probes.seed, probes.stride, self._listed, self._unseen, is_controlled)
-        self._shortfall = verdict.shortfall
+        steps = {column: list(keys.steps) for column, keys in self._keys.items()}
+        basis = replace(basis, key_steps=steps, extremes=self._extremes.read)
         self._by_chunk = len(tally.exact) <= few_groups(study.terms, tally.domain)
-        is_over = verdict.answer.ready or self.is_hopeless
-        deepen = not is_over and self._deepen(tally, verdict, live)
-        sampled = ChunkSet().union(*depths.values())
+        is_over, self._shortfall = verdict.answer.ready or self.is_hopeless, verdict.shortfall
+        self._contested = None
+        deepen = not is_over and self._go_on(tally, verdict, design, live)
+        is_keyed = any(keys.steps for keys in self._keys.values())
+        sampled = live if is_keyed else ChunkSet().union(*depths.values())
         return Estimate(verdict.answer, sampled, encode(basis), deepen, verdict.shortfall)
 
     @np.errstate(all="ignore")
@@ -165,7 +190,7 @@ class Estimator:
         depths = self._depths(live, len(self._reads.rates) - 1)
         coverage = Coverage.of(self._study.table, live, depths)
         design = coverage.design(self._reads.rates, self._probes.stride)
-        ranking = self._ranker.rank(run, design, self._shortfall, away)
+        ranking = self._ranker.rank(run, design, self._shortfall, away, self._contested)
         return ranking._replace(needed=len(ranking.order)) if self.is_hopeless else ranking
 
     def replay(self, basis: bytes) -> None:
@@ -176,6 +201,9 @@ class Estimator:
             self._probes = Probes(self._study.table, was.depths[PROBED], was.seed, was.stride)
             self._listed, self._unseen = was.shortlist, was.unseen
             self._controls = self._controls if was.is_controlled else ()
+            self._extremes.keep_to(was.extremes)
+            for column, keys in self._keys.items():
+                keys.replay(was.key_steps.get(column, []))
 
     def _plan_probes(self, seed: int) -> Probes:
         study, cold = self._study, self._study.wanted - self._reads.stored
@@ -186,15 +214,71 @@ class Estimator:
         ids = study.table.ids[at].tolist()
         return Probes.if_they_pay(study.table, ids, blocks[at], seed, bool(study.plan.keys))
 
-    def _reads_of(self, task: Read) -> Reads:
+    def _reads_of(self, task: Read | Probe) -> Any:
+        """What asked for it."""
+        if isinstance(task, KeyRead | KeyProbe):
+            return self._keys[task.span.hashing.column]
+        if isinstance(task, ExtremesRead):
+            return self._extremes
+        if isinstance(task, Probe):
+            return self._probes
         return self._reads if task.predict is None else self._ranker.reads_of(task)
 
     def _depths(self, live: ChunkSet, depth: int) -> dict[int, ChunkSet]:
         probed = ChunkSet().union(*(part.span for part in self._probes.parts(live)))
         return self._reads.needs(live, depth) | {PROBED: live & probed}
 
+    def _go_on(self, tally: Tally, verdict: Verdict, design: Design, live: ChunkSet) -> bool:
+        """Choose what to read next. False if no read would help.
+
+        Each obstacle is left to what can remove it: a key sample, scans of the chunks that contest
+        an extreme, or else the row samples.
+        """
+        findings, aggregates = verdict.findings, self._study.plan.aggregates
+        if findings is None:
+            return self._deepen(tally, verdict, live)
+        blocking = [
+            (obstacle.shortfall, set(aggregates_in(obstacle.sql, len(aggregates))))
+            for obstacle in findings.obstacles
+            if obstacle.shortfall > 1
+        ]
+        blocked, awaited = set().union(*(named for _, named in blocking)), set[int]()
+        rates, reads = self._reads.rates, self._reads
+        can_deepen = reads.depth + 1 < len(rates)
+        for keys in self._keys.values():
+            if blocked.intersection(keys.aggregates):
+                outlook = keys.deepen(tally, findings)
+                alone = [s for s, named in blocking if named and named <= {*keys.aggregates}]
+                # Deeper rows can help a count only by lifting doubt about which rows are shown.
+                may_lift = max(alone, default=0) <= verdict.penalty and (not alone or can_deepen)
+                if outlook == "too thin" or (outlook == "not at fault" and not may_lift):
+                    self.is_hopeless = True
+                    return False
+                awaited.update(keys.aggregates if outlook == "deeper" else ())
+        if contested := blocked & tally.contests.keys():
+            self._contested = self._extremes.contested(tally, findings.choice, contested) > 0
+        self._shortfall = max(
+            (
+                shortfall
+                for shortfall, named in blocking
+                if not (named & awaited or (named and named <= tally.contests.keys()))
+            ),
+            default=0.0,
+        )
+        if self._shortfall > 1:
+            verdict = verdict._replace(shortfall=self._shortfall)
+            return self._deepen(tally, verdict, live) or bool(awaited)
+        if self._contested is not None and can_deepen:
+            deepest = design._replace(rate=np.where(design.rate > 0, rates[-1], 0))
+            tally.contests = self._extremes.contests(tally, deepest)
+            left = self._extremes.contested(tally, findings.choice, contested) > 0
+            if self._contested.sum() - left.sum() > DEEP_READ_SHARE * len(live):
+                reads.depth = len(rates) - 1
+                return True
+        return bool(awaited)
+
     def _deepen(self, tally: Tally, verdict: Verdict, live: ChunkSet) -> bool:
-        """Choose what to read next. False if no read would help."""
+        """Of the row samples."""
         study, reads = self._study, self._reads
         if not live.intersect(reads.stored) or np.isinf(tally.tau[study.deciding]).any():
             return False

@@ -9,6 +9,7 @@ operand or comparison is one more chance of a lucky one. They share the allowed 
 """
 
 import re
+from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 
@@ -46,14 +47,18 @@ class Formulas:
         self.picks = max(map(_picks, self.trees.values()), default=0)
         """The most chances that one expression has to pick a lucky limit."""
 
-    def can_narrow(self, node: Expr) -> bool:
-        """Whether samples can bound it on both sides."""
+    def can_narrow(self, node: Expr, keyed: Collection[int]) -> bool:
+        """Whether it can be bounded on both sides, if the `keyed` aggregates have key samples."""
         if _is_exact(node):
             return True
+        aggregates = self._plan.aggregates
+        functions = {aggregates[i].function for i in aggregates_in(node.sql, len(aggregates))}
+        if functions <= {"min", "max"} and not node.find("window", "subquery"):
+            return True  # any function of them is known once they are settled
         if node.kind == "name":
-            return bool(terms_of(self._plan).of[int(node.text[1:])])
+            return bool(terms_of(self._plan).of[i := int(node.text[1:])]) or i in keyed
         has_rule = rule_for(node) is not None or _window_kind(self._plan, node) is not None
-        return has_rule and all(map(self.can_narrow, node.args))
+        return has_rule and all(self.can_narrow(arg, keyed) for arg in node.args)
 
 
 @dataclass

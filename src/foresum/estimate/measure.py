@@ -72,8 +72,7 @@ def measure(
     units = _rows_sql(plan, terms, rows, task)
     if task.only is not None:
         tables["_only"] = task.only
-        same = (f"u.{k} IS NOT DISTINCT FROM {from_state(f'o.{k}', t)}" for k, t in _keys(plan))
-        units = f"FROM ({units}) u SEMI JOIN _only o ON {' AND '.join(same)}"
+        units = f"FROM ({units}) u SEMI JOIN _only o ON {same_group_sql(plan)}"
     cell = _cell_sql(plan, task.by_chunk, task.by_group)
     queries = [_moments_sql(plan, terms, units, cell, task.unsigned, is_probe=False)]
     queries += [_bins_sql(i, units, cell) for i in terms.quantiles]
@@ -106,7 +105,18 @@ def _keys(plan: Plan) -> list[tuple[str, str]]:
     return keys if plan.grouping_sets is None else [*keys, ("_set", "INTEGER")]
 
 
-def _matching_sql(plan: Plan, terms: Terms, rows: Rows, unit: str, condition: str = "true") -> str:
+def state_keys_sql(plan: Plan, prefix: str = "") -> list[str]:
+    """The keys, as they leave a worker."""
+    return [f"{to_state(prefix + name, kind)} AS {name}" for name, kind in _keys(plan)]
+
+
+def same_group_sql(plan: Plan) -> str:
+    """Joins rows `u` to groups `o` that came from a planner."""
+    same = (f"u.{k} IS NOT DISTINCT FROM {from_state(f'o.{k}', t)}" for k, t in _keys(plan))
+    return " AND ".join(same)
+
+
+def matching_sql(plan: Plan, terms: Terms, rows: Rows, unit: str, condition: str = "true") -> str:
     """The matching rows, once for each grouping set: keys, then x{t} and seen{i}."""
     select = ["t._chunk", unit, *(f"{key.sql} AS k{i}" for i, key in enumerate(plan.keys))]
     select += [f"{_term_sql(term)} AS x{t}" for t, term in enumerate(terms.totals)]
@@ -133,7 +143,7 @@ def _term_sql(term: Term) -> str:
 
 def _rows_sql(plan: Plan, terms: Terms, rows: Rows, task: Read) -> str:
     condition = "t._chunk NOT IN (FROM _skip)" if task.skip else "true"
-    matching = _matching_sql(plan, terms, rows, "t._weight::DOUBLE AS w", condition)
+    matching = matching_sql(plan, terms, rows, "t._weight::DOUBLE AS w", condition)
     return _with_chances(plan, matching, task)
 
 
@@ -178,7 +188,7 @@ def _blocks_sql(plan: Plan, terms: Terms, rows: Rows, task: Probe) -> str:
     select = ["_chunk", "_block", *key_names(plan)]
     select += [f"sum(x{t}) AS x{t}" for t in range(len(terms.totals))]
     select += [f"{_extreme_sql(plan, i)} AS seen{i}" for i in terms.extremes]
-    blocks = f"SELECT {', '.join(select)} FROM ({_matching_sql(plan, terms, rows, 't._block')})"
+    blocks = f"SELECT {', '.join(select)} FROM ({matching_sql(plan, terms, rows, 't._block')})"
     chance = f"{task.stride}::DOUBLE AS s, s * s AS spread"
     return f"SELECT *, {chance} FROM ({blocks} GROUP BY ALL)"
 
@@ -189,7 +199,7 @@ def _extreme_sql(plan: Plan, i: int) -> str:
 
 
 def _cell_sql(plan: Plan, by_chunk: bool, by_group: bool) -> str:
-    keys = [f"{to_state(name, kind)} AS {name}" for name, kind in _keys(plan) if by_group]
+    keys = state_keys_sql(plan) if by_group else []
     return ", ".join([f"{'_chunk' if by_chunk else COLLAPSED}::BIGINT AS _chunk", *keys])
 
 

@@ -17,8 +17,9 @@ from foresum.estimate.choice import Choice, choose
 from foresum.estimate.clues import clues_of, guess
 from foresum.estimate.depth import few_groups, met_once
 from foresum.estimate.evidence import Coverage, Stack, places
+from foresum.estimate.extremes import ExtremeReads
 from foresum.estimate.formulas import Evaluator
-from foresum.estimate.gamma import Floats, Places
+from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.measure import key_names
 from foresum.estimate.ranking import Doubt, Outlook, Ranking, best_order, doubt_of
 from foresum.estimate.reach import Design
@@ -38,7 +39,9 @@ DUE = 1.0
 
 
 class Ranker:
-    def __init__(self, study: Study, synopsis: Synopsis | None, seed: int) -> None:
+    def __init__(
+        self, study: Study, synopsis: Synopsis | None, seed: int, extremes: ExtremeReads
+    ) -> None:
         self._study, self._seed, self._plan = study, seed, study.plan
         self._reads, self._clue_reads = (Reads("rank", synopsis, study.pruned) for _ in range(2))
         self._deepest = len(self._reads.rates) - 1
@@ -49,6 +52,13 @@ class Ranker:
         self._is_scouting = False
         self._stack = Stack(study.engine, study.plan, study.table)
         self._as_one: Scanned | None = None
+        is_contested = (
+            extremes.is_awaited and study.can_be_ready and study.request.order != "random"
+        )
+        self._extremes = extremes
+        self._glance = Reads("rank", synopsis if is_contested else None, study.pruned)
+        """One shallow read of all chunks, which says whose extremes matter."""
+        self._glance.depth = min(1, self._deepest)
 
     def ask(self, rate: float) -> bool:
         """Want the sample, to predict variances at `rate`. False if that is nothing new."""
@@ -62,6 +72,10 @@ class Ranker:
         return True
 
     def wants(self, live: ChunkSet) -> list[Read]:
+        glance = self._glance.wants(self._study.wanted, Read([], 0, ChunkSet(), predict=0.0))
+        return [*glance, *self._wants_for_totals(live)]
+
+    def _wants_for_totals(self, live: ChunkSet) -> list[Read]:
         if self._like is None:
             return []
         if self._is_scouting:
@@ -78,10 +92,14 @@ class Ranker:
         return wanted
 
     def reads_of(self, task: Read) -> Reads:
+        if task.predict == 0:
+            return self._glance
         return self._clue_reads if task.clues else self._reads
 
-    def rank(self, run: Run, design: Design, shortfall: float, away: ChunkSet) -> Ranking:
-        """The real `shortfall` may say how many chunks to scan, though never which."""
+    def rank(
+        self, run: Run, design: Design, shortfall: float, away: ChunkSet, contested: Flags | None
+    ) -> Ranking:
+        """The real `shortfall` and `contested` chunks may say how many to scan, but never which."""
         table, request = self._study.table, self._study.request
         if request.order == "random" or not design.live.any():
             shuffled = np.random.default_rng(self._seed).permutation(len(table.ids))
@@ -96,6 +114,14 @@ class Ranker:
         z = gamma.z_score(np.array(1 - request.confidence))
         order, significance = best_order(doubt, places(table, live), table.sizes + 1, z)
         needed = _needed(doubt, order, z, shortfall)
+        if contested is not None:
+            threat = self._threats(run, design)[order]
+            is_first = (threat > 1) | (np.arange(len(order)) < needed)
+            first = np.lexsort((-threat, ~is_first))
+            order, significance = order[first], (significance + threat / (threat.sum() or 1))[first]
+            significance /= significance.sum() or 1
+            is_needed = contested[order] | (first < needed)
+            needed = int(np.flatnonzero(is_needed).max(initial=-1)) + 1 or len(order)
         if away:
             is_away = np.isin(order, places(table, away))
             detour = np.argsort(is_away, kind="stable")
@@ -103,6 +129,21 @@ class Ranker:
             needed = around if around <= np.sum(~is_away) else int(np.sum(~is_away[:needed]))
             order, significance = order[detour], significance[detour]
         return Ranking(table.ids[order], significance, needed)
+
+    def _threats(self, run: Run, design: Design) -> Floats:
+        """By chunk: over 1 if it could beat an extreme that matters, and higher if by more."""
+        study, plan, reads = self._study, self._study.plan, self._glance
+        coverage = Coverage.of(study.table, study.wanted, reads.needs(study.wanted, reads.depth))
+        cells = Stack(study.engine, plan, study.table).cells(reads.parts(study.wanted))
+        own = coverage.design(reads.rates, 0)._replace(live=design.live)
+        scanned = study.scanned(run, None)
+        tally = study.tally(plan, scanned, cells, coverage, own, self._extremes.groups)
+        tally.contests = self._extremes.contests(tally, own)
+        try:
+            choice = choose(study.engine, study.request, study.screen(tally, own, False))
+        except QueryError:  # the query fails on these estimates
+            return np.zeros(len(design.live))
+        return self._extremes.threats(tally, choice)
 
     @np.errstate(all="ignore")
     def _settle_groups(self, live: ChunkSet, like: Read) -> Read:

@@ -130,15 +130,18 @@ class Reach:
             for s, side in enumerate(sides):
                 tau = side.weighted / design.rate
                 if t in self._curved and design.rate.any():
-                    light = _value_sides(self._limits_at(design.rate), *self._curved[t])[s]
+                    light = _value_sides(self.limits_at(design.rate), *self._curved[t])[s]
                     tau = np.where(design.rate > 0, np.fmin(tau, light.weighted / design.rate), tau)
                 if is_probed.any():
                     tau = np.where(is_probed, side.plain * self.block_rows * design.stride, tau)
                 taus[t, s] = np.where(is_uncertain & (side.plain > 0), tau, 0)
         return np.nan_to_num(taus, nan=np.inf, posinf=np.inf)
 
-    def _limits_at(self, rate: Floats) -> Limits:
-        """Those of the last rate serve while no chunk's has changed, but for being scanned."""
+    def limits_at(self, rate: Floats) -> Limits:
+        """Of the rows that a sample may miss.
+
+        Those of the last rate serve while no chunk's has changed, but for being scanned.
+        """
         if self._light is None or ((rate > 0) & (rate != self._light[0])).any():
             self._light = rate, self._light_limits(rate)
         return self._light[1]

@@ -28,6 +28,8 @@ FEW_CHUNKS = 0.02
 class Obstacle(NamedTuple):
     shortfall: float
     reason: str
+    sql: str = ""
+    """The expression whose bounds are too wide, if it is a matter of one."""
 
 
 def targets_of(plan: Plan, request: Request) -> dict[int, Tolerance]:
@@ -40,25 +42,24 @@ def targets_of(plan: Plan, request: Request) -> dict[int, Tolerance]:
     return {i: target for i, target in targets.items() if target.relative or target.absolute}
 
 
-def worst_obstacle(
+def obstacles_of(
     request: Request, evaluator: Evaluator, choice: Choice, bounds: dict[int, Range]
-) -> Obstacle:
+) -> list[Obstacle]:
     """`bounds` has each measure's range, by row of `choice.values`."""
-    obstacles = [
+    return [
         *_wide_cells(evaluator.tally.plan, request, choice, bounds),
         *_missing_groups(evaluator, choice),
         *_doubtful_cut(request, evaluator, choice),
         *_doubtful_having(request, evaluator, choice),
     ]
-    return max(obstacles, key=lambda obstacle: obstacle.shortfall, default=Obstacle(0, ""))
 
 
-def _allowed(target: Tolerance, value: Floats) -> Floats:
+def allowed_by(target: Tolerance, value: Floats) -> Floats:
     return np.maximum((target.relative or 0) * np.abs(value), target.absolute or 0)
 
 
-def _shortfalls(bounds: Range, target: Tolerance) -> Floats:
-    ratio = bounds.radius / _allowed(target, bounds.value)
+def shortfalls_of(bounds: Range, target: Tolerance) -> Floats:
+    ratio = bounds.radius / allowed_by(target, bounds.value)
     return np.where(bounds.is_settled | (bounds.radius == 0), 0, np.fmin(ratio, np.inf))
 
 
@@ -66,13 +67,13 @@ def _wide_cells(
     plan: Plan, request: Request, choice: Choice, bounds: dict[int, Range]
 ) -> Iterator[Obstacle]:
     for i, target in targets_of(plan, request).items() if len(choice.headline) else ():
-        shortfalls = _shortfalls(bounds[i], target)[choice.headline]
+        shortfalls = shortfalls_of(bounds[i], target)[choice.headline]
         row, shortfall = int(choice.headline[shortfalls.argmax()]), float(shortfalls.max())
         cell = plan.outputs[i].name + (f" in row {row + 1}" if plan.keys else "")
-        if np.isfinite(shortfall):
-            yield Obstacle(shortfall, f"the bounds of {cell} are {shortfall:.3g} times too wide")
-        else:
-            yield Obstacle(shortfall, f"{cell} has no bounds yet that can meet its target")
+        reason = f"the bounds of {cell} are {shortfall:.3g} times too wide"
+        if not np.isfinite(shortfall):
+            reason = f"{cell} has no bounds yet that can meet its target"
+        yield Obstacle(shortfall, reason, plan.outputs[i].sql)
 
 
 def unseen_shortfall(choice: Choice) -> float:
@@ -128,11 +129,10 @@ def _doubtful_cut(request: Request, evaluator: Evaluator, choice: Choice) -> Ite
     for gap, edge in gaps:
         if gap > 0:
             shortfall = np.fmin(
-                gap / (CUT_TOLERANCES * _allowed(target, merit.value[edge])), np.inf
+                gap / (CUT_TOLERANCES * allowed_by(target, merit.value[edge])), np.inf
             )
-            yield Obstacle(
-                float(shortfall), "a group that is left out could be well inside the cut"
-            )
+            reason = "a group that is left out could be well inside the cut"
+            yield Obstacle(float(shortfall), reason, plan.order[0].sql)
 
 
 def displacing_chunks(evaluator: Evaluator, choice: Choice) -> Flags:
@@ -156,6 +156,8 @@ def _doubtful_having(request: Request, evaluator: Evaluator, choice: Choice) -> 
     smallest = choice.shares.value[choice.shown[choice.headline]].min()
     matters = (choice.in_doubt | choice.rivals) & (choice.shares.value >= smallest)
     for i in aggregates_in(conditions, len(plan.aggregates)):
-        shortfalls = _shortfalls(evaluator.aggregates.range(i), Tolerance(request.error))
+        shortfalls = shortfalls_of(evaluator.aggregates.range(i), Tolerance(request.error))
         shortfall = float(shortfalls[matters].max(initial=0))
-        yield Obstacle(shortfall, "it is not yet clear whether a large group passes the HAVING")
+        yield Obstacle(
+            shortfall, "it is not yet clear whether a large group passes the HAVING", f"a{i}"
+        )

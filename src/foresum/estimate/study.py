@@ -1,5 +1,6 @@
 """What is fixed about one job's estimates, whichever sample they are made from."""
 
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
@@ -18,8 +19,10 @@ from foresum.estimate.ranges import Arithmetic
 from foresum.estimate.reach import Design, Reach
 from foresum.estimate.readiness import targets_of
 from foresum.estimate.tally import Scanned, Tally, floats, with_rows
-from foresum.estimate.terms import ROWS, terms_of
+from foresum.estimate.terms import ROWS, aggregates_in, terms_of
+from foresum.excerpts.needs import excerpts_for, needs_of
 from foresum.model.codec import ChunkSet
+from foresum.model.excerpt import KeySample
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
@@ -45,24 +48,32 @@ class Study:
         self.terms = terms_of(plan)
         self.summaries = synopsis.summaries if synopsis else table.summaries
         self._recipe = recipe = synopsis.recipe if synopsis else None
-        self._limits = sql.limits(
+        self.is_weighted = bool(recipe and recipe.scales)
+        self.limits = sql.limits(
             engine, plan, table.layout, self.summaries, recipe, table.summaries
         )
-        self.pruned = ChunkSet(table.ids[self._limits.pruned].tolist())
+        self.pruned = ChunkSet(table.ids[self.limits.pruned].tolist())
         self.wanted = table.everything - self.pruned
-        self.reach = Reach(plan, self.terms, self._limits, self.summaries, self._light_limits)
+        self.reach = Reach(plan, self.terms, self.limits, self.summaries, self._light_limits)
         self._formulas = Formulas(engine, plan, lookups)
 
         targets = [plan.outputs[i].sql for i in targets_of(plan, request)]
         trees = (self._formulas.trees[text] for text in targets)
         is_plain = plan.outer is None and bool(plan.aggregates)
-        self.can_be_ready = is_plain and all(map(self._formulas.can_narrow, trees))
+        self.needs = needs_of(engine, plan)
+        self.excerpts = excerpts_for(self.needs, synopsis)
+        keyed = [
+            i for each in self.excerpts if isinstance(each.view, KeySample) for i in each.aggregates
+        ]
+        self.can_be_ready = is_plain and all(self._formulas.can_narrow(x, keyed) for x in trees)
         conditions = [plan.having or "", *(term.sql for term in plan.order[: plan.is_cut])]
+        self.awaited = aggregates_in(" ".join([*targets, *conditions]), len(plan.aggregates))
+        """The aggregates on which readiness depends."""
         self.deciding = self.terms.used_by(" ".join([*targets, *conditions])) or [ROWS]
         """The terms on which readiness depends."""
         self.controls = Controls(table.layout, self.summaries, recipe.scales if recipe else {})
         if recipe and (controlled := self._may_be_controlled()):
-            self.controls.choose(engine, plan, controlled, self._limits)
+            self.controls.choose(engine, plan, controlled, self.limits)
         self._scanned: tuple[ChunkSet, pa.Table] | None = None
 
     def scanned(self, run: Run, shortlist: pa.Table | None) -> Scanned:
@@ -79,10 +90,18 @@ class Study:
         return Scanned(groups, run.state)
 
     def tally(
-        self, plan: Plan, scanned: Scanned, cells: Cells | None, coverage: Coverage, design: Design
+        self,
+        plan: Plan,
+        scanned: Scanned,
+        cells: Cells | None,
+        coverage: Coverage,
+        design: Design,
+        excerpted: Sequence[pa.Table] = (),
     ) -> Tally:
         room, axes = self.reach.room(design), self._axes if plan.keys else []
-        return Tally(self.engine, plan, scanned, cells, coverage.counts(cells), room, axes)
+        return Tally(
+            self.engine, plan, scanned, cells, coverage.counts(cells), room, axes, excerpted
+        )
 
     def screen(self, tally: Tally, design: Design, is_shortlisted: bool) -> Evaluator:
         """Bounds that hold for all groups at once. There may be an unseen one for every row."""
@@ -92,15 +111,18 @@ class Study:
         groups[-1] += tally.moments[f"up{ROWS}"].sum() + (tau if np.isfinite(tau) else 0)
         arithmetic = Arithmetic(tally, gamma.z_score((1 - self.request.confidence) / groups))
         may_have_unseen = tau > 0 and not is_shortlisted and tally.domain.most_missing > 0
-        return Evaluator(self._formulas, self._limits, design, may_have_unseen, arithmetic)
+        return Evaluator(self._formulas, self.limits, design, may_have_unseen, arithmetic)
 
     @cached_property
     def _axes(self) -> list[Axis]:
-        """Worked out only where a small group, seen or not, can hold up the answer."""
+        """Worked out only where a small group or an extreme can hold up the answer."""
         engine, plan = self.engine, self.plan
-        if plan.grouping_sets or not (plan.is_series or plan.is_cut or plan.has_windows):
+        is_contested = any(plan.aggregates[i].function in ("min", "max") for i in self.awaited)
+        if plan.grouping_sets or not (
+            plan.is_series or plan.is_cut or plan.has_windows or is_contested
+        ):
             return []
-        keys = sql.key_values(engine, plan, self.table.layout, self.summaries, ~self._limits.pruned)
+        keys = sql.key_values(engine, plan, self.table.layout, self.summaries, ~self.limits.pruned)
         return [Axis(engine, f"k{i}", known) for i, known in enumerate(keys) if known]
 
     def _may_be_controlled(self) -> list[int]:

@@ -5,6 +5,7 @@ one more place at its end, with nothing in it. That stands for any group not yet
 bounds by the same arithmetic as the others.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -43,6 +44,25 @@ class Rest(NamedTuple):
     """The weight of `whole - total` in the term's estimate."""
 
 
+class Drawn(NamedTuple):
+    """By group, what a key sample holds of one distinct count."""
+
+    ids: Floats
+    chance: Floats
+    """That each id had."""
+    bots: Floats
+    """How many more ids were drawn, and may count for rows that were not kept."""
+
+
+class Contest(NamedTuple):
+    """A MIN or a MAX, in scores that rise as values get more extreme."""
+
+    best: Floats
+    """By group, the best seen, or NaN."""
+    limits: Floats
+    """By chunk, the best that an unseen row can be. It is -inf where there is none."""
+
+
 class Tally:
     def __init__(
         self,
@@ -53,8 +73,9 @@ class Tally:
         counts: Flags,
         room: Room,
         axes: list[Axis],
+        excerpted: Sequence[pa.Table] = (),
     ) -> None:
-        """`counts` says which cells count."""
+        """`counts` says which cells count. `excerpted` lists groups, and may have `seen{i}`."""
         self.plan, self.terms, self.room = plan, terms_of(plan), room
         self.tau: Floats = room.taus.max(axis=2, initial=0)
         """Term × side."""
@@ -64,6 +85,7 @@ class Tally:
         self.group_of_cell: Places = np.zeros(len(self.cells), np.intp)
         if cells is not None and cells.keys is not None:
             self._match_groups(engine, cells, scanned.is_closed)
+        met = [self._with_numbers(engine, groups, scanned.is_closed) for groups in excerpted]
         self.size = len(self.exact) + 1
         self.domain = Domain(engine, plan, axes, self.exact, room.live)
         self.moments = {
@@ -76,7 +98,10 @@ class Tally:
         """By term, the part that is not in doubt."""
         self.rests: dict[int, Rest] = {}
         """For the terms that are part of a known total, if that was measured."""
-        self.extremes = self._extremes(engine, cells) if self.terms.extremes else None
+        self.drawn: dict[int, Drawn] = {}
+        self.contests: dict[int, Contest] = {}
+        """These two are by aggregate."""
+        self.extremes = self._extremes(engine, cells, met) if self.terms.extremes else None
         """By group, `seen{i}`: the most extreme value in any scanned or sampled row."""
         self.distributions = {
             i: self._distribution(engine, i, scanned.state, cells) for i in self.terms.quantiles
@@ -89,6 +114,12 @@ class Tally:
         if s == t:
             return self.moments[f"upvar{t}"] + self.moments.get(f"downvar{t}", 0)
         return self.moments[f"cov{min(s, t)}_{max(s, t)}"]
+
+    def seen(self, i: int) -> pa.ChunkedArray:
+        """By group, aggregate i over the scanned rows and, for an extreme, all that were met."""
+        if self.extremes is not None and i in self.terms.extremes:
+            return self.extremes[f"seen{i}"]
+        return self.exact[f"a{i}"]
 
     def sizes(self) -> Floats:
         """Group × measure of size."""
@@ -106,6 +137,17 @@ class Tally:
             self.exact = with_rows(self.exact, cells.keys.take(new))
         is_wanted = number[group] >= 0
         self.cells, self.group_of_cell = self.cells[is_wanted], number[group][is_wanted]
+
+    def _with_numbers(self, engine: Engine, groups: pa.Table, is_closed: bool) -> pa.Table:
+        """Those of them that are wanted, with their numbers as `g`. Each is there once."""
+        keys, number = groups.select(key_names(self.plan)), np.zeros(len(groups), np.intp)
+        if self.plan.keys:
+            number = find_rows(engine, self.exact, keys)
+            if not is_closed:
+                new = np.flatnonzero(number < 0)
+                number[new] = len(self.exact) + np.arange(len(new))
+                self.exact = with_rows(self.exact, keys.take(new))
+        return groups.append_column("g", pa.array(number)).filter(number >= 0)
 
     def _add_up(self, moment: Floats) -> Floats:
         sums = np.bincount(self.group_of_cell, moment[self.cells], self.size)
@@ -127,13 +169,16 @@ class Tally:
             return count * mean
         return value * (count - (function == "var_samp")) + count * mean**2
 
-    def _extremes(self, engine: Engine, cells: Cells | None) -> pa.Table:
+    def _extremes(self, engine: Engine, cells: Cells | None, others: list[pa.Table]) -> pa.Table:
         own = {f"seen{i}": self.exact[f"a{i}"] for i in self.terms.extremes}
         tables = {"own": pa.table(own | {"g": np.arange(len(self.exact))})}
         if cells is not None:
             met = cells.table.select(list(own)).take(self.cells)
             tables["met"] = met.append_column("g", pa.array(self.group_of_cell))
-        both = " UNION ALL ".join(f"FROM {name}" for name in tables)
+        for j, groups in enumerate(others):
+            if names := [name for name in groups.column_names if name in own]:
+                tables[f"other{j}"] = groups.select([*names, "g"])
+        both = " UNION ALL BY NAME ".join(f"FROM {name}" for name in tables)
         select = ", ".join(combine_extremes_sql(self.plan, self.terms))
         return engine.query(f"SELECT {select} FROM ({both}) GROUP BY g ORDER BY g", **tables)
 

@@ -7,6 +7,7 @@ same partial result from it as from a scan.
 
 from msgspec import Struct
 
+from foresum.model.excerpt import Use
 from foresum.model.plan import Aggregate, Function
 from foresum.model.table import Column
 
@@ -69,7 +70,10 @@ class Demand(Struct, frozen=True, array_like=True):
     """Of the table's chunks, that were not pruned."""
     left: tuple[tuple[str, int, float], ...]
     """For a bucketed column and a width, the share that would still be scanned. The first is for
-    a rollup with no buckets, and holds for any that is not listed."""
+    a rollup with no buckets, and holds for any that is not listed. None is listed if no rollup
+    could serve the job."""
+    uses: tuple[Use, ...] = ()
+    """What excerpts would need to serve it."""
 
 
 class Derivation(Struct, frozen=True, array_like=True):

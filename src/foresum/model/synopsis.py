@@ -12,12 +12,13 @@ import pyarrow as pa
 from msgspec import Struct, field, json
 
 from foresum.model.codec import ChunkSet
+from foresum.model.excerpt import Extremes, KeySample, Use
 from foresum.model.rollup import Demand, Rollup
 from foresum.model.table import Chunk, Layout
 from foresum.model.tuning import RollupTuning
 
 Sample = Literal["estimate", "rank"]
-View: TypeAlias = Rollup
+View: TypeAlias = Rollup | KeySample | Extremes
 """Rows that are derived from each chunk alone, in `layers` layers. See `synopses.kinds`."""
 
 
@@ -101,6 +102,7 @@ class Choice(Struct, frozen=True):
     demands: list[Demand]
     views: list[tuple[View, int]]
     """The present ones, with their bytes."""
+    uses: list[Use] = []
     tuning: RollupTuning = RollupTuning()
 
 

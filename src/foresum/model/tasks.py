@@ -8,9 +8,11 @@ both ends forget all the work that was on it.
 from typing import Literal
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
+from foresum.model.excerpt import Hashing
 from foresum.model.plan import Plan
 from foresum.model.rollup import Derivation, Rollup
 from foresum.model.snapshot import Page, Run
@@ -81,6 +83,45 @@ class Probe(Struct, frozen=True, tag=True):
     unsigned: tuple[int, ...] = ()
 
 
+class KeySpan(Struct, frozen=True):
+    """Which ids to list for some distinct counts: those with keys from `low` up to `high`."""
+
+    hashing: Hashing
+    aggregates: tuple[int, ...]
+    low: int
+    high: int
+    only: pa.Table | None = None
+    """The keys of groups that have a `low` and a `high` of their own."""
+
+    @property
+    def ends(self) -> tuple[int, int]:
+        """Of all groups together."""
+        spans = [(self.low, self.high)] if self.high > self.low else []
+        if self.only is not None and len(
+            own := self.only.filter(pc.field("high") > pc.field("low"))
+        ):
+            spans.append((int(pc.min(own["low"]).as_py()), int(pc.max(own["high"]).as_py())))
+        return min(low for low, _ in spans), max(high for _, high in spans)
+
+
+class KeyRead(Read, frozen=True, kw_only=True):
+    """List each group's ids in these packs of a key sample."""
+
+    span: KeySpan
+
+
+class KeyProbe(Probe, frozen=True, kw_only=True):
+    """The same from whole chunks, where the sample lacks them or is too thin."""
+
+    span: KeySpan
+
+
+class ExtremesRead(Read, frozen=True, kw_only=True):
+    """Find each group's best values of these aggregates in packs of extremes, and the edges."""
+
+    aggregates: tuple[int, ...]
+
+
 class RollupRead(Struct, frozen=True, tag=True):
     """Count those of `chunks` that these packs of a rollup hold. It may be split by pack."""
 
@@ -138,7 +179,9 @@ class Reduce(Struct, frozen=True, tag=True):
     """In the `answer` stage, the range of sort keys."""
 
 
-Task = Scan | Read | RollupRead | Probe | Gather | Reduce
+Repeatable = Scan | Read | KeyRead | ExtremesRead | Probe | KeyProbe
+"""What a snapshot is verified with."""
+Task = Repeatable | RollupRead | Gather | Reduce
 
 
 class Assign(Struct, frozen=True):
@@ -192,7 +235,7 @@ class Recount(Struct, frozen=True):
     plan: Plan
     layout: Layout
     lookups: dict[str, pa.Table]
-    task: Scan | Read | Probe
+    task: Repeatable
     peers: dict[str, str]
 
 

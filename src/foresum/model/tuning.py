@@ -254,6 +254,10 @@ class RollupTuning(Section, frozen=True):
     """Of a chunk's rows. A larger rollup would be little quicker than a scan."""
     row_work: float = 2.0
     """Reading a rollup's row, against scanning one of the table's."""
+    key_budget: float = 0.0125
+    extremes_budget: float = 0.0025
+    """As `budget`, for key samples and for extremes."""
+    shallowest_key_rows: int = 100_000
 
 
 class Tuning(Section, frozen=True):

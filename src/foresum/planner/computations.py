@@ -11,15 +11,18 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 from pyroaring import AbstractBitMap
 
 from foresum import fold
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, Ranking
+from foresum.excerpts.needs import needs_of
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.job import Job, Request
 from foresum.model.plan import Plan
+from foresum.model.rollup import Demand
 from foresum.model.snapshot import Answer, Run
 from foresum.model.table import OPENING_BYTES, Chunk, Column, Layout, Table
 from foresum.model.tasks import Probe, Read
@@ -27,6 +30,7 @@ from foresum.planner import checkpoint
 from foresum.planner.checkpoint import Checkpoint
 from foresum.planner.inputs import Source
 from foresum.rollups.access import Paths, access_paths
+from foresum.rollups.layout import demand_key
 from foresum.sql import compile_query, prune, table_names
 
 T = TypeVar("T")
@@ -113,11 +117,25 @@ def prepare(engine: Engine, source: Source, scanned: ChunkSet, quick: Quick = NE
         wanted = table.everything - pruned - scanned
         paths = access_paths(engine, plan, table, synopsis, wanted)
         if paths.reads or (synopsis.has_rollups and is_quick(table, wanted, quick)):
+            paths = (
+                _with_uses(engine, plan, table, paths)
+                if 2 * len(paths.rolled) < len(wanted)
+                else paths
+            )
             return Prepared(plan, pruned, Progress(None, [], False, False), paths)
     estimator = _estimator(engine, source, plan)
     tasks, saved = estimator.wants(scanned), checkpoint.save(engine, source, estimator)
     progress = Progress(saved, tasks, estimator.is_hopeless, estimator.is_wide)
+    paths = _with_uses(engine, plan, table, paths) if synopsis else paths
     return Prepared(plan, estimator.pruned, progress, paths)
+
+
+def _with_uses(engine: Engine, plan: Plan, table: Table, paths: Paths) -> Paths:
+    """Add to the job's demand what it asks of excerpts."""
+    if uses := tuple(dict.fromkeys(need.use for need in needs_of(engine, plan).values())):
+        demand = paths.demand or Demand(demand_key(table.name, table.layout), (), (), 0.0, ())
+        return paths._replace(demand=replace(demand, uses=uses))
+    return paths
 
 
 def is_quick(table: Table, chunks: AbstractBitMap, quick: Quick) -> bool:

@@ -14,8 +14,9 @@ import pyarrow as pa
 
 from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet
+from foresum.model.excerpt import KEYS
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Measured, Probe, Read
+from foresum.model.tasks import ExtremesRead, KeyProbe, KeyRead, Measured, Probe, Read
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.budget import Budget
@@ -101,13 +102,13 @@ class EstimationRounds:
             return
         tasks, self._unsent = self._unsent, []
         self._unsettled += sum(map(_items, tasks))
-        self.is_cold = not any(isinstance(task, Read) for task in tasks)
+        self.is_cold = not any(isinstance(task, Read | KeyProbe) for task in tasks)
         for task in tasks:
             if isinstance(task, Probe) and not self._budget.can_probe(task, now):
                 self._settle(task, None)
                 continue
             self._pack_tasks.start(task, self._settle, now)
-            if isinstance(task, Read) and task.predict is None:
+            if type(task) is Read and task.predict is None:
                 self._must_reread = not task.by_chunk
         self._context.life.note("; ".join(map(_describe, tasks)))
 
@@ -173,6 +174,11 @@ def _items(task: Read | Probe) -> int:
 
 
 def _describe(task: Read | Probe) -> str:
+    if isinstance(task, KeyRead | KeyProbe):
+        items, share = "packs" if isinstance(task, Read) else "chunks", task.span.ends[1] / KEYS
+        return f"reading {_items(task)} {items} for up to {share:.3%} of {task.span.hashing.column}"
+    if isinstance(task, ExtremesRead):
+        return f"reading {len(task.packs)} packs of extremes"
     if isinstance(task, Probe):
         return f"probing {len(task.chunks)} chunks"
     sample = "estimating" if task.predict is None else "ranking"

@@ -1,11 +1,16 @@
 """The kinds of view. A new one is a struct in `model.synopsis.View`, a module, and a line here."""
 
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import Any, NamedTuple, Protocol
 
 import pyarrow as pa
 
 from foresum.engine import Engine
+from foresum.excerpts import choosing as excerpts
+from foresum.excerpts import extremes, keys
+from foresum.excerpts.layout import arrange
+from foresum.model.excerpt import Extremes, KeySample
 from foresum.model.rollup import Rollup
 from foresum.model.synopsis import Choice, View
 from foresum.model.table import Chunk, Layout
@@ -42,6 +47,19 @@ class Kind(NamedTuple):
     """The SQL types and the rows of a pack, from derived tables or from the rows of other packs."""
 
 
+class _Apart:
+    """A deriver that reads the chunk for itself."""
+
+    def __init__(self, derive: Callable[..., Sequence[Layers | None]], *args: object) -> None:
+        self._derive = partial(derive, *args)
+
+    def finish(self) -> Sequence[Layers | None]:
+        return self._derive()
+
+    def add(self, piece: Piece) -> None:
+        pass
+
+
 KINDS: dict[type, Kind] = {
     Rollup: Kind(
         lambda tuning: tuning.budget,
@@ -49,6 +67,20 @@ KINDS: dict[type, Kind] = {
         building.columns_of,
         building.Roller,
         lambda _, rollup, parts: building.arrange(rollup, parts),
+    ),
+    KeySample: Kind(
+        lambda tuning: tuning.key_budget,
+        excerpts.key_samples,
+        lambda *_: (),
+        partial(_Apart, keys.derive),
+        arrange,
+    ),
+    Extremes: Kind(
+        lambda tuning: tuning.extremes_budget,
+        excerpts.extreme_rows,
+        lambda *_: (),
+        partial(_Apart, extremes.derive),
+        arrange,
     ),
 }
 

@@ -147,9 +147,10 @@ class _Build:
             rows,
             wanted.seed,
             self._ranged,
-            wanted.demands,
+            [replace(demand, uses=()) for demand in wanted.demands if demand.left],
             list(_sizes(now.views, now.packs).items()),
-            tuning=wanted.tuning,
+            [use for demand in wanted.demands for use in demand.uses],
+            wanted.tuning,
         )
         readable = [table.by_id[chunk] for chunk in self._read]
         views = self._executor.choose(readable, choice) if rows and readable else []

@@ -1,4 +1,4 @@
-"""What each table's jobs have asked of rollups, and when to choose its rollups again.
+"""What each table's jobs have asked of its views, and when to choose those again.
 
 A job's demand is committed with its first snapshot. So every coordinator knows the whole traffic,
 after a restart too, for as long as the jobs are kept.
@@ -44,7 +44,7 @@ class Traffic:
         if entry.reviewed is None:  # as in a table that was stored before there were views
             return True
         is_awaited = self._insisted.get(entry.name.lower(), 0.0) > entry.reviewed
-        return entry.rollups and (is_awaited or self._has_grown(entry, LEAST_NEW, NEW_SHARE))
+        return is_awaited or self._has_grown(entry, LEAST_NEW, NEW_SHARE)
 
     def insist(self, entry: Entry) -> float:
         """Make a choice due if it might differ. Gives the time that `reviewed` will then reach."""

@@ -25,7 +25,7 @@ from foresum.model.job import Job
 from foresum.model.plan import Plan
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Probe, Read, Recount, Scan
+from foresum.model.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable
 
 routes = web.RouteTableDef()
 
@@ -59,11 +59,12 @@ async def recount(request: web.Request) -> web.Response:
     return binary(await worker.link.call(order, bytes))
 
 
-def _checked(body: bytes, inputs: Inputs) -> Scan | Read | Probe:
+def _checked(body: bytes, inputs: Inputs) -> Repeatable:
     try:
-        task: Scan | Read | Probe = decode(body, Scan | Read | Probe)  # type: ignore[arg-type]
-        if isinstance(task, Read) and task.only is not None:
-            task.only.validate(full=True)
+        task: Repeatable = decode(body, Repeatable)  # type: ignore[arg-type]
+        listing = task.span if isinstance(task, KeyRead | KeyProbe) else task
+        if (groups := getattr(listing, "only", None)) is not None:
+            groups.validate(full=True)
     except (msgspec.DecodeError, pa.ArrowException, OSError) as error:
         raise QueryError(f"bad request: {error}") from error
     if isinstance(task, Read):

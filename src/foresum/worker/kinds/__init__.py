@@ -3,9 +3,21 @@
 from typing import Any
 
 from foresum.engine import Engine
-from foresum.model.tasks import Gather, Probe, Read, Reduce, RollupRead, Scan, Task
+from foresum.model.tasks import (
+    ExtremesRead,
+    Gather,
+    KeyProbe,
+    KeyRead,
+    Probe,
+    Read,
+    Reduce,
+    RollupRead,
+    Scan,
+    Task,
+)
 from foresum.samples.loan import Decoded
 from foresum.worker.kinds.base import Context, Kind, Order
+from foresum.worker.kinds.excerpts import ExcerptKind, KeyProbeKind
 from foresum.worker.kinds.folds import GatherKind, ReduceKind
 from foresum.worker.kinds.rollups import RollupKind
 from foresum.worker.kinds.samples import ProbeKind, ReadKind
@@ -19,6 +31,9 @@ KINDS: dict[type, Kind[Any]] = {
     Read: ReadKind(),
     RollupRead: RollupKind(),
     Probe: ProbeKind(),
+    KeyRead: ExcerptKind(),
+    ExtremesRead: ExcerptKind(),
+    KeyProbe: KeyProbeKind(),
     Gather: GatherKind(),
     Reduce: ReduceKind(),
 }

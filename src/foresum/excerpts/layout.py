@@ -1,0 +1,60 @@
+"""Which columns an excerpt may have, and its rows on their way into a pack and out of one."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.engine import quote
+from foresum.model.codec import ChunkSet
+from foresum.model.excerpt import EDGE, IS_BOT, KEY, OWN_COLUMNS, Extremes, KeySample
+from foresum.model.rows import Rows
+from foresum.model.synopsis import Pack
+from foresum.model.table import Column, Layout
+from foresum.model.types import FLOATS
+from foresum.rollups.layout import can_be_key, is_time
+from foresum.samples.loan import PackLoan
+
+
+def can_keep(column: Column) -> bool:
+    """Whether its values come back from a pack as they went in."""
+    is_plain = can_be_key(column) or is_time(column.type) or column.type in FLOATS
+    return is_plain and column.name.lower() not in OWN_COLUMNS
+
+
+def select_sql(columns: Iterable[Column]) -> list[str]:
+    return [*(f"t.{quote(column.name)}" for column in columns), "t._chunk"]
+
+
+def arrange(
+    _: Layout, view: KeySample | Extremes, parts: list[pa.Table]
+) -> tuple[dict[str, str], pa.Table]:
+    """The types and rows of a pack that holds all these. A chunk's rows keep their order."""
+    types = {column.name: column.type for column in view.columns}
+    if isinstance(view, KeySample):
+        types |= {KEY: "BIGINT", IS_BOT: "BOOLEAN"}
+    else:
+        types[EDGE] = types[view.column]
+    types["_chunk"] = "UINTEGER"
+    schema = parts[0].select(list(types)).schema.remove_metadata()
+    parts = sorted(parts, key=lambda part: part["_chunk"][0].as_py() if len(part) else 0)
+    rows = pa.concat_tables(part.select(list(types)).cast(schema) for part in parts)
+    is_sorted = np.all(np.diff(rows["_chunk"].to_numpy().astype(np.int64)) >= 0)
+    return types, rows if is_sorted else rows.sort_by("_chunk")
+
+
+def read(loan: PackLoan, packs: Sequence[Pack], names: Sequence[str], skip: ChunkSet) -> Rows:
+    """These columns of some packs, and `_chunk`, but for the chunks in `skip`."""
+    names = [*names, "_chunk"]
+    numbered, parts = [f"c{i}" for i in range(len(names))], []
+    for pack in packs:
+        rows = pa.table(loan.columns(pack.id, names), numbered)
+        ids, left = (
+            rows[numbered[-1]].to_numpy(),
+            np.asarray((pack.chunks & skip).to_array(), np.uint32),
+        )
+        starts, ends = [0, *ids.searchsorted(left, "right")], [*ids.searchsorted(left), len(ids)]
+        parts += [rows[a:b] for a, b in zip(starts, ends, strict=True) if b > a] or [rows[:0]]
+    types = loan.lent.outlines[packs[0].id].types
+    casts = ", ".join(f"c{i}::{types[name]} AS {quote(name)}" for i, name in enumerate(names))
+    return Rows(f"(SELECT {casts} FROM _packs)", {"_packs": pa.concat_tables(parts)})

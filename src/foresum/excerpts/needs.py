@@ -1,0 +1,107 @@
+"""What an excerpt must have to serve an aggregate.
+
+The aggregate's argument must be a column, or be that column or null, as `CASE WHEN won THEN user_id
+END` is. The excerpt must then hold the other columns that pick its rows and their groups, but not
+those of the query's other aggregates. Columns are found in the plan's text, which may find too
+many but never too few.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from foresum.engine import Engine, quote
+from foresum.model.excerpt import Extremes, KeySample, Use
+from foresum.model.plan import Aggregate, Plan
+from foresum.model.synopsis import Pack, Synopsis
+from foresum.sql import Expr, read_expressions
+from foresum.sql.expression import NULL
+
+FUNCTIONS = ("count_distinct", "min", "max")
+
+
+class Need(NamedTuple):
+    use: Use
+    filter: str | None
+    """The aggregate's own, and whatever else makes its argument null."""
+
+
+class Excerpt(NamedTuple):
+    """One that serves some of a plan's aggregates."""
+
+    view: KeySample | Extremes
+    packs: list[Pack]
+    aggregates: tuple[int, ...]
+
+
+def excerpts_for(needs: dict[int, Need], synopsis: Synopsis | None) -> list[Excerpt]:
+    found = []
+    for name, view in synopsis.views.items() if synopsis else ():
+        if synopsis and isinstance(view, KeySample | Extremes):
+            columns = {column.name for column in view.columns}
+            if own := tuple(
+                i
+                for i, (use, _) in needs.items()
+                if (use.function, use.column) == view.subject and columns.issuperset(use.others)
+            ):
+                found.append(Excerpt(view, [p for p in synopsis.packs if p.part == name], own))
+    return found
+
+
+def needs_of(engine: Engine, plan: Plan) -> dict[int, Need]:
+    """By aggregate, for those that an excerpt could serve."""
+    needs = {}
+    for i, aggregate in enumerate(plan.aggregates if plan.outer is None else ()):
+        if aggregate.function in FUNCTIONS and (found := _column_of(engine, plan, aggregate)):
+            column, *conditions = found
+            conditions += [aggregate.filter] if aggregate.filter else []
+            only = " AND ".join(f"({condition})" for condition in conditions)
+            texts = [_where(plan, column), plan.joins, only, *(key.sql for key in plan.keys)]
+            others = tuple(sorted(c for c in plan.columns if any(_sql(c) in t for t in texts)))
+            needs[i] = Need(Use(aggregate.function, column, others), only or None)  # type: ignore[arg-type]
+    return needs
+
+
+def narrowed(plan: Plan, needs: dict[int, Need], function: str, argument: str) -> Plan:
+    """The plan's rows and groups, with just these aggregates, in their order, of `argument`.
+
+    They are all of one column. Its null rows count for none of them, and may be missing.
+    """
+    (column,) = {need.use.column for need in needs.values()}
+    aggregates = tuple(
+        replace(plan.aggregates[i], function=function, argument=argument, filter=need.filter)
+        for i, need in needs.items()
+    )
+    columns = tuple(sorted({name for need in needs.values() for name in need.use.others}))
+    return replace(plan, columns=columns, filter=_where(plan, column), aggregates=aggregates)
+
+
+def _sql(column: str) -> str:
+    return f"t.{quote(column)}"
+
+
+def _where(plan: Plan, column: str) -> str:
+    """The filter, for rows in which the column has a value."""
+    where = plan.filter or "true"
+    is_in_text = any(_sql(column) in text for text in where.split("'")[1::2])
+    return where if is_in_text else where.replace(f"({_sql(column)} IS NULL)", "false")
+
+
+def _column_of(engine: Engine, plan: Plan, aggregate: Aggregate) -> list[str] | None:
+    """The column, and then the conditions under which the argument has its value."""
+    if name := next((c for c in plan.columns if _sql(c) == aggregate.argument), None):
+        return [name]
+    (tree,) = read_expressions(engine, [aggregate.argument])
+    return _guarded_column(tree)
+
+
+def _guarded_column(x: Expr) -> list[str] | None:
+    if x.is_column():
+        return [x.text]
+    if (x.kind, x.text) in (("operator", "CASE"), ("call", "if")) and x.args[2:] == (NULL,):
+        inner = _guarded_column(x.args[1])
+        return inner and [*inner, x.args[0].sql]
+    if (x.kind, x.text) == ("call", "nullif"):
+        inner = _guarded_column(x.args[0])
+        return inner and [*inner, f"{x.sql} IS NOT NULL"]
+    return None

@@ -64,7 +64,7 @@ def decode_column(name, only_inflate):
         for groups in file.batches():
             for number in groups if only_inflate else ():
                 part = file._groups[number].column(file._columns[name].leaf)
-                file._inflate(part, file.rows[number], [])
+                decode.inflate.inflate(file._file, [part], [file.rows[number]])
             if not only_inflate:
                 file.read(name, groups)
 

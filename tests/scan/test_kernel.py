@@ -49,7 +49,8 @@ class Queries(random.Random):
                 f"CASE WHEN {self.condition(0)} THEN {a} WHEN flag THEN {b} END",
                 f"({self.condition(depth - 1)})::INTEGER",
                 f"({self.number(depth - 1)})::{kind}",
-                f"abs({self.number(depth - 1)})",
+                f"{self.choice(['abs', '-', 'floor', 'ceil', 'round'])}({self.number(depth - 1)})",
+                f"({self.number(0)} {self.choice(['%', '//'])} {self.choice([1, 7, 1000])})",
                 f"length({self.text()})",
             ]
         )
@@ -247,6 +248,14 @@ def test_duckdb_scans_while_the_loops_are_being_compiled(events, monkeypatch):
     assert events.by_kernel([plan]) == [None]
     (raw,) = scan.scan_many(events.engine, [plan], *events.place, events.source)
     assert events.groups(plan, raw) == want
+
+
+def test_texts_that_hardly_repeat_are_left_to_duckdb_which_spares_other_plans(tmp_path):
+    ids = pa.array(np.arange(40_000)).cast(pa.string())
+    pq.write_table(pa.table({"id": ids, "kind": ["a", "b"] * 20_000}), tmp_path / "0.parquet")
+    events = Events(tmp_path)
+    plans = [events.plan(f"SELECT count(*) FROM events WHERE {c} = 'a'") for c in ("id", "kind")]
+    assert [raw is None for raw in events.by_kernel(plans)] == [True, False]
 
 
 def test_a_corrupt_page_is_blamed_on_its_file(tmp_path):

@@ -1,16 +1,17 @@
 """One Parquet file's columns as vectors, a few row groups at a time.
 
-A read takes just the bytes of one column, has pyarrow's codecs decompress its pages, and decodes
-them in one pass. Encodings other than plain and dictionary are left to pyarrow's own reader.
+A read takes just the bytes of one column, decompresses its pages, and decodes them in one pass.
+Encodings other than plain and dictionary are left to pyarrow's own reader.
 """
 
 import json
 import os
 from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager
-from functools import cache, lru_cache
+from functools import lru_cache
 from typing import NamedTuple
 
+import cramjam
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -21,24 +22,22 @@ from foresum.model.types import INTEGERS, decimal_scale, is_moment
 from foresum.native import Bytes, Int64s
 from foresum.scan.decode import pages
 from foresum.scan.decode.arrow import from_arrow
+from foresum.scan.decode.inflate import CODECS, MOST_BYTES, inflate
 from foresum.scan.decode.numbering import Texts
-from foresum.scan.decode.vector import Unsupported, Values, Vector, is_held, whole_range
+from foresum.scan.decode.vector import Unsupported, Values, Vector, is_held, require, whole_range
 from foresum.scan.source import ChunkSource
 
 BATCH_ROWS = 200_000
 """Small row groups are read together, up to this. A batch costs some Python, whatever its size."""
 MOST_ROWS = 2**23
 """In a row group, as it is decoded whole."""
-MOST_BYTES = 2**28
-"""Of a column in a batch, for the same reason."""
+TEXT_BYTES = 6
+"""Texts that are stored in more than this a row hardly repeat."""
 
-_CODECS = {"SNAPPY": "snappy", "ZSTD": "zstd", "UNCOMPRESSED": ""}
-"""With any other, pyarrow would not tell of a page that is shorter than its header says."""
 _ENCODINGS = {"PLAIN", "PLAIN_DICTIONARY", "RLE", "RLE_DICTIONARY", "BIT_PACKED"}
 _WIDTHS = {"INT32": 4, "FLOAT": 4, "INT64": 8, "DOUBLE": 8}
 _NANOSECONDS = {"milliseconds": 10**6, "microseconds": 10**3, "nanoseconds": 1}
 _UNITS = {"TIMESTAMP_NS": 1, "TIMESTAMP_MS": 10**6, "TIMESTAMP_S": 10**9}
-_SLACK = bytes(pages.SLACK)
 
 
 class Bounds(NamedTuple):
@@ -104,7 +103,12 @@ def _footer(path: str, *_: int) -> pq.FileMetaData:
 def _left_to_duckdb() -> Iterator[None]:
     try:
         yield
-    except (OSError, pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+    except (
+        OSError,
+        cramjam.DecompressionError,
+        pa.ArrowInvalid,
+        pa.ArrowNotImplementedError,
+    ) as error:
         raise Unsupported("bytes that cannot be read") from error
 
 
@@ -168,14 +172,16 @@ class ParquetChunk:
         column = self._columns[name]
         parts = [self._groups[number].column(column.leaf) for number in groups]
         sizes = [self.rows[number] for number in groups]
-        if sum(part.total_uncompressed_size for part in parts) > MOST_BYTES:
+        if not 0 <= sum(part.total_uncompressed_size for part in parts) <= MOST_BYTES:
             raise Unsupported("a huge column")
+        if column.kind == "VARCHAR" and sum(sizes) > self._texts.most_new:
+            require(sum(part.total_compressed_size for part in parts) < TEXT_BYTES * sum(sizes))
         with _left_to_duckdb():
             if all(map(_is_usual, parts)) and (column.width or column.kind == "VARCHAR"):
                 vector = self._decode(column, parts, sizes)
             else:
                 vector = self._read_by_arrow(name, groups)
-        _require(len(vector.codes) == sum(sizes))
+        require(len(vector.codes) == sum(sizes))
         return vector._replace(values=_checked(vector.values, column))
 
     def _read_by_arrow(self, name: str, groups: Collection[int]) -> Vector:
@@ -190,16 +196,11 @@ class ParquetChunk:
     def _decode(
         self, column: _Column, parts: list[pq.ColumnChunkMetaData], sizes: list[int]
     ) -> Vector:
-        pieces: list[bytes | memoryview] = []
-        tables = [
-            self._inflate(part, rows, pieces) for part, rows in zip(parts, sizes, strict=True)
-        ]
-        table = tables[0] if len(tables) == 1 else np.concatenate(tables)
-        data = np.frombuffer(bytearray().join([*pieces, _SLACK]), np.uint8)
+        data, table = inflate(self._file, parts, sizes)
         codes, spare = np.empty(sum(sizes), np.uint32), np.empty(max(sizes) + 1, np.uint32)
         is_flag = column.kind == "BOOLEAN"
         nulls = pages.read_codes(data, table, column.is_optional, is_flag, codes, spare)
-        _require(nulls >= 0)
+        require(nulls >= 0)
         values = np.array([0, 0, 1]) if is_flag else self._values(column, data, table)
         return Vector(codes, values, nulls > 0)
 
@@ -207,46 +208,17 @@ class ParquetChunk:
         count = int(table[pages.VALUES :: pages.FIELDS].sum())
         if column.kind == "VARCHAR":
             starts, ends = np.empty((2, count), np.int64)
-            _require(pages.find_texts(data, table, starts, ends) == 0)
+            require(pages.find_texts(data, table, starts, ends) == 0)
             return self._texts.number(data, starts, ends)
         values = np.empty(count + 1, np.int64)
         values[0] = 0
         form = pages.UNSIGNED if column.kind[0] == "U" else pages.SIGNED
         form = form if column.physical in _WIDTHS else pages.BIG_ENDIAN
-        _require(pages.read_numbers(data, table, column.width, form, values) == 0)
+        require(pages.read_numbers(data, table, column.width, form, values) == 0)
         if column.kind == "FLOAT":
             with np.errstate(invalid="ignore"):
                 return values.astype(np.int32).view(np.float32).astype(np.float64)
         return values.view(np.float64) if column.kind == "DOUBLE" else values
-
-    def _inflate(
-        self, part: pq.ColumnChunkMetaData, rows: int, pieces: list[bytes | memoryview]
-    ) -> Int64s:
-        """Add its pages, uncompressed, to `pieces`. Gives their table."""
-        start, size = (
-            part.dictionary_page_offset or part.data_page_offset,
-            part.total_compressed_size,
-        )
-        _require(start > 0 and 0 < size <= MOST_BYTES and not part.file_path)
-        stored = np.empty(size + pages.SLACK, np.uint8)
-        view = stored.data
-        _require(os.preadv(self._file, [view[:size]], start) == size)
-        table, is_snappy = np.empty(32 * pages.FIELDS, np.int64), part.compression == "SNAPPY"
-        while (count := pages.read_headers(stored, rows, is_snappy, table)) == -2:
-            table = np.empty(8 * len(table), np.int64)
-        _require(count > 0)
-        table = table[: count * pages.FIELDS]
-        listed = table.reshape(count, -1).tolist()
-        _require(sum(page[pages.SIZE] for page in listed) <= part.total_uncompressed_size)
-        decompress = _decompressor(part.compression)
-        for _, length, size, start, _, _, levels, is_compressed, *_ in listed:
-            if decompress and is_compressed and length > levels:
-                packed = view[start + levels : start + size]
-                pieces += view[start : start + levels], decompress(packed, length - levels)
-            else:
-                _require(length in (size, levels))
-                pieces.append(view[start : start + length])
-        return table
 
 
 def _describe(number: int, leaf: pq.ColumnSchema, kind: str) -> _Column:
@@ -271,17 +243,12 @@ def _describe(number: int, leaf: pq.ColumnSchema, kind: str) -> _Column:
 def _stored_unit(leaf: pq.ColumnSchema) -> int:
     """In nanoseconds."""
     unit = json.loads(leaf.logical_type.to_json()).get("timeUnit")
-    _require(unit in _NANOSECONDS)
+    require(unit in _NANOSECONDS)
     return _NANOSECONDS[unit]
 
 
 def _is_usual(part: pq.ColumnChunkMetaData) -> bool:
-    return part.compression in _CODECS and _ENCODINGS.issuperset(part.encodings)
-
-
-@cache
-def _decompressor(compression: str) -> Callable[[memoryview, int], memoryview] | None:
-    return pa.Codec(_CODECS[compression]).decompress if _CODECS[compression] else None
+    return part.compression in CODECS and _ENCODINGS.issuperset(part.encodings)
 
 
 def _checked(values: Values, column: _Column) -> Values:
@@ -289,10 +256,5 @@ def _checked(values: Values, column: _Column) -> Values:
     if column.factor == 1 and not column.kind.endswith(("TINYINT", "SMALLINT", "UBIGINT")):
         return values
     low, high = whole_range(column.kind)
-    _require(low <= int(values.min()) * column.factor and int(values.max()) * column.factor <= high)
+    require(low <= int(values.min()) * column.factor and int(values.max()) * column.factor <= high)
     return values * column.factor
-
-
-def _require(is_sound: bool) -> None:
-    if not is_sound:
-        raise Unsupported("bytes that are corrupt, or written in a rare way")

@@ -11,7 +11,7 @@ from foresum.scan.decode import hashing
 from foresum.scan.decode.vector import Unsupported
 
 FEWEST_KEYS = 512
-MOST_TEXT_BYTES = 2**30
+MOST_TEXT_BYTES = 2**28
 
 
 def grown(array: npt.NDArray[Any], length: int, fill: int = 0) -> npt.NDArray[Any]:
@@ -69,8 +69,10 @@ class Numbering(_Table):
 class Texts(_Table):
     """Of strings. Number 0 is the null one."""
 
-    def __init__(self) -> None:
+    def __init__(self, most_new: int = 2**31) -> None:
+        """A call that brings more than `most_new` is `Unsupported`."""
         super().__init__()
+        self.most_new = most_new
         self._heap: Bytes = np.zeros(0, np.uint8)
         self._offsets: Int64s = np.zeros(len(self._keys) + 1, np.int64)
         self._checked = 1
@@ -86,15 +88,18 @@ class Texts(_Table):
             raise Unsupported("too much text")
         self._heap = grown(self._heap, self.size + len(data))
         out, done = np.zeros(len(starts) + 1, np.int64), 0
-        while True:
-            table = self._slots, self._shift, self._keys, self._count, self._heap, self._offsets
-            done = hashing.number_texts(data, starts, ends, done, out[1:], *table)
-            if done == len(starts):
-                break
-            self._grow()
-            self._offsets = grown(self._offsets, len(self._keys) + 1)
+        most = len(self) + self.most_new
+        while done < len(starts) and len(self) < most:
+            if len(self) == len(self._keys):
+                self._grow()
+                self._offsets = grown(self._offsets, len(self._keys) + 1)
+            table = self._slots, self._shift, self._keys[:most], self._count
+            store = self._heap, self._offsets
+            done = hashing.number_texts(data, starts, ends, done, out[1:], *table, *store)
         if self._checked < len(self):
             self._check()
+        if done < len(starts):
+            raise Unsupported("texts that hardly repeat")
         return out
 
     def array(self) -> pa.Array:

@@ -94,7 +94,7 @@ def _read_header(data: Bytes, at: int, end: int, page: Int64s) -> int:
 
 
 @compiled
-def read_headers(data: Bytes, rows: int, is_snappy: int, pages: Int64s) -> int:
+def read_headers(data: Bytes, rows: int, pages: Int64s) -> int:
     """Fill a table with the pages of so many rows. Gives their number, or -2 if it is too short."""
     at, end, number = 0, len(data) - SLACK, 0
     while rows > 0:
@@ -111,10 +111,6 @@ def read_headers(data: Bytes, rows: int, is_snappy: int, pages: Int64s) -> int:
         if page[KIND] == DATA or page[KIND] == DATA_V2:
             rows -= page[COUNT]
         elif page[KIND] != DICTIONARY or number or page[COUNT] > page[SIZE]:
-            return -1
-        length = page[SIZE] - page[LEVELS]
-        is_stated = is_snappy and page[IS_COMPRESSED] and length
-        if is_stated and _varint(data, at + page[LEVELS])[0] != length:
             return -1
         page[START] = at
         at += page[STORED]

@@ -33,6 +33,11 @@ class Unsupported(Exception):
     """This is for DuckDB to do."""
 
 
+def require(is_sound: bool) -> None:
+    if not is_sound:
+        raise Unsupported("bytes that are corrupt, or written in a rare way")
+
+
 class Vector(NamedTuple):
     """Its arrays may be shared, and are never changed."""
 

@@ -13,6 +13,8 @@ from foresum.scan.kernel.program import Field, Function, Measure, Program
 from foresum.scan.kernel.rows import Node, Rows
 from foresum.scan.kernel.totals import MOST_ROWS, Count, Extreme, FloatSum, Sum, WholeSum
 
+MOST_GROUPS = 2**22
+"""DuckDB can spill more."""
 _TOTALS: dict[Function, Callable[[], Count]] = {
     "count": Count,
     "sum": WholeSum,
@@ -42,8 +44,8 @@ class Aggregation:
 
     def add(self, rows: Rows) -> None:
         self._seen += rows.count
-        if self._seen > MOST_ROWS:
-            raise Unsupported("more rows than a limb can count")
+        if self._seen > MOST_ROWS or len(self._groups) > MOST_GROUPS:
+            raise Unsupported("more rows than a limb can count, or groups than memory should hold")
         slots = self._groups.slots([rows.value(key) for key in self._keys])
         self._fit()
         self._rows.add(slots, constant(1, rows.count))

@@ -242,6 +242,30 @@ class Inexact(Operation):
 
 
 @dataclass(eq=False)
+class Unary(Operation):
+    """One that can neither fail nor round."""
+
+    function: Callable[[Any], Any]
+
+    def apply(self, *operands: Operand) -> Operand:
+        return Operand(self.function(operands[0].values), operands[0].is_valid)
+
+
+@dataclass(eq=False)
+class Divide(Operation):
+    """Of whole numbers, by a positive constant, towards zero."""
+
+    divisor: int
+    gives_remainder: bool
+
+    def apply(self, *operands: Operand) -> Operand:
+        values = operands[0].values.astype(np.int64, copy=False)
+        quotient = (values + (values >> 63 & self.divisor - 1)) // self.divisor
+        result = values - quotient * self.divisor if self.gives_remainder else quotient
+        return Operand(result, operands[0].is_valid)
+
+
+@dataclass(eq=False)
 class ToFloat(Operation):
     scale: int
     is_single: bool

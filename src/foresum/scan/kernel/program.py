@@ -21,6 +21,8 @@ from foresum.sql.expression import TRUE, conjuncts
 
 MOST_ENTRIES, MOST_TEXTS, MOST_TEXT_BYTES = 20_000, 2**18, 2**24
 """Past any of these, the cache starts again."""
+MOST_NEW_TEXTS = 30_000
+"""In a column of a batch. To number a new text costs several times DuckDB's scan of it."""
 SCANS_OFF = 15
 """A plan that was declined halfway through a scan is left to DuckDB for so many more."""
 
@@ -57,7 +59,7 @@ class Programs:
 
     def __init__(self, engine: Engine) -> None:
         self._engine: Engine = proxy(engine)
-        self.texts = Texts()
+        self.texts = Texts(MOST_NEW_TEXTS)
         self._translators: dict[object, Translator] = {}
         self._memos: Memos = {}
         self._programs: dict[object, Program | None] = {}

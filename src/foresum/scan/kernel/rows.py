@@ -6,7 +6,7 @@ from functools import cache, partial
 import numpy as np
 
 from foresum.native import Codes, Flags, compiled
-from foresum.scan.decode import Bounds, ParquetChunk, Vector
+from foresum.scan.decode import Bounds, ParquetChunk, Unsupported, Vector
 from foresum.scan.decode.vector import constant, counting
 
 MOST_KEPT = 48
@@ -25,14 +25,19 @@ class Batch:
         self.count, self.bounds = count, cache(bounds)
         self._read = read
         self._columns: dict[str, Vector] = {}
+        self._declined: set[str] = set()
 
     def column(self, name: str) -> Vector:
+        if name in self._declined:
+            raise Unsupported("a column that has been declined")
         if name not in self._columns:
             known = self.bounds(name)
             if known and known.low == known.high and not known.has_nulls:
                 self._columns[name] = constant(known.low, self.count)
             else:
+                self._declined.add(name)
                 self._columns[name] = self._read(name)
+                self._declined.remove(name)
         return self._columns[name]
 
 

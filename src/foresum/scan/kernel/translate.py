@@ -27,17 +27,19 @@ from foresum.sql.expression import BETWEEN, cast, operator
 
 _CALENDAR = frozenset(
     f"""
-    date date_trunc datetrunc time_bucket date_part datepart year isoyear quarter month monthname
+    date date_trunc datetrunc date_part datepart year isoyear quarter month monthname
     week weekofyear yearweek day dayname dayofmonth dayofweek dayofyear isodow weekday hour minute
     last_day timezone {WHOLE_MICROS}
     """.split()
 )
 """Each keeps the order of times, or repeats no sooner than hourly. So if it is equal at both ends
-of a step, it is constant in it."""
+of a step, it is constant in it. So is `time_bucket`, but a function of that may repeat
+sooner."""
 _TICKS_A_MINUTE = {"TIMESTAMP_S": 60, "TIMESTAMP_MS": 60 * 10**3, "TIMESTAMP_NS": 60 * 10**9}
 _MOMENTS = {"TIMESTAMP", "TIMESTAMP WITH TIME ZONE"}
 _BY_HOURS = re.compile(r"'(?i:hour|day|week|month|quarter|year)'|AS DATE\)")
 _PICKS = {"least": "<", "greatest": ">", "coalesce": ""}
+_OF_FLOATS = {"-": np.negative, "abs": np.abs, "floor": np.floor, "ceil": np.ceil}
 _OPERAND = Expr("name", "x0")
 
 
@@ -123,10 +125,17 @@ class Translator:
             kind = self._kind_of(x)
             if kind != "VARCHAR" or name == "coalesce":
                 return Term(nodes.Pick(self._all_as(args, kind), _PICKS[name]), kind)
+        if x.kind in ("call", "operator") and name in _OF_FLOATS and len(args) == 1:
+            return self._unary(x)
         if x.kind != "operator":
             raise Unsupported(name)
         if name in ("+", "-", "*", "/") and len(args) == 2:
             return self._arithmetic(x)
+        if name in ("%", "//") and args[1].is_whole and int(args[1].text) > 0:
+            kind = self._kind_of(x)
+            if kind in INTEGERS:
+                operands = self._all_as(args[:1], kind)
+                return Term(nodes.Divide(operands, int(args[1].text), name == "%"), kind)
         if name == "CASE":
             kind = self._kind_of(x)
             kinds = ["BOOLEAN", kind] * (len(args) // 2) + [kind]
@@ -159,6 +168,15 @@ class Translator:
         if found.has_nulls:
             raise Unsupported("a list with a null")
         return nodes.Among((self._as(subject, kind),), found.values[1:])
+
+    def _unary(self, x: Expr) -> Term:
+        node, kind = self._term(x.args[0])
+        if kind in FLOATS and self._kind_of(x) == kind:
+            return Term(nodes.Unary((node,), _OF_FLOATS[x.text]), kind)
+        if not (_is_exact(kind) and x.text in ("-", "abs") and self._kind_of(x) == kind):
+            raise Unsupported(x.text)
+        negated = nodes.Exact((node, nodes.Constant(-1, np.int64)), "*", *whole_range(kind))
+        return Term(negated if x.text == "-" else nodes.Pick((node, negated), ">"), kind)
 
     def _arithmetic(self, x: Expr) -> Term:
         kind = self._kind_of(x)
@@ -200,6 +218,7 @@ class Translator:
         subject = x
         while not subject.is_column():
             is_listed = subject.kind == "call" and subject.text in _CALENDAR
+            is_listed |= subject is x and (x.kind, x.text) == ("call", "time_bucket")
             if not (
                 is_listed or (subject.kind == "cast" and re.match("DATE|TIMESTAMP", subject.text))
             ):

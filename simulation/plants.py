@@ -19,7 +19,7 @@ from foresum.planner.pack_tasks import Piece
 from foresum.planner.publisher import Publisher
 from foresum.planner.reduction import Reduction
 from foresum.planner.scans import Scans
-from foresum.worker.core import Core
+from foresum.worker.tasks import Tasks
 from simulation.patching import patched
 
 
@@ -71,7 +71,9 @@ PLANTS = {
     "workers never hear that a job is over": Plant(
         Dispatcher, "dismiss", "self._outlet.to_worker(name, Forget(self._key))", "pass"
     ),
-    "held runs outlive their job": Plant(Core, "_forget", "self._out.append(Discard(job))", "pass"),
+    "held runs outlive their job": Plant(
+        Tasks, "_forget", "self._out.append(Discard(job))", "pass"
+    ),
     "a commit does not compare": Plant(rules, "_swap", "{key: view[key].revision}", "{}"),
     "a cancelled job goes on": Plant(rules, "_held", 'progress.state != "running"', "False"),
     "every attempt at a table write is carried out": Plant(

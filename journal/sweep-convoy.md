@@ -12,7 +12,8 @@ With 2 GB chunks every step is longer than a round, and scans are hardly shared 
 - **Convoy.** That, and the leader starts with the chunk that most others still want, so all go round
   a worker's chunks together.
 
-Both are in `experiments/sweep_convoy.py`. On 20 simulated workers, seconds until broad jobs are exact,
+The convoy is in `experiments/sweep_convoy.py`, and a rule like the first has since been
+[adopted](queueing-rule.md). On 20 simulated workers, seconds until broad jobs are exact,
 p50 / p95:
 
 | Load | As it is | Riders | Convoy |

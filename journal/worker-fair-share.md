@@ -1,5 +1,8 @@
 # Fair share on a worker
 
+This is the design of release 0.1.0, and its experiments ran on that. [queueing-rule.md](queueing-rule.md) has
+what replaced it.
+
 ## The problem
 
 No process sees every job, so each worker orders its own queue. It must not let one analyst's

@@ -1,5 +1,8 @@
 # Lanes and the throttle
 
+This is the design of release 0.1.0, and its experiments ran on that. [queueing-rule.md](queueing-rule.md) has
+what replaced it.
+
 ## The problem
 
 A broad query needs a few milliseconds of sample reading on a worker that is usually in the middle

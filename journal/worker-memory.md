@@ -1,5 +1,8 @@
 # A query that exhausts memory
 
+This is the design of release 0.1.0, and its experiments ran on that. [executors.md](executors.md) has
+what replaced it.
+
 ## The problem
 
 DuckDB's `memory_limit` does not cover expressions or Arrow results. With a limit of 1 GB,

@@ -4,8 +4,8 @@ Each public method is an event. It takes the time, and returns what the shell mu
 shell must also call `tick` at `wake_at()`.
 
 `tasks` keeps what planners have asked for, `queue` says whose turn it is, and `timeshare` gives
-that the machine. Here slices are begun, aborted and settled. A slice's result takes effect only once
-it has been paid for.
+that the machine. Here slices are begun, aborted and settled. A slice's result takes effect only
+once it has been paid for.
 """
 
 from functools import partial

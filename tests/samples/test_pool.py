@@ -4,6 +4,8 @@ import asyncio
 import errno
 import shutil
 import threading
+from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import pyarrow as pa
@@ -18,6 +20,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.samples import PackStore, calls
+from foresum.samples.layers import chunks_of
 from foresum.scan.source import ChunkSource
 from foresum.synopses import Wanted
 from foresum.wire import Ping, dial, listen
@@ -132,6 +135,69 @@ async def test_a_pool_builds_what_one_process_does_and_every_holder_is_warm(pool
     for pack in synopsis.packs:
         assert len(pack.holders) >= 2
         assert all(pack.id in pool.hosts[name].packs.met() for name in pack.holders)
+
+
+@pytest.fixture
+def waves(pool, monkeypatch):
+    """Builds a table of 16 chunks, 3 at first."""
+    pool.lab.table = None
+    pool.lab.fill(16, rows=20_000)
+    for name, value in ("QUIET_SECONDS", 0), ("WAVE_SECONDS", 0), ("WAVE_CHUNKS", 1):
+        monkeypatch.setattr(coordinator, name, value)
+    return partial(coordinator.build_synopsis, pool.workers, pool.lab.table, Wanted(1), sizes=SMALL)
+
+
+async def test_each_part_is_committed_when_it_exists_newest_chunks_first(pool, waves):
+    async def commit(synopsis):
+        for pack in synopsis.packs:
+            assert pack.id in pool.hosts[pack.holders[0]].packs.on_disk()
+        shown.append(synopsis)
+
+    shown = []
+    last = await waves(None, commit=commit)
+    assert not shown[0].packs and shown[0].summaries["id"][15].is_valid
+    assert shown[1].has_rollups and list(chunks_of(shown[1].packs)) == [13, 14, 15]
+    sampled = [each for each in shown if each.recipe]
+    assert len({len(chunks_of(down_to(each))) for each in sampled}) == 2
+    for each in sampled:
+        assert each.recipe.is_provisional
+        assert_whole(each, list(chunks_of(down_to(each))))
+    assert len(chunks_of(p for p in shown[-1].packs if p.part in last.views)) == 16
+    assert last.recipe == pool.lab.build().recipe
+    assert len(pool.served(calls.ReadChunk)) <= 16 + 4 + 2  # the pilot, and any late ones again
+
+
+async def test_a_build_that_is_cut_short_keeps_what_it_committed_and_is_finished(pool, waves):
+    async def commit(synopsis):
+        shown.append(synopsis)
+        if synopsis.recipe:
+            raise Unavailable("the coordinator has gone")
+
+    shown = []
+    with pytest.raises(Unavailable):
+        await waves(None, commit=commit)
+    assert not await pool.sweep(shown[-1].packs)
+    read = {call.chunk.id for call in pool.served(calls.ReadChunk) if call.reading.views}
+    last = await waves(shown[-1])
+    again = Counter(call.chunk.id for call in pool.served(calls.ReadChunk) if call.reading.views)
+    assert [again[chunk] for chunk in read] == [1, 1, 1]
+    assert last.recipe == pool.lab.build().recipe
+    assert_whole(last, list(range(16)))
+
+
+async def test_a_pass_for_views_alone_is_billed_for_their_columns(pool, monkeypatch):
+    async def background(host, function, *args, reads=0):
+        if function is sampling._read:
+            billed.append(reads)
+        return await real(host, function, *args)
+
+    table, billed, real = pool.lab.fill(8, rows=20_000), [], Host.background
+    before = await pool.build()
+    monkeypatch.setattr(Host, "background", background)
+    wanted = Wanted(1, review=True)
+    after = await coordinator.build_synopsis(pool.workers, table, wanted, before, SMALL)
+    assert after.has_rollups and len(billed) >= 8
+    assert 0 < max(billed) < 0.7 * table.chunks[0].size
 
 
 async def test_rows_are_taken_a_few_chunks_at_a_time(pool, monkeypatch):

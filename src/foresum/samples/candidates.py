@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Layout
 from foresum.samples.draw import SAMPLES
-from foresum.samples.staging import READING
+from foresum.samples.staging import OPTIONS, READING
 from foresum.samples.weights import LEAST_BOOST, LEAST_SKEW, as_floats, choose_weights, largest
 
 MARGIN = 1.6
@@ -26,7 +26,6 @@ MARGIN = 1.6
 MOST_SHARE, LEAST_ROOM = 0.75, 1 << 20
 """A chunk far heavier than was guessed is given up when its candidates take this share of its own
 bytes."""
-WRITING = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
 
 
 def widened(recipe: Recipe, layout: Layout, known: pa.Table) -> Recipe:
@@ -77,7 +76,7 @@ class Writer:
         try:
             if self._stream is None:
                 self._file = pa.OSFile(str(self._draft), "w")
-                self._stream = pa.ipc.new_stream(self._file, rows.schema, options=WRITING)
+                self._stream = pa.ipc.new_stream(self._file, rows.schema, options=OPTIONS)
             self._stream.write_table(rows)
             if self._file.tell() > self._room:
                 self.give_up()

@@ -112,9 +112,10 @@ def between(drawn: pa.Table, sample: str, low: float, high: float) -> pa.Table:
     )
 
 
-def is_between(drawn: pa.Table, sample: str, low: float, high: float) -> pa.Array:
+def is_between(drawn: pa.Table, sample: str, low: float, high: float) -> np.ndarray:
     priority = drawn[f"_{sample}"].to_numpy()
-    return pa.array((low <= priority) & (priority < high))
+    is_within: np.ndarray = (low <= priority) & (priority < high)
+    return is_within
 
 
 def profile(drawn: pa.Table, recipe: Recipe) -> list[float]:

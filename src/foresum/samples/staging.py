@@ -8,7 +8,7 @@ import json
 import shutil
 from collections.abc import Callable
 from functools import partial
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 from uuid import uuid4
 
@@ -24,7 +24,7 @@ from foresum.system import drafted
 BAND_EDGES = np.array([0, 1 / 128, 1 / 32, 1 / 8, 1 / 4, 1 / 2, 1])
 """As shares of the rate that was drawn at."""
 BANDS = b"foresum.bands"
-OPTIONS = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
+OPTIONS = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
 READING = pa.ipc.IpcReadOptions(use_threads=False)
 
 
@@ -56,17 +56,20 @@ class Staging:
     def put(self, build: str, chunk: int, drawn: pa.Table, recipe: Recipe) -> None:
         """Raises `OSError` if the disk is full or the build has ended."""
         bands = [(s, *ends) for s in SAMPLES for ends in pairwise(BAND_EDGES * recipe.rates[s][-1])]
-        drawn = drawn.append_column("_place", pa.array(np.arange(len(drawn), dtype=np.uint32)))
-        schema = drawn.schema.with_metadata({BANDS: json.dumps(bands)})
+        members = [np.flatnonzero(is_between(drawn, *band)) for band in bands]
+        places = np.concatenate(members).astype(np.uint32)
+        taken = drawn.take(places).append_column("_place", pa.array(places))
+        rows = pa.record_batch(
+            [column.combine_chunks() for column in taken.columns], taken.column_names
+        )
+        schema = rows.schema.with_metadata({BANDS: json.dumps(bands)})
         with (
             drafted(self._path(build) / str(chunk)) as draft,
             pa.OSFile(str(draft), "w") as file,
             pa.ipc.new_file(file, schema, options=OPTIONS) as writer,
         ):
-            for sample, low, high in bands:
-                rows = drawn.filter(is_between(drawn, sample, low, high))
-                columns = [column.combine_chunks() for column in rows.columns]
-                writer.write_batch(pa.record_batch(columns, schema=drawn.schema))
+            for start, end in pairwise(accumulate(map(len, members), initial=0)):
+                writer.write_batch(rows[start:end])
 
     def put_view(self, build: str, chunk: int, name: str, layers: list[pa.Table]) -> None:
         """Raises as `put` does."""

@@ -19,7 +19,7 @@ from foresum.engine import Engine, quote
 from foresum.model.synopsis import field_summary
 from foresum.model.table import Chunk, Layout
 from foresum.native import Codes, Int64s, compiled
-from foresum.samples.weights import as_floats
+from foresum.samples.weights import Floats, as_floats
 from foresum.scan.pieces import Entries, Piece, read_pieces
 from foresum.scan.source import ChunkSource
 
@@ -29,6 +29,8 @@ MOST_FIELDS = 64
 LONGEST_TEXT = 128
 """In bytes. A longer minimum, maximum or value is left unknown, to keep summaries small."""
 
+_LANES = 4
+"""Rows that add to one count wait for each other, so few values are counted in turns."""
 _INTEGER = re.compile(r"U?(TINYINT|SMALLINT|INTEGER|BIGINT)")
 _FLOAT = re.compile(r"FLOAT|DOUBLE")
 _MAGNITUDE = re.compile(rf"{_INTEGER.pattern}|{_FLOAT.pattern}|BOOLEAN|DECIMAL\(\d+, ?\d+\)")
@@ -92,16 +94,18 @@ class _Tally:
         values, counts = self._present(entries)
         if self._mass is not None:
             sizes = np.abs(as_floats(values))
-            if self._is_float and not (is_finite := np.isfinite(sizes)).all():
+            mass = _total(sizes, counts)
+            if not np.isfinite(mass):
+                is_finite = np.isfinite(sizes)
                 self._wild += int(counts[~is_finite].sum())
                 self._nans += int(np.isnan(sizes).any())
-                values, sizes = values.filter(~np.isnan(sizes)), np.where(is_finite, sizes, 0)
-            with np.errstate(over="ignore"):
-                self._mass += float((sizes * counts).sum())
+                values = values.filter(~np.isnan(sizes))
+                mass = _total(sizes[is_finite], counts[is_finite])
+            self._mass += mass
         if self._counts is not None:
             values = self._list(values, counts)
         if self._is_ordered:
-            self._ends += pc.min_max(values).values()
+            self._ends += _ends(values)
             if len(self._ends) > 64:
                 self._ends = self._range()
 
@@ -112,8 +116,9 @@ class _Tally:
             self._nulls += values.null_count
             values = values.drop_null() if self._is_ordered else values
             return values, np.broadcast_to(np.int64(1), len(values))
-        counts = np.zeros(len(values), np.int64)
-        _count(codes, counts)
+        lanes = np.zeros((_LANES if len(values) <= 4096 else 1, len(values)), np.int64)
+        _count(codes, lanes, len(values) * (len(lanes) > 1))
+        counts = lanes.sum(axis=0) if len(lanes) > 1 else lanes[0]
         self._nulls += int(counts[0])
         values, counts = values[1:], counts[1:]
         if np.count_nonzero(counts) == len(counts):
@@ -134,7 +139,7 @@ class _Tally:
         return values
 
     def _range(self) -> list[pa.Scalar]:
-        return list(pc.min_max(pa.array(self._ends, self._ends[0].type)).values())
+        return _ends(pa.array(self._ends, self._ends[0].type))
 
     def finish(self) -> Iterator[tuple[str, pa.Scalar]]:
         yield "nulls", pa.scalar(self._nulls)
@@ -155,10 +160,23 @@ class _Tally:
                 yield "counts", pa.scalar(totals, pa.list_(pa.int64()))
 
 
+@np.errstate(over="ignore")
+def _total(sizes: Floats, counts: Int64s) -> float:
+    return float(np.einsum("i,i", sizes, counts))
+
+
+def _ends(values: pa.Array) -> list[pa.Scalar]:
+    kind = values.type
+    if len(values) > 1000 and pa.types.is_primitive(kind) and kind.bit_width == 64:
+        numbers = values.view(pa.int64() if pa.types.is_temporal(kind) else kind).to_numpy()
+        return [values[numbers.argmin()], values[numbers.argmax()]]  # NumPy is the quicker
+    return list(pc.min_max(values).values())
+
+
 @compiled
-def _count(codes: Codes, counts: Int64s) -> None:
+def _count(codes: Codes, counts: Int64s, stride: int) -> None:
     for i in range(len(codes)):
-        counts[codes[i]] += 1
+        counts[np.uint64(codes[i]) + np.uint64((i & _LANES - 1) * stride)] += 1
 
 
 def _numeric_fields(engine: Engine, kind: str) -> Iterator[tuple[str, ...]]:

@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 from foresum.model.codec import ChunkSet
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Layout
+from foresum.native import Codes, compiled
 from foresum.scan.pieces import Entries
 
 Floats = npt.NDArray[np.float64]
@@ -135,6 +136,8 @@ def loads(layout: Layout, summaries: pa.Table, recipe: Recipe) -> Floats:
 
 def as_floats(values: pa.Array | pa.ChunkedArray) -> Floats:
     """Null counts as zero."""
+    if not (values.null_count or pa.types.is_decimal(values.type)):
+        return np.asarray(values.to_numpy(zero_copy_only=False), np.float64)
     floats: Floats = pc.cast(values, pa.float64(), safe=False).fill_null(0).to_numpy()
     return floats
 
@@ -151,8 +154,18 @@ def weigh(recipe: Recipe, count: int, entries: Callable[[str], Entries]) -> Floa
             rare = recipe.boosts[name]
             places = pc.index_in(values, pa.array(rare.keys(), values.type)).fill_null(len(rare))
             each = np.array([*rare.values(), 1.0])[places.to_numpy()]
-        np.maximum(weights, each if codes is None else each.take(codes, mode="clip"), out=weights)
+        if codes is None:
+            np.maximum(weights, each, out=weights)
+        else:
+            _raise(weights, each, codes)
     return np.fmin(weights, HEAVIEST, out=weights)
+
+
+@compiled
+def _raise(weights: Floats, each: Floats, codes: Codes) -> None:
+    for i in range(len(codes)):
+        weight = each[codes[i]]
+        weights[i] = max(weights[i], weight if weight == weight else HEAVIEST)
 
 
 def round_up(weights: Floats) -> Floats:

@@ -30,7 +30,10 @@ _AS_TEXT = re.compile(r"\b(INTERVAL|TIME WITH TIME ZONE|U?HUGEINT|BIT)\b")
 
 
 class Entries(NamedTuple):
-    """A column. With codes, `values` may repeat, and some may belong to no row."""
+    """A column. With codes, `values` may repeat, and some may belong to no row.
+
+    Code 0 is null, and its value is a zero or an empty text.
+    """
 
     values: pa.Array
     codes: Codes | None = None
@@ -144,7 +147,7 @@ class _Decoded(Piece):
     def entries(self, name: str) -> Entries:
         if name not in self._entries:
             codes, values, _ = self._vector(name)
-            dictionary = Vector(counting(len(values)), values, True)
+            dictionary = Vector(counting(len(values)), values, False)
             self._entries[name] = Entries(
                 to_arrow(dictionary, self._types[name], self._texts), codes
             )

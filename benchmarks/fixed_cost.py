@@ -1,15 +1,16 @@
 """What a job costs apart from its own work: the time of one alone, and the CPU of a crowd.
 
-    python benchmarks/fixed_cost.py FOLDER [--runs alone crowd] [--data DATA] [--no-rollups]
+    python benchmarks/fixed_cost.py FOLDER [--runs alone crowd] [--data DATA] [--pruned]
 
 The cluster has three coordinators and is kept in FOLDER. Its table has 128 chunks of 200,000 rows,
 unless DATA is a folder of `foresum generate`'s ads. Jobs are plain drill-downs of `bench load`,
 each on a new connection, and they stop when they are ready to within 10%. Rollups are first chosen
 from other such jobs.
 
-`alone` runs them one at a time, after jobs that are `pruned` whole and so need no worker. `crowd`
-submits 600 at once. CPU is in milliseconds a job, by kind of process, and includes what an idle
-cluster uses meanwhile. `planners` includes their executors.
+`alone` runs them one at a time, and `crowd` submits 600 at once. With `--pruned`, each has one more
+condition, which prunes every chunk, so that only the fixed cost is left. CPU is in milliseconds a
+job, by kind of process, and includes what an idle cluster uses meanwhile. `planners` includes their
+executors.
 """
 
 import argparse
@@ -22,6 +23,7 @@ import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 from pathlib import Path
 
@@ -31,12 +33,13 @@ import foresum
 from foresum.bench.drilldowns import Drilldowns
 from foresum.model.tuning import PlannerTuning, Tuning
 
-PRUNED = "SELECT region, avg(bid_cpm) FROM events WHERE ts < '{}-01-01' GROUP BY 1 ORDER BY 2"
 
-
-def drilldowns(count, seed):
+def drilldowns(count, seed, is_pruned):
     questions = Drilldowns(0, None).questions(random.Random(seed))
-    return list(islice((sql for kind, sql in questions if kind == "plain"), count))
+    plain = islice((sql for kind, sql in questions if kind == "plain"), count)
+    return [
+        s.replace("s WHERE", "s WHERE ts < '1970-01-01' AND") if is_pruned else s for s in plain
+    ]
 
 
 def run_job(url, user, sql, due):
@@ -75,15 +78,13 @@ def report(name, times, before, after):
     print(line, "CPU", *(f"{kind} {spent:.1f}" for kind, spent in cpu.items()), flush=True)
 
 
-def alone(cluster, count):
-    pruned = [PRUNED.format(year) for year in range(1000, 1000 + count)]
-    for name, queries in ("pruned", pruned), ("alone", drilldowns(count, 2)):
-        before = cpu_seconds(cluster)
-        times = [run_job(cluster.url, "ann", sql, time.time()) for sql in queries]
-        report(name, times, before, cpu_seconds(cluster))
+def alone(cluster, queries):
+    before = cpu_seconds(cluster)
+    times = [run_job(cluster.url, "ann", sql, time.time()) for sql in queries]
+    report("alone", times, before, cpu_seconds(cluster))
 
 
-def crowd(cluster, count, clients):
+def crowd(cluster, warm_up, queries, clients):
     with ProcessPoolExecutor(clients, multiprocessing.get_context("spawn")) as processes:
 
         def play(queries):
@@ -94,8 +95,8 @@ def crowd(cluster, count, clients):
             ]
             return [times for share in shares for times in share.result()]
 
-        play(drilldowns(6 * clients, 3))
-        before, times = cpu_seconds(cluster), play(drilldowns(count, 4))
+        play(warm_up)
+        before, times = cpu_seconds(cluster), play(queries)
     report("crowd", times, before, cpu_seconds(cluster))
 
 
@@ -105,12 +106,14 @@ def main():
     parser.add_argument("--data", type=Path)
     parser.add_argument("--runs", nargs="+", default=["alone", "crowd"])
     parser.add_argument("--workers", type=int, default=16)
-    parser.add_argument("--jobs", type=int, default=200, help="of each kind, alone")
+    parser.add_argument("--jobs", type=int, default=200, help="one at a time")
     parser.add_argument("--crowd", type=int, default=600)
     parser.add_argument("--clients", type=int, default=8, help="processes")
     parser.add_argument("--no-rollups", action="store_true")
     parser.add_argument("--executors", type=int, help="of each planner")
+    parser.add_argument("--pruned", action="store_true")
     options = parser.parse_args()
+    ask = partial(drilldowns, is_pruned=options.pruned)
     choices = {"rollups": False} if options.no_rollups else {}
     data = options.data or options.folder / "data"
     if not data.exists():
@@ -123,14 +126,14 @@ def main():
     ) as cluster:
         with foresum.connect(cluster.url) as db:
             table = db.add_table("events", data.absolute(), seed=1, **choices).wait()
-            for sql in drilldowns(60, 1):
+            for sql in ask(60, 1):
                 run_job(cluster.url, "warm", sql, 0)
             table.wait()
         for run in options.runs:
             if run == "alone":
-                alone(cluster, options.jobs)
+                alone(cluster, ask(options.jobs, 2))
             else:
-                crowd(cluster, options.crowd, options.clients)
+                crowd(cluster, ask(6 * options.clients, 3), ask(options.crowd, 4), options.clients)
 
 
 if __name__ == "__main__":

@@ -16,6 +16,7 @@ ROOT = Path(__file__).parent.parent
 EDITS = {
     "paths": ("client/snapshot.py", "self.transport.url,", "self.transport,"),
     "sockets": ("client/transport.py", "Pool(host, port)", "Pool(host, port, maxsize=256)"),
+    "trials": ("client/race.py", "(os.getpid(), coordinator)", "object()"),
     "inline": ("coordinator/jobs/manifests.py", "BUDGET = 64 << 20", "BUDGET = 0"),
     "ahead": ("coordinator/jobs/submitting.py", "if id in self._store.jobs or", "if True or"),
     "groups": ("ledger/batcher.py", "FEW = 3", "FEW = 10**9"),

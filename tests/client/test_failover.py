@@ -1,4 +1,5 @@
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
@@ -8,6 +9,7 @@ from foresum.client import race, transport
 from foresum.cluster import ports
 from foresum.model.api import Failure, Health, JobInfo
 from foresum.model.job import Progress, Request
+from tests.waiting import eventually
 
 JOB = 200, msgspec.json.encode(JobInfo("j", "ann", 0.0, Request("SELECT 1"), Progress("c")))
 NO_QUORUM = 503, msgspec.json.encode(Failure("Unavailable", "no quorum"))
@@ -37,6 +39,33 @@ def test_a_submit_leaves_a_silent_coordinator_without_waiting_out_its_silence(
     with connect(paused, good) as db:
         assert [db.submit("SELECT 1").id for _ in range(2)] == ["j", "j"]
     assert (len(paused.calls), len(good.calls)) == (1, 2)
+
+
+def test_a_process_finds_out_once_for_all_its_calls_that_a_coordinator_is_silent(
+    scripted, monkeypatch
+):
+    def once_all_wait(path):
+        if path == "/health":
+            eventually(lambda: len(waiting) == 7)
+        return JOB
+
+    def is_any_done(futures, seconds):
+        if futures[-1] in race._trials.values():
+            waiting.append(futures)
+        return original(futures, seconds)
+
+    def submit(_):
+        with connect(paused, good) as db:
+            return db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True).coordinator
+
+    waiting, original = [], race._is_any_done
+    monkeypatch.setattr(transport, "SILENCE", 3600)
+    monkeypatch.setattr(race, "_is_any_done", is_any_done)
+    paused, good = scripted(lambda _: None), scripted(once_all_wait)
+    with ThreadPoolExecutor(8) as threads:
+        assert list(threads.map(submit, range(8))) == [1] * 8
+    assert (len(paused.health_checks), len(good.health_checks)) == (1, 1)
+    assert not race._trials
 
 
 def test_a_slow_submit_is_not_repeated_while_its_coordinator_is_healthy(scripted):

@@ -3,11 +3,13 @@
 A call that is late is not sent again, which would double the work of an overloaded cluster. Its
 coordinator is asked for its health instead and, if that is late too, so are the others, until one
 is well. It is given up only if that one answered in a fraction of the time. A far cluster is slow
-everywhere, and one in a crowd says so.
+everywhere, and one in a crowd says so. Calls of one process that are late at the same coordinator
+share one such trial.
 """
 
+import os
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, ThreadPoolExecutor, wait
 from time import monotonic
 from typing import Any, TypeVar
@@ -24,14 +26,26 @@ LEAD = 3
 TURN = 0.6
 """How long one of the others has before the next is asked too."""
 
+_trials: dict[tuple[int, Hashable], Future[bool]] = {}
+"""Whether a coordinator is given up, while that is being found out. A fork has its own."""
 
-def race(call: Callable[[], T], own: Check, others: Sequence[Check]) -> T:
+
+def race(coordinator: Hashable, call: Callable[[], T], own: Check, others: Sequence[Check]) -> T:
     threads = ThreadPoolExecutor(2 + len(others))
     try:
         answer = threads.submit(call)
         if not _is_any_done([answer], LATE):
-            signs: list[Future[Any]] = [answer, threads.submit(own)]
-            if _is_outrun(signs, others, threads):
+            key, mine = (os.getpid(), coordinator), Future[bool]()
+            try:
+                if (trial := _trials.setdefault(key, mine)) is mine:
+                    mine.set_result(_is_outrun([answer, threads.submit(own)], others, threads))
+            finally:
+                if _trials.get(key) is mine:
+                    del _trials[key]
+                if not mine.done():
+                    mine.set_result(False)
+            _is_any_done([answer, trial], None)
+            if not answer.done() and trial.result():
                 raise Unavailable("a coordinator is silent while another answers")
         return answer.result()
     finally:

@@ -148,7 +148,7 @@ class Transport:
                 if is_urgent and following is not None:
                     others = [following, *(set(range(len(self._pools))) - {number, following})]
                     own, *rivals = (partial(self._is_crowded, n) for n in (number, *others))
-                    data = race(ask, own, rivals)
+                    data = race((self.url, number), ask, own, rivals)
                 else:
                     data = sheltered(ask)
                 while data is None:

@@ -53,6 +53,6 @@ before their end, wasting 109 s. Larger jobs now count, the half-life is 60 s in
 slice that is near its end is finished first.
 
 The misses that remain were not traced. Distinct counts over 16 chunks went from under 1 s to between
-1.3 and 7.6 s, which the order on one worker does not explain. One suspect is placement: a worker's
-urgent backlog includes the flood's queue, which such a job would pass, so its planner may choose
-slower machines.
+1.3 and 7.6 s, which the order on one worker does not explain. I suspect placement: a worker's urgent
+backlog included the flood's whole queue, which such a job would pass, so its planner could pile its
+chunks on a few slow machines. It now counts one average job of each user. That has not been measured.

@@ -147,6 +147,14 @@ def test_a_flood_is_no_backlog_to_others():
     assert rig.core.backlogs() == (approx(0.2, rel=0.2), approx(25, rel=0.2))
 
 
+def test_a_flood_counts_as_one_job_in_the_urgent_backlog():
+    rig = Rig()
+    for n in range(100):
+        rig.assign(f"flood{n}", "sweep", unshared(40), "flooder", urgent=True)
+    rig.assign("mine", "sweep", unshared(80), "bob", urgent=True)
+    assert rig.core.urgent_backlog() == approx(120 * rig.chunk_cpu, rel=0.2)
+
+
 def test_like_jobs_finish_one_by_one_oldest_first():
     rig = Rig()
     for n in range(5):

@@ -315,4 +315,4 @@ class Report(Struct, frozen=True):
     would wait for, and the rest."""
     draining: bool = False
     urgent_backlog: float = 0.0
-    """The part of both that is for jobs which are not ready."""
+    """The part of both that a job which is not ready should expect to wait for."""

@@ -68,6 +68,8 @@ class _Account:
     items: dict[Item, None] = field(default_factory=dict)
     ranks: list[float] = field(default_factory=list)
     first: Item | None = None
+    jobs: int = 1
+    """How many things it waits for, but for the smallest. At least one."""
 
 
 class Queue:
@@ -140,8 +142,9 @@ class Queue:
         return ahead, max(0.0, sum(self._total.values()) - ahead)
 
     def urgent_backlog(self) -> float:
+        """One average job of each user. A job passes a flood, so its length must not count."""
         self._refresh()
-        return sum(seconds for account, seconds in self._total.items() if account.is_urgent)
+        return sum(total / each.jobs for each, total in self._total.items() if each.is_urgent)
 
     def is_ahead(self, item: Item) -> bool:
         """Whether it counts in the first of the `backlogs`."""
@@ -184,6 +187,7 @@ class Queue:
         ]
         account.ranks = [log2(burden + LEAST_BURDEN) + now / half_life for burden in burdens]
         self._total[account] = sum(queued.values())
+        account.jobs = max(1, sum(demand.size_class > 0 for demand in queued))
         if account.is_urgent:
             ahead = (i for i in account.items if self._is_ahead(i, burdens[i.demand.size_class]))
             self._ahead[account] = sum(item.left for item in ahead)

@@ -101,16 +101,20 @@ class Library:
             entries[function.__name__] = prototype(address)
         self.entries = entries
 
-    def _compile(self, blocking: int) -> None:
+    def _compile(self, flags: int) -> None:
         folder = next((each for each in _folders() if os.access(each, os.W_OK)), None)
         if folder is None:
             raise PermissionError("there is no folder in which to keep compiled code")
         with (folder / f"{self._name}.log").open("ab") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX | blocking)
+            fcntl.flock(lock, fcntl.LOCK_EX | flags)
             if self._cached_code():
                 return
             status = os.fstat(lock.fileno())
-            if blocking and status.st_size and time.time() < status.st_mtime + RETRY_SECONDS:
+            if (
+                flags == fcntl.LOCK_NB
+                and status.st_size
+                and time.time() < status.st_mtime + RETRY_SECONDS
+            ):
                 _warn(lock.name)
                 return
             lock.truncate(0)
@@ -119,6 +123,8 @@ class Library:
             self._compiler = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=lock, stderr=lock
             )
+            if flags == fcntl.LOCK_NB:  # queries are being answered meanwhile
+                os.setpriority(os.PRIO_PROCESS, self._compiler.pid, min(os.nice(0) + 5, 19))
 
 
 libraries: dict[str, Library] = {}

@@ -191,7 +191,7 @@ def _float_sum_sql(aggregate: Aggregate, inputs: _Inputs) -> str:
     left = held = inputs[f"CASE WHEN {fits} THEN {value} ELSE 0 END"]
     fields = []
     for exponent in (0, -62, -124):
-        fields.append(f"'{exponent}': sum({left}::BIGINT)")
-        left = f"(({left} - {left}::BIGINT::DOUBLE) * {2.0**62!r})"
+        fields.append(f"'{exponent}': sum(trunc({left})::BIGINT)")
+        left = f"(({left} - trunc({left})) * {2.0**62!r})"
     rest = f"list({inputs[value]}) FILTER (WHERE {inputs[value]} != {held})"
     return f"{{{', '.join(fields)}, 'rest': {rest}}}"

@@ -23,7 +23,7 @@ from foresum.tables.dialect import verify_archive
 from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.listing import Listed, kind_of, root_of
 from foresum.tables.partitions import partition_keys
-from foresum.tables.quirks import find_quirks
+from foresum.tables.quirks import OldFields, find_quirks
 from foresum.tables.relation import ROW_NUMBER, hides, reader
 from foresum.tables.schema import stated_types
 
@@ -81,12 +81,13 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
     problems, stated = {}, stated_types(engine, order.reader.types)
+    old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
     for path, held in _each_held(order, folder):
         try:
             form, compression = kind_of(path, order.reader.format)
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
                 if form == "parquet":
-                    shape, row = _read_footer(engine, local, described)
+                    shape, row = _read_footer(engine, local, described, old_fields)
                 else:
                     verify_archive(local, compression)
                     examine = delimited.examine if form == "csv" else jsonl.examine
@@ -173,7 +174,7 @@ def _describe(path: str, folder: Path) -> Listed:
 
 
 def _read_footer(
-    engine: Engine, path: Path, described: dict[str, tuple[Column, ...]]
+    engine: Engine, path: Path, described: dict[str, tuple[Column, ...]], old_fields: OldFields
 ) -> tuple[Shape, dict[str, Any]]:
     footer = pq.read_metadata(path)
     schema = repr(footer.schema).partition("\n")[2]  # the first line is the object's address
@@ -182,7 +183,7 @@ def _read_footer(
         described[schema] = tuple(engine.describe(f"FROM {files}"))
     columns = described[schema]
     stored = parquet.stored_columns(footer)
-    shape = Shape(columns, quirks=find_quirks(engine, path, footer, stored, columns))
+    shape = Shape(columns, quirks=find_quirks(old_fields, path, footer, stored, columns))
     row = parquet.summarise(footer, stored, shape)
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}

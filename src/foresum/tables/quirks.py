@@ -9,12 +9,14 @@ Page indexes are never used at all: see `Engine`.
 import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum.engine import Engine
+from foresum.model.errors import QueryError
 from foresum.model.table import Column, Quirk
 from foresum.tables.conversion import GREGORIAN_DAY, STANDARD_TIME_DAY
 from foresum.tables.parquet import Stored, leaves
@@ -35,8 +37,40 @@ DECIMAL_DIGITS = 38
 TICKS_A_DAY = {"milliseconds": 86_400 * 10**3, "microseconds": 86_400 * 10**6}
 
 
+class OldFields:
+    """Which stored columns have a range in only the old fields. pyarrow does not tell.
+
+    A query costs more than a footer does, so the first question is asked of all `neighbours`.
+    """
+
+    def __init__(self, engine: Engine, neighbours: Sequence[Path] = ()) -> None:
+        self._engine, self._neighbours = engine, neighbours
+        self._known: dict[tuple[str, int], set[int]] = {}
+        """By path and change time."""
+
+    def of(self, path: Path) -> set[int]:
+        if neighbours := self._neighbours:
+            self._neighbours = ()
+            with suppress(OSError, QueryError, KeyError):  # each is then asked about alone
+                stamps = {str(each): each.stat().st_ctime_ns for each in neighbours}
+                known = {key: set[int]() for key in stamps.items()}
+                for name, column in self._ask(list(stamps)):
+                    known[name, stamps[name]].add(column)
+                self._known = known
+        found = self._known.get((str(path), path.stat().st_ctime_ns))
+        return {column for _, column in self._ask([str(path)])} if found is None else found
+
+    def _ask(self, paths: list[str]) -> Iterator[tuple[str, int]]:
+        found = self._engine.query(
+            f"SELECT DISTINCT file_name, column_id FROM parquet_metadata({file_list(paths)}) WHERE "
+            "(stats_min_value IS NULL AND stats_min IS NOT NULL) OR "
+            "(stats_max_value IS NULL AND stats_max IS NOT NULL)"
+        )
+        return zip(*found.to_pydict().values(), strict=True)
+
+
 def find_quirks(
-    engine: Engine,
+    old_fields: OldFields,
     path: Path,
     footer: pq.FileMetaData,
     stored: list[list[Stored]],
@@ -65,14 +99,20 @@ def find_quirks(
             if has_bad_filters:
                 is_doubted |= any(one.part.bloom_filter_offset for one in stored[number])
             is_ranged = all(stated is not None and stated.has_min_max for stated in statistics)
-            if not is_doubted and not _sorts_as_signed(leaf) and not (is_known and is_ranged):
-                legacy = _with_old_fields(engine, path) if legacy is None else legacy
+            is_vouched = is_known and (is_ranged or all(map(_is_ranged_or_null, stored[number])))
+            if not (is_doubted or is_vouched or _sorts_as_signed(leaf)):
+                legacy = old_fields.of(path) if legacy is None else legacy
                 is_doubted = number in legacy
             if is_doubted:
                 found[column.name, "statistics"] = None
             ranges = statistics if is_ranged and not is_doubted else None
             found |= {(column.name, quirk): None for quirk in _of_values(footer, leaf, ranges)}
     return tuple(found)
+
+
+def _is_ranged_or_null(one: Stored) -> bool:
+    stated = one.statistics
+    return stated is not None and (stated.has_min_max or stated.null_count == one.part.num_values)
 
 
 def _writer(footer: pq.FileMetaData) -> tuple[str, tuple[int, int] | None]:
@@ -119,16 +159,6 @@ def _contradicts(leaf: pq.ColumnSchema, stored: list[Stored]) -> bool:
 def _sorts_as_signed(leaf: pq.ColumnSchema) -> bool:
     is_number = leaf.physical_type in ("BOOLEAN", "INT32", "INT64", "FLOAT", "DOUBLE")
     return is_number and not leaf.converted_type.startswith("UINT")
-
-
-def _with_old_fields(engine: Engine, path: Path) -> set[int]:
-    """The stored columns with a range in only the old fields. pyarrow does not tell which."""
-    found = engine.query(
-        f"SELECT DISTINCT column_id FROM parquet_metadata({file_list([str(path)])}) WHERE "
-        "(stats_min_value IS NULL AND stats_min IS NOT NULL) OR "
-        "(stats_max_value IS NULL AND stats_max IS NOT NULL)"
-    )
-    return set(found["column_id"].to_pylist())
 
 
 def _of_values(

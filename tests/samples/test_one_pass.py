@@ -125,7 +125,9 @@ def test_summaries_and_weights_over_many_pieces_are_what_sql_gives(lab, monkeypa
     assert list(zip(row["values12"], row["counts12"], strict=True)) == counted
     assert (row["values3"], row["values14"]) == (list(range(0, 90_000, 1000)), None)
     ratio = f"_weight / {weight_sql(synopsis.recipe)}"
-    ((least, most),) = lab.over_packs(synopsis.packs, f"SELECT min({ratio}), max({ratio}) FROM s")
+    ((least, most),) = lab.over_packs(
+        down_to(synopsis), f"SELECT min({ratio}), max({ratio}) FROM s"
+    )
     assert 1 <= least <= most <= 1.125
     assert 5 in lab.members(down_to(synopsis, depth=0))
 

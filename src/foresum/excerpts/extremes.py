@@ -6,43 +6,102 @@ top values are all alike, has no edge, and its summaries say as much.
 """
 
 import math
+from functools import partial
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from foresum.engine import Engine, quote
-from foresum.excerpts.layout import select_sql
+from foresum.engine import Engine
+from foresum.excerpts.layout import take
 from foresum.model.excerpt import EDGE, Extremes
 from foresum.model.table import Chunk, Layout
+from foresum.scan.pieces import Piece, read_pieces
 from foresum.scan.source import ChunkSource
 
 MOST_ROWS = 100_000
 """Of one chunk, in one view."""
 
 
+def columns_of(_: Layout, view: Extremes) -> set[str]:
+    return {column.name for column in view.columns}
+
+
+class ExtremeSieve:
+    """Takes the rows of some views from a chunk's pieces."""
+
+    def __init__(
+        self, _: Engine, __: ChunkSource, layout: Layout, chunk: Chunk, views: list[Extremes]
+    ) -> None:
+        self.columns = {name for view in views for name in columns_of(layout, view)}
+        self._leaders = [_Leaders(view, chunk) for view in views]
+
+    def add(self, piece: Piece) -> None:
+        for leaders in self._leaders:
+            leaders.add(piece)
+
+    def finish(self) -> list[list[pa.Table] | None]:
+        return [[leaders.finish()] for leaders in self._leaders]
+
+
 def derive(
     engine: Engine, source: ChunkSource, layout: Layout, chunk: Chunk, views: list[Extremes]
 ) -> list[list[pa.Table] | None]:
-    """One pass over the ranked columns finds all edges, and a second takes the rows."""
-    columns = list(dict.fromkeys(column for view in views for column in view.columns))
-    edges, tests = [], []
-    for i, view in enumerate(views):
-        value, place = f"t.{quote(view.column)}", rows_of(view, chunk) + 1
-        edges.append(f"{view.end}({value}, {place})[{place}] AS e{i}")
-        edge = f"(SELECT e{i} FROM _edges)"
-        is_beyond = f"{value} {'>' if view.end == 'max' else '<'} {edge}"
-        tests.append(f"({value} IS NOT NULL AND ({is_beyond}) IS NOT FALSE)")
-    select = [*select_sql(columns), *(f"{test} AS {quote(EDGE)}" for test in tests)]
-    with source.open(engine, layout, [chunk], [column.name for column in columns]) as rows:
-        found = engine.query(f"SELECT {', '.join(edges)} FROM {rows.sql} AS t", **rows.tables)
-        sql = f"SELECT {', '.join(select)} FROM {rows.sql} AS t WHERE {' OR '.join(tests)}"
-        kept = engine.query(sql, **rows.tables, _edges=found)
-    tables: list[list[pa.Table] | None] = []
-    for i, view in enumerate(views):
-        own = kept.select([*(column.name for column in view.columns), "_chunk"])
-        own = own.filter(pc.fill_null(kept[len(columns) + 1 + i], False))
-        tables.append([own.append_column(EDGE, pa.repeat(found[i][0], len(own)))])
-    return tables
+    sieve = partial(ExtremeSieve, engine, source, layout, chunk, views)
+    return read_pieces(engine, source, layout, chunk, lambda: [sieve()])[0].finish()
+
+
+class _Leaders:
+    """One view's best rows so far, and one more, whose value is the edge."""
+
+    def __init__(self, view: Extremes, chunk: Chunk) -> None:
+        self._view, self._chunk, self._count = view, chunk, rows_of(view, chunk) + 1
+        self._parts: list[pa.Table] = []
+        self._edge: pa.Scalar | None = None
+
+    def add(self, piece: Piece) -> None:
+        name = self._view.column
+        entries = piece.entries(name)
+        rows = entries.rows_where(self._is_beyond(entries.values))
+        if len(rows) > self._count:
+            rows = rows[self._best(piece.take([name], rows)[0])]
+        if len(rows) or not self._parts:
+            self._parts.append(take(piece, self._view.columns, rows, self._chunk))
+        if sum(map(len, self._parts)) >= self._count * (1 if self._edge is None else 2):
+            self._trim()
+
+    def finish(self) -> pa.Table:
+        if self._edge is not None:
+            self._trim()
+        rows = pa.concat_tables(self._parts)
+        values = rows[self._view.column]
+        rows = rows.filter(self._is_beyond(values))
+        edge = pa.scalar(None, values.type) if self._edge is None else self._edge
+        return rows.append_column(EDGE, pa.repeat(edge, len(rows)))
+
+    def _trim(self) -> None:
+        rows = pa.concat_tables(self._parts)
+        self._parts = [rows.take(self._best(rows[self._view.column]))]
+
+    def _best(self, values: pa.ChunkedArray) -> np.ndarray:
+        """Their places, in order. This moves the edge. Arrow, like DuckDB, puts NaN above all."""
+        is_max, array = self._view.end == "max", values.combine_chunks()
+        pivot = len(array) - self._count if is_max else self._count - 1
+        places = pc.partition_nth_indices(array, pivot=pivot).to_numpy()
+        self._edge = array[places[pivot]]
+        return np.sort(places[pivot:] if is_max else places[: pivot + 1])
+
+    def _is_beyond(self, values: pa.Array) -> np.ndarray:
+        edge, is_max = self._edge, self._view.end == "max"
+        if edge is None:
+            beyond = values.is_valid()
+        elif not pa.types.is_floating(values.type):
+            beyond = (pc.greater if is_max else pc.less)(values, edge)
+        elif math.isnan(edge.as_py()):
+            beyond = pc.less(values, edge) if is_max else pc.invert(pc.is_nan(values))
+        else:
+            beyond = pc.invert(pc.less_equal(values, edge)) if is_max else pc.less(values, edge)
+        return np.array(beyond.fill_null(False))
 
 
 def rows_of(view: Extremes, chunk: Chunk) -> int:

@@ -10,10 +10,11 @@ from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import EDGE, IS_BOT, KEY, OWN_COLUMNS, Extremes, KeySample
 from foresum.model.rows import Rows
 from foresum.model.synopsis import Pack
-from foresum.model.table import Column, Layout
+from foresum.model.table import Chunk, Column, Layout
 from foresum.model.types import FLOATS
 from foresum.rollups.layout import can_be_key, is_time
 from foresum.samples.loan import PackLoan
+from foresum.scan.pieces import Piece
 
 
 def can_keep(column: Column) -> bool:
@@ -22,8 +23,11 @@ def can_keep(column: Column) -> bool:
     return is_plain and column.name.lower() not in OWN_COLUMNS
 
 
-def select_sql(columns: Iterable[Column]) -> list[str]:
-    return [*(f"t.{quote(column.name)}" for column in columns), "t._chunk"]
+def take(piece: Piece, columns: Iterable[Column], rows: np.ndarray, chunk: Chunk) -> pa.Table:
+    """Those rows, with `_chunk`."""
+    taken = piece.take([column.name for column in columns], rows)
+    named = dict(zip(taken.column_names, taken.columns, strict=True))
+    return pa.table(named | {"_chunk": np.full(len(rows), chunk.id, np.uint32)})
 
 
 def arrange(

@@ -57,6 +57,7 @@ class ChooseViews(Struct, frozen=True):
     """Reply: a list of `View`."""
 
     choice: Choice
+    kind: int
 
 
 class TakeRows(Struct, frozen=True):

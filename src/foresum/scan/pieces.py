@@ -38,6 +38,13 @@ class Entries(NamedTuple):
     values: pa.Array
     codes: Codes | None = None
 
+    def rows_where(self, is_met: np.ndarray) -> np.ndarray:
+        """The rows whose values are marked so. It must be false wherever `values` is null."""
+        if self.codes is not None:
+            is_met[0] = False
+            is_met = is_met.take(self.codes, mode="clip")
+        return np.flatnonzero(is_met)
+
 
 class Piece:
     def __init__(self, start: int, count: int) -> None:

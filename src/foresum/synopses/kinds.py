@@ -1,10 +1,10 @@
 """The kinds of view. A new one is a struct in `model.synopsis.View`, a module, and a line here."""
 
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
 from typing import Any, NamedTuple, Protocol
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.excerpts import choosing as excerpts
@@ -45,19 +45,8 @@ class Kind(NamedTuple):
     derive: Callable[[Engine, ChunkSource, Layout, Chunk, list[Any]], Deriver]
     arrange: Callable[[Layout, Any, list[pa.Table]], tuple[dict[str, str], pa.Table]]
     """The SQL types and the rows of a pack, from derived tables or from the rows of other packs."""
-
-
-class _Apart:
-    """A deriver that reads the chunk for itself."""
-
-    def __init__(self, derive: Callable[..., Sequence[Layers | None]], *args: object) -> None:
-        self._derive = partial(derive, *args)
-
-    def finish(self) -> Sequence[Layers | None]:
-        return self._derive()
-
-    def add(self, piece: Piece) -> None:
-        pass
+    shed: Callable[[Any], Any] | None = None
+    """The same view without its last layer, if it can have several."""
 
 
 KINDS: dict[type, Kind] = {
@@ -71,26 +60,26 @@ KINDS: dict[type, Kind] = {
     KeySample: Kind(
         lambda tuning: tuning.key_budget,
         excerpts.key_samples,
-        lambda *_: (),
-        partial(_Apart, keys.derive),
+        keys.columns_of,
+        keys.KeySieve,
         arrange,
+        lambda sample: replace(sample, limits=sample.limits[:-1]),
     ),
     Extremes: Kind(
         lambda tuning: tuning.extremes_budget,
         excerpts.extreme_rows,
-        lambda *_: (),
-        partial(_Apart, extremes.derive),
+        extremes.columns_of,
+        extremes.ExtremeSieve,
         arrange,
     ),
 }
 
 
-def choose(engine: Engine, source: ChunkSource, choice: Choice) -> list[View]:
-    return [
-        view
-        for kind in KINDS.values()
-        for view in kind.choose(engine, source, choice, kind.budget(choice.tuning) * choice.size)
-    ]
+def choose(engine: Engine, source: ChunkSource, choice: Choice, number: int) -> list[View]:
+    """Of the kind in that place of `KINDS`."""
+    kind = list(KINDS.values())[number]
+    with source.reading(choice.chunks) as source:
+        return kind.choose(engine, source, choice, kind.budget(choice.tuning) * choice.size)
 
 
 def columns_of(layout: Layout, views: Iterable[View]) -> set[str]:

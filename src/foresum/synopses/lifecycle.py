@@ -154,7 +154,8 @@ class _Build:
         )
         readable = [table.by_id[chunk] for chunk in self._read]
         views = self._executor.choose(readable, choice) if rows and readable else []
-        self._views = {_name(view): view for view in views}
+        names = {view: name for name, view in now.views.items()}  # one may have shed a layer
+        self._views = {names.get(view) or _name(view): view for view in views}
         self._chosen_at = size if readable else 0
 
     def _readings(self, unread: ChunkSet, guess: Recipe | None) -> dict[int, Reading]:
@@ -221,7 +222,7 @@ class _Build:
         size, tuning = _size(self._table, self._read), self._wanted.tuning
         views = _within_budget(self._views, self._packs, size, tuning)
         packs = [pack for pack in self._now.packs if pack.part in SAMPLES]
-        packs += [pack for pack in self._packs if pack.part in views]
+        packs += [p for p in self._packs if p.part in views and p.layer < views[p.part].layers]
         self._now = replace(
             self._now, packs=packs, views=views, ranged=self._ranged, chosen_at=self._chosen_at
         )
@@ -262,7 +263,12 @@ def _within_budget(
     views: dict[str, View], packs: list[Pack], size: int, tuning: RollupTuning
 ) -> dict[str, View]:
     room, kept = {view_type: kind.budget(tuning) * size for view_type, kind in KINDS.items()}, {}
-    for name, (view, taken) in zip(views, _sizes(views, packs).items(), strict=True):
+    for name, view in views.items():
+        own, shed = [pack for pack in packs if pack.part == name], KINDS[type(view)].shed
+        while (taken := sum(p.size for p in own if p.layer < view.layers)) > room[type(view)]:
+            if not shed or view.layers == 1:
+                break
+            view = shed(view)
         if 0 < taken <= room[type(view)]:
             kept[name] = view
             room[type(view)] -= taken

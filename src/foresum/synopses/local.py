@@ -1,6 +1,7 @@
 """Building a synopsis in this process, with all its packs in one store."""
 
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -84,7 +85,10 @@ class _Alone:
         return draw_chunk(*self._reading, chunk, recipe, path)
 
     def choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
-        return kinds.choose(*self._reading[:2], replace(choice, chunks=spread_few(chunks)))
+        choose = partial(
+            kinds.choose, *self._reading[:2], replace(choice, chunks=spread_few(chunks))
+        )
+        return [view for number in range(len(kinds.KINDS)) for view in choose(number)]
 
     def pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
         def rows(order: Pack, chunk: int) -> pa.Table:

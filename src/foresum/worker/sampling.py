@@ -181,7 +181,7 @@ class _Sampler:
 
     async def choose_views(self, _: Link, call: calls.ChooseViews) -> list[View]:
         host, size = self._host, sum(chunk.size for chunk in call.choice.chunks)
-        return await host.background(kinds.choose, host.source, call.choice, reads=size)
+        return await host.background(kinds.choose, host.source, call.choice, call.kind, reads=size)
 
     async def _run(
         self,

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from itertools import chain, starmap
 from math import inf
 from time import monotonic
 from typing import Any, TypeVar
@@ -38,6 +39,7 @@ from foresum.samples import calls, holders
 from foresum.samples.draw import Trial
 from foresum.samples.executor import DEFAULT_SIZES, Harvest, Sizes, spread_few
 from foresum.samples.layers import chunks_of, rates_of
+from foresum.synopses.kinds import KINDS
 from foresum.synopses.lifecycle import Wanted, build
 from foresum.system import Background
 from foresum.tables import s3
@@ -274,11 +276,19 @@ class _Pool:
                 log.warning("%s is left without samples: %s", chunk.path, errand.error)
 
     async def _choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
-        """On one of the fastest workers, by chunks that it can read."""
+        able = _fastest(self._workers.live, chunks)
+        turns = [able[n:] + able[:n] for n in range(len(KINDS))]
+        choose = partial(self._choose_kind, chunks, choice)
+        return list(chain(*await asyncio.gather(*starmap(choose, enumerate(turns)))))
+
+    async def _choose_kind(
+        self, chunks: list[Chunk], choice: Choice, kind: int, workers: list[Worker]
+    ) -> list[View]:
+        """On the first of these workers that is able, by chunks that it can read."""
         is_hopeless = False
-        for worker in _fastest(self._workers.live, chunks):
+        for worker in workers:
             own = [c for c in chunks if worker.hello.name in c.holders or not c.holders]
-            ask = calls.ChooseViews(replace(choice, chunks=spread_few(own)))
+            ask = calls.ChooseViews(replace(choice, chunks=spread_few(own)), kind)
             try:
                 return await worker.link.call(ask, list[View], CALL_TIMEOUT)
             except Error as error:
@@ -286,7 +296,7 @@ class _Pool:
                 is_hopeless |= not isinstance(error, Unavailable)
         if not is_hopeless:
             raise Unavailable("no worker could choose the views")
-        return [view for view, _ in choice.views]
+        return [view for view, _ in choice.views if type(view) is list(KINDS)[kind]]
 
     async def _stage(self, chunks: list[Chunk], reply: type[T]) -> dict[int, T]:
         replies = {}

@@ -1,6 +1,7 @@
 """Which rollups a table should have. No operator declares one.
 
-The candidates are the key sets of the forecast jobs, each also with every label. A survey of a few
+The candidates are the key sets of the forecast jobs, each also with every label, and
+always with the keys that come free. A survey of a few
 chunks sizes them, and the greedy choice fills the budget. The present rollups stay unless the new
 ones are clearly better, as every change costs a pass over the table.
 """
@@ -70,7 +71,8 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     weights |= forecast.guess(choice.layout.columns, keys, labels, choice.ranged)
     old = {_shape(r): frozenset(map(Measure.of, r.measures)) for r in present}
     old = {shape: measures for shape, measures in old.items() if shape.keys <= sql.keys()}
-    shapes = _shapes(weights, {c.name: c for c in keys}, labels, set(buckets))
+    free = _free_keys(survey, {column.name: sql[column.name] for column in keys})
+    shapes = _shapes(weights, {c.name: c for c in keys}, labels, set(buckets), free)
     sized = {s: r for s, r in ratios([*shapes, *old]).items() if r <= tuning.most_ratio or s in old}
     measures = {m: survey.measure(m) for m in _measures(weights, choice.demands, old)}
     usable = {measure: found for measure, found in measures.items() if found}
@@ -129,11 +131,24 @@ def _possible_keys(choice: Choice) -> list[Column]:
     return sorted(able, key=lambda column: -uses[column.name])[:MOST_KEYS]
 
 
+def _free_keys(survey: Survey, keys: dict[str, str]) -> dict[str | None, set[str]]:
+    """Those that add no rows beside a key, as a shop's town; under None, beside any.
+
+    `keys` gives the SQL of each, from the fewest values to the most.
+    """
+    names = list(keys)
+    free: dict[str | None, set[str]] = {None: {n for n in names if survey.follows(keys[n], None)}}
+    for place, name in enumerate(names):
+        free[name] = {n for n in names[:place] if survey.follows(keys[n], keys[name])}
+    return free
+
+
 def _shapes(
     weights: Mapping[Demand, float],
     keys: dict[str, Column],
     labels: list[str],
     buckets: set[tuple[str, int]],
+    free: dict[str | None, set[str]],
 ) -> list[Shape]:
     flags = [name for name in labels if keys[name].type == "BOOLEAN"]
     found: dict[Shape, float] = {}
@@ -143,6 +158,7 @@ def _shapes(
         )
         by_keys = needed.union(*(ways[-1].keys for ways in demand.aggregates))
         for names in {needed, by_keys, needed.union(flags), needed.union(labels)}:
+            names = names.union(*(free.get(name, ()) for name in (None, *names)))
             for bucketed, width, _ in demand.left if names <= keys.keys() else ():
                 if not bucketed or (bucketed, width) in buckets:
                     shape = Shape(names, bucketed, width)

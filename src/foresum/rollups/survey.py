@@ -25,7 +25,7 @@ Hashes = npt.NDArray[np.uint32]
 
 MOST_CELLS, MEASURED_ROWS = 48_000_000, 65_536
 """The hashes that are kept of all chunks together, and the rows that a measure is tried on."""
-THINNING = 8
+THINNING, COMPARED_ROWS = 8, 30_000
 ROW_BYTES, KEY_BYTES, COUNT_BYTES = 1.0, 0.15, 0.6
 """What a stored row takes for its count and place, for each key, and for one more count."""
 
@@ -69,6 +69,18 @@ class Survey:
                 self._known[frozenset(keys)] = self._known.get(frozenset(keys), 0) + groups
         return {each: min(1.0, self._known[each] / self.rows) for each in sets}
 
+    def follows(self, key: str, other: str | None) -> bool:
+        """Whether `key` seems to have one value for each of `other`, or for each chunk."""
+        for hashes in self._hashes:
+            step = max(1, len(hashes[key]) // COMPARED_ROWS)
+            own, others = (
+                hashes[key][::step],
+                hashes[other][::step] if other else np.zeros(1, np.uint32),
+            )
+            if _distinct(own + others) > _distinct(others):
+                return False
+        return True
+
     def measure(self, measure: Measure) -> tuple[Aggregate, float, float] | None:
         """It with its types, its bytes in a row, and the share of rows that have a value."""
         value = filtered(measure.argument, measure.filter)
@@ -99,8 +111,11 @@ class Survey:
 
 
 def _count(hashes: Hashes) -> float:
-    few = np.sort(np.compress(hashes < 2**32 // THINNING, hashes))
-    return THINNING * float(np.count_nonzero(np.diff(few)) + 1)
+    return THINNING * _distinct(np.compress(hashes < 2**32 // THINNING, hashes))
+
+
+def _distinct(hashes: Hashes) -> int:
+    return int(np.count_nonzero(np.diff(np.sort(hashes)))) + 1
 
 
 def _value_bytes(function: str, kind: str, distinct: int) -> float:

@@ -35,7 +35,7 @@ def test_extremes(lab, reading):
         is_beyond = f"{x} NOTNULL AND ({x} {sign} {edge}) IS NOT FALSE"
         truth = lab.over_table(f"SELECT n, {edge}::VARCHAR FROM s WHERE {is_beyond} ORDER BY n")
         found = lab.engine.query(f'SELECT n, "{EDGE}"::VARCHAR FROM rows', rows=rows)
-        assert list(zip(*found.to_pydict().values(), strict=True)) == truth, view.title
+        assert list(zip(*found.to_pydict().values(), strict=True)) == truth, view
 
 
 @pytest.mark.parametrize("column", ["id", "name"])

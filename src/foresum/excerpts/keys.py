@@ -8,6 +8,7 @@ very many rows in a chunk is a *bot* there: it keeps one row, which is marked. A
 how many sampled ids it may have missed, and widens its upper bound by those.
 """
 
+from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
 
@@ -19,12 +20,16 @@ from foresum.excerpts.layout import take
 from foresum.model.errors import QueryError
 from foresum.model.excerpt import IS_BOT, KEY, KEYS, Hashing, KeySample
 from foresum.model.table import Chunk, Layout
+from foresum.samples.draw import mix
+from foresum.scan.decode import arrow_type
 from foresum.scan.decode.vector import counting
 from foresum.scan.pieces import Piece, read_pieces
 from foresum.scan.source import ChunkSource
 
 BOT_SHARE, LEAST_BOT_ROWS = 1 / 32, 64
 """A bot has this share of the rows that the chunk's other sampled ids have, and this many."""
+Found = tuple[np.ndarray, np.ndarray]
+"""The places of the ids that are in a sample, and their keys."""
 _PLACE = quote("_excerpt place")
 _UNUSED_BITS = 65 - KEYS.bit_length()
 
@@ -51,28 +56,26 @@ def columns_of(_: Layout, sample: KeySample) -> set[str]:
 
 
 class KeySieve:
-    """Draws some key samples from a chunk's pieces. DuckDB hashes just the ids."""
+    """Draws some key samples from a chunk's pieces. Only the ids are hashed."""
 
     def __init__(
         self, engine: Engine, _: ChunkSource, layout: Layout, chunk: Chunk, samples: list[KeySample]
     ) -> None:
         self.columns = {name for sample in samples for name in columns_of(layout, sample)}
-        self._engine, self._chunk, self._samples = engine, chunk, samples
-        self._sql: dict[KeySample, str] = {}
+        self._chunk, self._samples = chunk, samples
         self._drawn: dict[KeySample, list[pa.Table]] = {sample: [] for sample in samples}
         types, check = {column.name: column.type for column in layout.columns}, hash_check(engine)
-        for sample in (sample for sample in samples if sample.hashing.check == check):
-            name = sample.hashing.column
-            ids = f"(SELECT id::{types[name]} AS {quote(name)}, place AS {_PLACE} FROM _ids)"
-            keyed = keyed_sql(engine, sample.hashing, ids, sample.limits[-1])
-            self._sql[sample] = f"SELECT {_PLACE}, {quote(KEY)} FROM {keyed}"
+        self._finders = {
+            sample: _finder(engine, sample, types[sample.hashing.column])
+            for sample in samples
+            if sample.hashing.check == check
+        }
 
     def add(self, piece: Piece) -> None:
-        for sample, sql in self._sql.items():
+        for sample, find in self._finders.items():
             ids = piece.entries(sample.hashing.column)
-            listed = pa.table({"id": ids.values, "place": counting(len(ids.values))})
-            places, found = (c.to_numpy() for c in self._engine.query(sql, _ids=listed).columns)
-            is_kept, keys = np.zeros(len(listed), bool), np.empty(len(listed), np.int64)
+            places, found = find(ids.values)
+            is_kept, keys = np.zeros(len(ids.values), bool), np.empty(len(ids.values), np.int64)
             is_kept[places], keys[places] = True, found
             rows = ids.rows_where(is_kept)
             keys = keys[rows if ids.codes is None else ids.codes[rows]]
@@ -81,9 +84,37 @@ class KeySieve:
 
     def finish(self) -> list[list[pa.Table] | None]:
         return [
-            _layers(sample, pa.concat_tables(self._drawn[sample])) if sample in self._sql else None
+            _layers(sample, pa.concat_tables(self._drawn[sample]))
+            if sample in self._finders
+            else None
             for sample in self._samples
         ]
+
+
+def _finder(engine: Engine, sample: KeySample, kind: str) -> Callable[[pa.Array], Found]:
+    """Integers are hashed by NumPy, which is far quicker, if it agrees with DuckDB on a few."""
+    hashing, limit = sample.hashing, sample.limits[-1]
+    listed = f"(SELECT id::{kind} AS {quote(hashing.column)}, place AS {_PLACE} FROM _ids)"
+    keyed = keyed_sql(engine, hashing, listed, limit)
+
+    def by_duckdb(ids: pa.Array) -> Found:
+        table = pa.table({"id": ids, "place": counting(len(ids))})
+        found = engine.query(f"SELECT {_PLACE}, {quote(KEY)} FROM {keyed}", _ids=table)
+        return found[0].to_numpy(), found[1].to_numpy()
+
+    def by_numpy(ids: pa.Array) -> Found:
+        numbers = (ids.fill_null(0) if ids.null_count else ids).to_numpy()
+        hashes = mix(numbers.view(f"u{numbers.itemsize}").astype(np.uint64))
+        keys = mix(hashes ^ np.uint64(hashing.seed % 2**64)) >> np.uint64(_UNUSED_BITS)
+        is_kept = keys < limit
+        places = np.flatnonzero(is_kept & np.array(ids.is_valid()) if ids.null_count else is_kept)
+        return places, keys[places].view(np.int64)
+
+    if kind not in ("INTEGER", "BIGINT", "UINTEGER", "UBIGINT"):
+        return by_duckdb
+    few = pa.array(mix(np.arange(4096, dtype=np.uint64))).cast(arrow_type(engine, kind), safe=False)
+    ours, theirs = by_numpy(few), by_duckdb(few)
+    return by_numpy if len(ours[0]) and all(map(np.array_equal, ours, theirs)) else by_duckdb
 
 
 def draw(

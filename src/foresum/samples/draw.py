@@ -53,7 +53,7 @@ class Sieve:
         weights = weigh(recipe, piece.count, piece.entries)
         places = np.arange(piece.count, dtype=np.uint64) + np.uint64(piece.start + 1)
         for sample in SAMPLES:
-            hashes[sample] = _mix(places ^ np.uint64(_key(recipe.seed, self._chunk.id, sample)))
+            hashes[sample] = mix(places ^ np.uint64(_key(recipe.seed, self._chunk.id, sample)))
             halves = (hashes[sample] >> np.uint64(1)).view(np.int64)  # these convert quickly
             is_kept |= halves <= weights * (recipe.rates[sample][-1] * STEP * 2.0**63)
         rows = np.flatnonzero(is_kept)
@@ -92,8 +92,8 @@ def draw(
     return pa.concat_tables(parts)
 
 
-def _mix(numbers: np.ndarray) -> np.ndarray:
-    """In place. Stored samples were drawn with this function, so it must not change."""
+def mix(numbers: np.ndarray) -> np.ndarray:
+    """In place, as DuckDB hashes integers. Stored samples were drawn by it, so it must stay."""
     for _ in range(2):
         numbers ^= numbers >> _HALF
         numbers *= _MIXER

@@ -12,19 +12,21 @@ from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from foresum.engine import Engine, quote
 from foresum.model.table import Chunk, Layout
 from foresum.native import Codes
 from foresum.scan import decode
 from foresum.scan.decode import Texts, Unsupported, Vector, from_arrow, to_arrow
-from foresum.scan.decode.vector import counting
+from foresum.scan.decode.vector import counting, take
 from foresum.scan.kernel.rows import Batch
 from foresum.scan.source import ChunkSource
 
 MOST_CELLS, MOST_BYTES = 24_000_000, 128 << 20
 """The decoder takes a row group whole. One with more values or stored bytes is left to DuckDB."""
 STREAMED_ROWS, STREAMED_CELLS = 122_880, 4_000_000
+_CODE = pa.uint32()
 _AS_TEXT = re.compile(r"\b(INTERVAL|TIME WITH TIME ZONE|U?HUGEINT|BIT)\b")
 """These types do not come back the same from Arrow and Parquet, so they are given as text."""
 
@@ -42,7 +44,7 @@ class Entries(NamedTuple):
         """The rows whose values are marked so. It must be false wherever `values` is null."""
         if self.codes is not None:
             is_met[0] = False
-            is_met = is_met.take(self.codes, mode="clip")
+            is_met = is_met.take(self.codes, mode="clip") if is_met.any() else is_met
         return np.flatnonzero(is_met)
 
 
@@ -161,12 +163,15 @@ class _Decoded(Piece):
         return self._entries[name]
 
     def take(self, names: Sequence[str], rows: np.ndarray) -> pa.Table:
-        places = rows.astype(np.uint32)
-        taken = (self._vector(name).take(places) for name in names)
-        types = map(self._types.__getitem__, names)
-        return pa.table(
-            [to_arrow(*each, self._texts) for each in zip(taken, types, strict=True)], names
-        )
+        places, columns = rows.astype(np.uint32), []
+        for name in names:
+            vector = self._vector(name)
+            codes = take(vector.codes, places)
+            valid = np.packbits(codes != 0, bitorder="little") if vector.has_nulls else None
+            buffers = [None if valid is None else pa.py_buffer(valid), pa.py_buffer(codes)]
+            indices = pa.Array.from_buffers(_CODE, len(codes), buffers)
+            columns.append(pc.call_function("array_take", [self.entries(name).values, indices]))
+        return pa.Table.from_arrays(columns, list(names))
 
     def batch(self, texts: Texts) -> Batch:
         def read(name: str) -> Vector:

@@ -55,6 +55,11 @@ are good to about a fifth. DuckDB took 200 for the first on the same host, with 
 
 NumPy's ways remain as the twins of the compiled loops: set `loops.LEAST_ROWS` high to compare.
 
+End to end, on 512 chunks with 16 workers of 512 MB and a quiet host, the loops and compact keys took
+the count by campaign from 15.1 to 16.7 s down to 9.3 to 9.6, where DuckDB took about 8. That is 220
+ns of CPU a row, with the network and the coordinator, or four and a half times the roofline. In one
+process it is 145, so most of the rest is outside the loops. It has not been profiled there.
+
 ## Wrong guesses
 
 - I expected NumPy to come within a third of compiled loops. Putting 4 million rows in 4,096 places

@@ -49,7 +49,7 @@ def test_a_small_job_that_meets_the_end_of_it_goes_on(tmp_path, disk):
 
 
 def test_a_disk_that_something_else_filled_fails_no_job(tmp_path, disk):
-    kept = write(tmp_path, "one", 100)
+    kept = write(tmp_path, "one", 20_000)
     disk.others = DISK
     with pytest.raises(Unavailable, match="disk is full"):
         write(tmp_path, "another", 5_000)

@@ -6,6 +6,7 @@ killed at any moment. None outlives the worker, as a lost run is simply scanned 
 
 Writing stops short of a full disk, which others need too. The job that has the most on it then
 loses all its files here, and fails at its next write. The others carry on in the room that frees.
+If something else has filled the disk, no job fails, and the work goes to other workers.
 """
 
 import errno
@@ -92,7 +93,11 @@ class Spill:
                 except OSError as error:
                     if error.errno not in _NO_ROOM:
                         raise
-            self._evict_largest(size if disk.free >= reserve else 0, least=reserve // 4)
+                    disk = shutil.disk_usage(self.root)
+            if disk.free < reserve // 2:  # only a race, or something else, writes so far
+                self._evict_largest(0, least=disk.total // 4)
+            else:
+                self._evict_largest(size, least=reserve // 4)
         raise QueryError(
             f"the query's state has filled a worker's disk, at {self.root}: "
             "filter it, group it more coarsely, or add workers or disk"

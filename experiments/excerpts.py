@@ -48,7 +48,7 @@ VARIANTS = {
 
 
 def play(job, synopsis):
-    found = {"ready": False, "rounds": 0, "reading": 0.0, "estimating": 0.0, "sent": 0}
+    found = {"ready": False, "why": "", "rounds": 0, "reading": 0.0, "estimating": 0.0, "sent": 0}
 
     def timed(part, function, *args):
         began = process_time()

@@ -34,9 +34,8 @@ class Axis:
         numbers, first = number_rows(engine, atoms)
         self.values = atoms.take(first)
         # An estimator is stored between calls, so its pairs are kept few and narrow.
-        pairs = np.divmod(
-            np.unique(known.chunk * len(first) + numbers[known.atom]), len(first) or 1
-        )
+        codes = np.sort(known.chunk * len(first) + numbers[known.atom])
+        pairs = np.divmod(codes[np.diff(codes, prepend=-1) > 0], len(first) or 1)
         self._chunk, self._value = (x.astype(np.min_scalar_type(x.max(initial=0))) for x in pairs)
 
     def numbers(self, groups: pa.Table) -> Places:

@@ -244,9 +244,9 @@ class Estimator:
         ]
         blocked, awaited = set().union(*(named for _, named in blocking)), set[int]()
         rates, reads = self._reads.rates, self._reads
-        can_deepen = reads.depth + 1 < len(rates)
+        can_deepen, is_blank = reads.depth + 1 < len(rates), not len(findings.choice.headline)
         for keys in self._keys.values():
-            if blocked.intersection(keys.aggregates):
+            if blocked.intersection(keys.aggregates) or (is_blank and keys.is_awaited):
                 outlook = keys.deepen(tally, findings)
                 alone = [s for s, named in blocking if named and named <= {*keys.aggregates}]
                 # Deeper rows can help a count only by lifting doubt about which rows are shown.

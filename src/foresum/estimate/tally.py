@@ -171,6 +171,12 @@ class Tally:
 
     def _extremes(self, engine: Engine, cells: Cells | None, others: list[pa.Table]) -> pa.Table:
         own = {f"seen{i}": self.exact[f"a{i}"] for i in self.terms.extremes}
+        if all(self.plan.aggregates[i].function == "count_distinct" for i in self.terms.extremes):
+            counts = {name: floats(column, 0)[:-1] for name, column in own.items()}
+            for name, most in counts.items():
+                sampled = floats(cells.table[name], 0)[self.cells] if cells else most[:0]
+                np.maximum.at(most, self.group_of_cell, sampled)
+            return pa.table({name: most.astype(np.int64) for name, most in counts.items()})
         tables = {"own": pa.table(own | {"g": np.arange(len(self.exact))})}
         if cells is not None:
             met = cells.table.select(list(own)).take(self.cells)

@@ -8,7 +8,7 @@ that lacks a column is only scanned, but fewer rows make every job's bounds wide
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -18,10 +18,11 @@ from msgspec.structs import replace
 from foresum.engine import Engine, quote
 from foresum.excerpts import extremes, keys
 from foresum.excerpts.layout import arrange, can_keep
+from foresum.excerpts.needs import serves
 from foresum.model.excerpt import KEYS, Extremes, Hashing, KeySample, Use
 from foresum.model.synopsis import Choice
 from foresum.model.table import Column
-from foresum.model.types import INTEGERS, is_moment, is_numeric
+from foresum.model.types import FLOATS, INTEGERS, is_moment, is_numeric
 from foresum.samples.packfile import PackFile, encode_pack
 from foresum.samples.weights import names_a_thing
 from foresum.scan.source import ChunkSource
@@ -31,12 +32,13 @@ V = TypeVar("V", KeySample, Extremes)
 FILL = 0.9
 """Of the budget, as sizes are only estimates."""
 PACK_OVERHEAD, LEAST_BUDGET = 3000, 30_000
-GUESSED_JOBS = 5
+GUESSED_JOBS, GUESSED_NEEDS = 5, 20
+"""How many jobs a guess is worth: of the columns that are counted, and of those beside them."""
 LEAST_SHARE, MOST_VIEWS = 0.12, 4
 """A column gets an excerpt if it has this share of the jobs that ask for that kind."""
 MOST_COLUMNS = 64
-USUAL_NEED, TIME_NEED = 0.045, 0.7
-"""The share of jobs that are guessed to need a column."""
+USUAL_NEED, TIME_NEED, DIGITS_NEED = 0.045, 0.7, 0.01
+"""The share of jobs that are guessed to need a column; a time; and all of a float's digits."""
 GAIN_OF_ROWS = 0.2
 """About the share of jobs that are ready early only with e times as many rows."""
 TRIAL_ROWS = 40_000
@@ -50,6 +52,7 @@ LEAST_EXTREMES = 16
 
 class Fit(NamedTuple):
     columns: tuple[Column, ...]
+    rounded: tuple[str, ...]
     row_bytes: float
 
 
@@ -87,7 +90,7 @@ def key_samples(
         rate = min((kept - layers * PACK_OVERHEAD / fit.row_bytes) / rows, MOST_RATE)
         if rate * census[name].values >= LEAST_KEYS / 2:
             limits = tuple(math.ceil(rate * KEYS / LAYER_RATIO**n) for n in range(layers)[::-1])
-            samples.append(KeySample(hashing, fit.columns, limits))
+            samples.append(KeySample(hashing, fit.columns, limits, fit.rounded))
     return _steady(samples, choice, budget, lambda s: (s.hashing, s.limits[-1]))
 
 
@@ -116,7 +119,7 @@ def extreme_rows(
         if found := [rows for each in layers for rows in each or () if len(rows)]:
             fit = _fit(choice, trial, found, own[end], (trial.column,))
             rows = (share * FILL * budget - PACK_OVERHEAD) / fit.row_bytes / choice.size
-            views.append(replace(trial, columns=fit.columns, rows_a_byte=rows))
+            views.append(replace(trial, columns=fit.columns, rows_a_byte=rows, rounded=fit.rounded))
     views = [view for view in views if extremes.rows_of(view, chunk) >= LEAST_EXTREMES]
     return _steady(views, choice, budget, lambda v: ((v.column, v.end), v.rows_a_byte))
 
@@ -169,8 +172,11 @@ def _shares(guess: dict[K, float], asked: dict[K, int]) -> dict[K, float]:
 
 def _need(column: Column, uses: list[Use]) -> float:
     guess = TIME_NEED if is_moment(column.type) else USUAL_NEED
-    jobs = sum(column.name in use.others for use in uses)
-    return (jobs + 4 * GUESSED_JOBS * guess) / (len(uses) + 4 * GUESSED_JOBS)
+    return _share(guess, [column.name in use.others for use in uses])
+
+
+def _share(guess: float, jobs: list[bool]) -> float:
+    return (sum(jobs) + GUESSED_NEEDS * guess) / (len(jobs) + GUESSED_NEEDS)
 
 
 def _candidates(choice: Choice, uses: list[Use]) -> tuple[Column, ...]:
@@ -179,18 +185,31 @@ def _candidates(choice: Choice, uses: list[Use]) -> tuple[Column, ...]:
 
 
 def _fit(
-    choice: Choice, trial: V, parts: list[pa.Table], uses: list[Use], must: Iterable[str]
+    choice: Choice, trial: V, parts: list[pa.Table], uses: list[Use], must: Collection[str]
 ) -> Fit:
     """The columns that are worth their bytes, beside those that are more so."""
-    types, rows = arrange(choice.layout, trial, parts)
-    sizes = PackFile(encode_pack(types, rows)).sizes()
-    optional = {column.name: _need(column, uses) for column in trial.columns}
-    kept = {name: size for name, size in sizes.items() if name in must or name not in optional}
-    for name in sorted(optional, key=lambda name: sizes[name] / optional[name]):
-        if optional[name] >= GAIN_OF_ROWS * math.log1p(sizes[name] / sum(kept.values())):
-            kept[name] = sizes[name]
+
+    def sizes_of(view: V) -> dict[str, int]:
+        return PackFile(encode_pack(*arrange(choice.layout, view, parts))).sizes()
+
+    def is_worth(need: float, size: int) -> bool:
+        return need >= GAIN_OF_ROWS * math.log1p(max(size, 0) / sum(kept.values()))
+
+    needs = {c.name: _need(c, uses) for c in trial.columns if c.name not in must}
+    floats = [c.name for c in trial.columns if c.type in FLOATS and c.name in needs]
+    whole, sizes = sizes_of(trial), sizes_of(replace(trial, rounded=tuple(floats)))
+    kept: dict[str, int] = {name: size for name, size in sizes.items() if name not in needs}
+    for name in sorted(needs, key=lambda name: sizes[name] / needs[name]):
+        kept |= {name: sizes[name]} if is_worth(needs[name], sizes[name]) else {}
+    rounded = []
+    for name in filter(kept.__contains__, floats):
+        jobs = [name in use.others and name not in use.compared for use in uses]
+        if is_worth(_share(DIGITS_NEED, jobs), whole[name] - sizes[name]):
+            kept[name] = whole[name]
+        else:
+            rounded.append(name)
     columns = tuple(column for column in trial.columns if column.name in kept)
-    return Fit(columns, sum(kept.values()) / max(len(rows), 1))
+    return Fit(columns, tuple(rounded), sum(kept.values()) / max(sum(map(len, parts)), 1))
 
 
 def _steady(
@@ -203,8 +222,7 @@ def _steady(
         subject, rows = depth(view)
         if subject not in old or depth(old[subject])[1] < 0.7 * rows:
             return views
-        added = set(view.columns) - set(old[subject].columns)
-        if any(column.name in use.others for column in added for use in choice.uses):
+        if any(serves(view, use) and not serves(old[subject], use) for use in choice.uses):
             return views
     is_within = sum(present.values()) <= budget
     return [old[depth(view)[0]] for view in views] if is_within else views

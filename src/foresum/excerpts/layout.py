@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.engine import quote
+from foresum.excerpts.rounding import rounded
 from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import EDGE, IS_BOT, KEY, OWN_COLUMNS, Extremes, KeySample
 from foresum.model.rows import Rows
@@ -43,6 +44,8 @@ def arrange(
     schema = parts[0].select(list(types)).schema.remove_metadata()
     parts = sorted(parts, key=lambda part: part["_chunk"][0].as_py() if len(part) else 0)
     rows = pa.concat_tables(part.select(list(types)).cast(schema) for part in parts)
+    for name in view.rounded:
+        rows = rows.set_column(list(types).index(name), name, rounded(rows[name]))
     is_sorted = np.all(np.diff(rows["_chunk"].to_numpy().astype(np.int64)) >= 0)
     return types, rows if is_sorted else rows.sort_by("_chunk")
 

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
+from foresum.excerpts.rounding import is_only_compared
 from foresum.model.excerpt import Extremes, KeySample, Use
 from foresum.model.plan import Aggregate, Plan
 from foresum.model.synopsis import Pack, Synopsis
@@ -35,17 +36,19 @@ class Excerpt(NamedTuple):
 
 
 def excerpts_for(needs: dict[int, Need], synopsis: Synopsis | None) -> list[Excerpt]:
-    found = []
-    for name, view in synopsis.views.items() if synopsis else ():
-        if synopsis and isinstance(view, KeySample | Extremes):
-            columns = {column.name for column in view.columns}
-            if own := tuple(
-                i
-                for i, (use, _) in needs.items()
-                if (use.function, use.column) == view.subject and columns.issuperset(use.others)
-            ):
-                found.append(Excerpt(view, [p for p in synopsis.packs if p.part == name], own))
-    return found
+    if synopsis is None:
+        return []
+    return [
+        Excerpt(view, [pack for pack in synopsis.packs if pack.part == name], own)
+        for name, view in synopsis.views.items()
+        if isinstance(view, KeySample | Extremes)
+        if (own := tuple(i for i, need in needs.items() if serves(view, need.use)))
+    ]
+
+
+def serves(view: KeySample | Extremes, use: Use) -> bool:
+    columns = {column.name for column in view.columns} - (set(view.rounded) - set(use.compared))
+    return (use.function, use.column) == view.subject and columns.issuperset(use.others)
 
 
 def needs_of(engine: Engine, plan: Plan) -> dict[int, Need]:
@@ -58,7 +61,9 @@ def needs_of(engine: Engine, plan: Plan) -> dict[int, Need]:
             only = " AND ".join(f"({condition})" for condition in conditions)
             texts = [_where(plan, column), plan.joins, only, *(key.sql for key in plan.keys)]
             others = tuple(sorted(c for c in plan.columns if any(_sql(c) in t for t in texts)))
-            needs[i] = Need(Use(aggregate.function, column, others), only or None)  # type: ignore[arg-type]
+            compared = tuple(c for c in others if is_only_compared(_sql(c), " ".join(texts)))
+            use = Use(aggregate.function, column, others, compared)  # type: ignore[arg-type]
+            needs[i] = Need(use, only or None)
     return needs
 
 

@@ -30,6 +30,8 @@ class KeySample(Struct, frozen=True, tag=True):
     columns: tuple[Column, ...]
     limits: tuple[int, ...]
     """Rising. Layer n holds the keys from the limit before it up to its own."""
+    rounded: tuple[str, ...] = ()
+    """The columns that are kept only well enough to be compared with round numbers."""
 
     @property
     def layers(self) -> int:
@@ -50,6 +52,7 @@ class Extremes(Struct, frozen=True, tag=True):
     """That one too."""
     rows_a_byte: float
     """Of the chunk's file."""
+    rounded: tuple[str, ...] = ()
 
     @property
     def layers(self) -> int:
@@ -67,3 +70,5 @@ class Use(Struct, frozen=True, array_like=True):
     column: str
     others: tuple[str, ...]
     """The columns that say which rows count, and for which group."""
+    compared: tuple[str, ...] = ()
+    """Those of them that are only compared with round numbers."""

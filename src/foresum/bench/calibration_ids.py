@@ -31,7 +31,7 @@ def _chunk(number: int) -> pa.Table:
         {
             "ts": np.datetime64("2026-01-01", "ms") + (1000 * seconds).astype(np.int64),
             "user_id": user,
-            "visitor": pa.array(visitor[order], mask=is_null[order]).cast(pa.string()),
+            "visitor_id": pa.array(visitor[order], mask=is_null[order]).cast(pa.string()),
             "team": chance.integers(0, 30, ROWS),
             "kind": chance.choice(list("abcd"), ROWS, p=[0.55, 0.3, 0.13, 0.02]),
             "won": chance.random(ROWS) < 0.3,
@@ -49,13 +49,13 @@ def _case(name: str, select: str, rest: str = "", cut: str = "") -> Case:
     return Case(name, f"SELECT {select} FROM events {rest}", cut, modes=("warm", "slid"))
 
 
-_USERS, _VISITORS = "count(DISTINCT user_id)", "count(DISTINCT visitor)"
+_USERS, _VISITORS = "count(DISTINCT user_id)", "count(DISTINCT visitor_id)"
 _TEAMS = f"team, {_USERS} AS n", "GROUP BY team"
 _CASES = [
     _case("users", _USERS),
     _case("users by kind", f"kind, {_USERS}", "GROUP BY kind"),
     _case("bots and nulls", _VISITORS),
-    _case("bots in a few rows", _VISITORS, "WHERE won AND kind = 'a' AND visitor IS NOT NULL"),
+    _case("bots in a few rows", _VISITORS, "WHERE won AND kind = 'a' AND visitor_id IS NOT NULL"),
     _case("near ties in a top 5 of users", *_TEAMS, "ORDER BY n DESC LIMIT 5"),
     _case("near ties at a HAVING on users", *_TEAMS, "HAVING n > 12000"),
     _case("users of each day", f"ts::DATE AS day, {_USERS}", "GROUP BY day"),

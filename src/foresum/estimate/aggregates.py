@@ -141,7 +141,7 @@ class Aggregates:
         """The best value seen bounds it on one side, and the chunks' limits on the other."""
         best, limits = self._tally.contests[i]
         limit = self._tally.domain.greatest(limits)
-        bounds = ranges.unknown((best >= limit) | (limit == -np.inf))
+        bounds = ranges.unknown((best >= limit) & (limit < np.inf) | (limit == -np.inf))
         if not is_number(self.column(i).type):
             return bounds
         bounds = replace(bounds, value=best).within(best, np.fmax(best, limit))

@@ -115,7 +115,9 @@ class ExtremeReads:
         edges = pa.concat_tables(self._edges[i]) if i in self._edges else None
         edge = seen[:0] if edges is None else edges["edge"].cast(seen.type)
         if is_number(seen.type):
-            best, beyond = sign * floats(seen, np.nan), sign * floats(edge, -sign * np.inf)[:-1]
+            is_nan = np.isnan(floats(seen, 0))  # which is the greatest float, and no null
+            best = sign * np.where(is_nan, np.inf, floats(seen, np.nan))
+            beyond = sign * floats(edge, -sign * np.inf)[:-1]
             limit = limits.high[i] if sign > 0 else -limits.low[i]
             if study.is_weighted and design.rate.any():
                 light = study.reach.limits_at(design.rate)

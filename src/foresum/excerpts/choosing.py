@@ -41,8 +41,8 @@ USUAL_NEED, TIME_NEED, DIGITS_NEED = 0.045, 0.7, 0.01
 """The share of jobs that are guessed to need a column; a time; and all of a float's digits."""
 GAIN_OF_ROWS = 0.2
 """About the share of jobs that are ready early only with e times as many rows."""
-TRIAL_ROWS = 40_000
-LEAST_KEYS = 2000
+TRIAL_ROWS, USUAL_ROW_BYTES = 40_000, 10
+LEAST_KEYS = 1500
 """An id with fewer in its sample has so few values that an exact count of them is cheap."""
 MOST_RATE, LAYER_RATIO = 1 / 4, 3
 SURVEYED_ROWS, THINNING = 2_000_000, 16
@@ -68,10 +68,11 @@ def key_samples(
     ids = sorted(ids, key=lambda c: (-asked[c.name], not names_a_thing(c.name)))[:MOST_COLUMNS]
     census = _census(engine, source, choice, ids)
     guess = {
-        c.name: (1.0 if names_a_thing(c.name) or c.type not in INTEGERS else 0.05)
+        c.name: (1.0 if names_a_thing(c.name) else 0.05 if c.type in INTEGERS else 0.1)
         * (0.05 if census[c.name].is_unique else 1.0)
         for c in ids
-        if census[c.name].values * budget / choice.size >= LEAST_KEYS / 4
+        if census[c.name].values * min(budget / choice.rows / USUAL_ROW_BYTES, MOST_RATE)
+        >= LEAST_KEYS
     }
     shares = _shares(guess, {name: count for name, count in asked.items() if name in guess})
     samples = []

@@ -54,8 +54,10 @@ def test_every_bound_holds_at_every_look(site, seed):
     "sql",
     [
         "SELECT shop, min(bid), max(fee), max(page) FROM t GROUP BY 1 ORDER BY 1",
-        "SELECT ts::DATE, min(bid) FILTER (won) FROM t WHERE ts < '2026-03-05' GROUP BY 1 ORDER BY 1",
-        "SELECT team, max(bid) AS m FROM t WHERE ts > '2026-03-02 01:00' GROUP BY 1 ORDER BY m DESC LIMIT 3",
+        "SELECT ts::DATE, min(bid) FILTER (won) FROM t WHERE ts < '2026-03-05' "
+        "GROUP BY 1 ORDER BY 1",
+        "SELECT team, max(bid) AS m FROM t WHERE ts > '2026-03-02 01:00' "
+        "GROUP BY 1 ORDER BY m DESC LIMIT 3",
     ],
 )
 def test_stored_extremes_settle_it_with_nothing_scanned(site, sql):

@@ -1,6 +1,7 @@
 """A full disk fails the job that filled it, and no other."""
 
 import errno
+import os
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -31,18 +32,21 @@ def write(root, job, size):
     return path
 
 
-def test_the_job_that_fills_it_fails_and_frees_it(tmp_path, disk):
+def test_the_job_that_fills_it_frees_it_and_fails_if_it_keeps_doing_so(tmp_path, disk):
     small = write(tmp_path, "small", 5_000)
-    with pytest.raises(QueryError, match="has filled a worker's disk"):
-        for _ in range(20):
-            write(tmp_path, "vast", 10_000)
-    assert list(tmp_path.glob("*/*")) == [small]
+    for error in Unavailable, Unavailable, QueryError:
+        with pytest.raises(error, match="has filled a worker's disk"):
+            for _ in range(20):
+                write(tmp_path, "vast", 10_000)
+        assert list(tmp_path.glob("*/*")) == [small]
+        for mark in tmp_path.glob("vast.*"):
+            os.utime(mark, (0, 0))
 
 
 def test_a_small_job_that_meets_the_end_of_it_goes_on(tmp_path, disk):
     write(tmp_path, "vast", 97_000)
     assert write(tmp_path, "small", 5_000).stat().st_size == 5_000
-    with pytest.raises(QueryError, match="has filled a worker's disk"):
+    with pytest.raises(Unavailable, match="has filled a worker's disk"):
         write(tmp_path, "vast", 1)
     spill.discard(tmp_path, "vast", tmp_path / "trash")
     assert [path.name for path in tmp_path.iterdir()] == ["small"]

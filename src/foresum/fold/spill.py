@@ -4,14 +4,16 @@ Large state passes between processes and machines only as files, which the page 
 memory while there is room. Nothing is recorded about them anywhere else, so an executor may be
 killed at any moment. None outlives the worker, as a lost run is simply scanned again.
 
-Writing stops short of a full disk, which others need too. The job that has the most on it then
-loses all its files here, and fails at its next write. The others carry on in the room that frees.
-If something else has filled the disk, no job fails, and the work goes to other workers.
+Writing stops short of a full disk, which others need too. The job that has the most on it is then
+evicted: it loses its files here, and is refused for a while, so that its work goes to other
+workers. The other jobs carry on in the room that frees. Only a job that keeps coming back to fill
+the disk fails. If something else has filled it, writes are refused and no job is blamed.
 """
 
 import errno
 import os
 import shutil
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -25,8 +27,9 @@ RESERVE_SHARE, MOST_RESERVE = 0.02, 1 << 30
 """Of the disk, that is left free."""
 MEMORY_SHARE, MOST_MEMORY = 1 / 8, 128 << 20
 """Of an executor's memory, for the rows in hand. Grouping them takes a few times as much."""
+REFUSED_SECONDS, MOST_EVICTIONS = 15.0, 3
+"""After each eviction, and before a job fails."""
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-_EVICTED = ".evicted"
 
 
 def job_folder(root: Path, job: str) -> Path:
@@ -40,7 +43,8 @@ def discard(root: Path, job: str, trash: Path) -> None:
         folder.rename(trash)
     except OSError:  # it has none, or the disk is too full even for this
         shutil.rmtree(folder, ignore_errors=True)
-    Path(f"{folder}{_EVICTED}").unlink(missing_ok=True)
+    for mark in _marks(folder):
+        mark.unlink(missing_ok=True)
 
 
 @dataclass(frozen=True)
@@ -72,7 +76,7 @@ class Spill:
         return path
 
     def append(self, path: Path, parts: Sequence[bytes | memoryview]) -> None:
-        """Raises `QueryError` if this job has filled the disk, and `Unavailable` if none has."""
+        """Raises `Unavailable` if the disk is full, or `QueryError` if this job keeps it so."""
         end = path.stat().st_size if path.exists() else 0
 
         def write() -> None:
@@ -84,7 +88,8 @@ class Spill:
         self._with_room(sum(map(len, parts)), write)
 
     def _with_room(self, size: int, write: Callable[[], None]) -> None:
-        while not Path(f"{self.folder}{_EVICTED}").exists():
+        while True:
+            self._heed_evictions()
             disk = shutil.disk_usage(self.root)
             reserve = min(int(disk.total * RESERVE_SHARE), MOST_RESERVE)
             if disk.free - size >= reserve:
@@ -98,10 +103,16 @@ class Spill:
                 self._evict_largest(0, least=disk.total // 4)
             else:
                 self._evict_largest(size, least=reserve // 4)
-        raise QueryError(
-            f"the query's state has filled a worker's disk, at {self.root}: "
-            "filter it, group it more coarsely, or add workers or disk"
-        )
+
+    def _heed_evictions(self) -> None:
+        times = _evictions(self.folder)
+        problem = f"the query's state has filled a worker's disk, at {self.root}"
+        if len(times) >= MOST_EVICTIONS:
+            raise QueryError(
+                f"{problem}: filter it, group it more coarsely, or add workers or disk"
+            )
+        if _is_refused(times):
+            raise Unavailable(problem)
 
     def _evict_largest(self, wanted: int, least: int) -> None:
         """A job with under `least` bytes is not why the disk is full."""
@@ -111,7 +122,21 @@ class Spill:
         if sizes[largest] <= least:
             raise Unavailable(f"a worker's disk is full, at {self.root}")
         shutil.rmtree(largest, ignore_errors=True)
-        Path(f"{largest}{_EVICTED}").touch()
+        if not _is_refused(times := _evictions(largest)):  # or another writer has just done this
+            _marks(largest)[min(len(times), MOST_EVICTIONS - 1)].touch()
+
+
+def _marks(folder: Path) -> list[Path]:
+    """Empty files, one made at each of a job's evictions."""
+    return [Path(f"{folder}.evicted{number}") for number in range(MOST_EVICTIONS)]
+
+
+def _evictions(folder: Path) -> list[float]:
+    return [mark.stat().st_mtime for mark in _marks(folder) if mark.exists()]
+
+
+def _is_refused(evictions: list[float]) -> bool:
+    return bool(evictions) and abs(time.time() - evictions[-1]) < REFUSED_SECONDS
 
 
 def _size(folder: Path) -> int:

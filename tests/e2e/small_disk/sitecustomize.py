@@ -14,3 +14,4 @@ def usage(root):
 
 
 spill.shutil = SimpleNamespace(disk_usage=usage, rmtree=spill.shutil.rmtree)
+spill.REFUSED_SECONDS = 0.5

@@ -49,6 +49,8 @@ class Query:
     """The most rows of any run."""
     pruned: int = 0
     """So many of the first chunks are."""
+    is_covered: bool = False
+    """Whether that is known only once a read has come back."""
     rereads: bool = True
     """Whether each round reads the samples again."""
     stages: tuple[Stage, ...] = ("finish",)
@@ -135,6 +137,8 @@ class Counting:
         states = [*(each["values"] for each in sketches), *(block.rows for block in rest)]
         counted = sorted(self._merged(plan, states).counted)
         wanted = self.table.ids[self.query(plan).pruned :].tolist()
+        if self.query(plan).is_covered:  # some may have been scanned before they could be pruned
+            wanted = sorted({*wanted, *counted})
         require(counted == wanted, "brackets were found from {}", counted)
         return {"values": State((), 1)}
 
@@ -217,6 +221,8 @@ class Counting:
         for state in [*cells.states, *([manifest.resume.state] if manifest.resume else [])]:
             counted = sorted(state.counted)
             require(counted == listed, "it lists {} but counted {}", listed, counted)
+        empty = self.table.ids[: self.queries[sql].pruned].tolist()
+        require(manifest.pruned <= ChunkSet(empty), "it pruned {}", manifest.pruned)
         sampled = sorted(cells.sampled)
         require(sampled == list(manifest.sampled), "its samples are of {}", sampled)
 
@@ -227,9 +233,10 @@ class Guesser:
     def __init__(self, query: Query, table: Table, synopsis: Synopsis | None) -> None:
         self._query, self._table = query, table
         self._packs = synopsis.packs if synopsis else []
-        self.pruned = table.everything[: query.pruned] if query.pruned else ChunkSet()
+        self._empty = table.everything[: query.pruned] if query.pruned else ChunkSet()
+        self.pruned = ChunkSet() if query.is_covered else self._empty
         self.is_hopeless, self.is_wide = query.needs is None, False
-        wanted = table.ids[query.pruned :]
+        wanted = table.ids[len(self.pruned) :]
         self._order = wanted[np.argsort(wanted * 7919 % 10007, kind="stable")]
         self._depth = 0
         self._for: ChunkSet | None = None
@@ -261,6 +268,8 @@ class Guesser:
     def receive(self, task: Read | Probe, moments: Any) -> None:
         require(moments == _names(task), "the moments of {} were given for another task", moments)
         self._settle(task)
+        self.pruned = self._empty
+        self._order = self._order[~np.isin(self._order, self.pruned.to_array())]
         if isinstance(task, Probe):
             self._spans.append(ChunkSet(moments))
         else:

@@ -4,6 +4,7 @@ Each schedule uses only a few kinds of fault, so that those meet each other ofte
 while work is under way, and some are aimed at the moment that a job gathers or reduces.
 """
 
+import dataclasses
 import random
 from collections import Counter
 from typing import NamedTuple
@@ -51,13 +52,18 @@ class Outcome(NamedTuple):
     trace: list[str]
 
 
-def play(seed: int, *, traced: bool = False) -> Outcome:
+def play(seed: int, *, traced: bool = False, covered: bool = False) -> Outcome:
+    """If `covered`, each job has chunks that it can prune only after its first read."""
     world, problem = World(seed), None
     world.trace = [] if traced else None
     chance = world.random
     kinds = chance.choices(list(CLASSES.values()), k=chance.randint(1, 5))
     machines = [Machine(f"w{n}", kind) for n, kind in enumerate(kinds)]
     load, queries = _workload(seed, chance, [machine.name for machine in machines])
+    if covered and isinstance(load, Counting):
+        for sql, query in load.queries.items():
+            pruned = chance.randint(1, len(load.table.chunks))
+            load.queries[sql] = dataclasses.replace(query, pruned=pruned, is_covered=True)
     lap, turn = divmod(seed, len(FEW_HOLDERS))
     state = StateTuning(
         least_partitions=PARTITIONS,

@@ -45,7 +45,8 @@ class Variant(NamedTuple):
     """Options of `submit`."""
     is_eager: bool = False
     """Whether its cluster rolls up all that a batch asks for, however little that saves. The batch
-    is then asked again. Left to itself, a table this small gets few rollups or none."""
+    is then asked again. Left to itself, a table this small gets few rollups or none. No scan
+    counts as quick there, so what rollups cannot answer they may still prune."""
 
 
 VARIANTS = {
@@ -103,6 +104,7 @@ def run_round(
                         Fault(query, complaints, not _differs(query, alone, truth))
                     )
         result.counts["rolled up"] = sum(len(site.rolled) for site in sites.values())
+        result.counts["pruned by rollups"] = sum(len(site.covered) for site in sites.values())
     return result
 
 
@@ -111,20 +113,24 @@ class _Site(NamedTuple):
 
     users: list[foresum.Connection]
     table: str
-    options: Mapping[str, Any]
+    variant: Variant
     rolled: list[str]
-    """The jobs that rollups served."""
+    covered: list[str]
+    """The jobs that rollups served, and those of which they pruned chunks."""
 
     def ask_all(self, threads: ThreadPoolExecutor, batch: list[Query]) -> Iterator[Outcome]:
         return threads.map(self.ask, cycle(self.users), batch)
 
     def ask(self, db: foresum.Connection, query: Query) -> Outcome:
         sql = query.sql.replace("events", self.table)
+        options = self.variant.job
         try:
-            job = db.submit(sql, params=query.params, time_zone=query.time_zone, **self.options)
+            job = db.submit(sql, params=query.params, time_zone=query.time_zone, **options)
             answer = job.result(SECONDS)
             if getattr(job.snapshot().manifest, "rolled", None):
                 self.rolled.append(job.id)
+            elif self.variant.is_eager and any("rollups rule out" in e.text for e in job.log()):
+                self.covered.append(job.id)
             return answer
         except (foresum.Error, TimeoutError) as error:
             return error
@@ -146,7 +152,7 @@ def _sites(stack: ExitStack, folder: Path, seed: int) -> Iterator[tuple[str, _Si
             clusters[setting] = list(map(stack.enter_context, users))
             for lookup, rows in LOOKUPS.items():
                 clusters[setting][0].upload(lookup, rows)
-        site = _Site(clusters[setting], f"events{number}", variant.job, [])
+        site = _Site(clusters[setting], f"events{number}", variant, [], [])
         table = site.users[0].add_table(site.table, folder, seed=seed, **variant.table)
         if variant.table.get("samples", True):
             table.wait()
@@ -154,9 +160,10 @@ def _sites(stack: ExitStack, folder: Path, seed: int) -> Iterator[tuple[str, _Si
 
 
 def _eager():
-    from foresum.model.tuning import RollupTuning, Tuning
+    from foresum.model.tuning import PlannerTuning, RollupTuning, Tuning
 
-    return Tuning(rollups=RollupTuning(budget=1000, most_count=32, most_ratio=1, row_work=0))
+    rollups = RollupTuning(budget=1000, most_count=32, most_ratio=1, row_work=0)
+    return Tuning(PlannerTuning(quick_scan=0), rollups=rollups)
 
 
 @contextmanager

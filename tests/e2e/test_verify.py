@@ -69,8 +69,9 @@ def test_a_recount_cannot_name_a_file_outside_the_job(db, shared_cluster, tmp_pa
     assert urllib3.request("POST", url, body=encode(task)).status == 403
 
 
-def test_a_recount_cannot_carry_sql(db, shared_cluster):
+@pytest.mark.parametrize("field", ["clues", "controls"])
+def test_a_recount_cannot_carry_sql(db, shared_cluster, field):
     job = db.submit(SPEND)
-    task = Read([], 1.0, ChunkSet(), clues=("(SELECT 1)",))
+    task = Read([], 1.0, ChunkSet(), **{field: ("(SELECT 1)",)})
     url = f"{shared_cluster.url}/v1/jobs/{job.id}/recount"
     assert urllib3.request("POST", url, body=encode(task)).status == 403

@@ -38,6 +38,11 @@ def test_no_schedule_breaks_an_invariant_and_every_fault_is_met():
     assert [what for what in [*RARE, *(f.__name__ for f in FAULTS)] if not seen[what]] == []
 
 
+def test_no_schedule_breaks_an_invariant_when_chunks_are_pruned_late():
+    outcomes = [play(seed, covered=True) for seed in COUNTING_SEEDS[:250]]
+    assert {o.seed: o.problem for o in outcomes if o.problem} == {}
+
+
 def test_real_snapshots_match_duckdb_under_faults():
     outcomes = [play(seed * REAL_EVERY) for seed in range(15)]
     assert {o.seed: o.problem for o in outcomes if o.problem} == {}

@@ -117,7 +117,8 @@ class Bench:
         return built
 
     def _build(self, table: Table, seed: int, before: Synopsis | None) -> Synopsis:
-        wanted, sizes = Wanted(seed, rollups=False, tuning=self._suite.views), self._suite.sizes
+        suite = self._suite
+        wanted, sizes = Wanted(seed, suite.has_rollups, tuning=suite.views), suite.sizes
         return build_here(
             self._engine, self._source, table, seed, self._store, sizes, before, wanted
         )

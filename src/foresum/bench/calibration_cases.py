@@ -11,6 +11,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from foresum.bench.calibration_ids import IDS
+from foresum.bench.calibration_shops import SHOPS
 from foresum.bench.calibration_suite import Case, Suite
 from foresum.model.errors import Error
 from foresum.samples import Sizes
@@ -199,5 +200,6 @@ FLIGHTS = [
 SUITES = {
     "traps": Suite(_write_traps, Sizes(budget=0.05, shallowest_rows=2000), _LOOKUPS, TRAPS),
     "ids": IDS,
+    "shops": SHOPS,
     "flights": Suite(_write_flights, Sizes(budget=0.05, shallowest_rows=2000), {}, FLIGHTS),
 }

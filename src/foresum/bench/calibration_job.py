@@ -22,7 +22,8 @@ from foresum.model.job import Request
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import ExtremesRead, KeyProbe, KeyRead, Probe, Read
+from foresum.model.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
+from foresum.rollups import covers
 from foresum.samples import PackStore
 from foresum.scan.source import ChunkSource
 
@@ -74,6 +75,11 @@ class Rehearsal:
         engine, columns = self.engine, self.plan.columns
         if isinstance(task, KeyProbe):
             return probe_keys(engine, self.plan, task, self.table.layout, self.source, self.lookups)
+        if isinstance(task, CoverRead):
+            loan = self.store.lend(task.packs, covers.columns_of(self.plan, task))
+            found = covers.read(engine, self.plan, self.table.layout, task, loan, self.lookups)
+            self.store.take_back(loan.fresh)
+            return found
         if isinstance(task, KeyRead | ExtremesRead):
             loan = self.store.lend(task.packs, (*columns, *OWN_COLUMNS))
             found = read_excerpt(engine, self.plan, task, loan, self.lookups)

@@ -31,3 +31,5 @@ class Suite(NamedTuple):
     lookups: dict[str, pa.Table]
     cases: list[Case]
     views: RollupTuning = RollupTuning(key_budget=0, extremes_budget=0)
+    has_rollups: bool = False
+    """They serve only as covers, as no case is answered from them."""

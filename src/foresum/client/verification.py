@@ -41,11 +41,13 @@ class Verification:
         self._estimator = Estimator(
             self._engine, plan, job.request, self._table, synopsis, self._lookups, seed=0
         )
+        self._ruled_out = self._estimator.pruned
+        """By the summaries. A chunk that a rollup pruned is scanned, to see that it is empty."""
 
     def faults(self, snapshot: Snapshot) -> Iterator[str]:
         manifest, estimator = snapshot.manifest, self._estimator
-        if not manifest.pruned <= estimator.pruned:
-            yield "it lists a chunk as pruned that the summaries do not rule out"
+        if self._has_rows(manifest.pruned - self._ruled_out):
+            yield "it lists a chunk as pruned that holds a matching row"
         run, stored = self._fold(manifest.scanned), snapshot.head(snapshot.num_rows)
         if manifest.exact:
             if manifest.scanned | manifest.pruned != self._table.everything:
@@ -74,6 +76,12 @@ class Verification:
                 part = column.rstrip("0123456789")
                 what = {"v": "values", "lo": "low bounds", "hi": "high bounds", "sub": "subtotals"}
                 yield f"the {what[part]} of {manifest.names[int(column[len(part) :])]} differ"
+
+    def _has_rows(self, chunks: ChunkSet) -> bool:
+        if not chunks:
+            return False
+        groups = fold.groups(self._engine, self._plan, self._fold(chunks))
+        return any(groups["_rows"].to_pylist())
 
     def _fold(self, scanned: ChunkSet) -> Run:
         """Runs of like size are merged as they come, so that memory follows the answer's size."""

@@ -2,7 +2,8 @@
 
 The ranking sample may hold a few hundred rows that pass `a AND b AND c`, too few to tell most
 chunks apart. It holds far more that pass each one. Taking them as independent within a chunk gives
-a first guess for every chunk, which the rows that do pass then correct.
+a first guess for every chunk, which the rows that do pass then correct. A condition that a cover
+counts needs no sample.
 """
 
 import numpy as np
@@ -20,7 +21,7 @@ DOUBT = 0.05
 
 
 def clues_of(study: Study) -> tuple[str, ...]:
-    """The conditions of the filter, if there are several and their guess applies to the answer."""
+    """The conditions that no cover counts, of a filter whose guess applies to the answer."""
     plan = study.plan
     if plan.filter is None or plan.keys:
         return ()
@@ -29,12 +30,14 @@ def clues_of(study: Study) -> tuple[str, ...]:
     trees = read_expressions(study.engine, texts)
     if any(tree.find("subquery") for tree in trees):
         return ()
-    conditions = tuple(condition.sql for condition in conjuncts(trees[0]))
-    return conditions[:MOST_CLUES] if len(conditions) > 1 else ()
+    conditions = [condition.sql for condition in conjuncts(trees[0])]
+    counted = study.covers.conditions if study.covers.read else set()
+    left = tuple(condition for i, condition in enumerate(conditions) if i not in counted)
+    return left[:MOST_CLUES] if len(conditions) > 1 else ()
 
 
 def guess(study: Study, parts: list[Part]) -> Floats:
-    """By chunk, in proportion to its variance."""
+    """By chunk, in proportion to its variance, were all its rows to pass the covers."""
     ids, sums = study.table.ids, dict[str, Floats]()
     for moments in (part.moments for part in parts):
         chunks = moments["_chunk"].to_numpy()

@@ -6,6 +6,7 @@ independent estimate of the part, and the two are mixed in inverse proportion to
 A filter that keeps most rows leaves a small R, and gets its narrow bounds.
 
 The whole is taken over just the chunks that may hold the group, so a day of a log has its own.
+Where a cover has it, the whole is just the rows that pass the cover, which leaves a smaller rest.
 """
 
 from typing import NamedTuple
@@ -33,6 +34,7 @@ LEAST_TRUST = 0.2
 """An estimate from the rest that deserves less weight than this gets none, and is read no more."""
 CAUTION = 10
 """The rest is taken to hold this many more units of size τ, so that a few rows decide nothing."""
+FEW_UNITS = 4 * CAUTION
 
 
 class Control(NamedTuple):
@@ -72,6 +74,11 @@ class Controls:
             if control is not None:
                 self._of[t] = control
         self.sql = tuple(dict.fromkeys(control.sql for control in self._of.values()))
+
+    def narrow(self, wholes: Floats) -> None:
+        """Take a cover's totals, control × chunk, in place of the summaries', if it has any."""
+        for t, control in self._of.items() if len(wholes) else ():
+            self._of[t] = control._replace(total=wholes[self.sql.index(control.sql)])
 
     def rests(
         self, tally: Tally, table: Table, coverage: Coverage, design: Design, parts: list[Part]
@@ -114,6 +121,11 @@ class Controls:
             return None
         total = summary(self._summaries, f"mass{i}")
         return Control(x.sql, total, np.minimum(most, self._scales.get(x.text, np.inf)))
+
+
+def may_pay(rests: dict[int, Rest]) -> bool:
+    """Whether to measure them in further reads: one is trusted, or has had too few rows to tell."""
+    return any(r.trust.any() or r.variance.max() < FEW_UNITS * r.tau**2 for r in rests.values())
 
 
 def _stacked(table: Table, coverage: Coverage, parts: list[Part], controls: int) -> Floats | None:

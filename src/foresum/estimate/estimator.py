@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.estimate.answer import Verdict, judge, no_rows
+from foresum.estimate.controls import may_pay
 from foresum.estimate.depth import few_groups, next_step
 from foresum.estimate.distinct import KeyReads, Step
 from foresum.estimate.evidence import Coverage, Stack, places
@@ -36,7 +37,7 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import ExtremesRead, KeyProbe, KeyRead, Probe, Read
+from foresum.model.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
 
 CLEARLY_SHORT = 2
 """If bounds are expected to stay this many times too wide, the ranking sample is read at once."""
@@ -70,7 +71,8 @@ class Basis(Struct, frozen=True):
     key_steps: dict[str, list[Step]] = {}
     """By id column."""
     extremes: list[str] = []
-    """The packs of extremes that were read."""
+    covers: list[str] = []
+    """These two are the packs that were read."""
 
 
 class Estimator:
@@ -87,6 +89,7 @@ class Estimator:
     ) -> None:
         self._study = study = Study(engine, plan, request, table, synopsis, lookups)
         self.pruned = study.pruned
+        """By the summaries, and then by covers as they are read."""
         self.is_hopeless = not study.can_be_ready
         """No snapshot can be ready before the exact one."""
         self.is_wide = False
@@ -115,9 +118,11 @@ class Estimator:
 
     def wants(self, scanned: ChunkSet) -> list[Read | Probe]:
         """All that is still needed for an estimate with exactly these chunks scanned."""
-        study, live = self._study, self._study.wanted - scanned
+        study, live = self._study, self._study.wanted - scanned - self.pruned
         like = Read([], 0, ChunkSet(), self._by_chunk, only=self._listed, controls=self._controls)
+        like = replace(like, within=study.covers.within)
         tasks: list[Read | Probe] = [*self._reads.wants(live, like), *self._ranker.wants(live)]
+        tasks += study.covers.wants(live)
         tasks += self._probes.wants(live)
         tasks += self._extremes.wants(live)
         tasks += [task for keys in self._keys.values() for task in keys.wants()]
@@ -125,6 +130,11 @@ class Estimator:
 
     def receive(self, task: Read | Probe, moments: pa.Table) -> None:
         self._reads_of(task).receive(task, moments)
+        if isinstance(task, CoverRead):
+            covers = self._study.covers
+            self.pruned |= covers.empty
+            self._reads.prune(covers.empty)
+            self._study.controls.narrow(covers.wholes)
 
     def lose(self, task: Read | Probe) -> None:
         self._reads_of(task).lose(task)
@@ -136,6 +146,7 @@ class Estimator:
     @np.errstate(all="ignore")
     def estimate(self, run: Run) -> Estimate:
         """The answer for this run. Call it only when nothing is wanted for the run's chunks."""
+        run = self._with_pruned(run)
         study, live = self._study, self._study.wanted - run.chunks
         if study.plan.outer is not None:
             answer = no_rows(study.plan, "this query has no early answer").answer
@@ -167,11 +178,13 @@ class Estimator:
             verdict, self.is_hopeless = verdict.in_part(), True
 
         is_controlled = any(rest.trust.any() for rest in tally.rests.values())
-        self._controls = self._controls if is_controlled or depths[PROBED] else ()
+        self._controls = self._controls if may_pay(tally.rests) or depths[PROBED] else ()
         probes = self._probes
         basis = Basis(depths, probes.seed, probes.stride, self._listed, self._unseen, is_controlled)
         steps = {column: list(keys.steps) for column, keys in self._keys.items()}
-        basis = replace(basis, key_steps=steps, extremes=self._extremes.read)
+        basis = replace(
+            basis, key_steps=steps, extremes=self._extremes.read, covers=study.covers.read
+        )
         self._by_chunk = len(tally.exact) <= few_groups(study.terms, tally.domain)
         is_over, self._shortfall = verdict.answer.ready or self.is_hopeless, verdict.shortfall
         self._contested = None
@@ -186,6 +199,7 @@ class Estimator:
 
         Those that are `away` cannot be scanned now. They come last, and others make up for them.
         """
+        run = self._with_pruned(run)
         live = self._study.wanted - run.chunks
         depths = self._depths(live, len(self._reads.rates) - 1)
         coverage = Coverage.of(self._study.table, live, depths)
@@ -202,8 +216,13 @@ class Estimator:
             self._listed, self._unseen = was.shortlist, was.unseen
             self._controls = self._controls if was.is_controlled else ()
             self._extremes.keep_to(was.extremes)
+            self._study.covers.keep_to(set(was.covers))
             for column, keys in self._keys.items():
                 keys.replay(was.key_steps.get(column, []))
+
+    def _with_pruned(self, run: Run) -> Run:
+        """A chunk that a cover pruned is as good as scanned, and adds nothing."""
+        return replace(run, chunks=run.chunks | self._study.covers.empty)
 
     def _plan_probes(self, seed: int) -> Probes:
         study, cold = self._study, self._study.wanted - self._reads.stored
@@ -218,6 +237,8 @@ class Estimator:
         """What asked for it."""
         if isinstance(task, KeyRead | KeyProbe):
             return self._keys[task.span.hashing.column]
+        if isinstance(task, CoverRead):
+            return self._study.covers
         if isinstance(task, ExtremesRead):
             return self._extremes
         if isinstance(task, Probe):

@@ -31,6 +31,8 @@ from foresum.model.table import Chunk
 from foresum.model.tasks import Probe, Read
 from foresum.scan import from_state, to_state
 from foresum.scan.columns import filtered
+from foresum.sql import read_expressions
+from foresum.sql.expression import conjoin, conjuncts
 
 COLLAPSED = -1
 BIN_COLUMNS = ("least", "most", "mass", "massvar")
@@ -76,7 +78,7 @@ def measure(
     cell = _cell_sql(plan, task.by_chunk, task.by_group)
     queries = [_moments_sql(plan, terms, units, cell, task.unsigned, is_probe=False)]
     queries += [_bins_sql(i, units, cell) for i in terms.quantiles]
-    queries += [_controls_sql(plan, rows, task)] if task.controls else []
+    queries += [_controls_sql(engine, plan, rows, task)] if task.controls else []
     return engine.query(" UNION ALL BY NAME ".join(f"({sql})" for sql in queries), **tables)
 
 
@@ -171,8 +173,13 @@ def _clues_sql(plan: Plan, terms: Terms, rows: Rows, task: Read) -> str:
     return f"SELECT _chunk, sum(x * x * spread) AS whole{sums} FROM ({units}) GROUP BY ALL"
 
 
-def _controls_sql(plan: Plan, rows: Rows, task: Read) -> str:
-    items = "".join(f", {sql}::DOUBLE AS x{c}" for c, sql in enumerate(task.controls))
+def _controls_sql(engine: Engine, plan: Plan, rows: Rows, task: Read) -> str:
+    controls = list(task.controls)
+    if task.within:
+        conditions = enumerate(conjuncts(*read_expressions(engine, [plan.filter or "true"])))
+        within = conjoin(condition for i, condition in conditions if i in task.within).sql
+        controls = [f"CASE WHEN TRY({within}) THEN {sql} END" for sql in controls]
+    items = "".join(f", {sql}::DOUBLE AS x{c}" for c, sql in enumerate(controls))
     weighted = f"SELECT t._chunk, t._weight::DOUBLE AS w{items} FROM {rows.sql} AS t"
     units = f"SELECT *, (s <= 1)::DOUBLE AS sure FROM ({_with_chances(plan, weighted, task)})"
     numbers = list(range(len(task.controls)))

@@ -22,7 +22,7 @@ from foresum.estimate.formulas import Evaluator
 from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.measure import key_names
 from foresum.estimate.ranking import Doubt, Outlook, Ranking, best_order, doubt_of
-from foresum.estimate.reach import Design
+from foresum.estimate.reach import Design, summary
 from foresum.estimate.readiness import FEW_CHUNKS, displacing_chunks, gap_chunks
 from foresum.estimate.reads import Reads
 from foresum.estimate.study import Study
@@ -112,7 +112,9 @@ class Ranker:
             taus = self._study.reach.by_chunk(design)
             doubt = _from_summaries(taus[self._study.deciding].max(axis=(0, 1)), design)
         z = gamma.z_score(np.array(1 - request.confidence))
-        order, significance = best_order(doubt, places(table, live), table.sizes + 1, z)
+        order, significance = best_order(
+            doubt, places(table, live), table.sizes + 1, z, self._covered
+        )
         needed = _needed(doubt, order, z, shortfall)
         if contested is not None:
             threat = self._threats(run, design)[order]
@@ -164,6 +166,10 @@ class Ranker:
         self._as_one = _nothing(study, self._plan)
         return replace(like, by_group=False)
 
+    @property
+    def _covered(self) -> Floats | None:
+        return self._study.covers.share(summary(self._study.summaries, "rows"))
+
     def _coverage(self, live: ChunkSet) -> Coverage:
         return Coverage.of(self._study.table, live, self._reads.needs(live, self._reads.depth))
 
@@ -181,7 +187,8 @@ class Ranker:
             is_due |= displacing_chunks(wide, choice)
         if self._clues and self._guess is None:
             self._guess = guess(study, self._clue_reads.parts(live))
-        outlook = Outlook(tally, cells, self._guess, design.rate.max() / self._reads.rates[-1])
+        thinning = design.rate.max() / self._reads.rates[-1]
+        outlook = Outlook(tally, cells, self._guess, thinning, self._covered)
         doubt = doubt_of(outlook, groups, study.deciding, study.request.error)
         shallowness = np.where(design.rate > 0, design.rate.max() / design.rate, 1)
         variance = doubt.variance * shallowness  # where packs are lost

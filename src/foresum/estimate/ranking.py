@@ -5,8 +5,8 @@ so it is best removed greedily by gain over cost. τ is a maximum, and falls onl
 above some level is gone. So a few such levels are tried, each followed by the greedy order, and the
 one that is predicted to be ready soonest wins.
 
-The order rests on the ranking sample, the summaries and the scanned chunks. It must never rest on
-the sample that estimates: the chunks left unscanned would be those where it happened to look calm.
+The order rests on the ranking sample, the summaries, covers and the scanned chunks. It must never
+rest on the sample that estimates: the chunks left would be those where it happened to look calm.
 """
 
 from typing import NamedTuple
@@ -27,6 +27,7 @@ NEIGHBOURS = 4
 """Without a better guess, a chunk is thought to be like this many files on either side of it."""
 TRUST_IN_NEIGHBOURS = 0.5
 TRUST_IN_CLUES = 3.0
+TRUST_IN_COVERS = 3.0
 """How many sampled rows each kind of guess is worth."""
 
 
@@ -65,6 +66,8 @@ class Outlook(NamedTuple):
     guess: Floats | None
     thinning: float
     """How many times fewer rows it has than the sample that estimates."""
+    covered: Floats | None = None
+    """By chunk, the share of its rows that pass the job's covers."""
 
 
 def doubt_of(outlook: Outlook, groups: Places, terms: list[int], error: float) -> Doubt:
@@ -90,17 +93,20 @@ def doubt_of(outlook: Outlook, groups: Places, terms: list[int], error: float) -
         at = row[tally.group_of_cell] * chunks + cells.chunk[tally.cells]
         seen = np.bincount(at, spread, (len(own) + 1) * chunks).reshape(-1, chunks)[:-1] / unit**2
         most = np.where(tally.domain.holders(own), taus[t].max(axis=0) / unit, 0)
-        rows.append(_expected(seen, outlook.guess, most**2 * outlook.thinning))
+        rows.append(_expected(seen, outlook, most**2 * outlook.thinning))
         tau = np.maximum(tau, most.max(axis=0))
     return Doubt(np.nan_to_num(np.concatenate(rows)), tau)
 
 
-def best_order(doubt: Doubt, live: Places, cost: Floats, z: Floats) -> tuple[Places, Floats]:
-    """The live chunks in order, and each one's significance."""
+def best_order(
+    doubt: Doubt, live: Places, cost: Floats, z: Floats, covered: Floats | None = None
+) -> tuple[Places, Floats]:
+    """The live chunks in order, and each one's significance. `covered` breaks ties in variance."""
     whole = doubt.variance[:, live].sum(axis=1, keepdims=True)
     weight = (whole / max(whole.max(), 1e-300)) ** 2
     gain = (weight * doubt.variance).sum(axis=0)
-    by_gain = live[np.lexsort((-doubt.tau[live] / cost[live], -gain[live] / cost[live]))]
+    keys = [doubt.tau / cost, *([] if covered is None else [covered]), gain / cost]
+    by_gain = live[np.lexsort([-key[live] for key in keys])]
 
     best, least = by_gain, np.inf
     for level in _levels(doubt.tau[live]):
@@ -124,16 +130,25 @@ def _levels(tau: Floats) -> list[float]:
     return levels or [0.0]
 
 
-def _expected(seen: Floats, guess: Floats | None, one_row: Floats) -> Floats:
+def _near(values: Floats) -> Floats:
+    """Total × chunk: the sum over its neighbours, and a little of that over all chunks."""
+    running = np.cumsum(np.pad(values, [(0, 0), (NEIGHBOURS + 1, NEIGHBOURS)]), axis=1)
+    near: Floats = running[:, 2 * NEIGHBOURS + 1 :] - running[:, : values.shape[1]]
+    near += near.mean(axis=1, keepdims=True) / 4
+    return near
+
+
+def _expected(seen: Floats, outlook: Outlook, one_row: Floats) -> Floats:
     """Total × chunk, the variance: a guess, corrected by a Poisson count of sampled rows.
 
     `one_row` is about what one of them adds to `seen`. It is 0 where nothing is in doubt.
     """
-    trust = TRUST_IN_CLUES
+    guess, covered, trust = outlook.guess, outlook.covered, TRUST_IN_CLUES
     if guess is None:
-        running = np.cumsum(np.pad(seen, [(0, 0), (NEIGHBOURS + 1, NEIGHBOURS)]), axis=1)
-        near = running[:, 2 * NEIGHBOURS + 1 :] - running[:, : seen.shape[1]]
-        guess, trust = near + near.mean(axis=1, keepdims=True) / 4, TRUST_IN_NEIGHBOURS
-    guess = np.where(one_row > 0, guess, 0)
+        guess, trust = _near(seen), TRUST_IN_NEIGHBOURS
+        if covered is not None:
+            guess /= _near(np.where(one_row > 0, covered, 0))
+            trust = TRUST_IN_COVERS
+    guess = np.where(one_row > 0, guess if covered is None else guess * covered, 0)
     mean = guess * ((seen.sum(axis=1) + one_row.mean(axis=1)) / guess.sum(axis=1))[:, None]
     return np.where(mean > 0, mean * (trust * one_row + seen) / (trust * one_row + mean), seen)

@@ -6,6 +6,7 @@ it. If it keeps chunks apart, those scanned since are simply left out; if it doe
 as soon as one of them is scanned.
 """
 
+import dataclasses
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -107,6 +108,14 @@ class Reads:
         for pack in task.packs:
             for deeper in range(max(pack.layer, held + 1), len(self.usable)):
                 self.usable[deeper] -= pack.chunks - task.skip
+
+    def prune(self, chunks: ChunkSet) -> None:
+        """These hold no matching row, so no part is the worse for having read them."""
+        self._pruned |= chunks
+        self._parts = [
+            dataclasses.replace(part, span=part.span - chunks, skip=part.skip - chunks)
+            for part in self._parts
+        ]
 
     def start_again(self, depth: int) -> None:
         """Drop all that is in hand, so that it can be read in another shape."""

@@ -11,6 +11,7 @@ from foresum.engine import Engine
 from foresum.estimate import gamma
 from foresum.estimate.cells import Cells, find_rows
 from foresum.estimate.controls import Controls
+from foresum.estimate.covers import CoverReads
 from foresum.estimate.domain import Axis
 from foresum.estimate.evidence import Coverage
 from foresum.estimate.formulas import Evaluator, Formulas
@@ -28,6 +29,7 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
+from foresum.rollups.covers import covers_for
 
 MOST_SCANNED = 100_000
 """Once the scanned chunks hold more groups than this, only the largest few are estimated."""
@@ -74,6 +76,9 @@ class Study:
         self.controls = Controls(table.layout, self.summaries, recipe.scales if recipe else {})
         if recipe and (controlled := self._may_be_controlled()):
             self.controls.choose(engine, plan, controlled, self.limits)
+        covers = covers_for(engine, plan, table, synopsis, self.wanted, self.controls.sql)
+        self.covers = CoverReads(table, covers)
+        self.controls.narrow(self.covers.wholes)
         self._scanned: tuple[ChunkSet, pa.Table] | None = None
 
     def scanned(self, run: Run, shortlist: pa.Table | None) -> Scanned:

@@ -68,7 +68,9 @@ class Read(Struct, frozen=True, tag=True):
     depth: int = 0
     """The one that `rate` stands for. Two can have the same rate."""
     controls: tuple[str, ...] = ()
-    """Expressions whose totals are known, to be added up by chunk too, with no filter."""
+    """Expressions whose totals are known, to be added up by chunk too."""
+    within: tuple[int, ...] = ()
+    """The only conjuncts of the filter that apply to those."""
 
 
 class Probe(Struct, frozen=True, tag=True):
@@ -120,6 +122,16 @@ class ExtremesRead(Read, frozen=True, kw_only=True):
     """Find each group's best values of these aggregates in packs of extremes, and the edges."""
 
     aggregates: tuple[int, ...]
+
+
+class CoverRead(Read, frozen=True, kw_only=True):
+    """Total the rows and `controls` by chunk, under as much of the filter as the rollup has."""
+
+    rollup: Rollup
+
+    @property
+    def chunks(self) -> ChunkSet:
+        return ChunkSet().union(*(pack.chunks for pack in self.packs)) - self.skip
 
 
 class RollupRead(Struct, frozen=True, tag=True):
@@ -179,7 +191,7 @@ class Reduce(Struct, frozen=True, tag=True):
     """In the `answer` stage, the range of sort keys."""
 
 
-Repeatable = Scan | Read | KeyRead | ExtremesRead | Probe | KeyProbe
+Repeatable = Scan | Read | KeyRead | ExtremesRead | CoverRead | Probe | KeyProbe
 """What a snapshot is verified with."""
 Task = Repeatable | RollupRead | Gather | Reduce
 

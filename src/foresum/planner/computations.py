@@ -51,6 +51,8 @@ class Progress(NamedTuple):
     ranking: Ranking | None = None
     merged: Run | None = None
     """The round's runs as one, if they were several."""
+    pruned: ChunkSet = ChunkSet()
+    """All that are known by now to hold no matching row."""
 
 
 class Quick(NamedTuple):
@@ -187,7 +189,7 @@ def _play(
             break
     merged = run if len(round.runs) > 1 else None
     outlook = estimator.is_hopeless, estimator.is_wide
-    return estimator, Progress(None, tasks, *outlook, estimate, ranking, merged)
+    return estimator, Progress(None, tasks, *outlook, estimate, ranking, merged, estimator.pruned)
 
 
 def merge(engine: Engine, plan: Plan, runs: list[Run]) -> Run:

@@ -1,9 +1,10 @@
 """One job, under one epoch, from its first sample read to its exact answer.
 
 A job first counts what it can from rollups, and scans the rest at once if that is little.
-Otherwise it reads samples, going deeper while that pays. If that does not make it ready, its
-top-ranked chunks are scanned, and it estimates and ranks again as they arrive. Once it is ready, or
-if the sweep would make it so as soon, the rest goes to the sweep.
+Otherwise it reads samples, going deeper while that pays, and beside them any covers, which may
+prune it down to little after all. If that does not make it ready, its top-ranked chunks are
+scanned, and it estimates and ranks again as they arrive. Once it is ready, or if the sweep would
+make it so as soon, the rest goes to the sweep.
 
 This module decides which state comes next, as `lifecycle` lists them, and drives the parts that do
 each state's work. An event only updates a part and wakes the job. `step` then acts on it.
@@ -57,6 +58,8 @@ class RunningJob:
         self.publisher = publisher = Publisher(shared.outlet, inputs.epoch, last, self._tuning)
         self.pruned = prepared.pruned - publisher.floor
         """A chunk that an earlier owner listed as scanned stays so, though it could be pruned."""
+        self._empty = self.pruned
+        """Known to hold no matching row. One that is being scanned is pruned if it comes back."""
         self.wanted = table.everything - self.pruned
         self.accumulator = runs = Accumulator(self.compute, plan, inputs.resume)
         self.scans = scans = Scans(context, runs, self.wanted)
@@ -77,8 +80,9 @@ class RunningJob:
         self._checking = Pace(shared, self._tuning.checking_part)
         self._first_bug = self._stop_by = inf
         self._excuse = ""
-        patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
-        self._estimates_from = shared.clock() + patience if is_direct else -inf
+        self._patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
+        if is_direct:
+            self._rounds.put_off = shared.clock() + self._patience
         self.first_ranking: Ranking | None = None
         self.wake = 0.0
         """When `step` next has something to do. Never, once the job is over."""
@@ -111,6 +115,19 @@ class RunningJob:
         self.finishing.lose(machine)
         if (lost := counted - len(self.accumulator.counted)) or had_tasks:
             self.life.note(f"lost {machine.name}, with its tasks and the state of {lost} chunks")
+
+    def on_pruned(self, chunks: ChunkSet) -> None:
+        if not (fresh := chunks - self._empty - self.publisher.floor):
+            return
+        self._empty |= fresh
+        self._prune()
+        self.life.note(f"rollups rule out {len(fresh)} more chunks")
+        now, granted = self._shared.clock(), self.scans.uncounted - self.scans.waiting
+        if 2 * len(granted & fresh) > len(granted):
+            self.scans.recall("sweep")
+        if self.life.is_in("sampling") and self._is_quick(now):
+            self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")
+            self._rounds.put_off = now + self._patience
 
     def on_estimate(self, estimate: Estimate, scanned: ChunkSet, run: Run | None) -> None:
         if not (scanned or estimate.sampled):
@@ -156,6 +173,7 @@ class RunningJob:
     def step(self) -> None:
         now = self.stepped = self._shared.clock()
         if not self.life.is_in("stopping"):
+            self._prune()
             self._heed_completeness()
             self._heed_limits(now)
         if self.life.is_in("stopping"):
@@ -188,6 +206,11 @@ class RunningJob:
                 self.life.move("queued", "it is ready")
             elif self._rounds.is_hopeless:
                 self.life.move("queued", "it can be ready only when it is exact")
+
+    def _prune(self) -> None:
+        if chunks := self._empty & self.scans.waiting:
+            self.scans.prune(chunks)
+            self.pruned, self.wanted = self.pruned | chunks, self.wanted - chunks
 
     def _heed_completeness(self) -> None:
         if self.finishing.needs_no_runs or len(self.accumulator.counted) == len(self.wanted):
@@ -225,16 +248,19 @@ class RunningJob:
         self.rollups.send(now)
         if not self.life.is_in("direct"):
             return
-        quick = quick_bulk(self.scans.machines(now), self._tuning, now)
-        if self.scans.waiting and is_quick(self.inputs.table, self.scans.waiting, quick):
+        if self.scans.waiting and self._is_quick(now):
             self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")
-        elif now >= self._estimates_from or (self.scans.waiting and not self.rollups.awaited):
+        elif now >= self._rounds.put_off or (self.scans.waiting and not self.rollups.awaited):
             self.life.move("sampling", f"{len(self.scans.uncounted)} chunks are left to estimate")
-            self._estimates_from = now
+            self._rounds.put_off = now
+
+    def _is_quick(self, now: float) -> bool:
+        quick = quick_bulk(self.scans.machines(now), self._tuning, now)
+        return is_quick(self.inputs.table, self.scans.waiting, quick)
 
     def _estimate(self, now: float) -> None:
         life, rounds = self.life, self._rounds
-        if now < self._estimates_from:
+        if now < rounds.put_off:
             return
         is_eager = not (self.publisher.is_ready or rounds.is_hopeless)
         is_enough = self._priority_scan.is_nearly_done if life.is_in("ranked") else None
@@ -272,14 +298,22 @@ class RunningJob:
         if rounds.next > now and not rounds.is_current:
             self.wake = min(self.wake, rounds.next)
         if life.is_in("queued"):
-            self.wake = min(self.wake, max(now, rounds.began + tuning.head_start))
+            self.wake = min(self.wake, max(now, rounds.began + self._head_start))
 
     def _is_answer_on_its_way(self, now: float) -> bool:
-        """A first or ready answer gets a head start, as the sweep may take the cores it needs."""
+        """A first or ready answer gets a head start, as the sweep may take the cores it needs.
+
+        So does a cover, which may leave the sweep little to do.
+        """
         publisher, rounds = self.publisher, self._rounds
         is_first = publisher.is_blank and rounds.is_open and not rounds.is_hopeless
-        is_recent = now < rounds.began + self._tuning.head_start
-        return is_recent and (is_first or (publisher.is_ready and not publisher.is_idle()))
+        is_coming = (is_first or rounds.is_pruning) and now >= rounds.put_off
+        is_recent = now < rounds.began + self._head_start
+        return is_recent and (is_coming or (publisher.is_ready and not publisher.is_idle()))
+
+    @property
+    def _head_start(self) -> float:
+        return self._patience if self._rounds.is_pruning else self._tuning.head_start
 
     def _place(self, now: float) -> None:
         if self.life.is_in("sweeping"):
@@ -312,7 +346,7 @@ class RunningJob:
             confidence=job.request.confidence,
             scanned=scanned,
             sampled=sampled,
-            pruned=self.pruned,
+            pruned=self._empty - scanned,
             cost=self._budget.spent,
             elapsed=self.life.age,
             basis=basis,

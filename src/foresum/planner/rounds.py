@@ -8,6 +8,7 @@ older the job is.
 """
 
 from collections.abc import Callable
+from math import inf
 from typing import Protocol
 
 import pyarrow as pa
@@ -16,7 +17,7 @@ from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import KEYS
 from foresum.model.snapshot import Run
-from foresum.model.tasks import ExtremesRead, KeyProbe, KeyRead, Measured, Probe, Read
+from foresum.model.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Measured, Probe, Read
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.budget import Budget
@@ -27,6 +28,8 @@ from foresum.planner.pack_tasks import PackTasks
 
 
 class Listener(Protocol):
+    def on_pruned(self, chunks: ChunkSet) -> None: ...
+
     def on_estimate(self, estimate: Estimate, scanned: ChunkSet, run: Run | None) -> None: ...
 
     def on_round_end(self, ranking: Ranking | None, scanned: int) -> None: ...
@@ -58,7 +61,11 @@ class EstimationRounds:
         self._must_regain = self._must_reread = False
         self.is_computing = self.is_cold = False
         """The second: the table has no stored sample for this job."""
+        self.is_pruning = _has_cover(first.tasks)
+        """Whether a cover is being read, which may spare many scans."""
         self.next = 0.0
+        self.put_off = -inf
+        """Nothing is read or estimated before this, as the exact answer may come as soon."""
         self._freeze(context.shared.clock())
         if first.checkpoint is None:
             self.is_open = False
@@ -98,7 +105,7 @@ class EstimationRounds:
 
     def read(self, now: float) -> None:
         """Send out the reads that the round wants, once there are workers."""
-        if not (self._unsent and self._context.shared.pool.usable(now)):
+        if now < self.put_off or not (self._unsent and self._context.shared.pool.usable(now)):
             return
         tasks, self._unsent = self._unsent, []
         self._unsettled += sum(map(_items, tasks))
@@ -143,6 +150,8 @@ class EstimationRounds:
     def _hear(self, progress: Progress) -> None:
         self._progress = progress._replace(estimate=None, merged=None)
         self._unsent, self.is_computing = progress.tasks, False
+        self.is_pruning = _has_cover(progress.tasks)
+        self._listener.on_pruned(progress.pruned)
         if progress.checkpoint is not None:
             self._after = progress.checkpoint
         if not self._context.life.is_in("finishing", "stopping"):
@@ -169,6 +178,10 @@ class EstimationRounds:
         self.next = now + max(rest, least)
 
 
+def _has_cover(tasks: list[Read | Probe]) -> bool:
+    return any(isinstance(task, CoverRead) for task in tasks)
+
+
 def _items(task: Read | Probe) -> int:
     return len(task.chunks if isinstance(task, Probe) else task.packs)
 
@@ -177,6 +190,8 @@ def _describe(task: Read | Probe) -> str:
     if isinstance(task, KeyRead | KeyProbe):
         items, share = "packs" if isinstance(task, Read) else "chunks", task.span.ends[1] / KEYS
         return f"reading {_items(task)} {items} for up to {share:.3%} of {task.span.hashing.column}"
+    if isinstance(task, CoverRead):
+        return f"reading {len(task.packs)} packs of {task.rollup.title}, to prune and rank"
     if isinstance(task, ExtremesRead):
         return f"reading {len(task.packs)} packs of extremes"
     if isinstance(task, Probe):

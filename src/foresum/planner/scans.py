@@ -158,7 +158,7 @@ class Scans:
             assert run is not None
             self.setback = inf, ""
             done: AbstractBitMap = run.chunks
-            if self._accumulator.take(run):
+            if done <= self._wanted and self._accumulator.take(run):
                 self.waiting -= done
                 self.scanners[machine.hello.machine.name] |= done
             self._learn(machine, done, outcome.seconds)
@@ -189,12 +189,17 @@ class Scans:
                 self._strike(number, BitMap(grant.left))
 
     def requeue(self, chunks: AbstractBitMap) -> None:
-        missing = BitMap(chunks) - self._accumulator.counted
+        missing = (self._wanted & chunks) - self._accumulator.counted
         if missing.intersect(self._doubled):
             for grant in self._watched.values():
                 if grant.is_trusted:
                     missing -= grant.left
         self.waiting |= missing
+
+    def prune(self, chunks: AbstractBitMap) -> None:
+        """Want these no more. They are waiting, though a distrusted grant may yet report some."""
+        self._wanted -= chunks
+        self.waiting -= chunks
 
     def recall(self, lane: Lane) -> None:
         """Take back from a lane all that has not begun."""

@@ -46,7 +46,7 @@ def access_paths(
         for name, terms in needs.terms.items()
     }
     reads, left = [], wanted
-    for rollup, packs in _smallest_first(synopsis):
+    for rollup, packs in smallest_first(synopsis):
         if left and (derivations := needs.derivations(plan, rollup)) is not None:
             suits = _suit(widths, rollup.bucketed, rollup.width, len(at))
             chunks = left & ChunkSet(table.ids[at[suits]].tolist())
@@ -58,7 +58,7 @@ def access_paths(
     return Paths(reads, _demand(table, needs, widths, len(at)))
 
 
-def _smallest_first(synopsis: Synopsis) -> list[tuple[Rollup, list[Pack]]]:
+def smallest_first(synopsis: Synopsis) -> list[tuple[Rollup, list[Pack]]]:
     packs = defaultdict(list)
     for pack in synopsis.packs:
         packs[pack.part].append(pack)

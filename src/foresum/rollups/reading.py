@@ -28,6 +28,8 @@ from foresum.rollups.layout import STATE
 from foresum.samples.loan import PackLoan
 from foresum.scan.columns import QUANTILES, counts_every_row, filtered, value_numbers
 
+BY_CHUNK = Key(f"t.{quote(STATE + '_chunk')}", "UINTEGER")
+"""A key that only a plan over a rollup can have."""
 _STEMS = {"count": ["n"], "min": ["min"], "max": ["max"]}
 _SUM_STEMS = ["n", "sum", "up", "down"]
 
@@ -71,7 +73,8 @@ def _read_pack(
     names, keys = loan.names(pack.id, columns_of(plan, task)), _key_names(plan, task)
     rows = pa.table(loan.columns(pack.id, names), names)
     chunks = pack.chunks & task.chunks
-    rows = (rows if chunks == pack.chunks else _rows_of(rows, chunks)).drop_columns("_chunk")
+    rows = rows if chunks == pack.chunks else _rows_of(rows, chunks)
+    rows = rows if BY_CHUNK in plan.keys else rows.drop_columns("_chunk")
     query = _Query(plan, task.derivations, rows.column_names)
     rows = rows.rename_columns([keys.get(name, STATE + name) for name in rows.column_names])
     derived = query.plan(tuple(rows.column_names))

@@ -2,8 +2,8 @@
 
 Whoever verifies a snapshot does the folding, so that a large one costs the coordinator nothing.
 The coordinator only hands single tasks to workers. It has the job's plan compiled itself, and
-checks that a task names just the job's own chunks and samples and holds no SQL (`Read.clues` is),
-so a caller can reach no other file.
+checks that a task names just the job's own chunks and samples and holds no SQL beyond a column's
+name, so a caller can reach no other file.
 """
 
 import random
@@ -26,6 +26,7 @@ from foresum.model.plan import Plan
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable
+from foresum.sql.expression import column
 
 routes = web.RouteTableDef()
 
@@ -68,7 +69,9 @@ def _checked(body: bytes, inputs: Inputs) -> Repeatable:
     except (msgspec.DecodeError, pa.ArrowException, OSError) as error:
         raise QueryError(f"bad request: {error}") from error
     if isinstance(task, Read):
-        is_own = not task.clues and all(pack in inputs.packs for pack in task.packs)
+        plain = {"1", *(column("t", name).sql for name in inputs.plan.columns)}
+        has_sql = task.clues or not plain.issuperset(task.controls)
+        is_own = not has_sql and all(pack in inputs.packs for pack in task.packs)
     else:
         is_own = all(inputs.table.by_id.get(chunk.id) == chunk for chunk in task.chunks)
     if not is_own:

@@ -4,6 +4,7 @@ from typing import Any
 
 from foresum.engine import Engine
 from foresum.model.tasks import (
+    CoverRead,
     ExtremesRead,
     Gather,
     KeyProbe,
@@ -19,7 +20,7 @@ from foresum.samples.loan import Decoded
 from foresum.worker.kinds.base import Context, Kind, Order
 from foresum.worker.kinds.excerpts import ExcerptKind, KeyProbeKind
 from foresum.worker.kinds.folds import GatherKind, ReduceKind
-from foresum.worker.kinds.rollups import RollupKind
+from foresum.worker.kinds.rollups import CoverKind, RollupKind
 from foresum.worker.kinds.samples import ProbeKind, ReadKind
 from foresum.worker.kinds.scans import ScanKind
 from foresum.worker.work import Product
@@ -30,6 +31,7 @@ KINDS: dict[type, Kind[Any]] = {
     Scan: ScanKind(),
     Read: ReadKind(),
     RollupRead: RollupKind(),
+    CoverRead: CoverKind(),
     Probe: ProbeKind(),
     KeyRead: ExcerptKind(),
     ExtremesRead: ExcerptKind(),

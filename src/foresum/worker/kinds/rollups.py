@@ -1,15 +1,17 @@
-"""Counting chunks in full from a rollup."""
+"""Counting chunks from a rollup: in full, or as far as it covers the filter."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from typing import Any
 
 from foresum.engine import Engine
 from foresum.model import costs
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Pack
-from foresum.model.tasks import Brief, Held, Outcome, RolledUp, RollupRead
-from foresum.rollups import reading
+from foresum.model.tasks import Brief, CoverRead, Held, Outcome, Read, RolledUp, RollupRead
+from foresum.rollups import covers, reading
 from foresum.worker.kinds.base import Context, Kind, Order, shuffle_of
+from foresum.worker.kinds.samples import ReadKind
 from foresum.worker.work import Job, Product
 
 
@@ -42,3 +44,21 @@ class RollupKind(Kind[RollupRead]):
             return partial(RolledUp, held=product)
         assert isinstance(product, Run)
         return partial(RolledUp, run=product)
+
+
+class CoverKind(ReadKind):
+    is_optional = True
+
+    def columns(self, task: Read, brief: Brief) -> Sequence[str]:
+        assert isinstance(task, CoverRead)
+        return covers.columns_of(brief.plan, task)
+
+    def describe(self, task: Read) -> str:
+        return "a read of a rollup"
+
+    def perform(self, engine: Engine, context: Context, order: Order[Any]) -> Product:
+        task, brief, loan = order.task, order.brief, context.packs
+        counts = covers.read(engine, brief.plan, brief.layout, task, loan, order.inputs.lookups)
+        names = self.columns(task, brief)
+        context.bytes_read += sum(loan.stored_bytes(pack, names) for pack in task.packs)
+        return counts

@@ -20,7 +20,6 @@ EDITS = {
     "inline": ("coordinator/jobs/manifests.py", "BUDGET = 64 << 20", "BUDGET = 0"),
     "ahead": ("coordinator/jobs/submitting.py", "if id in self._store.jobs or", "if True or"),
     "groups": ("ledger/batcher.py", "FEW = 3", "FEW = 10**9"),
-    "threads": ("ledger/process.py", ', "GOMAXPROCS": "2"', ""),
     "recall": ("engine.py", "self._remembered_bytes > REMEMBERED_BYTES", "True"),
 }
 VARIANTS = {"nothing": [], **{name: [name] for name in EDITS}, "all": list(EDITS)}

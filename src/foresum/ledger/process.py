@@ -63,8 +63,7 @@ async def run_etcd(
     async with child(
         "etcd",
         *(f"--{name}={value}" for name, value in flags.items()),
-        # ETCD_* and proxies would override the flags. More threads only look for work in vain.
-        env={"PATH": os.environ.get("PATH", ""), "GOMAXPROCS": "2"},
+        env={"PATH": os.environ.get("PATH", "")},  # ETCD_* and proxies would override the flags
         cwd=sockets,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,

@@ -65,5 +65,5 @@ ranges with an offset at one end and a typed time at the other were made more co
 ## The long run
 
 `--queries 100000 --others 1 --processes 5 --seed 1000`, at 2ba7fd5, does about 30 queries a second on
-a busy host. Its first 29,000 queries showed no difference. DuckDB answered 24,171 of them. It failed
-on the rest, and there the variants agreed with each other.
+a busy host. The 100,000 queries showed no difference. DuckDB answered 83,508 of them. It failed on
+the rest, and there the variants agreed with each other. That commit had no kernel and no rollups.

@@ -223,6 +223,18 @@ def test_a_cluster_queries_it(store, url):
     assert result.to_pydict() == {"k": ["a", "b"], "x": [6, 40]}
 
 
+def test_a_build_fetches_most_objects_once_and_passes_over_a_bad_one(engine, store, proxy, url):
+    table = add_noise(engine, store, url, files=30, rows=50_000)
+    with store.open_input_file(table.chunks[8].path.removeprefix("s3://")) as file:
+        put(store, table.chunks[8].path, b"PAR1" + bytes(1000) + file.read()[1004:])
+    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
+        proxy.requests.clear()
+        problem = db.add_table("t", url).wait().info.problem
+    assert problem.startswith("1 of its files") and table.chunks[8].path in problem
+    times = sorted(fetched(proxy, chunk.path[4:]) / chunk.size for chunk in table.chunks)
+    assert 1 <= times[0] <= times[15] < 1.1
+
+
 @pytest.mark.parametrize("source", ["", "/data", "/data/*.parquet", "/data/a.parquet"])
 def test_no_path_inside_an_iceberg_table_is_read(engine, store, url, source):
     put(store, f"{url}/data/a.parquet", parquet({"x": [1]}))

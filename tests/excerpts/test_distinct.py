@@ -215,3 +215,22 @@ def test_the_bounds_of_the_ids_suite_hold(tmp_path):
     assert [trial.case for trial in trials if not trial.ready] == ["too few users"]
     assert not misses_too_often([trial.first for trial in trials])
     assert not misses_too_often([trial.ready for trial in trials if trial.ready])
+
+
+@pytest.mark.parametrize("id", ["md5(user_id::TEXT)::UUID", "'u' || user_id", "user_id::INTEGER"])
+def test_ids_and_keys_of_other_types(empty_site, id):
+    site = empty_site
+    changed = f"{id} AS user_id, ts::TIMESTAMPTZ AS ts, (team % 3)::DECIMAL(4, 1) AS team"
+    site.write(
+        site.engine.query(f"SELECT * REPLACE ({changed}) FROM c", c=chunk(n)) for n in range(8)
+    )
+    site.build([Use("count_distinct", "user_id", ("team", "ts", "won"))] * 30)
+    keys = ["ts::DATE", "team", "team::DOUBLE / 3", "to_days(won::INT)", "[won]", "won::HUGEINT"]
+    for key in keys:
+        sql = f"SELECT ({key})::TEXT, {USERS} FROM t GROUP BY {key}"
+        job = site.job(sql, 0.15, confidence=0.999, time_zone="Asia/Kolkata")
+        estimate, _ = play(job, job.estimator(site.synopsis, 1))
+        assert estimate.answer.ready, key
+        truths = dict(site.truth(sql))
+        for row in estimate.answer.cells.to_pylist():
+            assert row["lo1"] <= truths[row["v0"]] <= row["hi1"], key

@@ -34,11 +34,16 @@ class ExtremeSieve:
         self, _: Engine, __: ChunkSource, layout: Layout, chunk: Chunk, views: list[Extremes]
     ) -> None:
         self.columns = {name for view in views for name in columns_of(layout, view)}
-        self._leaders = [_Leaders(view, chunk) for view in views]
+        self._leaders, self._chunk = [_Leaders(view, chunk) for view in views], chunk
+        self._kept = [column for column in layout.columns if column.name in self.columns]
 
     def add(self, piece: Piece) -> None:
-        for leaders in self._leaders:
-            leaders.add(piece)
+        """Taking rows costs much for each column, however few they are, so it is done once."""
+        wanted = [leaders.candidates(piece) for leaders in self._leaders]
+        rows = np.sort(np.concatenate(wanted))
+        taken = take(piece, self._kept, rows, self._chunk)
+        for leaders, own in zip(self._leaders, wanted, strict=True):
+            leaders.add(taken.take(rows.searchsorted(own)))
 
     def finish(self) -> list[list[pa.Table] | None]:
         return [[leaders.finish()] for leaders in self._leaders]
@@ -55,18 +60,20 @@ class _Leaders:
     """One view's best rows so far, and one more, whose value is the edge."""
 
     def __init__(self, view: Extremes, chunk: Chunk) -> None:
-        self._view, self._chunk, self._count = view, chunk, rows_of(view, chunk) + 1
+        self._view, self._count = view, rows_of(view, chunk) + 1
         self._parts: list[pa.Table] = []
         self._edge: pa.Scalar | None = None
 
-    def add(self, piece: Piece) -> None:
+    def candidates(self, piece: Piece) -> np.ndarray:
         name = self._view.column
         entries = piece.entries(name)
         rows = entries.rows_where(self._is_beyond(entries.values))
         if len(rows) > self._count:
             rows = rows[self._best(piece.take([name], rows)[0])]
-        if len(rows) or not self._parts:
-            self._parts.append(take(piece, self._view.columns, rows, self._chunk))
+        return rows
+
+    def add(self, rows: pa.Table) -> None:
+        self._parts.append(rows.select([*(column.name for column in self._view.columns), "_chunk"]))
         if sum(map(len, self._parts)) >= self._count * (1 if self._edge is None else 2):
             self._trim()
 

@@ -4,10 +4,11 @@ of their chunks that is scanned by then, and the CPU that reading and estimating
 python experiments/excerpts.py FOLDER CACHE TRAFFIC.jsonl KIND [VARIANT...]
 
 Jobs are played in this process. CACHE keeps the table's synopsis and packs between runs. The
-variants are in `VARIANTS`.
+variants are in `VARIANTS`. With a KIND such as "extreme alone", other measures are left out.
 """
 
 import json
+import re
 import sys
 from pathlib import Path
 from statistics import fmean, median
@@ -15,11 +16,10 @@ from time import process_time
 from unittest.mock import patch
 
 import numpy as np
-from msgspec.structs import replace
 
 from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine
-from foresum.estimate import distinct
+from foresum.estimate import distinct, extremes
 from foresum.model.codec import decode, encode
 from foresum.model.job import Request
 from foresum.model.synopsis import Synopsis
@@ -31,7 +31,7 @@ from foresum.tables import survey_here
 
 MOST_SCANNED = 0.3
 """A job that needs more is swept, and counts as not ready early."""
-SPAN = distinct.KeyReads._span
+SPAN, CONTEST = distinct.KeyReads._span, extremes.ExtremeReads._contest
 
 
 def one_depth(self, tally, groups, wanted, base):
@@ -39,11 +39,21 @@ def one_depth(self, tally, groups, wanted, base):
     return SPAN(self, tally, groups, wanted, max(base, wanted[wanted < 0.05].max(initial=0)))
 
 
+def without_sure_rows(self, *args):
+    self._study.is_weighted = False
+    return CONTEST(self, *args)
+
+
 VARIANTS = {
     "all": {},
-    "no files": {"FILE_SHARE": 0, "FEW_FILES": 0},
-    "one depth": {"KeyReads._span": one_depth},
-    "no excerpts": {},
+    "no files": {"estimate.distinct.FILE_SHARE": 0, "estimate.distinct.FEW_FILES": 0},
+    "one depth": {"estimate.distinct.KeyReads._span": one_depth},
+    "no rounding": {"excerpts.needs.is_only_compared": lambda *_: False},
+    "no excerpts": {"estimate.study.excerpts_for": lambda *_: []},
+    "summaries only": {
+        "estimate.study.excerpts_for": lambda *_: [],
+        "estimate.extremes.ExtremeReads._contest": without_sure_rows,
+    },
 }
 
 
@@ -88,13 +98,15 @@ def main(folder, cache, traffic, kind, *variants):
     table = decode((cache / "table.bin").read_bytes(), Table)
     synopsis = decode((cache / "synopsis.bin").read_bytes(), Synopsis)
     lines = map(json.loads, Path(traffic).read_text().splitlines())
-    queries = [j["sql"] for j in lines if j["kind"] == kind and "quantile" not in j["sql"]]
+    queries = [j["sql"] for j in lines if j["kind"] in kind and "quantile" not in j["sql"]]
+    if "alone" in kind:
+        queries = [re.sub(r", (avg|count_if)\(\w+\) AS \w+", "", sql) for sql in queries]
     for variant in variants or VARIANTS:
-        own, records = replace(synopsis, views={}) if variant == "no excerpts" else synopsis, []
+        records = []
         for name, value in VARIANTS[variant].items():
-            patch(f"foresum.estimate.distinct.{name}", value).start()
+            patch(f"foresum.{name}", value).start()
         for sql in queries:
-            records.append(play(Rehearsal(engine, source, store, table, Request(sql)), own))
+            records.append(play(Rehearsal(engine, source, store, table, Request(sql)), synopsis))
             print(json.dumps(records[-1] | {"sql": sql}), file=sys.stderr, flush=True)
         patch.stopall()
         column = {key: [record[key] for record in records] for key in records[0]}

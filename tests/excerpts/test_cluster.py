@@ -27,7 +27,7 @@ def truth(data, sql):
     return duckdb.sql(sql.replace("events", f"'{data}/*.parquet'")).to_arrow_table()
 
 
-def test_they_are_ready_unscanned_can_be_verified_and_survive_a_lost_worker(data):
+def test_they_are_ready_unscanned_follow_the_traffic_and_survive_lost_workers(data):
     with foresum.LocalCluster(workers=3, planners=1) as cluster, foresum.connect(cluster.url) as db:
         db.add_table("events", data, seed=1, rollups=False).wait()
         for sql in (REACH, TOP):
@@ -38,6 +38,14 @@ def test_they_are_ready_unscanned_can_be_verified_and_survive_a_lost_worker(data
             for key, low, high in zip(ready.values[0], ready.low[0], ready.high[0], strict=True):
                 assert low.as_py() <= exact[key.as_py()] <= high.as_py()
             assert job.verify() == []
+
+        rare = "SELECT count(DISTINCT user_id) FROM events WHERE auction_id % 2 = 0"
+        for _ in range(8):
+            first = next(db.submit(rare, reuse=False).snapshots())
+        assert first.exact or first.high[0].null_count == 1
+        db.table("events").wait()
+        last = list(db.submit(rare, error=0.2, stop_when_ready=True, reuse=False).snapshots())[-1]
+        assert (last.ready, last.exact) == (True, False)
 
         for node in [node for node in cluster.nodes if node.role == "worker"][:2]:
             for pid in node.pids:

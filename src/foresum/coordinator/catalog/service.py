@@ -253,8 +253,8 @@ class Catalog:
 
 
 def _is_built(entry: Entry, newest: float) -> bool:
-    """Whether its rollups, too, take account of a job that was submitted then."""
-    return entry.sampled and (not entry.rollups or (entry.reviewed or 0.0) >= newest)
+    """Whether its views, too, take account of a job that was submitted then."""
+    return entry.sampled and (entry.reviewed or 0.0) >= newest
 
 
 def _is_as_asked(old: Entry, new: Entry, asked: NewTable) -> bool:

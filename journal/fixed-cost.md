@@ -31,23 +31,26 @@ What remains is mostly the compile and the finish, in DuckDB statements of 0.3 t
 ## What each change gains
 
 ```sh
-python experiments/fixed_cost_parts.py 2 FOLDER --data DATA --pruned --workers 2 --jobs 70 --crowd 300 --clients 4
+python experiments/fixed_cost_parts.py 2 FOLDER --data DATA --pruned --workers 2 --jobs 70
 ```
 
-512 chunks, on 32 cores with a load of 40 to 55, so times differ by a third between runs. Each figure
-is one run, and the time ran out before the last two had their second.
+512 chunks, all pruned, on a quiet machine with 32 cores. Each figure is one run.
 
-| Undone | Alone: ready, p50, ms | Crowd: ready, p95, s | Crowd: CPU a job in fronts, ms | In etcd |
-| --- | --- | --- | --- | --- |
-| Nothing | 46, 45 | 1.2, 2.1 | 7.0, 7.1 | 6.2, 7.1 |
-| Paths once a process | 60, 49 | 1.7, 1.8 | 9.0, 7.6 | 8.1, 7.3 |
-| Cheap connections | 48, 49 | 1.4, 1.7 | 7.2, 7.6 | 7.2, 7.8 |
-| Shared health checks | 55, 54 | 2.5, 1.5 | 10.3, 7.8 | 8.7, 7.4 |
-| Inline manifests | 56, 47 | 2.2, 1.8 | 18.2, 16.6 | 6.9, 6.5 |
-| Compiling ahead, unparsed | 58, 53 | 1.4, 1.8 | 8.6, 10.4 | 6.3, 9.0 |
-| Group commit | 46, 47 | 2.1, 1.9 | 9.3, 8.5 | 11.5, 10.1 |
-| Recall | 52 | 2.2 | 7.7 | 7.9 |
-| All of these | 82 | 4.1 | 20.8 | 15.0 |
+| Undone | Alone: ready, p50, ms | 600 at once: ready, p95, s | Its CPU a job, ms: fronts | etcd | planners |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 26.5, 26.4 | 1.07, 0.96 | 3.9, 3.6 | 3.7, 3.6 | 17.9, 17.1 |
+| Paths once a process | 31.0, 29.8 | 1.02, 0.97 | 4.0, 3.9 | 3.7, 3.4 | 18.0, 16.7 |
+| Cheap connections | 24.1, 26.9 | 1.14, 1.08 | 3.5, 3.7 | 3.7, 3.6 | 17.3, 16.4 |
+| Shared health checks | 26.3, 24.5 | 1.18, 1.15 | 4.4, 4.4 | 3.6, 3.5 | 18.2, 16.3 |
+| Inline manifests | 29.2, 24.2 | 2.29, 1.98 | 11.9, 9.2 | 3.5, 3.0 | 17.0, 15.7 |
+| Compiling ahead, unparsed | 28.7, 28.0 | 1.33, 1.25 | 4.9, 4.3 | 4.2, 3.9 | 17.5, 16.6 |
+| Group commit | 24.5, 24.8 | 1.00, 1.11 | 4.1, 4.2 | 6.7, 7.1 | 16.9, 16.3 |
+| Recall | 29.9, 28.6 | 1.07, 1.16 | 3.5, 3.7 | 3.8, 4.0 | 20.3, 20.2 |
+| All of these | 37.4, 37.1 | 3.13, 3.15 | 15.5, 12.7 | 7.7, 7.3 | 20.7, 20.8 |
+
+Alone, runs of the same path differ by 2 ms, so only the paths, compiling ahead and recall show there.
+We expected most of group commit, but it only halves etcd's CPU. The crowd had been waiting for blobs.
+With a load of 40 to 55 on the machine, a lone job took 46 ms, and 82 with all of these undone.
 
 ## Options that were not taken
 
@@ -67,9 +70,14 @@ if it is in brackets under another, so a text with that word still gets the view
 
 ## 600 jobs at once
 
-`python benchmarks/fixed_cost.py FOLDER --runs crowd`, with rollups, on 32 cores, in the quieter of
-two runs: p95 was 2.9 s to submit and 3.3 s to ready, where 0.5 and 2 s were wanted. A job cost 53 ms
-of CPU on the coordinators, where 40 were wanted: 7 in etcd, 8 in the fronts and 38 in planners and
-their executors. The other run took 5.2 and 6.2 s, and 72 ms. Workers took 96 ms more, so the crowd
-is 2.8 s of all 32 cores. A submit waits for its compile, and 600 compiles alone are about 0.5 s of
-twelve executors. The next gains are in statements a job, and not in the ledger.
+These jobs do real work: `python benchmarks/fixed_cost.py FOLDER --runs crowd`, with rollups, on 32
+cores, before health checks were shared. In the quieter of two runs, p95 was 2.9 s to submit and 3.3
+s to ready, where 0.5 and 2 s were wanted. A job cost 53 ms of CPU on the coordinators, where 40
+were wanted: 7 in etcd, 8 in the fronts and 38 in planners and their executors. The other run took
+5.2 and 6.2 s, and 72 ms. Workers took 96 ms more, so the crowd is 2.8 s of all 32 cores. A submit
+waits for its compile, and 600 compiles alone are about 0.5 s of twelve executors. The next gains
+are in statements a job, and not in the ledger.
+
+One crowd of pruned jobs met a load of 110 from other work, and took 32 s. Its coordinators lost their
+quorum for a time, and 201 jobs were adopted. Calls that were merely starved counted as slow, so
+planners started further executors, whose caches were cold: a job cost them 90 ms.

@@ -29,12 +29,18 @@ to 5 ms for 256. A sum that passes 38 digits between chunks and comes back is al
 
 ## Inside a chunk
 
-DuckDB's compensated `fsum` adds a chunk's rows. The first version grouped a batch by chunk as well
-as by key. On four reference chunks of `win_rate_by_device` that took 140 ms, against 111 ms with
-no such key; one query for each chunk took 108 ms. So each chunk gets its own query, which also
-leaves nothing but the chunk to decide its rounding.
+At first DuckDB's compensated `fsum` added a chunk's rows, in a query for each chunk. Its bits depend
+on the grouping, so no rollup, kernel or shared scan could have given the same. A sum is now exact from
+the first row. The kernel adds each double's bits to three limbs. For DuckDB a double is cut into three
+integers of 62 bits, and any value outside 2^-72 to 2^62 is listed and added afterwards.
 
-For the same reason a plan that adds floats is fused only with plans over the same rows and keys.
+| A sum by four labels, on a busy machine | ns a row |
+| --- | --- |
+| `fsum` | 15 |
+| DuckDB, exact | 37 |
+| kernel, exact | 12 |
+
+So a float sum that the kernel does not take, as under a join, costs 22 ns a row more than it did.
 
 ## Variance
 
@@ -45,5 +51,5 @@ variance of 1.6e-27 where there was none. A chunk with no variance now gives one
 
 ## Limits
 
-A sum that passes 128 bits inside one scan query is an error, as it is in DuckDB. Compensation
-inside a chunk is not exact: it is the order across chunks that is free.
+A sum that passes 128 bits inside one scan query is an error, as it is in DuckDB. A variance
+is still rounded in each chunk, so such a plan runs one query for each.

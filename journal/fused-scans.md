@@ -1,5 +1,7 @@
 # Jobs share a scan by sharing a GROUP BY
 
+The [scan kernel](scan-kernel.md) has since replaced this.
+
 ## Problem
 
 200 jobs must take half of DuckDB's time. Sharing only the decode leaves each job its own filter

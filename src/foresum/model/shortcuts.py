@@ -110,7 +110,7 @@ _AGGREGATION = (
 _JOINS = features("Plan.", "joins lookups fanout lookup_ranges")
 
 FUSING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT, unsafe=_JOINS, name="fusing")
-"""One query scans a chunk for many plans. It has one FROM clause, which must suit them all."""
+"""Many plans scan a chunk together, from one decode of it."""
 
 _VARIANCES = features("Aggregate.function=", "var_pop var_samp")
 KERNEL = Shortcut(

@@ -31,7 +31,9 @@ Quirk = Literal["statistics", "int96", "julian", "local_julian", "wide", "twin"]
 OPENING_BYTES = 2_000_000
 """Opening a chunk takes about as long as scanning this many of its bytes."""
 BYTE_SECONDS = 4e-10
-"""What scanning a byte is taken to cost at full speed, until it has been measured."""
+"""What scanning a byte is taken to cost at full speed, until it has been measured.
+
+Real scans range from about half of it to twice it: see journal/scan-kernel.md."""
 
 
 class Column(Struct, frozen=True, array_like=True):

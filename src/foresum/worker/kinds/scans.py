@@ -28,7 +28,7 @@ class ScanKind(Kind[Scan]):
         before = _bytes_read()
         with context.source.reading(chunks, orders[0].ahead) as source:
             made = _scan(engine, replace(context, source=source), orders)
-        # DuckDB skips a column whose filter holds for a whole row group.
+        # A scan skips the columns of a row group that footers or earlier conditions settle.
         context.bytes_read += min(size, _bytes_read() - before or size)
         return made
 

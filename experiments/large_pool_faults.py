@@ -154,6 +154,7 @@ def main(data: Path, out: Path, play, seed: int, rounds: int) -> None:
         with foresum.connect(cluster.url) as db:
             db.add_table("shared", str(data), seed=1).wait()
             db.add_table("local", "workers:", seed=1).wait()
+            db.add_table("plain", str(data), seed=1, rollups=False).wait()
         load = Load(Access(cluster.url), record, TABLES, seed)
         with load.running(JOBS if play is pool_round else 4):
             time.sleep(5)

@@ -6,11 +6,13 @@ import json
 import os
 import sys
 import time
+import warnings
 from pathlib import Path
 
 import click
 
 from faults import sandbox, timing
+from faults.changes import Changer
 from faults.check import check
 from faults.cluster import TABLES, Cluster, wait_until
 from faults.inject import Scene
@@ -21,7 +23,7 @@ from faults.raw import Access
 from faults.record import Record
 from faults.schedule import KINDS, play, possible_kinds
 
-PLANTS = ["double_count", "stale_read", "early_ack", "late_write"]
+PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows"]
 FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 data_option = click.option(
     "--data", type=FOLDER, required=True, help="Chunks from `foresum generate`, for the oracle."
@@ -34,6 +36,7 @@ seed_option = click.option("--seed", default=0, show_default=True)
 @click.group()
 def main() -> None:
     """Check Foresum's promises from the outside, while machines fail."""
+    warnings.filterwarnings("ignore", ".*may differ from its files")  # the record has them
 
 
 @main.command()
@@ -41,7 +44,7 @@ def main() -> None:
 @click.option("--token", envvar="FORESUM_TOKEN", help="An operator's.  [or FORESUM_TOKEN]")
 @click.option("--ca", envvar="FORESUM_CA", help="The cluster's ca.pem.  [or FORESUM_CA]")
 @data_option
-@click.option("--table", "tables", multiple=True, help="Holds those chunks.  [default: adds one]")
+@click.option("--table", "tables", multiple=True, help="Holds those chunks.  [default: adds two]")
 @click.option("--seconds", default=60.0, show_default=True, help="Ctrl-C ends the load sooner.")
 @out_option
 @jobs_option
@@ -64,9 +67,11 @@ def watch(
     access, record = Access(url, token, ca), Record(out)
     record.begin()
     if not tables:
+        tables = "watched", "watched_plain"
         with access.connect() as db:
-            db.add_table("watched", str(data), replace=True).wait()
-    with Load(access, record, list(tables or ["watched"]), seed).running(jobs):
+            for table, rollups in zip(tables, (True, False), strict=True):
+                db.add_table(table, str(data), replace=True, rollups=rollups).wait()
+    with Load(access, record, list(tables), seed).running(jobs):
         click.echo("The load is running.", err=True)
         with contextlib.suppress(KeyboardInterrupt):
             time.sleep(seconds)
@@ -115,7 +120,8 @@ def run(
     record.begin()
     with cluster.running():
         cluster.add_tables(data)
-        load = Load(cluster.access, record, TABLES, seed, out / "written")
+        changer = Changer(cluster.access, record, data, seed)
+        load = Load(cluster.access, record, TABLES, seed, out / "written", changer)
         with load.running(jobs):
             wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
             play(Scene(cluster, load), record, kinds, seed, faults)
@@ -130,7 +136,7 @@ def failover(data: Path, out: Path, coordinators: int) -> None:
     """Time how long snapshots stop when each coordinator is lost."""
     cluster = Cluster(out, coordinators, ["cheap", "cheap"], sandboxed=sandbox.enter())
     with cluster.running():
-        cluster.add_tables(data)
+        cluster.add_tables(data, rollups=False)
         for line in timing.failover(cluster):
             click.echo(line)
 
@@ -145,8 +151,8 @@ def straggler(data: Path, out: Path, query: str, error: float, repeats: int) -> 
     """Time to ready while the worker that gets the top-ranked chunk is paused or slow."""
     cluster = Cluster(out, 3, 2 * ["fast", "standard", "slow", "cheap"])
     with cluster.running():
-        cluster.add_tables(data)
-        for table in TABLES:
+        cluster.add_tables(data, rollups=False)
+        for table in ("shared", "local"):
             for line in timing.straggler(cluster, table, QUERIES[query], error, repeats):
                 click.echo(line)
 

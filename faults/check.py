@@ -8,10 +8,24 @@ client received it, so every call that was sent later, to any coordinator, must 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import lru_cache
+from pathlib import PurePath
+from typing import Any
 
+from faults import changes
 from faults.oracle import Oracle
-from faults.queries import QUERIES
-from faults.record import EXCUSED, Call, Fault, Mishap, Record, TableCall, digest, table_bytes
+from faults.queries import LEARNT, QUERIES
+from faults.record import (
+    EXCUSED,
+    Call,
+    Edition,
+    Fault,
+    Mishap,
+    Record,
+    TableCall,
+    digest,
+    table_bytes,
+)
 from faults.writers import undone
 
 BUSY = 20
@@ -28,6 +42,8 @@ class Verdict:
     """Findings, under the names that docs/promises.md gives the promises."""
     counts: dict[str, int] = field(default_factory=dict)
     faults: dict[str, int] = field(default_factory=dict)
+    met: dict[str, int] = field(default_factory=dict)
+    """How many jobs went each way. A check of a way that none went has shown nothing."""
     answers: dict[str, str] = field(default_factory=dict)
     """A digest of each query's exact answer. It is the same in every run on the same files."""
 
@@ -39,17 +55,22 @@ def check(record: Record, oracle: Oracle) -> Verdict:
     mishaps = [event for event in events if isinstance(event, Mishap)]
     jobs = _jobs(calls)
     contents = _Contents(record, oracle)
+    changing = _Changing(record, [event for event in events if isinstance(event, Edition)])
+    met = Counter[str]()
 
     findings = list(_submits(calls))
     findings += [("recovers", f"{m.node} stayed unfit") for m in mishaps if m.kind == "unfit"]
-    odd = (call for call in calls if call.error and call.error not in EXCUSED)
+    stopped = {(job.id, "JobStopped") for job in jobs if job.has_failed}  # judged by their endings
+    odd = (c for c in calls if c.error not in ("", *EXCUSED) and (c.job, c.error) not in stopped)
     findings += [("recovers", f"{c.op} {c.job} via {c.via}: {c.error}: {c.message}") for c in odd]
     table_calls = [event for event in events if isinstance(event, TableCall)]
     findings += [("tables", text) for text in undone(table_calls)]
     failed = (call for call in table_calls if call.error and call.error not in EXCUSED)
     findings += [("tables", f"{c.op} {c.table}: {c.error}: {c.message}") for c in failed]
     for job in jobs:
-        of_job = [*_order(job), *_durability(job), *contents.audit(job)]
+        held = changing.audit(job, met) if job.is_changing else contents.audit(job)
+        of_job = [*_order(job), *_durability(job), *held]
+        met.update(_ways(job, record))
         findings += [(promise, f"job {job.id} ({job.query}): {text}") for promise, text in of_job]
     if not any(job.versions for job in jobs):
         findings.append(("recovers", "no job published anything, so nothing was checked"))
@@ -57,7 +78,7 @@ def check(record: Record, oracle: Oracle) -> Verdict:
     verdict = Verdict(faults=dict(Counter(fault.kind for fault in faults)))
     for promise, text in dict.fromkeys(findings):
         verdict.broken.setdefault(promise, []).append(text)
-    verdict.answers = contents.answers
+    verdict.answers, verdict.met = contents.answers, dict(sorted(met.items()))
     spans = [span for job in jobs if (span := job.span())]
     verdict.counts = {
         "faults": len(faults),
@@ -80,6 +101,13 @@ class _Job:
         self.id, self.calls = id, sorted(calls, key=lambda call: call.received)
         self.query: str = submit.request["query"]
         self.error: float = submit.request["error"]
+        self.reuses: bool = submit.request["reuse"]
+        self.is_changing = f"FROM {changes.TABLE} " in submit.request["sql"]
+        self.status = next((c for c in reversed(self.calls) if c.op == "status" and c.last), None)
+        self.has_failed = bool(self.status and self.status.state == "failed")
+        self.sent = min(call.sent for call in (submit, *calls))
+        self.made = min((c.received for c in calls if not c.error), default=float("inf"))
+        """It was made between these two times."""
         self.versions: dict[int, list[Call]] = defaultdict(list)
         for call in self.calls:
             if call.version and call.op != "status":
@@ -89,6 +117,10 @@ class _Job:
         """The highest version that any client had by then. None if none knew of the job itself."""
         answered = (c for c in self.calls if c.received < at and (c.version or not c.error))
         return max((call.version or 0 for call in answered), default=None)
+
+    def wholes(self, record: Record) -> list[dict[str, Any]]:
+        names = dict.fromkeys(call.whole for call in self.calls if call.whole)
+        return [record.content(name) for name in names]
 
     def span(self) -> tuple[float, float] | None:
         """From the reply to its submit until a client first held its exact answer."""
@@ -106,6 +138,21 @@ def _jobs(calls: list[Call]) -> list[_Job]:
     for call in calls:
         by_job[call.job].append(call)
     return [_Job(job, submit, by_job[job]) for job, submit in submits.items()]
+
+
+def _ways(job: _Job, record: Record) -> Iterator[str]:
+    paths = next((call.paths for call in job.calls if call.op == "story"), {})
+    if job.status and job.status.state == "exact":
+        yield "exact by " + " and ".join(path for path in ("rollup", "scan") if path in paths)
+        if "rollup" in paths and job.is_changing:
+            yield "exact by rollups of changing files"
+        if "rollup" in paths and job.query == LEARNT:
+            yield "exact by rollups that traffic chose"
+    early = [whole for whole in job.wholes(record) if not whole["exact"]]
+    if early:
+        yield "had an early answer"
+    if any(whole["ready"] for whole in early):
+        yield f"ready early: {QUERIES[job.query].kind}"
 
 
 def _submits(calls: list[Call]) -> Iterator[Finding]:
@@ -144,7 +191,7 @@ def _durability(job: _Job) -> Iterator[Finding]:
             if len(seen := {getattr(call, form) for call in calls} - {""}) > 1:
                 yield "durable", f"version {version} has had several contents: {sorted(seen)}"
     for call in job.calls:
-        if not call.error or call.op == "submit":
+        if not call.error or call.op in ("submit", "story"):
             continue
         wanted = (call.asked or 1) if call.op in ("read", "newest") else 0
         known = job.known(call.sent)
@@ -165,7 +212,7 @@ class _Contents:
         self._record, self._oracle = record, oracle
         self._audited: dict[tuple[object, ...], list[Finding]] = {}
 
-    def audit(self, job: _Job) -> Iterator[Finding]:
+    def audit(self, job: _Job, may_fail: bool = False) -> Iterator[Finding]:
         ready, exact, scanned = [], [], set[str]()
         for version, calls in sorted(job.versions.items()):
             for name in {call.whole for call in calls} - {""}:
@@ -187,7 +234,7 @@ class _Contents:
                     self._audited[key] = list(self._audit_one(*key))
                 for promise, text in self._audited[key]:
                     yield promise, f"version {version}: {text}"
-        yield from _ending(job, ready, exact)
+        yield from _ending(job, ready, exact, may_fail)
 
     def _audit_one(
         self, name: str, rows_name: str, lists_name: str, exact: bool, error: float | None
@@ -204,6 +251,7 @@ class _Contents:
             *oracle.audit_chunks(name, lists, exact),
             *oracle.audit_subtotals(name, rows, lists["scanned"]),
             *oracle.audit_bounds(name, rows, error),
+            *oracle.audit_extremes(name, rows),
         ):
             yield "counted_once", text
         if error is not None:
@@ -216,11 +264,45 @@ class _Contents:
                 yield "exact", "its bits differ from another job's answer to the same query"
 
 
-def _ending(job: _Job, ready: list[int], exact: list[int]) -> Iterator[Finding]:
-    status = next((c for c in reversed(job.calls) if c.op == "status" and c.last), None)
+class _Changing:
+    """Checks the jobs of the table whose files change, each against the editions it may have."""
+
+    def __init__(self, record: Record, editions: list[Edition]) -> None:
+        self._record, self._editions = record, changes.Editions(record, editions)
+        self._contents = lru_cache(8)(lambda n: _Contents(record, Oracle(record.edition(n))))
+
+    def audit(self, job: _Job, met: Counter[str]) -> list[Finding]:
+        wholes, editions = job.wholes(self._record), self._editions
+        tried = [list(self._against(job, e)) for e in editions.possible(job.sent, job.made)]
+        findings = min(tried, key=len)
+        if len({(whole["table_version"], str(whole["stale"])) for whole in wholes}) > 1:
+            findings.append(("stale", "its snapshots differ in their table's version or staleness"))
+        if wholes and editions.was_stale(job.sent, job.made):
+            met["answered from a table known to be stale"] += 1
+            if not all(whole["stale"] for whole in wholes):
+                findings.append(("stale", "it does not say that its table is known to be stale"))
+        if job.has_failed:
+            met["failed on a changed file"] += 1
+        return findings
+
+    def _against(self, job: _Job, edition: Edition) -> Iterator[Finding]:
+        said = job.status.message if job.status and job.has_failed else ""
+        may_fail = any(file in said for file in self._editions.changed_since(edition))
+        for promise, text in self._contents(edition.number).audit(job, may_fail):
+            yield promise, f"{text} (edition {edition.number})"
+        gone = self._editions.changed_since(edition, job.sent)
+        for whole in () if job.reuses else job.wholes(self._record):
+            scanned = {PurePath(p).name for p in self._record.content(whole["chunks"])["scanned"]}
+            if counted := gone & scanned:
+                yield "stale", f"it counts {counted} as in edition {edition.number}, changed before"
+
+
+def _ending(job: _Job, ready: list[int], exact: list[int], may_fail: bool) -> Iterator[Finding]:
+    status = job.status
     if status is None or status.state != "exact":
         said = f"{status.state or status.error}: {status.message}" if status else "gone"
-        yield "recovers", f"it was accepted, but in the end it is {said}"
+        if not may_fail:
+            yield "recovers", f"it was accepted, but in the end it is {said}"
     elif not exact or exact[0] != max(job.versions):
         yield "exact", f"it ended at version {status.version}, and its exact versions are {exact}"
     if any(call.op == "end" and call.state and not call.error for call in job.calls):

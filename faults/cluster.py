@@ -2,7 +2,8 @@
 
 In a sandbox each node has its own address and disk, and the cluster uses TLS and tokens. Otherwise
 it runs on loopback. A node is a session of processes, so orphans stay in sight. The same chunks
-make two tables: `shared` on one path, and `local` with two copies of each on workers' own disks.
+make three tables: `shared` on one path, `local` with two copies of each on workers' own disks, and
+`plain`, which is as `shared` but has no rollups, so that its jobs are long and have early answers.
 """
 
 import contextlib
@@ -24,7 +25,7 @@ from faults import sandbox
 from faults.raw import Access, Failure
 
 FORESUM = [sys.executable, "-m", "foresum"]
-TABLES = ["shared", "local"]
+TABLES = ["shared", "local", "plain"]
 
 
 def wait_until(condition: Callable[[], object], seconds: float, every: float = 0.05) -> bool:
@@ -77,6 +78,16 @@ class Node:
             with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
                 if os.getsid(pid) in sessions and psutil.Process(pid).status() != "zombie":
                     found.append(pid)
+        return found
+
+    def executors(self) -> list[psutil.Process]:
+        """They are forks of a fork, so they have the command line of their grandparent."""
+        found = []
+        for pid in self.pids():
+            with contextlib.suppress(psutil.Error):
+                process = psutil.Process(pid)
+                forebears = [parent.cmdline() for parent in process.parents()[:2]]
+                found += [process] if forebears == 2 * [process.cmdline()] else []
         return found
 
     def kill(self) -> None:
@@ -187,13 +198,15 @@ class Cluster:
     def copy_path(self, holder: Node, name: str) -> Path:
         return self.folder / "chunks" / holder.name / "logs" / name
 
-    def add_tables(self, data: Path) -> None:
+    def add_tables(self, data: Path, *, rollups: bool = True) -> None:
         for number, file in enumerate(sorted(data.glob("*.parquet"))):
             for holder in self.holders(number):
                 self.copy_path(holder, file.name).symlink_to(file)
         with self.access.connect() as db:
-            db.add_table("shared", str(data), seed=1).wait()
-            db.add_table("local", "workers:logs", seed=1).wait()
+            db.add_table("shared", str(data), seed=1, rollups=rollups).wait()
+            db.add_table("local", "workers:logs", seed=1, rollups=rollups).wait()
+            if rollups:
+                db.add_table("plain", str(data), seed=1, rollups=False).wait()
 
 
 def _free_ports(count: int) -> list[int]:

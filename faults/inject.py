@@ -49,15 +49,21 @@ def paused(pids: list[int]) -> Iterator[None]:
 @contextmanager
 def slowed(pids: list[int]) -> Iterator[None]:
     """Lets them run for one twentieth of the time."""
-    over = threading.Event()
 
-    def stutter() -> None:
+    def stutter(over: threading.Event) -> None:
         while not over.is_set():
             with paused(pids):
                 over.wait(0.095)
             time.sleep(0.005)
 
-    thread = threading.Thread(target=stutter)
+    with _meanwhile(stutter):
+        yield
+
+
+@contextmanager
+def _meanwhile(loop: Callable[[threading.Event], None]) -> Iterator[None]:
+    over = threading.Event()
+    thread = threading.Thread(target=loop, args=[over])
     thread.start()
     try:
         yield
@@ -176,6 +182,28 @@ def pause_process(scene: Scene, nodes: list[Node], dice: random.Random) -> Itera
 
 
 @contextmanager
+def kill_executors(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator[str]:
+    """Kills them all or, at times, the processes that they are forked from."""
+    victims, are_parents = nodes[0].executors(), dice.random() < 0.25
+    with suppress(psutil.Error):
+        send([each.ppid() if are_parents else each.pid for each in victims], signal.SIGKILL)
+    yield f"{'the parents of ' * are_parents}{len(victims)}"
+
+
+@contextmanager
+def pause_executors(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator[str]:
+    """Again and again, since a worker wakes its executors itself as it shares out its time."""
+    pids = [each.pid for each in nodes[0].executors()]
+
+    def hold(over: threading.Event) -> None:
+        while not over.wait(0.005):
+            send(pids, signal.SIGSTOP)
+
+    with paused(pids), _meanwhile(hold):
+        yield str(len(pids))
+
+
+@contextmanager
 def slow(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator[str]:
     with slowed(_pids(nodes)):
         yield ""
@@ -235,6 +263,67 @@ def old_disk(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator[s
             (node.disk / "old").rename(node.folder)
             present.rename(node.disk / "old")
         yield ""
+
+
+def _packs(node: Node) -> list[Path]:
+    return sorted(node.folder.glob("packs/*.pack"))
+
+
+def _to_packs(harm: Callable[[Node, random.Random], int]) -> Inject:
+    """A worker that runs on has its packs in memory too, so half of the time it is restarted."""
+
+    @contextmanager
+    def inject(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator[str]:
+        restarted = nodes if len(nodes) > 1 or dice.random() < 0.5 else []
+        with killed(restarted):
+            count = sum(harm(node, dice) for node in nodes)
+            yield f"{count} packs{', restarted' * bool(restarted)}"
+
+    return inject
+
+
+@_to_packs
+def lose_packs(node: Node, dice: random.Random) -> int:
+    lost = [pack for pack in _packs(node) if dice.random() < 0.5]
+    for pack in lost:
+        pack.unlink(missing_ok=True)
+    return len(lost)
+
+
+@_to_packs
+def damage_packs(node: Node, dice: random.Random) -> int:
+    """Flips one bit of each victim, or cuts it short."""
+    damaged = [pack for pack in _packs(node) if dice.random() < 0.5]
+    for pack in damaged:
+        with suppress(FileNotFoundError), pack.open("r+b") as file:
+            data = file.read()
+            place = file.seek(int(dice.random() * len(data)))
+            if data and dice.random() < 0.75:
+                file.write(bytes([data[place] ^ 1 << dice.randrange(8)]))
+            else:
+                file.truncate(place)
+    return len(damaged)
+
+
+def keep_old_packs(node: Node, name: str = "old packs") -> None:
+    (node.disk / name).mkdir()
+    for pack in _packs(node):
+        with suppress(FileNotFoundError):
+            shutil.copy(pack, node.disk / name)
+
+
+@_to_packs
+def old_packs(node: Node, dice: random.Random) -> int:
+    """Puts back those from the start of the run, or from the last time that this struck."""
+    old, present = node.disk / "old packs", node.disk / "present packs"
+    keep_old_packs(node, present.name)
+    for pack in _packs(node):
+        pack.unlink(missing_ok=True)
+    outdated = [pack for pack in old.iterdir() if not (present / pack.name).exists()]
+    shutil.copytree(old, node.folder / "packs", dirs_exist_ok=True)
+    shutil.rmtree(old)
+    present.rename(old)
+    return len(outdated)
 
 
 @contextmanager

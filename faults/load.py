@@ -1,11 +1,13 @@
 """Keeps jobs running on a cluster, and records every exchange. It judges nothing.
 
 An *analyst* submits a job, follows it to its end, and starts the next. Most use the Python client.
-Every fourth uses raw HTTP, hangs up on its first tries at a submit, and repeats them elsewhere. A
+Every fourth uses raw HTTP, hangs up on its first tries at a submit, and repeats them elsewhere.
+As analysts are soon all held by long jobs, a few *browsers* ask only what a rollup may serve. A
 *prober* keeps asking one coordinator about the snapshots that others have just received, and about
 old ones. When the faults are over, every version of every job is read back from every coordinator.
 
-Meanwhile tables are written: see `faults.writers`.
+Meanwhile tables are written, and the files of one change: see `faults.writers` and
+`faults.changes`.
 
 Each submit has a seed of its own, by which a job that was made twice is recognised.
 """
@@ -15,6 +17,7 @@ import random
 import secrets
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -22,13 +25,15 @@ from pathlib import Path
 from typing import Any
 
 import foresum
-from faults.queries import QUERIES
+from faults import changes
+from faults.queries import LIGHT, QUERIES
 from faults.raw import Access, Coordinator, Failure
 from faults.record import EXCUSED, GLANCE_ROWS, Call, Record
 from faults.writers import WRITERS, Writer
 
 PATIENCE = 180
 """Seconds that jobs have to finish once the faults are over. Past that they count as hung."""
+BROWSERS = 4
 
 
 class Load:
@@ -39,13 +44,15 @@ class Load:
         tables: list[str],
         seed: int,
         files: Path | None = None,
+        changer: changes.Changer | None = None,
     ) -> None:
         """`files` is where writers may put files for the workers to read."""
         self.published = threading.Event()
         """Set whenever a client receives a version that none had seen."""
         self.open_jobs: dict[str, str] = {}
         """The query of each job that an analyst is following."""
-        self._access, self._record, self._tables, self._seed = access, record, tables, seed
+        self._access, self._record, self._changer, self._seed = access, record, changer, seed
+        self._tables = [*tables, changes.TABLE] if changer else tables
         self._coordinators = access.coordinators()
         self._writers = [Writer(access, record, n, seed, files) for n in range(WRITERS)]
         self._seeds = itertools.count(secrets.randbits(30) << 20)
@@ -58,11 +65,15 @@ class Load:
     @contextmanager
     def running(self, jobs: int) -> Iterator[None]:
         """The faults belong inside the block. Leaving it finishes the jobs and reads them back."""
-        with ThreadPoolExecutor(jobs + 2 * len(self._coordinators) + 2 * WRITERS) as pool:
-            analysts = [pool.submit(self._analyse, number) for number in range(jobs)]
+        threads = jobs + BROWSERS + 2 * len(self._coordinators) + 2 * WRITERS + 1
+        with ThreadPoolExecutor(threads) as pool:
+            analysts = [pool.submit(self._analyse, number, list(QUERIES)) for number in range(jobs)]
+            analysts += [pool.submit(self._analyse, jobs + n, LIGHT, 1.5) for n in range(BROWSERS)]
             probers = [pool.submit(self._probe, *p) for p in enumerate(2 * self._coordinators)]
             analysts += [pool.submit(writer.write, self._ending) for writer in self._writers]
             probers += [pool.submit(writer.watch, self._over) for writer in self._writers]
+            if self._changer:
+                analysts.append(pool.submit(self._change, self._changer))
             try:
                 yield
                 self._ending.set()
@@ -94,24 +105,35 @@ class Load:
         else:
             call.glance, call.whole = self._record.keep_snapshot(snapshot)
 
-    def _analyse(self, number: int) -> None:
+    def _analyse(self, number: int, queries: list[str], longest_rest: float = 0.0) -> None:
         name = f"analyst-{number}"
         dice = random.Random(f"{self._seed} {name}")
         with self._access.connect(f"user-{number % 5}") as db:
-            while not self._ending.is_set():
-                query = dice.choice(list(QUERIES))
-                options: dict[str, Any] = {
-                    "sql": QUERIES[query].sql(dice.choice(self._tables)),
-                    "error": dice.choice([0.005, 0.02, 0.1]),
-                    "order": dice.choice(["significance", "significance", "random"]),
-                    "reuse": dice.random() < 0.1,
-                    "seed": next(self._seeds),
-                }
-                self._submitted.add(options["seed"])
+            while not self._ending.wait(dice.uniform(0, longest_rest)):
+                query = dice.choice(queries)
+                options = self._options(query, dice.choice(self._tables), dice)
                 if number % 4 == 3:
                     self._run_raw(name, query, options, random.Random(dice.random()))
                 else:
                     self._run_python(name, query, options, db)
+
+    def _change(self, changer: changes.Changer) -> None:
+        def ask(query: str) -> None:
+            self._run_python("changer", query, self._options(query, changes.TABLE, dice), db)
+
+        dice = random.Random(self._seed)
+        with self._access.connect() as db:
+            changer.change(db, ask, self._ending)
+
+    def _options(self, query: str, table: str, dice: random.Random) -> dict[str, Any]:
+        self._submitted.add(seed := next(self._seeds))
+        return {
+            "sql": QUERIES[query].sql(table),
+            "error": dice.choice([0.005, 0.02, 0.1]),
+            "order": dice.choice(["significance", "significance", "random"]),
+            "reuse": dice.random() < 0.1,
+            "seed": seed,
+        }
 
     def _run_python(
         self, name: str, query: str, options: dict[str, Any], db: foresum.Connection
@@ -234,3 +256,5 @@ class Load:
                 self._saw(call, db.job(job).snapshot(version))
             for node in self._coordinators:
                 self._ask("read", "reader", node, job, version)
+        with self._call("story", "reader", "python", job=job, last=True) as call:
+            call.paths = Counter(db.job(job).story()["access"].to_pylist())

@@ -109,6 +109,20 @@ class Oracle:
             ):
                 yield f"it is ready to {error}, but {column} is far from {row[0]}: {row[1:]}"
 
+    def audit_extremes(self, name: str, rows: pa.Table) -> Iterator[str]:
+        """The bounds of a MIN or MAX owe nothing to chance."""
+        self._prepare(name)
+        self._db.register("found", rows)
+        for column, sql in QUERIES[name].others.items():
+            low, high = f'f."low.{column}"', f'f."high.{column}"'
+            if sql.startswith(("min(", "max(")) and (
+                row := self._first(
+                    f"""SELECT t.{column}, {low}, {high} FROM found f JOIN truth_{name} t
+                    ON {_same_group(name)} WHERE t.{column} NOT BETWEEN {low} AND {high}"""
+                )
+            ):
+                yield f"{column} is {row[0]}, outside its bounds {row[1:]}"
+
     def _find(self, condition: str) -> Any:
         return self._first(f"SELECT * FROM found WHERE {condition}")
 

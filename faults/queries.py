@@ -29,6 +29,10 @@ class Query:
 SPEND = {"spend": "sum(price_micros)", "n": "count(*)"}
 BIDS = {"bids": "sum(bid_cpm)", "n": "count(*)"}
 USERS = {"users": "count(DISTINCT user_id)"}
+EXTREMES = {"least": "min(bid_cpm)", "most": "max(price_micros)"}
+CAMPAIGNS = {"campaigns": "count(DISTINCT campaign_id)"}
+LEARNT = "waits"
+"""Its measure is no column, so only a rollup that was chosen from the traffic can serve it."""
 
 QUERIES = {
     "total": Query("broad", (), SPEND, {"worst": "max(latency_ms)"}),
@@ -43,6 +47,13 @@ QUERIES = {
     "bids_by_user": Query("wide", ("user_id",), BIDS, {}, "device = 'tv'"),
     "reach": Query("distinct", ("region",), {"n": "count(*)"}, USERS),
     "buyers": Query("distinct", (), SPEND, USERS, "won"),
+    "audience": Query("distinct", ("device",), {}, USERS),
+    "campaigns": Query("distinct", ("device",), {}, CAMPAIGNS),
+    "extremes": Query("extreme", ("region",), {}, EXTREMES),
+    "slow_extremes": Query("extreme", ("device",), {}, EXTREMES, "latency_ms > 20.5 * bid_cpm"),
+    "typical": Query("quantile", ("region",), {}, {"typical": "median(bid_cpm)"}, "won"),
+    LEARNT: Query("broad", ("device",), {"waited": "sum(price_micros * latency_ms)"}, {}),
     "bids": Query("float", ("country",), BIDS, {"mean": "avg(bid_cpm)"}),
     "margins": Query("float", ("campaign_id",), {"margin": "sum(bid_cpm - latency_ms / 9)"}, {}),
 }
+LIGHT = ["total", "countries", "devices", "fraud", "one_week", "sales", "bids", LEARNT]

@@ -27,7 +27,7 @@ EXCUSED = {"Silence", "Unavailable", "Refused"}
 GLANCE_ROWS = 20
 PARTS = ("values", "low", "high", "subtotal")
 LISTS = ("scanned", "sampled", "pruned", "unread")
-HEADER = ("version", "table_version", "ready", "exact", "confidence", "cost", "elapsed")
+HEADER = ("version", "table_version", "ready", "exact", "confidence", "cost", "elapsed", "stale")
 
 
 class Start(msgspec.Struct, tag=True):
@@ -39,7 +39,7 @@ class Start(msgspec.Struct, tag=True):
 class Call(msgspec.Struct, tag=True, omit_defaults=True):
     """One exchange. Each snapshot of a stream is a call of its own, and so is the stream's end."""
 
-    op: Literal["submit", "stream", "end", "newest", "status", "read", "list"]
+    op: Literal["submit", "stream", "end", "newest", "status", "read", "list", "story"]
     client: str
     via: str
     """`python`, or the URL of the one coordinator that was asked."""
@@ -59,6 +59,8 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     whole: str = ""
     jobs: dict[str, int | None] = {}
     """The seed of each job that a `list` gave."""
+    paths: dict[str, int] = {}
+    """How many chunks took each access path, by a `story`."""
 
 
 class TableCall(msgspec.Struct, tag=True, omit_defaults=True):
@@ -74,6 +76,19 @@ class TableCall(msgspec.Struct, tag=True, omit_defaults=True):
     last: bool = False
     error: str = ""
     message: str = ""
+
+
+class Edition(msgspec.Struct, tag=True):
+    """One file of the changing table was added, removed or rewritten, between two times."""
+
+    number: int
+    file: str
+    began: float
+    changed: float
+    stale: tuple[float, float] | None = None
+    """From when the table said that it was stale, until its refresh was sent."""
+    refreshed: float | None = None
+    """When that was acknowledged, if it was."""
 
 
 class Fault(msgspec.Struct, tag=True):
@@ -92,7 +107,7 @@ class Mishap(msgspec.Struct, tag=True):
     at: float
 
 
-Event = Start | Call | TableCall | Fault | Mishap
+Event = Start | Call | TableCall | Edition | Fault | Mishap
 
 
 def digest(*parts: bytes) -> str:
@@ -173,6 +188,10 @@ class Record:
 
     def content(self, name: str) -> dict[str, Any]:
         return msgspec.json.decode((self._contents / name).read_bytes(), type=dict[str, Any])
+
+    def edition(self, number: int) -> Path:
+        """A folder with the files that the changing table then had."""
+        return self.path.parent / "editions" / str(number)
 
     def rows(self, name: str) -> pa.Table:
         """Columns are named as in `low.spend`, and the last is `headline`."""

@@ -30,13 +30,13 @@ class Kind:
     seconds: tuple[float, float]
     roles: str = "coordinator worker"
     victims: str = "minority"
-    """`one`, up to a `minority`, `all` the coordinators, or `every` node."""
+    """`one`, up to a `minority`, `all` of its role, or `every` node."""
     needs_sandbox: bool = False
 
 
 KINDS = {
     "kill": Kind(inject.kill_nodes, (0, 4)),
-    "kill one process": Kind(inject.kill_process, (0, 3), "coordinator", "one"),
+    "kill one process": Kind(inject.kill_process, (0, 3), victims="one"),
     "kill at a write": Kind(inject.kill_writing, (0, 3), "coordinator"),
     "kill at an acknowledgement": Kind(inject.kill_acknowledging, (0, 3), "coordinator"),
     "kill in a wide query": Kind(inject.kill_in_wide_query, (0, 3), "worker"),
@@ -44,7 +44,13 @@ KINDS = {
     "kill every node": Kind(inject.kill_writing, (0, 1), "coordinator", "every"),
     "short pause": Kind(inject.pause, (0.1, 1.5)),
     "long pause": Kind(inject.pause, (4, 13)),
-    "pause one process": Kind(inject.pause_process, (1, 8), "coordinator", "one"),
+    "pause one process": Kind(inject.pause_process, (1, 8), victims="one"),
+    "kill executors": Kind(inject.kill_executors, (0, 1), victims="one"),
+    "pause executors": Kind(inject.pause_executors, (1, 13), victims="one"),
+    "lose packs": Kind(inject.lose_packs, (0, 1), "worker"),
+    "damage packs": Kind(inject.damage_packs, (0, 1), "worker"),
+    "damage packs everywhere": Kind(inject.damage_packs, (0, 1), "worker", "all"),
+    "old packs": Kind(inject.old_packs, (0, 1), "worker"),
     "slow": Kind(inject.slow, (2, 6)),
     "empty disk": Kind(inject.empty_disk, (0, 2)),
     "old disk": Kind(inject.old_disk, (0, 2)),
@@ -100,7 +106,7 @@ def _victims(
 ) -> list[Node]:
     taken = {node for blow in others for node in blow.nodes}
     pool = cluster.coordinators if role == "coordinator" else cluster.workers
-    whole = {"all": cluster.coordinators, "every": cluster.nodes}.get(KINDS[name].victims)
+    whole = {"all": pool, "every": cluster.nodes}.get(KINDS[name].victims)
     if whole:
         return [] if taken & set(whole) else whole
     if name in LOSE_DISKS and role == "coordinator" and _takes_ledger(cluster, others):
@@ -120,6 +126,8 @@ def play(scene: Scene, record: Record, kinds: list[str], seed: int, faults: int)
     if "old disk" in kinds:
         for node in cluster.nodes:
             inject.keep_old_disk(node)
+    for node in cluster.workers:
+        inject.keep_old_packs(node)
     rounds = deal(cluster, kinds, seed)
     with ThreadPoolExecutor(4) as pool:
         for number in itertools.count():

@@ -3,7 +3,8 @@
 Each *writer* has a table of its own and makes one call at a time. Its nth call leaves it with
 n rows, or drops it, so any read shows which call it reflects. A *watcher* reads all the while. Half
 of the writers use the Python client. The others use raw HTTP, send each attempt to any coordinator,
-wait only briefly for it, and sometimes give a call up.
+wait only briefly for it, and sometimes give a call up. Once a call is acknowledged, they deliver an
+attempt at an older one, as a slow network might.
 
 A read must reflect the last call that was acknowledged before it was sent, or a later one.
 """
@@ -14,8 +15,9 @@ import secrets
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from operator import methodcaller
 from pathlib import Path
 
 import pyarrow as pa
@@ -28,6 +30,7 @@ from foresum.model.codec import table_to_bytes
 
 WRITERS = 4
 TRIES, SILENCE = 4, 0.7
+LEAST_CALLS = 6
 
 
 class Writer:
@@ -39,6 +42,8 @@ class Writer:
         self._access, self._record, self._files = access, record, files
         self._is_raw, self._dice = number % 2 == 0, random.Random(f"{seed} writer-{number}")
         self._nodes = access.coordinators()
+        self._attempts: list[Callable[[Coordinator], object]] = []
+        """The last of each call that was sent by raw HTTP."""
 
     def write(self, ending: threading.Event) -> None:
         folder, rows = None, 0  # of the table, while it is known to be of files
@@ -63,8 +68,17 @@ class Writer:
                         call, folder, db
                     )
                 folder, rows = None if call.error or op in ("upload", "drop") else folder, number
-                if ending.wait(self._dice.uniform(0, 1.5)):
+                if not call.error:
+                    self._deliver_late()
+                if ending.wait(self._dice.uniform(0, 1.5)) and number >= LEAST_CALLS:
                     return
+
+    def _deliver_late(self) -> None:
+        if older := self._attempts[-4:-1]:
+            node = self._dice.choice(self._nodes)
+            with suppress(Failure):
+                self._dice.choice(older)(node)
+            self.read(node, 3)
 
     def watch(self, over: threading.Event) -> None:
         for node in itertools.cycle(self._nodes):
@@ -103,6 +117,7 @@ class Writer:
             "drop": ("DELETE", "", None),
         }[call.op]
         headers = {"Idempotency-Key": secrets.token_hex(8)}
+        number = len(self._attempts)
         for tries_left in reversed(range(TRIES)):
             try:
                 if "Foresum-Since" not in headers:
@@ -111,7 +126,9 @@ class Writer:
                     )
                     headers["Foresum-Since"] = str(since)
                 path = f"/v1/tables/{self.table}{tail}"
-                self._dice.choice(self._nodes).call(method, path, body, SILENCE, headers)
+                attempt = methodcaller("call", method, path, body, SILENCE, dict(headers))
+                self._attempts[number:] = [attempt]
+                attempt(self._dice.choice(self._nodes))
                 return
             except Failure as failure:
                 if failure.error == "Fenced":  # by an older call of its own, which it gave up

@@ -76,5 +76,15 @@ def late_write():
     Attempt._admit = admit_any
 
 
+def departed_rows():
+    """The rows of a file that a refresh has removed stay in a rollup's pack, and are read."""
+    from foresum.rollups import reading
+    from foresum.synopses import lifecycle
+
+    lifecycle.compact = lambda executor, packs, *_: packs
+    reading._rows_of = lambda rows, chunks: rows
+
+
 if name := os.environ.get("FORESUM_PLANT"):
-    {plant.__name__: plant for plant in (double_count, stale_read, early_ack, late_write)}[name]()
+    plants = double_count, stale_read, early_ack, late_write, departed_rows
+    {plant.__name__: plant for plant in plants}[name]()

@@ -106,6 +106,7 @@ def test_a_killed_node_stays_down_until_it_is_started(ad_log, true_answer):
         processes = [psutil.Process(node.pids[0]) for node in cluster.nodes]
         for node, first in zip(cluster.nodes, processes, strict=True):
             eventually(lambda n=node, p=first: {*n.pids[1:]} == {c.pid for c in p.children(True)})
+        assert [sum(PROGRAM in c.cmdline() for c in p.children()) for p in processes] == [1, 0]
         for node in cluster.nodes:
             node.kill()
         assert [node.pids for node in cluster.nodes] == [[], []]

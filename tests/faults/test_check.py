@@ -130,13 +130,26 @@ def test_a_ready_value_must_be_near_the_truth(chunks: Path, oracle: Oracle) -> N
     assert "no headline" in audit(1, headline=False)
 
 
+def test_the_bounds_of_an_extreme_must_hold_it(oracle: Oracle) -> None:
+    def audit(low: float, high: float | None) -> str:
+        cells = {"low.worst": [low], "high.worst": pa.array([high], pa.float64())}
+        return " ".join(oracle.audit_extremes("total", pa.table(cells)))
+
+    assert audit(0, None) == audit(0, 1e9) == ""
+    assert "outside its bounds" in audit(0, 1)
+    assert "outside its bounds" in audit(1e9, None)
+
+
 def test_a_later_version_must_keep_the_scanned_chunks(
     sound: Path, oracle: Oracle, tmp_path: Path
 ) -> None:
     record = Record(shutil.copytree(sound, tmp_path / "copy"))
     reads = [e for e in record.events() if isinstance(e, Call) and e.whole and e.last]
-    early = next(call for call in reads if not record.content(call.whole)["exact"])
-    record.add(msgspec.structs.replace(early, asked=10_000, version=10_000))
+    whole = record.content(reads[-1].whole)
+    lists = record.content(whole["chunks"])
+    lists["unread"].append(lists["scanned"].pop())
+    fewer = record._keep(whole | {"chunks": record._keep(lists)})
+    record.add(msgspec.structs.replace(reads[-1], asked=10_000, version=10_000, whole=fewer))
     assert "lacks chunks that were scanned" in " ".join(
         check(record, oracle).broken["versions_rise"]
     )

@@ -1,6 +1,7 @@
 """Chunks that go bad under a table, and a query that cannot fit in memory."""
 
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -12,7 +13,8 @@ import pytest
 import foresum
 from faults.cluster import Cluster
 from faults.inject import paused
-from tests.waiting import eventually
+from foresum.coordinator.catalog.traffic import LEAST_NEW
+from tests.waiting import PATIENCE, eventually
 
 SQL = "SELECT region, sum(price_micros) AS spend, count(*) AS n FROM {} GROUP BY 1 ORDER BY 1"
 VICTIM = "chunk-00003.parquet"
@@ -67,17 +69,22 @@ def truth(folder: Path) -> list[dict[str, object]]:
 
 
 @each_damage
+@pytest.mark.parametrize("path", ["rollup", "scan"])
 def test_a_bad_chunk_fails_the_job_by_name(
     cluster: Cluster,
     db: foresum.Connection,
     chunks: Path,
     tmp_path: Path,
     damage: Callable[[Path], None],
+    path: str,
 ) -> None:
-    db.add_table("events", str(copy_chunks(chunks, tmp_path)), replace=True).wait()
-    assert db.submit(SQL.format("events")).result().to_pylist() == truth(tmp_path)
+    name = f"{path}_{damage.__name__}"  # so that no other test's jobs choose its rollups
+    db.add_table(name, str(copy_chunks(chunks, tmp_path)), rollups=path == "rollup").wait()
+    sound = db.submit(SQL.format(name))
+    assert sound.result().to_pylist() == truth(tmp_path)
+    assert set(sound.story()["access"].to_pylist()) == {path}
     with paused([pid for worker in cluster.workers for pid in worker.pids()]):
-        job = db.submit(SQL.format("events"), reuse=False)
+        job = db.submit(SQL.format(name), reuse=False)
         damage(tmp_path / VICTIM)
     with pytest.raises(foresum.JobStopped, match=VICTIM):
         job.wait_exact(timeout=120)
@@ -104,12 +111,13 @@ def test_a_rollup_answers_for_bad_copies_as_they_were_added_and_the_table_goes_s
 ) -> None:
     folders = [copy_chunks(chunks, cluster.copy_path(w, "")) for w in cluster.workers]
     expected = truth(folders[0])
-    db.add_table("events", "workers:logs", replace=True).wait()
+    db.add_table("rolled", "workers:logs").wait()
     for folder in folders:
         corrupt(folder / VICTIM)
 
     def is_stale() -> bool:
-        job = db.submit(SQL.format("events"), reuse=False)
+        time.sleep(PATIENCE / (LEAST_NEW - 5))  # or its jobs would bring new rollups, and a scan
+        job = db.submit(SQL.format("rolled"), reuse=False)
         assert job.result().to_pylist() == expected
         return any(VICTIM in reason for reason in job.snapshot().stale)
 

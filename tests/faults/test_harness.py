@@ -1,6 +1,7 @@
 """Short seeded runs of the whole harness: on the real product, and on one with a planted bug."""
 
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -23,6 +24,7 @@ def test_no_promise_breaks_under_seeded_faults(chunks: Path, tmp_path: Path) -> 
     assert verdict["counts"]["faults"] >= 16
     assert verdict["counts"]["snapshots"] > verdict["counts"]["jobs"] >= 22
     assert verdict["counts"]["table reads"] > verdict["counts"]["table writes"] > 0
+    assert {"exact by rollup", "exact by scan", "had an early answer"} <= verdict["met"].keys()
 
 
 def test_a_planted_double_count_is_caught(chunks: Path, tmp_path: Path) -> None:
@@ -39,9 +41,17 @@ def test_a_planted_stale_read_is_caught(chunks: Path, tmp_path: Path) -> None:
 
 
 def test_a_planted_late_table_write_is_caught(chunks: Path, tmp_path: Path) -> None:
-    options = ["--only", "long pause", "--faults", "10"]
+    options = ["--only", "short pause", "--faults", "1"]
     broken = run(chunks, tmp_path, "--plant", "late_write", "--jobs", "2", *options)["broken"]
     assert any("was acknowledged" in finding for finding in broken["tables"])
+
+
+def test_planted_rows_of_a_departed_file_in_a_rollup_are_caught(
+    chunks: Path, tmp_path: Path
+) -> None:
+    options = ["--only", "short pause", "--faults", "1"]
+    broken = run(chunks, tmp_path, "--plant", "departed_rows", "--jobs", "0", *options)["broken"]
+    assert any(re.search(r"countries.*DuckDB says.*edition 1", text) for text in broken["exact"])
 
 
 def test_a_planted_early_acknowledgement_is_caught(chunks: Path, tmp_path: Path) -> None:

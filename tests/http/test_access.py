@@ -1,5 +1,6 @@
 """Who may do what: on loopback with no tokens, and with certificates and tokens."""
 
+import psutil
 import pyarrow as pa
 import pytest
 
@@ -24,6 +25,13 @@ COUNT = "SELECT count(*) AS n FROM events"
 def test_a_page_from_elsewhere_cannot_drive_a_loopback_cluster(http, headers):
     assert http("POST", "/v1/jobs", json={"sql": COUNT}, headers=headers).status == 403
     assert http("GET", "/v1/jobs", headers=headers).status == 403
+
+
+def test_nor_can_it_reach_the_ledger_since_etcd_has_no_port():
+    with foresum.LocalCluster(coordinators=3, workers=0, planners=1) as cluster:
+        processes = [psutil.Process(node.pids[0]).children() for node in cluster.nodes]
+        members = [child for own in processes for child in own if child.name() == "etcd"]
+        assert [member.net_connections("inet") for member in members] == [[]] * 3
 
 
 def test_the_clusters_own_page_can(http, shared_cluster):

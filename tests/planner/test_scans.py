@@ -1,7 +1,9 @@
 from itertools import pairwise
 
+import numpy as np
 import pytest
 
+from foresum.estimate import Ranking
 from foresum.model.control import Conclude
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tasks import Failed
@@ -111,4 +113,15 @@ def test_a_job_rests_between_placements_that_find_no_worker(monkeypatch):
     rig = Rig(2, holders=("away",), a="fast")
     rig.start().wait(3.0)
     gaps = [later - earlier for earlier, later in pairwise(began)]
-    assert len(gaps) >= 3 and min(gaps) >= 0.1 + 0.4 - 1e-9
+    rest, step = 0.1 + 0.4, 0.16
+    assert len(gaps) >= 3 and rest - 1e-9 <= min(gaps) <= max(gaps) <= rest + step
+
+
+def test_the_top_chunk_goes_to_its_only_holder_however_far_that_lags_behind_the_pool():
+    rig = Rig(40, holders=("late",), a="fast").start()
+    rig.planner.join(Hello("late", "", CLASSES["slow"]))
+    job = rig.planner.jobs[KEY]
+    job.scans._lags[rig.planner.pool.machines["late"]], priority = 60.0, job._priority_scan
+    priority.follow(Ranking(np.arange(39, -1, -1), np.ones(40), needed=30), scanned=0)
+    priority.push(rig.now, is_estimated=True)
+    assert rig.assignments("late") == [[39]]

@@ -89,10 +89,11 @@ async def test_a_workers_own_runs_are_not_copied(own, fetch):
     assert len(list(own.folder.glob("*/*"))) == 2
 
 
-def test_a_truncated_run_is_missing_and_not_short(own):
+@pytest.mark.parametrize("kept", [0, 0.5, 0.99], ids=["nothing", "one block", "nearly all"])
+def test_a_truncated_run_is_missing_and_not_short(own, kept):
     id = hold(own, blocks=2)
     [path] = own.folder.glob("*/*")
-    path.write_bytes(path.read_bytes()[: path.stat().st_size // 2])
+    path.write_bytes(path.read_bytes()[: int(kept * path.stat().st_size)])
     assert own.fetch(FetchRuns(JOB, [id], Extent(""))).missing == [id]
 
 

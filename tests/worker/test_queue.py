@@ -111,6 +111,27 @@ def test_a_flood_neither_delays_another_user_nor_joins_their_scans(lane, flood):
     assert rig.ended("mine") == approx(20 * rig.chunk_cpu)
 
 
+@pytest.mark.parametrize("lane", ["early", "sweep"])
+@pytest.mark.parametrize("flood", [lambda: unshared(2), read])
+def test_a_flood_that_is_under_way_delays_another_user_by_one_slice_at_most(lane, flood):
+    rig = Rig()
+    for n in range(1000):
+        rig.assign(f"flood{n}", lane, flood(), "flooder")
+    rig.run(until=1.0)
+    rig.assign("mine", lane, unshared(20), "bob")
+    rig.run()
+    assert rig.ended("mine") < 1.0 + 22 * rig.chunk_cpu < rig.now
+
+
+def test_a_users_read_passes_their_own_of_a_larger_size_class():
+    rig = Rig()
+    rig.assign("running", "early", scan([0]))
+    rig.assign("dearest", "early", read(rows=25_000_000))
+    rig.assign("dear", "early", read(rows=5_000_000))
+    rig.run()
+    assert rig.ended("dear") < rig.ended("dearest")
+
+
 def test_a_crowd_of_users_shares_one_pass_whatever_the_sizes_of_their_jobs():
     rig = Rig()
     rig.assign("running", "sweep", scan([999]))

@@ -1,0 +1,114 @@
+"""Keeps the files of one table changing under its jobs, and says what each job may have seen.
+
+Each *edition* differs from the last by one file, which is added, removed or rewritten in one step.
+The table is then refreshed, sometimes only after a while, so that jobs meet it stale. Its files are
+links to the chunks of the other tables. Each edition is kept in the record as a folder of such
+links, which is all that an oracle needs.
+
+A job must count one edition throughout: the last whose refresh was acknowledged before its submit,
+or a later one. It may fail only by naming a file that has changed since that edition.
+"""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import foresum
+from faults.raw import Access, Failure
+from faults.record import Edition, Record, TableCall
+
+TABLE = "changing"
+FILES = 16
+STEPS = ["remove", "add", "rewrite"]
+
+
+class Changer:
+    def __init__(self, access: Access, record: Record, data: Path, seed: int) -> None:
+        """Adds the table."""
+        self._access, self._record = access, record
+        self._dice = random.Random(f"{seed} changer")
+        self._folder = record.path.with_name(TABLE)
+        self._folder.mkdir()
+        chunks = sorted(data.glob("*.parquet"))
+        self._sources = itertools.cycle(self._dice.sample(chunks, len(chunks)))
+        self._names = (f"file-{number:05}.parquet" for number in itertools.count())
+        for _ in range(FILES):
+            self._link(next(self._names))
+        self._keep(0)
+        with access.connect() as db:
+            db.add_table(TABLE, str(self._folder), seed=1).wait()
+        record.add(Edition(0, "", 0.0, 0.0, refreshed=time.monotonic()))
+
+    def change(
+        self, db: foresum.Connection, ask: Callable[[str], None], ending: threading.Event
+    ) -> None:
+        """`ask` runs a query of that name on the table, to its end."""
+        is_sure = True  # that no refresh which was given up can still take effect
+        for number, step in enumerate(itertools.cycle(STEPS), 1):
+            if ending.wait(self._dice.uniform(2, 8)) and number > len(STEPS):
+                return
+            present = sorted(path.name for path in self._folder.iterdir())
+            name = next(self._names) if step == "add" else self._dice.choice(present)
+            began = time.monotonic()
+            (self._folder / name).unlink() if step == "remove" else self._link(name)
+            edition = Edition(number, name, began, time.monotonic())
+            self._keep(number)
+            if step != "add" and number % 2:
+                ask("countries")
+                if self._turns_stale() and is_sure:
+                    known = time.monotonic()
+                    ask("one_week")  # which prunes most files, and so may well be answered
+                    edition.stale = known, time.monotonic()
+            is_sure = self._refresh(db)
+            edition.refreshed = time.monotonic() if is_sure else None
+            self._record.add(edition)
+            ask("countries")
+
+    def _link(self, name: str) -> None:
+        draft = self._folder.with_name("draft")
+        draft.symlink_to(next(self._sources))
+        draft.rename(self._folder / name)
+
+    def _keep(self, number: int) -> None:
+        kept = self._record.edition(number)
+        kept.mkdir(parents=True)
+        for path in self._folder.iterdir():
+            (kept / path.name).symlink_to(path.readlink())
+
+    def _turns_stale(self) -> bool:
+        nodes = itertools.cycle(self._access.coordinators())
+        for node in itertools.islice(nodes, 15):
+            with suppress(Failure):
+                if node.call("GET", f"/v1/tables/{TABLE}", timeout=0.5)["stale"]:
+                    return True
+            time.sleep(0.3)
+        return False
+
+    def _refresh(self, db: foresum.Connection) -> bool:
+        call = TableCall("refresh", TABLE, time.monotonic())
+        with self._record.timing(call):
+            db.table(TABLE).refresh()
+        return not call.error
+
+
+class Editions:
+    def __init__(self, record: Record, editions: list[Edition]) -> None:
+        self._record, self._all = record, editions
+
+    def possible(self, sent: float, received: float) -> list[Edition]:
+        """For a job that was submitted between these times, the newest first."""
+        known = (e.number for e in self._all if e.refreshed and e.refreshed < sent)
+        return [e for e in self._all[max(known, default=0) :] if e.began < received][::-1]
+
+    def changed_since(self, edition: Edition, by: float = float("inf")) -> set[str]:
+        """Those of its files that had been removed or rewritten by that time."""
+        later = {e.file for e in self._all[edition.number + 1 :] if e.changed < by}
+        return later & {file.name for file in self._record.edition(edition.number).iterdir()}
+
+    def was_stale(self, sent: float, received: float) -> bool:
+        """Whether the table was known to be stale for all that time."""
+        return any(e.stale and e.stale[0] < sent and received < e.stale[1] for e in self._all)

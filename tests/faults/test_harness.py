@@ -42,7 +42,7 @@ def test_a_planted_stale_read_is_caught(chunks: Path, tmp_path: Path) -> None:
 
 def test_a_planted_late_table_write_is_caught(chunks: Path, tmp_path: Path) -> None:
     options = ["--only", "short pause", "--faults", "1"]
-    broken = run(chunks, tmp_path, "--plant", "late_write", "--jobs", "2", *options)["broken"]
+    broken = run(chunks, tmp_path, "--plant", "late_write", "--jobs", "0", *options)["broken"]
     assert any("was acknowledged" in finding for finding in broken["tables"])
 
 

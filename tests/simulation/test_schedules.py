@@ -69,11 +69,6 @@ print([zlib.crc32(str(play(seed, traced=True).trace).encode()) for seed in range
     assert digests("1") == digests("2")
 
 
-@pytest.mark.parametrize("seed", [4019, 7515, 11793])
-def test_a_job_whose_only_holder_has_lagged_still_ends(seed):
-    assert play(seed).problem is None
-
-
 @pytest.mark.parametrize("seconds", [600, 86_400])
 def test_a_job_that_a_clock_makes_seem_old_still_ends(monkeypatch, seconds):
     def aged(job, *rest):

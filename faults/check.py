@@ -143,7 +143,7 @@ def _jobs(calls: list[Call]) -> list[_Job]:
 def _ways(job: _Job, record: Record) -> Iterator[str]:
     paths = next((call.paths for call in job.calls if call.op == "story"), {})
     if job.status and job.status.state == "exact":
-        yield "exact by " + " and ".join(path for path in ("rollup", "scan") if path in paths)
+        yield f"exact by {' and '.join(sorted(paths.keys() - {'pruned'})) or 'pruning'}"
         if "rollup" in paths and job.is_changing:
             yield "exact by rollups of changing files"
         if "rollup" in paths and job.query == LEARNT:
@@ -256,8 +256,9 @@ class _Contents:
             yield "counted_once", text
         if error is not None:
             yield from (("counted_once", text) for text in oracle.audit_ready(name, rows, error))
-        if exact:
-            yield from (("exact", text) for text in oracle.audit_exact(name, rows))
+        if exact and (wrong := list(oracle.audit_exact(name, rows))):
+            yield from (("exact", text) for text in wrong)
+        elif exact:  # only a right answer sets the bits, as a job may be tried on a wrong edition
             answer = rows.select(values).sort_by([(column, "ascending") for column in values])
             bits = digest(table_bytes(answer))
             if self.answers.setdefault(name, bits) != bits:

@@ -222,4 +222,271 @@ The same comparison ran just before at two commits that differ only in how a cli
 - **Worse.** The census is exact about 18% later, and was later in all nine pairs. I have not found why.
   At `a7d852e` the two were level. Samples take about 7% longer to build.
 
-`docs/benchmarks.md` has today's figures.
+## Release 0.1.0
+
+These are the release's figures, from before rollups, key samples, executors and the scan kernel. Unless
+a section says otherwise they are from the machine and table above, and every exact answer matched
+DuckDB 2.0.1's. The kinds are those of `foresum bench`. `docs/benchmarks.md` has today's figures.
+
+### One query at a time
+
+```sh
+foresum bench --data logs --coordinators 3 --workers 32 --repeats 2
+```
+
+Times are until the client holds the rows. A run takes each query's median of two jobs, then each
+kind's geometric mean. These are the median (and range) of three runs, in milliseconds.
+
+| Kind | First | Ready | Exact | DuckDB | Ready sooner by | Exact over DuckDB |
+| --- | --- | --- | --- | --- | --- | --- |
+| broad | 57 | 88 (86–90) | 716 (711–734) | 609 (601–615) | 6.9× | 1.18 |
+| concentrated | 60 | 117 (115–118) | 314 (313–318) | 255 (247–257) | 2.2× | 1.23 |
+| sparse | 49 | 71 (69–74) | 292 (272–309) | 267 (250–269) | 3.8× | 1.09 |
+| census | 109 | when exact | 1,306 (1,265–1,412) | 1,214 (1,187–1,233) | | 1.08 |
+
+**Those gains cost 22 s of all 32 cores to build samples, once, and 626 MB (1.9% of the table).**
+That is the time of about 35 broad scans by DuckDB.
+
+Each of these kinds is exact within 1.2 times DuckDB's time plus 100 ms. Two single queries miss
+that: `top_publishers` in every run (medians of 1,094 ms against 730), and `spend_by_country` in two
+of the three (816 against 591). The slowest broad job was ready in 160 ms. In each run, 156 of 162
+bounds at 95% held.
+
+The wide queries are ready only when exact. These are all six jobs of each, in seconds. The one in
+bold misses the same limit.
+
+| Query | Foresum | DuckDB |
+| --- | --- | --- |
+| `top_users` | 3.17, 3.10, **3.21**, 3.01, 3.03, 2.88 | 2.61, 2.74, 2.58, 2.53, 2.66, 2.49 |
+| `spend_by_user` | 8.29, 8.09, 7.97, 7.76, 7.46, 8.15 | 7.00, 7.26, 7.13, 7.07, 6.47, 7.07 |
+
+`spend_by_user` returns 10 million rows. DuckDB's best for the two on this hardware, in other runs,
+was 2.4 s and 6.0 s.
+
+### A larger table
+
+The same benchmark, on a folder with four symbolic links to each file, for six of the broad queries
+(all but `daily_spend` and `win_rate_by_device`). This section and the next are from an earlier run,
+so their figures for 512 chunks with samples differ a little from those above.
+
+| Chunks | Ready | DuckDB | Ready sooner by | Building samples |
+| --- | --- | --- | --- | --- |
+| 512 | 89 ms | 522 ms | 5.8× | 24 s, 0.6 GB |
+| 2,048 | 91 ms | 1,898 ms | 21× | 79 s, 2.5 GB |
+
+On the larger table they were exact in 1,991 ms, and 120 of 129 bounds held.
+
+### With no samples
+
+```sh
+foresum bench --data logs --coordinators 3 --workers 32 --no-samples --only broad
+```
+
+| First estimate | Exact | Exact, with samples | DuckDB |
+| --- | --- | --- | --- |
+| 212 ms | 798 ms | 756 ms | 618 ms |
+
+The first estimate comes at 27% of the exact time: from 19% for `daily_spend` to 42% for
+`top_publishers`. At this size no cold job reaches ±2% before it is exact.
+
+### 200 jobs at once
+
+```sh
+foresum bench load --at-once --data logs --coordinators 3 --workers 32
+```
+
+All were exact after 26 s, and none was refused. DuckDB took 79 s for them, one after another. They
+have 177 different texts, and 1,634 of their 1,710 bounds held.
+
+### A busy pool
+
+These use three coordinators and throttled workers in the four standard classes. All but the first
+ran beside other programs, at load averages of 18 to 53 unless one is given, with 16 workers, which
+add up to about seven cores.
+
+#### On a quiet machine
+
+```sh
+foresum bench load --data logs --coordinators 3 --workers 64 --throttle --jobs 70 --rate 4.2 --wide-share 0
+```
+
+This is four times the workers and the rate that keep the next section's pool about 80% busy. How
+busy this one was is not measured. Seconds, over all jobs, for each of three runs:
+
+| Kind | Jobs | Ready, p50 | Ready, p95 | Exact, p95 |
+| --- | --- | --- | --- | --- |
+| broad | 50 | 0.24, 0.26, 0.25 | 0.68, 0.74, 0.64 | 12.1, 11.0, 8.5 |
+| concentrated | 17 | 0.26, 0.25, 0.22 | 0.79, 0.66, 0.67 | 6.6, 5.9, 4.9 |
+| sparse | 3 | 0.72, 0.82, 0.70 | 0.76, 0.83, 0.72 | 4.1, 3.4, 3.3 |
+
+With so few concentrated and sparse jobs, their p95 is the slowest one. The slowest broad job was
+ready in 0.78, 0.95 and 0.94 s, and all 70 were exact after 21.5, 21.8 and 21.2 s. No job was
+refused, and 1,822 of the three runs' 1,905 bounds held.
+
+#### A crowd, and a flood
+
+```sh
+python benchmarks/busy.py logs cluster --rate 1.05 --seed 1
+```
+
+100 jobs keep the pool 81 to 83% busy. In the flood, one more analyst submits 100 at the start. The
+figures are p95 seconds to ready, for seeds 1 and 2, of the jobs that are ready early when idle.
+
+| Kind | Jobs | Idle | Busy | Limit: twice idle + 0.5 | Flooded | Over busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| broad | 67, 54 | 0.58, 0.33 | 0.75, 0.54 | 1.66, 1.16 | 0.74, 0.64 | 0.99, 1.19 |
+| concentrated | 20, 28 | 0.80, 0.63 | 0.96, 0.56 | 2.10, 1.76 | 1.06, 1.18 | 1.10, 2.11 |
+| sparse | 4, 4 | 0.73, 0.88 | 1.31, 1.26 | 1.96, 2.26 | 1.78, 2.04 | 1.36, 1.62 |
+
+The target for a flood is 1.25 times. It is met for broad queries, and missed for sparse ones and
+for concentrated ones on seed 2, whose flood ran at a load average of 81. With so few jobs, a p95 is
+one of the slowest four. Broad jobs were exact in 12 and 21 s at p95 on the busy pool, and in 39 and
+61 s under the flood. Every exact answer matched DuckDB's, and 95 to 96% of the bounds at ready held
+the truth.
+
+#### Machine classes
+
+```sh
+python experiments/placement.py logs clusters blind ours blind ours blind ours
+```
+
+"Blind" treats all machines as alike, but still moves and duplicates late work. Three runs of each:
+
+| | Foresum | Blind | Target |
+| --- | --- | --- | --- |
+| Concentrated queries ready | 0.28, 0.15, 0.16 s | 0.29, 0.28, 0.29 s | 2 times sooner: missed |
+| Cost of total spend, loose deadline | 0.0047, 0.0048, 0.0051 | 0.0101, 0.0089, 0.0095 | 30% less: met |
+| Cost of spend by country, the same | 0.0103, 0.0100, 0.0102 | 0.0168, 0.0169, 0.0175 | met |
+| Total spend exact, over the pool's ideal | 1.16, 1.17, 1.24 | 1.29, 1.36, 1.43 | 1.25: met |
+| Spend by country, the same | 1.38, 1.26, 1.44 | 1.55, 1.58, 1.55 | missed |
+
+#### A thousand worker processes
+
+```sh
+foresum generate tiny --chunks 20000 --rows 300
+python benchmarks/scale/many_workers.py tiny 1000 20
+```
+
+Twenty jobs come at one a second, on a table with no samples. In its worst ten seconds the busiest
+planner used 37% of a core and the busiest front process 6%, against a target of 60%. That is one run.
+The workers took 41 GB and overloaded the host (load average 114), so the jobs took 38 s in all.
+
+### Many machines
+
+These ran [the scale scripts](../docs/benchmarking.md#many-machines) on virtual machines with AMD EPYC cores
+and 4 GB a core, over TLS. Workers have one core, a standard class and about 20 chunks' share of the
+table, in two copies on their own disks. The three coordinators and the client have eight cores each
+(two, with 40 workers). All traffic passes through tunnels on the machines' own cores, so the network
+is slower than a real one, and processors can differ twofold. Each figure is from one run unless it
+shows more.
+
+| Workers | Chunks | Size | Building samples | Planners |
+| --- | --- | --- | --- | --- |
+| 12 | 240 | 15 GB | 62 s | 15 |
+| 40 | 800 | 51 GB | 69 s | 6 |
+| 96 | 1,920 | 124 GB | 103 s | 15 |
+| 996 | 20,000 | 1.3 TB, 30 billion rows | 321 s, with one build lost and redone | 9 |
+
+**On 1,000 machines, early answers held up under steady traffic. Some exact ones never came, and 600
+jobs at once overloaded the coordinators.** Only the figures for 40 workers are from `2268430`. The
+others predate the [changes for large pools](#changes-not-yet-run-on-1000-machines).
+
+| Target | Measured on 996 workers | |
+| --- | --- | --- |
+| Steady traffic: p95 to ready in 3 s (broad) and 14 s (concentrated) | 1.4 s and 0.7 s, but 8 of 100 jobs never became exact | Met |
+| 600 at once: broad p95 to ready in 14 s | 26 s; 25 s twice on 96 workers | Missed |
+| 600 at once: all exact in 510 s | 515 were when the run was stopped at 137 s; all in 114 and 119 s on 96 workers | Not shown |
+| Ready on 400 times less CPU than DuckDB's scan | 660 times over the eight broad queries; 170 for `spend_by_country` | Met, but for that one |
+| Eight times the chunks a second, from 100 to 1,000 machines | 7.6 times in the crowd; 6.9 and 7.8 for two lone jobs | Missed |
+| Faults at most double p95 to ready | Not run; 1.3 times [on 40 workers](#faults-and-a-cold-table) | Not shown |
+| 10 million groups; a cold job | Not run. 10 million groups took 20 s on 12 workers, 19 s on 40, and 71 and 40 s on 96 | Not shown |
+
+On 996 workers, two of the nine planners were stuck throughout, assigning chunks to workers that they
+had no time to accept. The two lone jobs ran earlier, with 15 planners.
+
+#### Steady traffic
+
+100 jobs at 0.5 a second, on 996 workers. Seconds; a job that never got there counts as the slowest.
+
+| Kind | Jobs | Ready, p50 | Ready, p95 | Never ready | Exact, p50 | Never exact |
+| --- | --- | --- | --- | --- | --- | --- |
+| broad | 57 | 0.50 | 1.39 | 1 | 9.3 | 5 |
+| concentrated | 26 | 0.35 | 0.71 | 0 | 3.0 | 0 |
+| sparse | 12 | 0.88 | 2.36 | 0 | 4.0 | 1 |
+| census | 4 | 5, 12, 103 | | 1 | | 1 |
+| wide | 1 | | | 1 | | 1 |
+
+The eight unfinished jobs were cancelled at 240 s. Six belonged to coordinators with a stuck planner,
+and the other two had large state. Six top-publisher jobs were ready within 1.4 s but exact only
+after 47 to 126 s, as each one-core reducer had to connect to a thousand peers. All 92 exact answers matched DuckDB's, and 762 of 798 bounds held.
+
+#### 600 jobs at once
+
+| Workers | Broad ready, p50 / p95 | Concentrated | Sparse | Exact |
+| --- | --- | --- | --- | --- |
+| 96 | 13.2 / 24.6 | 15.8 / 28.8 | 24.7 / 33.6 | All by 114 s |
+| 96, again | 12.9 / 25.2 | 16.1 / 29.3 | 25.2 / 34.2 | All by 119 s |
+| 996 | 23.2 / 26.4 | 23.5 / 29.4 | 23.0 / never | 515 by 137 s |
+
+In the first run all 600 answers matched DuckDB's, and 4,323 of 4,532 bounds held. The other two runs'
+answers were not checked. On 996 workers the client's machine was also fetching the nodes' logs in the
+first seconds. An earlier try there, with 15 planners and before reports were slowed for large pools,
+saturated the coordinators' network: they lost their quorum, and did not recover until the jobs were
+cancelled.
+
+#### CPU to be ready
+
+80 broad jobs on 996 workers, each stopped when ready, took 0.75 CPU seconds each in all processes of
+all machines, beyond what those use when idle. Plain DuckDB takes 205 to 968 CPU seconds to scan the
+table for the same queries, and 497 on the mean. By the machine time that each was charged, the
+queries range from 170 times less (`spend_by_country`) and 530 (`top_publishers`) to 2,000. The samples
+are not counted: they cost about 1.1 CPU seconds a chunk, or 43 such scans. 706 of 760 bounds held;
+these are ten repeats of 76 bounds on one sample.
+
+#### Faults, and a cold table
+
+On 40 workers and 800 chunks: 100 jobs at 2 a second, which saturates the pool. About 16 s in, one
+coordinator is cut off and two of the four fast workers are killed, for 20 s. Fast workers hold most
+of the samples, and those two also held both copies of five chunks. Seconds to ready, p50 / p95:
+
+| | Broad | Concentrated | Sparse |
+| --- | --- | --- | --- |
+| No faults | 0.15 / 0.71 | 0.17 / 0.61 | 0.73 / 1.42 |
+| Faults | 0.26 / 0.94 | 0.22 / 0.72 | 0.68 / 2.10 |
+
+All 200 answers matched DuckDB's, and 1,267 of 1,340 bounds held. A job whose filter needs one of the
+lost chunks to be ready waits out the outage, as 2 in 100 did in a rehearsal on one machine.
+
+With no samples, total spend and spend by country gave a first estimate in 0.31 and 0.32 s. They were
+ready only when exact, at 0.9 and 1.2 s.
+
+#### Changes not yet run on 1,000 machines
+
+These answer what went wrong there. They were measured with worker processes on one 32-core machine,
+which shows neither a real network nor a real pool's capacity. Each has three runs, without the
+changes and with them, alternately.
+
+| Change | Measured | Without | With |
+| --- | --- | --- | --- |
+| Waiting connections are accepted together, and a slow submit is not repeated | 600 jobs at once on 200 workers, ready from a few packs: p95 to ready | 10.3, 10.0, 11.1 s | 6.7, 7.7, 7.7 s |
+| Planners pace their writes | 600 jobs at once on 400 workers: the planners' writes a second, at the peak | 59,000, 68,000, 61,000 | 19,000, 16,000, 17,000 |
+| Workers that fall quiet together are excused | The same: times that a worker was declared silent | 1,079, 1,107, 1,198 | 214, 184, 165 |
+| Runs are gathered before the reduce | Top publishers on 250 workers with slow connections: time to exact | 14.5, 14.6, 14.8 s | 4.7, 3.5, 3.5 s |
+
+The first three are from `experiments/crowd.py`, whose workers only mime their sweeps, so no answer is
+checked. The last is from `experiments/mid_size_state.py`, on a busy host.
+
+#### The bottleneck
+
+| Workers | What ran out first |
+| --- | --- |
+| 12 | The workers' throttles. No control process passed half a core. |
+| 96 | In a crowd, each coordinator's front process for the first ten seconds, and then the workers. |
+| 996 | The coordinators' network, and in a crowd their front processes (70 to 98% of a core) and planners. For large state, the reducers' connections. |
+
+Every planner hears every worker, and a swept job talks to each of them, so control traffic grows with
+the machines and not with the data. On 3,000 machines it triples, which three coordinators like these
+would not carry in a crowd: that needs a faster network, or reports relayed through one link to each
+coordinator. Chunks of 2 GB ease it, since an exact job then takes ten times as long for the same
+messages, and they do not change what a broad query reads to be ready. Exact answers are then bound
+by the workers, at about 0.05 a second [in simulation](../docs/simulation.md).

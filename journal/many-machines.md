@@ -4,7 +4,7 @@
 
 The target is 20,000 chunks on 1,000 machines, where no one machine holds the table, so no one
 DuckDB can give the right answers. Machine time is scarce: there was enough for one run at full size,
-of about half an hour. `docs/benchmarks.md` has the figures.
+of about half an hour. [baseline.md](baseline.md#many-machines) has the figures.
 
 ## Right answers
 

@@ -25,6 +25,8 @@ BAND_EDGES = np.array([0, 1 / 128, 1 / 32, 1 / 8, 1 / 4, 1 / 2, 1])
 """As shares of the rate that was drawn at."""
 BANDS = b"foresum.bands"
 OPTIONS = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
+VIEW_OPTIONS = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
+"""A view's columns are mostly small numbers in wide types, which LZ4 leaves large."""
 READING = pa.ipc.IpcReadOptions(use_threads=False)
 
 
@@ -77,7 +79,7 @@ class Staging:
             with (
                 drafted(self._view_path(build, chunk, name, layer)) as draft,
                 pa.OSFile(str(draft), "w") as file,
-                pa.ipc.new_file(file, rows.schema, options=OPTIONS) as writer,
+                pa.ipc.new_file(file, rows.schema, options=VIEW_OPTIONS) as writer,
             ):
                 writer.write_table(rows)
 

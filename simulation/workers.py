@@ -108,7 +108,7 @@ class Worker(Node):
     def _report(self, line: Line, due: float) -> None:
         if due == line.due and line.end.is_open:
             load = *self.core.backlogs(), self.is_draining, self.core.urgent_backlog()
-            line.end.send(Report(line.outcomes, *load))
+            line.end.send(Report(line.outcomes, *load, self.core.users()))
             line.outcomes, line.due = [], inf
             self._hasten(line, line.busy_beat if self.core.has_work(line.origin) else IDLE_BEAT)
 

@@ -328,3 +328,5 @@ class Report(Struct, frozen=True):
     draining: bool = False
     urgent_backlog: float = 0.0
     """The part of both that a job which is not ready should expect to wait for."""
+    users: int = 0
+    """How many have work queued."""

@@ -49,6 +49,8 @@ class PlannerTuning(Section, frozen=True):
     """A job that needs more of the table than this to be ready is swept, which shares scans."""
     horizon: float = 0.3
     """Ranked chunks are queued only so far ahead, so that re-ranking has something to change."""
+    crowd_users: int = 8
+    """With so many users waiting on the median worker, every job is swept."""
 
     # Deadlines and costs
     deadline_reserve: float = 0.2

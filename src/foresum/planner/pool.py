@@ -7,6 +7,7 @@ that each report corrects, so being wrong costs time and never an answer.
 from dataclasses import dataclass, field
 from math import inf
 from operator import attrgetter
+from statistics import median
 from typing import Literal
 
 from foresum.model.machine import Hello
@@ -34,6 +35,8 @@ class Machine:
     urgent_free: float = 0.0
     reads_free: float = 0.0
     """These four are the times at which its queues should be empty."""
+    users: int = 0
+    """How many have work queued on it, through any planner."""
     tasks: int = 0
     """Unfinished, from this planner."""
     owes_report: bool = False
@@ -85,6 +88,10 @@ class Machine:
         )
 
 
+def usual_users(machines: dict[str, Machine]) -> float:
+    return median([machine.users for machine in machines.values()] or [0])
+
+
 class Pool:
     def __init__(self, tuning: PlannerTuning) -> None:
         self._tuning = tuning
@@ -123,7 +130,7 @@ class Pool:
         machine.sweep_free = now + report.sweep_backlog
         machine.urgent_free = now + report.urgent_backlog
         machine.reads_free = min(machine.reads_free, machine.early_free)
-        machine.draining = report.draining
+        machine.draining, machine.users = report.draining, report.users
         if machine.late_until and not machine.tasks:
             machine.late_until.clear()
         if report.draining == (name in self._usable):

@@ -2,7 +2,8 @@
 
 Each job keeps a short queue of its top-ranked chunks on the machines, whatever others have there,
 and the workers put short jobs first. That takes many small grants and reports. So a job that needs
-much of the table is swept instead, in the order of its ranking, and just as urgently.
+much of the table is swept instead, in the order of its ranking, and just as urgently. So
+is every job in a crowd, where a chunk costs several times less in a shared scan than alone.
 """
 
 from math import inf
@@ -10,6 +11,7 @@ from math import inf
 from foresum.estimate import Ranking
 from foresum.planner.budget import Budget
 from foresum.planner.context import Context
+from foresum.planner.pool import usual_users
 from foresum.planner.scans import Reporting, Scans
 
 REPORT_EVERY = 0.02
@@ -32,7 +34,7 @@ class PriorityScan:
         most = self._tuning.priority_share * self._chunks
         is_near = (self._is_begun or ranking.needed <= most) and scanned <= 2 * most
         self._is_begun, self._needed = True, ranking.needed
-        return is_near
+        return is_near and usual_users(self._dispatcher.pool.machines) < self._tuning.crowd_users
 
     def is_nearly_done(self, fresh: int) -> bool:
         """Whether so many chunks, scanned since the last ranking, may well be enough."""

@@ -234,12 +234,10 @@ class Scans:
             placement = self.assign(list(BitMap(chunks)), self.machines(now), reporting.lane, now)
             self.grant(placement.assignments, replace(reporting, report_every=0.0), now)
         for lane, numbers in late.items():
-            self._speculate(
-                numbers,
-                self._speculation.helpers(self.machines(now), now) if lane == "early" else idle,
-                lane,
-                now,
-            )
+            due, able = min(self.grants[number].due for number in numbers), idle
+            if lane == "early":
+                able = self._speculation.helpers(self.machines(now), due, now)
+            self._speculate(numbers, able, lane, now)
         if idle:
             self._steal_from_latest(idle, now)
 

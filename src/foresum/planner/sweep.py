@@ -16,12 +16,12 @@ from foresum.model.tuning import PlannerTuning
 from foresum.planner.budget import Budget
 from foresum.planner.computations import Quick
 from foresum.planner.context import Context
-from foresum.planner.pool import NEARLY_IDLE, Machine
+from foresum.planner.pool import NEARLY_IDLE, Machine, usual_users
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Reporting, Scans
 
-BUSY_SHARE = 0.4
+BUSY_SHARE, BUSY_USERS = 0.4, 3
 
 
 def usual_wait(machines: dict[str, Machine], now: float) -> float:
@@ -29,7 +29,8 @@ def usual_wait(machines: dict[str, Machine], now: float) -> float:
 
 
 def is_busy(machines: dict[str, Machine], now: float) -> bool:
-    return usual_wait(machines, now) > NEARLY_IDLE
+    """Small urgent sweeps do not count in the usual wait, however many users have one."""
+    return usual_wait(machines, now) > NEARLY_IDLE or usual_users(machines) >= BUSY_USERS
 
 
 def quick_bulk(machines: dict[str, Machine], tuning: PlannerTuning, now: float) -> Quick:

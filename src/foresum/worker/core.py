@@ -121,6 +121,9 @@ class Core:
     def urgent_backlog(self) -> float:
         return self._queue.urgent_backlog()
 
+    def users(self) -> int:
+        return self._queue.users()
+
     def has_work(self, origin: int) -> bool:
         return self._tasks.has_work(origin)
 
@@ -135,6 +138,8 @@ class Core:
             return first.slice
         length = costs.shortest_slice(self._machine, first)
         is_scan = isinstance(first, Work) and first.is_scan
+        if is_scan and (common := self._time.common_scan(is_urgent=first.is_urgent)):
+            return common
         while not self._time.has_room(length, is_scan=is_scan):
             if soonest := self._time.soonest_to_end(length):
                 return soonest

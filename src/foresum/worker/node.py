@@ -231,7 +231,10 @@ class Worker:
         reporter.hasten(reporter.busy_beat)
 
     def _build_report(self, outcomes: list[Any]) -> Report:
-        return Report(outcomes, *self._core.backlogs(), self._draining, self._core.urgent_backlog())
+        core = self._core
+        return Report(
+            outcomes, *core.backlogs(), self._draining, core.urgent_backlog(), core.users()
+        )
 
     def _tell(self, event: Callable[..., list[Instruction]], *details: object) -> None:
         now = time.monotonic()

@@ -62,6 +62,7 @@ class _Account:
     """One user's urgent work, or their exact work."""
 
     is_urgent: bool
+    user: str
     at: float
     given: list[float] = field(default_factory=lambda: [0.0] * CLASSES)
     """By size class, faded to the time `at`."""
@@ -92,7 +93,7 @@ class Queue:
         """Add an item, or note that it has changed."""
         key = item.is_urgent, item.user
         if (account := self._accounts.get(key)) is None:
-            account = self._accounts[key] = _Account(item.is_urgent, self.now)
+            account = self._accounts[key] = _Account(*key, self.now)
         if self._account_of.get(item) is not account:
             self.remove(item)
             self._account_of[item], account.items[item] = account, None
@@ -145,6 +146,11 @@ class Queue:
         """One average job of each user. A job passes a flood, so its length must not count."""
         self._refresh()
         return sum(total / each.jobs for each, total in self._total.items() if each.is_urgent)
+
+    def users(self) -> int:
+        """How many have work queued."""
+        self._refresh()
+        return len({account.user for account in self._total})
 
     def is_ahead(self, item: Item) -> bool:
         """Whether it counts in the first of the `backlogs`."""

@@ -19,6 +19,7 @@ from foresum.worker.work import Abort, Instruction, Pause, Result, Resume, Slice
 
 ROUNDING = 1e-6
 MUCH_LONGER = 4
+SEVERAL_USERS = 3
 
 
 class Timeshare:
@@ -69,6 +70,17 @@ class Timeshare:
             return urgent or exact
         is_light = self._queue.burden(urgent) <= self._tuning.light
         return urgent if is_light and self._floor_owed < 1.5 * self._floor_due else exact
+
+    def common_scan(self, *, is_urgent: bool) -> Slice | None:
+        """One that serves several users, and is finished before another scan as urgent begins.
+
+        Its jobs could not join that one, so the crowd would break up into many small passes.
+        """
+        for each in self.slices:
+            users = {work.user for work in each.works}
+            if len(users) >= SEVERAL_USERS and each.leader.is_urgent == is_urgent:
+                return each
+        return None
 
     def has_room(self, length: float, *, is_scan: bool) -> bool:
         """One executor is kept for short tasks, and one more for slices that are not long."""

@@ -9,7 +9,10 @@ QUERY_CPU = 0.003
 """For any task, however small."""
 ITEM_CPU = 0.001
 """For each pack or chunk that a short task opens."""
+MEASURING_CPU = 0.01
+"""For a read of samples, however few: DuckDB must plan its long query."""
 SAMPLE_ROW_CPU = 2e-8
+ROLLUP_ROW_CPU = 5e-8
 STATE_ROW_CPU = 6e-8
 """For each row of a run that is folded."""
 SHARE_READ = 0.15

@@ -151,10 +151,13 @@ class PackTasks:
             machines.pop(name, None)
         items: list[Item] = [*task.chunks] if isinstance(task, Probe) else [*task.packs]
         stride = task.stride if isinstance(task, Probe) else 1
+        is_rollup = isinstance(task, RollupRead)
+        row_cpu = costs.ROLLUP_ROW_CPU if is_rollup else costs.SAMPLE_ROW_CPU
+        setup = costs.QUERY_CPU + (0.0 if is_rollup else costs.MEASURING_CPU)
 
         def cost(item: Item) -> float:
             if isinstance(item, Pack):
-                return costs.ITEM_CPU + item.rows * costs.SAMPLE_ROW_CPU
+                return costs.ITEM_CPU + item.rows * row_cpu
             return costs.ITEM_CPU + item.size * BYTE_SECONDS / stride
 
         def holders(item: Item) -> Iterable[str]:
@@ -162,7 +165,7 @@ class PackTasks:
 
         takers = holders if any(item.holders for item in items) else None
         items.sort(key=cost, reverse=True)
-        return assign(items, cost, machines, lambda machine: machine.read_wait(now), takers)
+        return assign(items, cost, machines, lambda m: m.read_wait(now), takers, setup=setup)
 
     def _send(
         self, of: Piece, placement: Placement[Item], parent: Piece | None, now: float

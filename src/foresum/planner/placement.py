@@ -30,6 +30,7 @@ def assign(
     takers: Callable[[T], Iterable[str]] | None = None,
     *,
     horizon: float = inf,
+    setup: float = 0.0,
     speed: Callable[[Machine], float] = lambda machine: machine.speed,
 ) -> Placement[T]:
     """Give each item in turn to the machine that would finish it soonest.
@@ -37,6 +38,9 @@ def assign(
     So the first items go to fast machines, and predicted finish times come out level. `cost` is
     in seconds at full speed. Without `takers` any machine may take any item. An item is left out
     if it could not start within `horizon`.
+
+    A machine spends `setup` before its first item. Among `takers`, that counts once more for each
+    user whom it would delay there, so a busy pool is given a few large tasks and not many small.
     """
     result: Placement[T] = Placement()
     free: dict[str, float] = {}
@@ -47,8 +51,14 @@ def assign(
         for name in names:
             if name in machines:
                 if name not in free:  # a few chunks with their own holders meet only those
-                    free[name], slowness[name] = wait(machines[name]), 1 / speed(machines[name])
+                    slowness[name] = 1 / speed(machines[name])
+                    free[name] = wait(machines[name]) + setup * slowness[name]
                 yield free[name] + work * slowness[name], name
+
+    def with_delays(choice: tuple[float, str]) -> tuple[float, str]:
+        finish, name = choice
+        delayed = 0 if name in result.finish else machines[name].users
+        return finish + delayed * setup * slowness[name], name
 
     for item in items:
         work = cost(item)
@@ -56,7 +66,7 @@ def assign(
             heap = heap or sorted(soonest(machines, work))
             choice = heap[0] if heap else None
         else:
-            choice = min(soonest(takers(item), work), default=None)
+            choice = min(soonest(takers(item), work), key=with_delays, default=None)
         if choice is None:
             result.stranded.append(item)
         elif free[name := choice[1]] <= horizon:

@@ -20,7 +20,7 @@ class RollupKind(Kind[RollupRead]):
 
     def cost(self, task: RollupRead, job: Job) -> tuple[float, float]:
         rows, size = sum(p.rows for p in task.packs), sum(p.size for p in task.packs)
-        return rows * costs.SAMPLE_ROW_CPU, size * costs.SHARE_READ
+        return rows * costs.ROLLUP_ROW_CPU, size * costs.SHARE_READ
 
     def packs(self, task: RollupRead) -> Sequence[Pack]:
         return task.packs

@@ -16,7 +16,7 @@ from foresum.worker.work import Job, Product
 class ReadKind(Kind[Read]):
     def cost(self, task: Read, job: Job) -> tuple[float, float]:
         rows, size = sum(p.rows for p in task.packs), sum(p.size for p in task.packs)
-        return rows * costs.SAMPLE_ROW_CPU, size * costs.SHARE_READ
+        return costs.MEASURING_CPU + rows * costs.SAMPLE_ROW_CPU, size * costs.SHARE_READ
 
     def packs(self, task: Read) -> Sequence[Pack]:
         return task.packs

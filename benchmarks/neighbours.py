@@ -90,7 +90,7 @@ def main():
     options = parser.parse_args()
     traffic = Drilldowns(options.jobs, options.rate, 1.0, wide_share=0, seed=options.seed)
     times = defaultdict(lambda: defaultdict(list))
-    with foresum.LocalCluster(options.folder, 1, options.workers, options.throttle) as cluster:
+    with foresum.LocalCluster(options.folder, None, options.workers, options.throttle) as cluster:
         with foresum.connect(cluster.url) as db:
             db.add_table("events", options.data.absolute(), seed=1).wait()
         warm_up(cluster.url, Drilldowns(20, None, wide_share=0, seed=0).arrivals())

@@ -288,3 +288,16 @@ def test_a_jobs_reduces_do_not_wait_for_another_jobs():
         rig.assign("huge", "sweep", Reduce(partition, []))
     rig.assign("small", "sweep", Reduce(0, []), "bob")
     assert "small" in [each.work.job.name for each in rig.given if isinstance(each, Prepare)]
+
+
+def test_a_newcomer_waits_for_a_crowds_slice_and_then_shares_the_next():
+    rig = Rig()
+    rig.assign("running", "sweep", scan([999]), urgent=True)
+    for n in range(10):
+        rig.assign(f"j{n}", "sweep", scan(range(40)), f"user{n}", urgent=True)
+    rig.run(until=0.3)
+    rig.assign("late", "sweep", scan([38, 39]), "bob", urgent=True)
+    assert rig.core.users() == 11
+    rig.run()
+    steps = [step for step in rig.steps if any(w.job.name == "late" for w in step.works)]
+    assert {len(step.works) for step in steps} == {11}

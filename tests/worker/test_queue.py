@@ -301,3 +301,12 @@ def test_a_newcomer_waits_for_a_crowds_slice_and_then_shares_the_next():
     rig.run()
     steps = [step for step in rig.steps if any(w.job.name == "late" for w in step.works)]
     assert {len(step.works) for step in steps} == {11}
+
+
+def test_a_floods_reads_do_not_pass_another_users_long_scan():
+    rig = Rig()
+    for n in range(100):
+        rig.assign(f"flood{n}", "early", read(), "flooder")
+    rig.assign("mine", "early", unshared(160), "bob")
+    rig.run()
+    assert rig.ended("mine") == approx(160 * rig.chunk_cpu)

@@ -166,6 +166,8 @@ class WorkerTuning(Section, frozen=True):
     """Of the time that a user has been given, and of the time that their waiting work will need."""
     short_cpu: float = 0.05
     """The top of the smallest size class. A task under it that scans nothing is short."""
+    few_things: int = 8
+    """A user who waits for n times as many urgent tasks and jobs as this has n times the burden."""
     light: float = 1.0
     """Urgent work whose burden is under this goes ahead of the floor, and counts as backlog."""
     floor: float = 0.15

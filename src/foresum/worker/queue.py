@@ -7,7 +7,9 @@ need, in classes that grow fourfold; a job's pass over its table is one thing, a
 one by itself. So:
 
 - Short work passes long work, its own user's too, and a job sinks as it outruns its forecast.
-- A flood ranks by its total from the moment it arrives, behind the users who ask for less.
+- A flood ranks by its total from the moment it arrives, behind the users who ask for less. So
+  that even its reads stay behind their large jobs, the burden of a user who waits for more than a
+  few urgent things is multiplied in proportion.
 - Serving a job turns time awaited into time given, which leaves its burden as it was. So jobs
   finish one after another, where equal shares would finish them all together at the end.
 - Both kinds of time fade with one half-life. So nothing waits for ever, and users who always have
@@ -187,8 +189,9 @@ class Queue:
             kept = 2 ** ((demand.since - now) / half_life)
             by_class[demand.size_class] += awaited * kept
             counts[demand.size_class] += kept
+        excess = max(1.0, len(queued) / self._tuning.few_things) if account.is_urgent else 1.0
         burdens = [
-            no_larger + sum(counts[place + 1 :]) * self._smallest * 4**place / 2
+            excess * (no_larger + sum(counts[place + 1 :]) * self._smallest * 4**place / 2)
             for place, no_larger in enumerate(accumulate(by_class))
         ]
         account.ranks = [log2(burden + LEAST_BURDEN) + now / half_life for burden in burdens]

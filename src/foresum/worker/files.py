@@ -1,13 +1,18 @@
 """A worker's share in adding or refreshing a table: it lists, inspects and reads files.
 
-Someone is waiting for each of these, so they are urgent. A file can crash the library that reads
-it. So a batch whose executor dies is inspected again file by file, to find the one to blame.
+Someone is waiting for each of these, so they are urgent. Each source's listings, and each folder's
+other work, have an account of their own in the queue, so a busy table holds up no other. Submits
+ask for listings far faster than a busy worker can make them, so all that wait share the next one.
+
+A file can crash the library that reads it. So a batch whose executor dies is inspected again file
+by file, to find the one to blame.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -19,6 +24,7 @@ from foresum.tables import (
     Findings,
     HashWhole,
     Inspect,
+    Listed,
     ListFiles,
     ReadWhole,
     hash_whole,
@@ -33,13 +39,38 @@ from foresum.worker.host import WorkerHost
 T = TypeVar("T")
 
 
+class _Listings:
+    """Of one source. A caller gets one that began after it asked, so it misses no file."""
+
+    def __init__(self, host: WorkerHost, source: str) -> None:
+        self._host, self._source, self._turn = host, source, asyncio.Lock()
+        self._begun = self._ended = 0
+        self._found: list[Listed] = []
+
+    async def next(self) -> list[Listed]:
+        wanted = self._begun + 1
+        async with self._turn:
+            if self._ended < wanted:
+                self._begun += 1
+                self._found = await self._host.background(
+                    _call, list_files, self._source, self._host.data, urgent_for=self._source
+                )
+                self._ended = self._begun
+            return self._found
+
+
 def handlers(host: WorkerHost) -> Handlers:
-    def run(function: Callable[..., T], *args: object) -> Awaitable[T]:
-        return host.background(function, *args, is_urgent=True)
+    listings: WeakValueDictionary[str, _Listings] = WeakValueDictionary()
+
+    def run(path: str, function: Callable[..., T], *args: object) -> Awaitable[T]:
+        return host.background(function, *args, urgent_for=f"files in {path.rpartition('/')[0]}")
+
+    async def list_source(source: str) -> list[Listed]:
+        return await listings.setdefault(source, _Listings(host, source)).next()
 
     async def inspect_all(order: Inspect, is_retry: bool = False) -> Findings:
         try:
-            return await run(_inspect, order, host.data)
+            return await run(min(order.paths, default=""), _inspect, order, host.data)
         except (Crashed, OutOfMemory) as error:
             if is_retry:
                 return Findings([], {path: f"cannot read {path}: {error}" for path in order.paths})
@@ -48,11 +79,11 @@ def handlers(host: WorkerHost) -> Handlers:
         return Findings([group for found in each for group in found.groups], problems)
 
     return {
-        ListFiles: lambda _, order: run(_call, list_files, order.source, host.data),
+        ListFiles: lambda _, order: list_source(order.source),
         Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
-        HashWhole: lambda _, order: run(_call, hash_whole, order.path, host.data),
-        ReadWhole: lambda _, order: run(_read_whole, host.source, order),
+        HashWhole: lambda _, order: run(order.path, _call, hash_whole, order.path, host.data),
+        ReadWhole: lambda _, order: run(order.chunks[0].path, _read_whole, host.source, order),
     }
 
 

@@ -22,10 +22,12 @@ class WorkerHost(Protocol):
     packs: PackStore
 
     async def background(
-        self, function: Callable[..., T], *args: object, reads: int = 0, is_urgent: bool = False
+        self, function: Callable[..., T], *args: object, reads: int = 0, urgent_for: str = ""
     ) -> T:
         """Run `function(engine, *args)` in an executor, in its turn, throttled as if it `reads`
-        bytes. The function must be importable, and the rest picklable."""
+        bytes. The function must be importable, and the rest picklable.
+
+        If someone waits for it, `urgent_for` names the account that it is ranked by."""
 
     def context(self, packs: PackLoan) -> Context:
         """For a task's kind to perform it in."""

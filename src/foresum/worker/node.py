@@ -24,7 +24,7 @@ from foresum.engine import Engine
 from foresum.executors import Executors
 from foresum.model.config import Config
 from foresum.model.control import Drain
-from foresum.model.costs import machine_seconds
+from foresum.model.costs import QUERY_CPU, machine_seconds
 from foresum.model.machine import Hello, MachineClass
 from foresum.model.table import BYTE_SECONDS
 from foresum.model.tasks import Assign, Order, Recount, Report
@@ -65,7 +65,7 @@ T = TypeVar("T")
 DRAIN_SECONDS = 60.0
 TIMER_GRAIN = 0.001
 CHORE_CPU = 0.1
-"""A guess. It keeps table work out of the executor that is for short tasks."""
+"""A guess. It keeps building out of the executor that is for short tasks."""
 log = logging.getLogger(__name__)
 
 # Arrow imports pandas, if it is installed, for its first array. Done now, that delays no query,
@@ -176,16 +176,16 @@ class Worker:
         self._stopped.set()
 
     async def background(
-        self, function: Callable[..., T], *args: object, reads: int = 0, is_urgent: bool = False
+        self, function: Callable[..., T], *args: object, reads: int = 0, urgent_for: str = ""
     ) -> T:
-        now = time.monotonic()
+        now, cpu = time.monotonic(), QUERY_CPU if urgent_for else CHORE_CPU
         chore = Chore(
-            user=TABLE_WORK,
+            user=TABLE_WORK + urgent_for,
             demand=Demand(now),
-            is_urgent=is_urgent,
+            is_urgent=bool(urgent_for),
             order=(now,),
             is_runnable=True,
-            left=machine_seconds(self._machine, CHORE_CPU + reads * BYTE_SECONDS, reads),
+            left=machine_seconds(self._machine, cpu + reads * BYTE_SECONDS, reads),
             function=_in_utc,
             args=(function, *args),
             reads=reads,

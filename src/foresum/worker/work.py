@@ -27,7 +27,7 @@ MOST_JOBS, MOST_CHUNKS = 1024, 256
 CACHED_GROUPS = 250_000
 """DuckDB groups so many quicker than the rows can be listed and cut."""
 TABLE_WORK = "\0tables"
-"""All chores count as this user's."""
+"""Chores count as the work of users whose names begin so."""
 
 
 class Missing(Error):

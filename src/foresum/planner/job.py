@@ -123,7 +123,7 @@ class RunningJob:
         self._prune()
         self.life.note(f"rollups rule out {len(fresh)} more chunks")
         now, granted = self._shared.clock(), self.scans.uncounted - self.scans.waiting
-        if 2 * len(granted & fresh) > len(granted):
+        if self.life.is_in("sweeping") and 2 * len(granted & fresh) > len(granted):
             self.scans.recall("sweep")
         if self.life.is_in("sampling") and self._is_quick(now):
             self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")

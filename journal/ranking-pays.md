@@ -8,7 +8,7 @@ On the four concentrated queries, with 512 chunks and four throttled workers: re
 
 ## What was measured
 
-`python benchmarks/ranking.py DATA PICTURE 3`. Each seed builds its own samples and has its own
+`python benchmarks/ranking.py DATA PICTURE 3`, as it was in 0.1.0. Each seed builds its own samples and has its own
 random order. Chunks scanned at ready, for seeds 1, 2 and 3, and the median seconds:
 
 | Query | Significance | Random | Times fewer | Seconds, significance / random |
@@ -40,3 +40,11 @@ Weaker samples would, by making the other two queries slower.
   rule and did not trace it.
 - The gain in time, 2.5 and 4.2 times, is less than the gain in chunks. Both orders first spend about
   0.2 s on the samples.
+
+## On drill-downs
+
+Rollups answer queries like these four, so the benchmark now takes the drill-downs that they leave.
+[docs/benchmarks.md](../docs/benchmarks.md#ranking) has the figures: 1.25 times fewer chunks, far from
+the 8.8 above. Those two queries were one total each, with its value in a few chunks. Most of the jobs
+that are left have many small groups or a filter that is even over the chunks, and need every chunk in
+any order. Ranking stays, as it was better than random order for 18 of 72 jobs and worse for one.

@@ -117,6 +117,13 @@ def test_only_the_chunk_at_a_windows_edge_is_scanned(rig):
         assert rig.check(f"SELECT sum(price) FROM t WHERE ts {edge}") == ALL - {3}
 
 
+@pytest.mark.parametrize("low", ["TIMESTAMPTZ '2020-01-01'", "DATE '2020-01-01'", "'2020-01-01'"])
+@pytest.mark.parametrize("high", ["'2026-10-23 12:00:00-11'", "'2026-10-25 12:00:00+11'"])
+def test_one_end_of_a_range_decides_whether_the_other_keeps_its_offset(rig, low, high):
+    rig.store_rollups(rig.rollup("paid"), rig.rollup("paid", "ts", 3600))
+    rig.check(f"SELECT count(*) FROM t WHERE ts BETWEEN {low} AND {high}")
+
+
 def test_hours_serve_the_days_of_a_zone_unless_it_is_half_an_hour_off(rig):
     rig.store_rollups(rig.rollup("paid", "zoned", 3600))
     sql = "SELECT zoned::DATE, sum(score) FROM t GROUP BY 1"

@@ -22,7 +22,7 @@ from foresum.rollups.layout import is_time
 from foresum.sql import Expr
 from foresum.sql.expression import BETWEEN, operator
 from foresum.sql.grain import DAY, ZONE_STEP, Grains, only_column
-from foresum.sql.probe import is_comparable
+from foresum.sql.probe import are_alike, is_comparable
 from foresum.sql.summary import Summaries
 
 Integers = npt.NDArray[np.int64]
@@ -68,10 +68,11 @@ def _comparisons(x: Expr, type: str, zone: str) -> list[Expr]:
     if x.kind == "operator" and x.text in ("<", "<=", ">", ">="):
         return [x]
     if x.text == BETWEEN and x.args[0].is_column():
-        forms = {"text" if c.string is not None else c.kind == "cast" and c.text for c in constants}
-        is_alike = len(forms) == 1 and forms != {False}  # or the three might meet in a third type
-        is_whole = all(c.kind == "literal" and c.text.isdigit() for c in constants)
-        if is_alike or is_whole or (zone == "UTC" and is_time(type) and "_MS" not in type):
+        # Unlike ends meet the column in a third type. In UTC that moves no time, but it may round
+        # one, and it decides how a text is read: with its offset or without.
+        is_typed = all(c.string is None for c in constants)
+        is_unmoved = zone == "UTC" and is_time(type) and "_" not in type and is_typed
+        if are_alike(constants) or is_unmoved:
             return [operator(">=", *x.args[:2]), operator("<=", *x.args[::2])]
     return []
 

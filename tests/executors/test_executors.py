@@ -165,6 +165,17 @@ async def test_the_loss_of_the_fork_server_costs_only_the_calls_under_way(execut
     assert await executors.run(ask, "SELECT 42") == 42
 
 
+async def test_executors_that_are_killed_together_cost_a_call_one_try(executors):
+    for _ in range(10):
+        pids = await asyncio.gather(*(executors.start(pid).result for _ in range(4)))
+        first = executors.start(ask, ENDLESS)
+        for each in pids:
+            psutil.Process(each).send_signal(signal.SIGKILL)
+        with pytest.raises(Crashed):
+            await first.result
+        assert await executors.start(pid).result not in pids
+
+
 async def test_idle_executors_go_but_for_a_spare(executors, monkeypatch):
     monkeypatch.setattr(pool, "IDLE_SECONDS", 0.01)
     pids = await asyncio.gather(*(executors.run(pid) for _ in range(3)))

@@ -30,6 +30,7 @@ GRACE = 0.05
 """A cancelled call may end by itself in this time, which saves its executor's caches."""
 THREADED_BYTES = 1 << 20
 """A larger call is copied on a thread."""
+KILLED = f"({signal.strsignal(signal.SIGKILL)}"
 log = logging.getLogger(__name__)
 
 
@@ -126,7 +127,8 @@ class Executors:
         if not self._is_watched:
             asyncio.get_running_loop().add_reader(self._server.orders, self.close)
             self._is_watched = True
-        executor = _Executor(self._server, next(self._numbers), self._rest, self._forget)
+        number = next(self._numbers)
+        executor = _Executor(self._server, number, self._rest, self._forget, self._end_idle)
         self._all.add(executor)
         return executor
 
@@ -142,6 +144,11 @@ class Executors:
             executor.end()
             self.fill()
 
+    def _end_idle(self) -> None:
+        """What killed one may have killed these too, and a call's next try must be a real one."""
+        for executor in list(self._idle):
+            executor.end()
+
     def _forget(self, executor: "_Executor") -> None:
         self._all.discard(executor)
         if timer := self._idle.pop(executor, None):
@@ -155,9 +162,10 @@ class _Executor:
         number: int,
         on_idle: Callable[["_Executor", Reply], None],
         on_end: Callable[["_Executor"], None],
+        on_killed: Callable[[], None],
     ) -> None:
         self._server, self._number, self._on_idle, self._on_end = server, number, on_idle, on_end
-        self._loop = asyncio.get_running_loop()
+        self._on_killed, self._loop = on_killed, asyncio.get_running_loop()
         self._call: Call[Any] | None = None
         self._is_paused = self._is_ended = False
         self._sending: asyncio.Future[None] | None = None
@@ -229,6 +237,8 @@ class _Executor:
         self._call = None
         if error is not None and (isinstance(error, Crashed) or not isinstance(error, Error)):
             log.warning("a call failed in its executor", exc_info=error)
+        if isinstance(error, Crashed) and KILLED in str(error):
+            self._on_killed()
         if reply.is_spent:
             self.end()
         else:

@@ -282,6 +282,16 @@ def test_table_work_that_hangs_soon_yields_to_exact_work():
     assert scanned(rig, "j") == 20
 
 
+def test_the_last_step_of_a_long_job_passes_the_scans_of_a_shorter_one():
+    rig = Rig()
+    rig.assign("long", "sweep", unshared(400), urgent=True)
+    rig.run()
+    rig.assign("shorter", "sweep", unshared(80), "bob", urgent=True)
+    rig.assign("long", "sweep", Reduce(0, []), urgent=True)
+    rig.run()
+    assert rig.ended("long") < rig.ended("shorter") - 1
+
+
 def test_a_jobs_reduces_do_not_wait_for_another_jobs():
     rig = Rig()
     for partition in range(9):

@@ -3,8 +3,8 @@
 Work is ranked by its *burden*: the machine time that its user has lately been given, and is still
 waiting for, for things no larger than it. Each larger thing that they wait for counts as one more
 of its own size. The least burden goes first. A thing's size is the time that it has used and will
-need, in classes that grow fourfold; a job's pass over its table is one thing, and any other task is
-one by itself. So:
+need, in classes that grow fourfold; a job's pass over its table is one thing, its folds are
+another, and any other task is one by itself. So:
 
 - Short work passes long work, its own user's too, and a job sinks as it outruns its forecast.
 - A flood ranks by its total from the moment it arrives, behind the users who ask for less. So

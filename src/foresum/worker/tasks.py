@@ -178,9 +178,12 @@ class Tasks:
         task, kind, is_early = order.task, kind_of(order.task), order.lane == "early"
         if order.urgent is not None:
             self._set_urgency(job, order.urgent, order.need or job.demand.need, now)
+        demand = job.demand if kind.is_bulk else Demand(now)
+        if kind.fetches_runs:
+            demand = job.folding = job.folding or demand
         work = job.works[order.number] = Work(
             user=job.brief.user,
-            demand=job.demand if kind.is_bulk else Demand(now),
+            demand=demand,
             is_urgent=is_early if job.is_urgent is None else job.is_urgent,
             order=(job.brief.submitted, not is_early, order.number),
             is_early=is_early,

@@ -53,7 +53,9 @@ class Job:
     name: str
     brief: Brief
     demand: Demand
-    """Its pass over the table: its scans and folds."""
+    """Its pass over the table."""
+    folding: Demand | None = None
+    """Its folds, which are all that is left of it when they begin. So they pass long scans."""
     is_urgent: bool | None = None
     """None until its planner says."""
     works: dict[int, "Work"] = field(default_factory=dict)

@@ -12,7 +12,7 @@ from foresum.worker.work import Job, Product
 
 
 class GatherKind(Kind[Gather]):
-    is_bulk = fetches_runs = is_optional = True
+    fetches_runs = is_optional = True
 
     def cost(self, task: Gather, job: Job) -> tuple[float, float]:
         return _folding_cpu(task, job), 0.0
@@ -35,7 +35,7 @@ class GatherKind(Kind[Gather]):
 class ReduceKind(Kind[Reduce]):
     """Its outcome is sent once its `Partition` is stored."""
 
-    is_bulk = fetches_runs = True
+    fetches_runs = True
 
     def cost(self, task: Reduce, job: Job) -> tuple[float, float]:
         return _folding_cpu(task, job), 0.0

@@ -131,7 +131,7 @@ class _Job:
 
 def _jobs(calls: list[Call]) -> list[_Job]:
     """The jobs that were accepted, and those that turned up although their submit had no reply."""
-    by_seed = {call.request["seed"]: call for call in calls if call.op == "submit"}
+    by_seed = {call.request["seed"]: call for call in reversed(calls) if call.op == "submit"}
     submits = {call.job: call for call in calls if call.op == "submit" and not call.error}
     submits |= {job: by_seed[seed] for call in calls for job, seed in call.jobs.items()}
     by_job = defaultdict(list)
@@ -148,7 +148,10 @@ def _ways(job: _Job, record: Record) -> Iterator[str]:
             yield "exact by rollups of changing files"
         if "rollup" in paths and job.query == LEARNT:
             yield "exact by rollups that traffic chose"
-    early = [whole for whole in job.wholes(record) if not whole["exact"]]
+    wholes = job.wholes(record)
+    early = [whole for whole in wholes if not whole["exact"]]
+    if job.reuses and "scan" in paths and any(whole["cost"] == 0 for whole in wholes):
+        yield "copied another job"
     if early:
         yield "had an early answer"
     if any(whole["ready"] for whole in early):
@@ -157,6 +160,7 @@ def _ways(job: _Job, record: Record) -> Iterator[str]:
 
 def _submits(calls: list[Call]) -> Iterator[Finding]:
     accepted = {call.job for call in calls if call.op == "submit" and not call.error}
+    meant = Counter(c.request["seed"] for c in calls if (c.op, c.via) == ("submit", "python"))
     for call in calls:
         if call.op != "list":
             continue
@@ -165,7 +169,7 @@ def _submits(calls: list[Call]) -> Iterator[Finding]:
         elif lost := accepted - set(call.jobs):
             yield "durable", f"{call.via} does not list the accepted jobs {sorted(lost)[:5]}"
         for seed, count in Counter(call.jobs.values()).items():
-            if count > 1:
+            if count > max(1, meant[seed]):
                 yield "one_job", f"the submit with seed {seed} made {count} jobs"
 
 

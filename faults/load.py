@@ -9,7 +9,8 @@ old ones. When the faults are over, every version of every job is read back from
 Meanwhile tables are written, and the files of one change: see `faults.writers` and
 `faults.changes`.
 
-Each submit has a seed of its own, by which a job that was made twice is recognised.
+Each submit has a seed of its own, by which a job that was made twice is recognised. Only one
+that allows reuse is sent twice by the Python client, on purpose, so that there is a job to copy.
 """
 
 import itertools
@@ -138,13 +139,17 @@ class Load:
     def _run_python(
         self, name: str, query: str, options: dict[str, Any], db: foresum.Connection
     ) -> None:
-        with self._call("submit", name, "python", request=options | {"query": query}) as submit:
-            job = db.submit(**options)
-            submit.job = job.id
-        if submit.error:
+        jobs, request = [], options | {"query": query}
+        for _ in range(2 if options["reuse"] else 1):
+            with self._call("submit", name, "python", request=request) as submit:
+                jobs.append(db.submit(**options))
+                submit.job = jobs[-1].id
+        if not jobs:
             time.sleep(0.5)
-            return
+        for job in reversed(jobs):
+            self._follow_by_python(name, query, job)
 
+    def _follow_by_python(self, name: str, query: str, job: foresum.Job) -> None:
         def follow(after: int, end: Call) -> Iterator[foresum.Snapshot]:
             try:
                 yield from job.snapshots(after, timeout=30)

@@ -76,3 +76,10 @@ def test_a_write_that_the_system_refuses_is_made_again_whole(tmp_path, monkeypat
     Spill(tmp_path, "small").append(path, [b"whole"])
     assert path.read_bytes() == bytes(3) + b"whole"
     assert list(tmp_path.glob("*/*")) == [path]
+
+
+def test_files_that_are_taken_from_under_a_writer_are_only_lost_work(tmp_path):
+    path = write(tmp_path, "job", 3)
+    spill.discard(tmp_path, "job", tmp_path / "trash")
+    with pytest.raises(Unavailable, match="have left this worker"):
+        spill.Spill(tmp_path, "job").append(path, [b"more"])

@@ -95,6 +95,8 @@ class Spill:
             if disk.free - size >= reserve:
                 try:
                     return write()
+                except FileNotFoundError as error:  # it has just been evicted or forgotten
+                    raise Unavailable("the job's files have left this worker") from error
                 except OSError as error:
                     if error.errno not in _NO_ROOM:
                         raise

@@ -124,6 +124,14 @@ def test_one_end_of_a_range_decides_whether_the_other_keeps_its_offset(rig, low,
     rig.check(f"SELECT count(*) FROM t WHERE ts BETWEEN {low} AND {high}")
 
 
+@pytest.mark.parametrize("constant", ["1", "2", "0", "1.0", "NULL::INT", "-9223372036854775807"])
+@pytest.mark.parametrize("only", ["", "FILTER (paid)"])
+def test_aggregates_of_a_constant(rig, constant, only):
+    rig.store_rollups(rig.rollup("colour paid"))
+    for call in ("sum(", "avg(", "min(", "max(", "count(", "count(DISTINCT ", "median("):
+        rig.check(f"SELECT colour, {call}{constant}) {only} FROM t GROUP BY ROLLUP (1)")
+
+
 def test_hours_serve_the_days_of_a_zone_unless_it_is_half_an_hour_off(rig):
     rig.store_rollups(rig.rollup("paid", "zoned", 3600))
     sql = "SELECT zoned::DATE, sum(score) FROM t GROUP BY 1"

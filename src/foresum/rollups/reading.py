@@ -107,7 +107,7 @@ class _Query:
         for i, (aggregate, each) in enumerate(zip(plan.aggregates, derivations, strict=True)):
             if each.measure is not None:
                 self._from_measure(i, aggregate, each)
-            elif i not in value_numbers(plan) and not counts_every_row(aggregate):
+            elif i not in value_numbers(plan):
                 self._from_keys(i, aggregate)
 
     def plan(self, columns: tuple[str, ...]) -> Plan:
@@ -156,12 +156,14 @@ class _Query:
             return
         tests = [only] if argument == "1" else [only, f"{argument} IS NOT NULL"]
         counted = " AND ".join(f"({test})" for test in tests if test)
-        self._counts[f"n{i}"] = [self._total("_rows", counted or None)]
+        if not counts_every_row(aggregate):
+            self._counts[f"n{i}"] = [self._total("_rows", counted)]
         if function != "count":
             scale = decimal_scale(aggregate.argument_type)
-            kind = f"DECIMAL(38,{scale})" if "DECIMAL" in aggregate.argument_type else "BIGINT"
+            whole = "HUGEINT" if "BIGINT" in aggregate.argument_type else "BIGINT"
+            kind = f"DECIMAL(38,{scale})" if "DECIMAL" in aggregate.argument_type else whole
             product = f"(CAST({argument} AS {kind}) * {_column('_rows')})"
-            total = "HUGEINT" if kind == "BIGINT" else kind
+            total = "HUGEINT" if kind == whole else kind
             self._sums[f"sum{i}"] = [(self._ask(Aggregate("sum", product, kind, total, only)), 0)]
 
     def _total(self, name: str, condition: str | None) -> int:

@@ -73,6 +73,15 @@ About 2,500 random queries on random files, beyond those of the tests, differed 
 With numba's own cache every executor that was forked before the first compile ended would pay the
 first row, and each test's cluster too. The price of the second is that loops cannot allocate or raise.
 
+## Arithmetic on two columns with nulls
+
+Timing the release beside this code showed `max(price_micros + latency_ms)` at twice its old CPU. To
+mark the null rows, the kernel copied the values under a mask and recoded every row. Whole numbers now
+keep their values, and only the codes of null rows are zeroed. On one core of a busy host a chunk went
+from 28 to 16 ms for the maximum and from 31 to 11 for the sum, against DuckDB's 26. Floats still take
+the old way, as a stray infinity would make the next operation decline. A profile without the
+executors' `mallopt` settings read 57 ms, half of it page faults.
+
 ## What lost
 
 - Snappy decoders of our own, with branches and without, in `experiments/kernel_snappy.py`. At their best

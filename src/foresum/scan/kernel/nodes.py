@@ -106,6 +106,9 @@ class Operation(Node):
         if is_valid is usual or (not (has_nulls and is_valid[0]) and is_valid[1:].all()):
             values[0] = 0
             return Vector(codes, values, has_nulls)
+        if not is_shared and values.dtype.kind == "i":  # a null row's value then belongs to no row
+            values[0] = 0
+            return Vector(codes * is_valid[1:], values, True)
         entries = np.zeros(length + 1, values.dtype)
         np.copyto(entries[1:], values, where=is_valid)
         recoded = take(counting(length + 1)[1:] * is_valid, codes)

@@ -12,6 +12,7 @@ import os
 import sys
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import local
@@ -24,9 +25,12 @@ from foresum.bench.traffic import Traffic
 
 
 def gigabytes(cluster):
-    """Of the workers, from every twentieth. Shared pages count once."""
-    pids = [node._session.leader for node in cluster.nodes[3::20]]
-    return 20 * sum(psutil.Process(pid).memory_full_info().pss for pid in pids) / 1e9
+    """Of the workers and their executors, from every twentieth. Shared pages count once."""
+    total = 0
+    for pid in (pid for node in cluster.nodes[3::20] for pid in node.pids):
+        with suppress(psutil.NoSuchProcess):
+            total += psutil.Process(pid).memory_full_info().pss
+    return 20 * total / 1e9
 
 
 def guard(cluster, most, peak, done):

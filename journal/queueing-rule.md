@@ -44,15 +44,15 @@ larger work for little, and counts what is still queued. What is left of the ris
 
 ## On real processes
 
-[The figures](../docs/benchmarks.md#bad-neighbours) meet the aim beside the heavy query, and miss it
-beside a flood for distinct counts and for one plain job. An earlier run, on 10 throttled workers and
+On 26 workers and 256 chunks, every kind met the aim beside the heavy query. It was missed
+beside a flood for distinct counts (11.7 to 23.4 s) and for one plain job (0.43 to 0.88). An earlier run, on 10 throttled workers and
 128 chunks of a host at twice its cores' load, missed it for all five kinds under the flood and for
 three beside the heavy query. Its trace showed two faults, which were then fixed together: the flood's
 smaller jobs passed others' larger ones, and 165 slices were killed for their executors, most just
 before their end, wasting 109 s. Larger jobs now count, the half-life is 60 s in place of 30, and a
 slice that is near its end is finished first.
 
-The misses that remain were not traced. Distinct counts over 16 chunks went from under 1 s to between
+Those misses are traced in [busy-pool.md](busy-pool.md). Distinct counts over 16 chunks went from under 1 s to between
 1.3 and 7.6 s, which the order on one worker does not explain. I suspect placement: a worker's urgent
 backlog included the flood's whole queue, which such a job would pass, so its planner could pile its
-chunks on a few slow machines. It now counts one average job of each user. That has not been measured.
+chunks on a few slow machines. It now counts one average job of each user. That did not suffice.

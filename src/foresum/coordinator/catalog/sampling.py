@@ -12,7 +12,6 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
-from itertools import chain, starmap
 from math import inf
 from time import monotonic
 from typing import Any, TypeVar
@@ -32,7 +31,7 @@ from foresum.coordinator.catalog.assigning import (
 from foresum.coordinator.catalog.holding import ask_all, peers_of, take_stock, unstored, warm
 from foresum.coordinator.workers import Worker, Workers
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import Error, Unavailable
+from foresum.model.errors import Unavailable
 from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table, bulk
 from foresum.samples import calls, holders
@@ -276,27 +275,22 @@ class _Pool:
                 log.warning("%s is left without samples: %s", chunk.path, errand.error)
 
     async def _choose(self, chunks: list[Chunk], choice: Choice) -> list[View]:
-        able = _fastest(self._workers.live, chunks)
-        turns = [able[n:] + able[:n] for n in range(len(KINDS))]
-        choose = partial(self._choose_kind, chunks, choice)
-        return list(chain(*await asyncio.gather(*starmap(choose, enumerate(turns)))))
+        """Each kind on one worker, by the chunks that it can read."""
+        chosen: dict[int, list[View]] = {}
 
-    async def _choose_kind(
-        self, chunks: list[Chunk], choice: Choice, kind: int, workers: list[Worker]
-    ) -> list[View]:
-        """On the first of these workers that is able, by chunks that it can read."""
-        is_hopeless = False
-        for worker in workers:
+        async def run(kind: int, worker: Worker) -> None:
             own = [c for c in chunks if worker.hello.name in c.holders or not c.holders]
             ask = calls.ChooseViews(replace(choice, chunks=spread_few(own)), kind)
-            try:
-                return await worker.link.call(ask, list[View], CALL_TIMEOUT)
-            except Error as error:
-                log.warning("the views of %s were not chosen: %s", self._table.name, error)
-                is_hopeless |= not isinstance(error, Unavailable)
-        if not is_hopeless:
-            raise Unavailable("no worker could choose the views")
-        return [view for view, _ in choice.views if type(view) is list(KINDS)[kind]]
+            chosen.setdefault(kind, await worker.link.call(ask, list[View], CALL_TIMEOUT))
+
+        able = [worker.hello.name for worker in _fastest(self._workers.live, chunks)]
+        errands = [Errand(partial(run, kind), able) for kind in range(len(KINDS))]
+        await assign(errands if able else [], lambda: dict(self._workers.live))
+        for number, (kind, errand) in enumerate(zip(KINDS, errands, strict=True)):
+            if number not in chosen and not errand.refusals:
+                raise Unavailable("no worker could choose the views")
+            chosen.setdefault(number, [view for view, _ in choice.views if type(view) is kind])
+        return [view for number in sorted(chosen) for view in chosen[number]]
 
     async def _stage(self, chunks: list[Chunk], reply: type[T]) -> dict[int, T]:
         replies = {}

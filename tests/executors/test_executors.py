@@ -7,6 +7,7 @@ import signal
 import sys
 import tempfile
 import time
+from contextlib import closing
 from pathlib import Path
 
 import psutil
@@ -181,6 +182,16 @@ async def test_idle_executors_go_but_for_a_spare(executors, monkeypatch):
     pids = await asyncio.gather(*(executors.run(pid) for _ in range(3)))
     await until(lambda: sum(map(psutil.pid_exists, set(pids))) == 1)
     assert await executors.run(pid) in pids
+
+
+async def test_a_large_parent_does_not_count_against_a_spare(tmp_path, monkeypatch):
+    monkeypatch.setattr(pool, "IDLE_SECONDS", 0.01)
+    ballast = b"x" * (pool.SPARE_MB << 20)
+    with closing(Executors(tmp_path, 512, 256)) as executors:
+        first = await executors.run(pid)
+        await asyncio.sleep(0.1)
+        assert await executors.run(pid) == first
+    del ballast
 
 
 async def test_the_engine_opens_only_allowed_folders_and_keeps_its_settings(executors, tmp_path):

@@ -41,6 +41,7 @@ class Reply(NamedTuple):
 
 
 def serve(end: socket.socket, engine: Engine, scratch: Path, memory_mb: int) -> NoReturn:
+    _inherited_mb()
     cap_memory(memory_mb)
     tempfile.tempdir = str(scratch)  # which is removed however the process ends
     engine.confine(scratch)
@@ -71,11 +72,21 @@ def _answer(end: socket.socket, engine: Engine, known: dict[int, object]) -> Non
 
 
 def _reply(engine: Engine, began: float, value: object, error: Exception | None) -> Reply:
-    memory = _this_process().memory_info()
-    private_mb = (memory.rss - getattr(memory, "shared", 0)) >> 20
+    private_mb = _anonymous_mb() - _inherited_mb()
     is_unexpected = error is not None and not isinstance(error, Error | OSError)
     is_spent = is_unexpected or isinstance(error, OutOfMemory) or _is_machine_fault(error)
     return Reply(value, error, time.process_time() - began, is_spent, engine.readable, private_mb)
+
+
+def _anonymous_mb() -> int:
+    memory = _this_process().memory_info()
+    return int(memory.rss - getattr(memory, "shared", 0)) >> 20
+
+
+@cache
+def _inherited_mb() -> int:
+    """What it shares with its parent. The first call must come before any work."""
+    return _anonymous_mb()
 
 
 @cache

@@ -12,7 +12,7 @@ demo: install demo/logs
 	"$(BIN)/foresum" cluster up --workers 4 --throttle -- sh examples/demo.sh demo/logs
 
 test: .venv/dev .venv/bin/etcd .venv/bin/weed
-	"$(BIN)/pytest" -n auto --maxprocesses 6 --dist loadfile
+	"$(BIN)/pytest" -n auto --maxprocesses 8 --dist loadfile --no-loadscope-reorder
 
 lint: .venv/dev
 	"$(BIN)/ruff" check .

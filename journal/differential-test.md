@@ -67,3 +67,17 @@ ranges with an offset at one end and a typed time at the other were made more co
 `--queries 100000 --others 1 --processes 5 --seed 1000`, at 2ba7fd5, does about 30 queries a second on
 a busy host. The 100,000 queries showed no difference. DuckDB answered 83,508 of them. It failed on
 the rest, and there the variants agreed with each other. That commit had no kernel and no rollups.
+
+## With rollups and the kernel
+
+12,000 queries at 1e99aa6, with `--others 2 --seed 2000`, found two wrong answers that the rollups' own
+random test had not. Both showed only in the variant that rolls up everything.
+
+| Query | Cause |
+| --- | --- |
+| `ts BETWEEN TIMESTAMPTZ '2020-01-01' AND '2026-11-03 12:00:00-11'`, three times | The range was split in two comparisons to find where it changes. Alone, the text is read as a `TIMESTAMP`, and loses its offset. It is the fault that pruning had in 0.1.0, written again. Both now use one test for like ends. |
+| `sum(1)` gave 0 | It was taken for `count(*)`, which needs no column. |
+
+A test of constants then showed that a large `BIGINT` key times its count of rows overflowed. After these
+fixes, 20,000 queries on that variant alone (seeds 3000 to 3049, rounds of 400, hardly any pauses) showed
+no difference. DuckDB answered 16,732.

@@ -91,6 +91,25 @@ beforehand on another machine, from the same seed, which made the run fit in eig
 lost both copies. The earlier run saw 31 of 63 jobs say that they were waiting; this one did not record
 their messages.
 
+## 96 machines, with rollups
+
+The figures are in the manual. 0.1.0 had a p95 to ready of 120 s on such a pool.
+
+- **The first run, on seed 32, had a p95 of 15.9 s,** and 45 s for distinct counts. Their logs showed 7
+  to 33 s between "every chunk is counted" and the answer, against 2 to 3.5 s alone. A job's folds were
+  ranked by the size of its whole pass, so they waited behind newer jobs' scans. They are now sized by
+  themselves. The next run had 6.4 s, but on seed 34, as the rollups had by then seen seed 32, and with
+  the changes of `busy-pool.md`. So the gain of this change by itself is not measured.
+- **Of 150 jobs, 68 came wholly from rollups** (0.24 s, geometric mean), 22 scanned only their windows'
+  edges (0.26 s), 10 were pruned to nothing and 50 needed scans (about 2 s). Most of the slowest filter
+  on two ids, or on an id and a float. Such a rollup has nearly as many rows as the table.
+- **The roofline is the scan.** The pool has 38 cores' worth, and a sweep of 2,000 chunks takes 4.3 s.
+  A p95 of 3 s needs those jobs to scan under half of that, or an index on ids. Up to 5 s also go on
+  reading samples that cannot make them ready. Starting their sweeps at once was not tried.
+- **At two jobs a second the pool is over capacity.** Some jobs had 1,998 chunks for up to a minute, as
+  a busy pool duplicates little and the slowest machines have the longest queues.
+- **Not explained:** one quantile job spent 20 s in its reduce, which takes 1 s alone.
+
 ## What became of the problems
 
 | Problem | Now |

@@ -542,3 +542,117 @@ start of its verdict, where every finding is a refused connection. The harness n
 
 The second had the ports, and the first's 5,000 jobs as history. It was clean: 3,581 jobs and 10,049
 snapshots. The replaced coordinator lacked 23,689 blobs, copied 8,060 first, and was ready in 31 s.
+
+## The figures of 0.1.0
+
+No promise broke in these runs, on one 32-core machine.
+
+| Runs | Commit | Coordinators | Workers | Faults | Jobs | Snapshots |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 of `run`, with `--users 60000` | `20dc3b5` | 3 or 5 | 5 | 929 | 3,915 | 20,873 |
+| 3 of `run`, with `--users 1000000` | `20dc3b5` | 3 or 5 | 5 | 151 | 519 | 2,353 |
+| 1 of `experiments/large_pool_faults.py`: a coordinator lost among 400 submits at once | `20dc3b5` | 3 | 80 | 4 | 1,829 | 5,084 |
+| 3 of the same: kills and pauses, of up to 60% of the workers | `2268430` | 3 | 80 | 126 | 15,930 | 43,447 |
+
+Of the 1,080 faults of `run`, 1,077 struck with 20 or more jobs running. With 60,000 users no run is
+large enough to be held and reduced on workers, so run both tables.
+
+| Timing, at `20dc3b5` | Measured | Limit |
+| --- | --- | --- |
+| `failover`, on the 60,000-user table | 1.96 to 3.23 s | 5 s |
+| `straggler --query fraud --error 0.008 --repeats 3`, on 48 chunks of 64 MB | 1.24 s at most on a shared path, 1.25 s on workers' disks | 1.32 s, 1.29 s |
+| `straggler --error 0.004 --repeats 3`, on the same | 1.00 s, 1.04 s | 1.32 s, 1.43 s |
+
+At the same commit, a submit that goes first to a paused or cut-off coordinator takes 0.15 s, or up to
+1.6 s if the others must elect a leader. With two of five silent it takes 0.9 to 1.4 s. While the others
+are `crowded` it takes 3.5 to 4.3 s, which `failover` does not measure.
+
+### The ten machines' faults
+
+`watch` ran for 320 s on ten one-core virtual machines: three coordinators, six throttled workers and
+the watcher, over TLS. A power loss here kills a machine's processes without closing their
+connections, and drops what they had not synced.
+
+| Fault | Times |
+| --- | --- |
+| Power loss on one coordinator; on one worker; on all coordinators; on all nine nodes | 2, 1, 1, 1 |
+| A coordinator cut off both ways; one way; with half the workers; all three from each other | 1 each |
+| One coordinator cut off, then power lost on the other two, of which one comes back empty | 1 |
+| A coordinator's machine destroyed, and replaced by an empty one | 1 |
+
+It recorded 3,581 jobs and 10,049 snapshots. No promise broke, no acknowledged snapshot was lost, and
+every accepted job ended exact. That is one run, at commit `2268430`. Torn disk blocks, and disks
+that lie about `fsync`, have not been tested.
+
+## An eighth check: rollups, executors and changing files
+
+The checker was a model that had written none of the product. It read the brief and the manual for
+the promises, and the source to aim its faults and to find causes. The load average was 25 to 150.
+
+### What the harness lacked
+
+| Promise | Added |
+| --- | --- |
+| A lost, damaged or outdated rollup costs only time | Four faults on packs, and a plant that keeps a removed file's rows |
+| An executor can be killed | Executors or their parents killed, and executors paused, on workers and coordinators |
+| A job counts one version of its table, fails by name on a changed file, and says if it is stale | A table whose files change, with an oracle for each edition |
+| Early answers and scans, now that rollups are the default | A table without rollups, and a count of the jobs that went each way |
+| Early distinct counts and extremes; exact quantiles | Six queries, and the rule that an extreme's bounds always hold |
+| Reuse | Twins. Every submit had its own seed, so no earlier check had one job copy another. |
+| No older attempt at a table write lands | Writers deliver old attempts themselves. The planted test had needed a lucky pause. |
+
+### What it found
+
+| Seed | Commit | Fault | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| 700 | d01a549 | A disk that was full for 6 s failed three small jobs. | Any job with 0.5% of the disk was blamed, and failed at once. | 7e130e2, 37c7c6c |
+| 702 | a16be91 | One kill of a coordinator's executors failed a job, twice. | Each retry took an idle executor that was dead too. | 27aa338 |
+| 700 to 703 | both | On a busy pool, adding a 1 kB file took up to 169 s. | All table work was one user, predicted 30 times too dear, and ranked as a flood. | be511b5 |
+| none | 6186cd8 | A paused worker held up a build for 120 s. Its test passed by waiting. | Views were chosen on one worker at a time. | aad667c |
+
+No answer was wrong. Twice the new checks were at fault, and the same records were clean once they were
+mended: seed 701 counted a rightful failure on a changed file, and in seed 703 a job that was tried
+against the wrong edition set a query's bits.
+
+### Runs before the last
+
+| Seed | Commit | Kinds | Faults | Jobs | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 700 | d01a549 | the old harness | 30 | 293 | **failed** |
+| 701 | before 1c98908 | all | 30 | 180 | clean when checked again |
+| 702 | a16be91 | executors, processes, packs, full disk | 51 | 478 | **failed** |
+| 703 | a16be91 | all | 32 | 176 | clean when checked again |
+| 704 | f2f27b1 | kills, pauses, packs, old disk; `--jobs 3` | 151 | 1,093 | clean |
+| 705 | after be511b5 | all; five coordinators | 30 | 667 | clean |
+| 700, 702 | after 27aa338 | all; as 702 above | 33, 51 | 224, 617 | clean |
+| 710 | the same | pauses, executors, packs; `--jobs 3` | 40 | 127 | clean |
+| 711 | the same | full disk, executors killed | 31 | 211 | clean |
+| 712 | 6186cd8 | pauses, executors, packs; `--jobs 0` | 92 | 296 | clean |
+
+New kinds give seed 700 another schedule, so 711 was aimed at its fault. Rollups that the traffic
+chose served jobs only with `--jobs 0`. With more, none was in use by the end of any run: builds wait
+behind all queries, and faults start them again.
+
+### The last runs
+
+docs/promises.md has their figures. Seeds 801, 803, 805 and 806 ran at 6186cd8, and 807 at aad667c.
+Seeds 802 and 804, with five coordinators, were stopped after about 16 and 13 faults to relieve the
+machine, and have no verdict. `failover` ran at 6186cd8.
+
+The simulation broke nothing in 6,000 schedules at f2f27b1, and 0 of 4,000 broke at aad667c. A run of
+40,000 at 6186cd8 had listed no broken seed when its time ran out, after an unknown number.
+
+### The tests that changed
+
+| Test | Finding | Now |
+| --- | --- | --- |
+| The simulation's three pinned seeds | Passed with their fix taken out | A planner test that fails without it |
+| A rollup answers for bad copies | Failed by chance: its own 30 polling jobs brought new rollups, and a scan | Polls less, on a table of its own |
+| A bad chunk fails the job | Had come to test only the rollup's path | Both paths, each asserted |
+| etcd's port | Its successor needs root | etcd has no network socket, for any account |
+| A later version keeps its scanned chunks | Needed an early snapshot to turn up | Makes its own |
+| Planners counted; a job's rests; a truncated run; a flood that is under way | Each had lost a bound or a case | Restored |
+| A user's reads go cheapest first | Now true only between sizes four times apart, by design | Tested so |
+| A flood leaves most of the machine to another's sweep | A ready job's sweep now keeps 15%, and 50% after 40 s, by design | Left |
+
+The other replacements were read, and are as strict as before.

@@ -56,3 +56,5 @@ client's call, and a deadline in 0.32 and 0.54 s, on a host at twice its cores' 
 | After 30 drill-downs | 21 | 12 | 54 | 87 |
 
 Page tables add 2.5 MB. So 1,000 should take about 93 GB, where a worker without executors took 68 MB.
+A real run of 1,000 (`many_workers.py`, 2,000 tiny chunks, no synopses, 10 jobs) took 60 GB of PSS, and
+the whole machine peaked at 66 GB. Its answers were right.

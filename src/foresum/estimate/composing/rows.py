@@ -1,0 +1,110 @@
+"""Rows whose columns may rest on estimates, and the ranges of those columns."""
+
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.estimate import ranges
+from foresum.estimate.gamma import Flags, Floats, Places
+from foresum.estimate.ranges import Range
+from foresum.estimate.tally import floats, is_number
+from foresum.model.snapshot import Answer
+
+
+class Unbounded(Exception):
+    """The query has no early answers."""
+
+
+class Part(NamedTuple):
+    """A stage's latest answer, with all its rows in `cells`."""
+
+    answer: Answer
+    measures: list[int]
+    is_exact: bool = False
+
+
+@dataclass(eq=False)
+class BoundedRows:
+    rows: pa.Table
+    ranges: dict[int, Range]
+    cells: dict[int, int]
+    """These two are by column, for those that rest on estimates."""
+    headline: Flags
+    in_doubt: Flags
+    is_whole: bool
+    """Whether it is known to have the same rows when it is exact."""
+    obstacle: str = ""
+    """Why a row that matters may be missing."""
+    arms: int = 1
+    """How many relations were stacked to make it."""
+
+
+class Provenance:
+    """Which rows of a leaf each row of the result was made from."""
+
+    def __init__(self, numbers: pa.ChunkedArray) -> None:
+        self._size, whole = len(numbers), numbers.combine_chunks()
+        is_list = pa.types.is_list(whole.type)
+        rows = (whole.flatten() if is_list else whole).fill_null(-1).to_numpy()
+        owners = whole.value_parent_indices().to_numpy() if is_list else np.arange(len(whole))
+        self.rows: Places = rows[rows >= 0]
+        self._owners: Places = owners[rows >= 0]
+
+    def any(self, flags: Flags) -> Flags:
+        return np.bincount(self._owners[flags[self.rows]], minlength=self._size) > 0
+
+    def _add_up(self, x: Floats) -> Floats:
+        return np.bincount(self._owners, x[self.rows], self._size).astype(np.float64)
+
+    def total(self, x: Range, most: int) -> Range:
+        """Of one row, that row's own. It is open where more than `most` were added up."""
+        is_null, counts = np.isnan(x.value), np.bincount(self._owners, minlength=self._size)
+        low, high = x.low, x.high
+        if most > 1:  # a null adds nothing
+            low = np.where(x.is_null, 0, np.where(is_null, np.minimum(low, 0), low))
+            high = np.where(x.is_null, 0, np.where(is_null, np.maximum(high, 0), high))
+        ends = (np.where(is_null, 0, x.value), low, high)
+        value, low, high = map(self._add_up, ends)
+        is_settled = ~self.any(~x.is_settled)
+        low, high = (
+            np.where(counts, np.fmax(low, -np.inf), -np.inf),
+            np.where(counts, np.fmin(high, np.inf), np.inf),
+        )
+        total = Range(np.where(self.any(~is_null), value, np.nan), low, high, is_settled)
+        return opened(total, (counts > most) & ~is_settled)
+
+
+def opened(x: Range, is_open: Flags) -> Range:
+    low, high = np.where(is_open, -np.inf, x.low), np.where(is_open, np.inf, x.high)
+    return Range(x.value, low, high, x.is_settled & ~is_open)
+
+
+def values_of(cells: pa.Table) -> pa.Table:
+    return cells.select([name for name in cells.column_names if name.startswith("v")])
+
+
+def known(column: pa.ChunkedArray) -> Range:
+    if not (is_number(column.type) or pa.types.is_boolean(column.type)):
+        return ranges.unknown(np.ones(len(column), np.bool_))
+    exact = ranges.exactly(floats(column, np.nan)[:-1])
+    return replace(ranges.outward(exact, ranges.blurred_from(column.type)), slopes=None)
+
+
+def cell(cells: pa.Table, i: int) -> Range:
+    value, low, high = (cells[f"{part}{i}"] for part in ("v", "lo", "hi"))
+    if not is_number(value.type):
+        ends = zip(low.to_pylist(), high.to_pylist(), strict=True)
+        return ranges.unknown(np.array([a is not None and a == b for a, b in ends], np.bool_))
+    lows = np.fmax(floats(low, np.nan)[:-1], -np.inf)
+    highs = np.fmin(floats(high, np.nan)[:-1], np.inf)
+    return Range(
+        floats(value, np.nan)[:-1], lows, highs, (lows == highs) & value.is_valid().to_numpy()
+    )
+
+
+def has_every_row(part: Part) -> bool:
+    answer = part.answer
+    is_open = answer.unseen != 0 or answer.omitted or answer.in_doubt or answer.contenders
+    return part.is_exact or not is_open

@@ -64,6 +64,15 @@ def test_compression_by_arrow_or_by_http_does_not_pass_the_limit(http):
     assert http("GET", "/v1/tables/huge").status == 404
 
 
+def test_a_limit_of_nothing_refuses_every_upload_by_name():
+    with (
+        foresum.LocalCluster(workers=0, planners=1, limits=Limits(lookup_mb=0)) as cluster,
+        foresum.connect(cluster.url) as db,
+        pytest.raises(Refused, match=r"limits\.lookup_mb is 0"),
+    ):
+        db.upload("a", SMALL)
+
+
 def test_past_the_count_a_table_can_be_replaced_but_not_added():
     with (
         foresum.LocalCluster(workers=0, planners=1, limits=Limits(uploaded_tables=2)) as cluster,

@@ -26,7 +26,7 @@ from foresum.gateway.tokens import checked_name
 from foresum.model import service
 from foresum.model.access import Grant
 from foresum.model.api import KEY_HEADER, SINCE_HEADER, NewTable, Sharing, TableOptions
-from foresum.model.errors import QueryError, Unavailable
+from foresum.model.errors import QueryError, Refused, Unavailable
 from foresum.model.purge import GetPurge, PurgeTable
 
 TABLE = "/v1/tables/{name:[^/]+}"
@@ -92,8 +92,10 @@ async def refresh(request: web.Request) -> web.Response:
 async def receive_upload(request: web.Request) -> None:
     """Comes before anything else reads an upload's body, so that no user can fill the memory."""
     in_flight, user = request.app[IN_FLIGHT], request[CALLER].user
+    if not (most_mb := request.app[LIMITS].lookup_mb):
+        raise Refused("nothing can be uploaded, as limits.lookup_mb is 0")
     stated = None if "Content-Encoding" in request.headers else request.content_length
-    share = 1.0 if stated is None else stated / (request.app[LIMITS].lookup_mb << 20)
+    share = 1.0 if stated is None else stated / (most_mb << 20)
     in_flight.admit(user, share)
     try:
         with in_flight.holding(user, share):

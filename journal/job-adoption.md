@@ -38,3 +38,14 @@ in together, and I did not measure them apart.
 A planner starts before the job's record commits, so two coordinators can both be running a retried
 submit. With both at epoch 1, workers could not tell them apart. Each coordinator now uses only
 its own residue of the epochs, and never one that it gave to a planner and then abandoned.
+
+## An heir that saw no beats
+
+A test of three faults in a row failed once, as an adoption from a paused owner took 7.6 s. In 24 more tries it took 1.0 to 2.8.
+I first blamed a slow disk, and then the test, which can wait only about 8 s. But Raft's log showed both other coordinators
+beating throughout, so the heir was not reading it.
+
+Its etcd had just restarted, so its watch was beginning again. That starts with a read, which passes through the leader, and the
+leader was then paused. Nobody answers such a read. `Mirror.sync` already sent its reads again, but the watch waited out the call's
+whole timeout. It now tries as `sync` does. With the leader paused just before, a watch began after 5.5 to 6.0 s, and now begins
+after 0.5 to 1.5, in five tries each. That this is what the test met is inferred from the times, which fit. The test is unchanged.

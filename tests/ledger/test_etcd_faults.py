@@ -172,3 +172,19 @@ async def test_a_watch_that_catches_up_at_the_compacted_revision_ends(tmp_path):
         await first.ledger.request("kv/compaction", {"revision": at, "physical": True})
         with pytest.raises(Unavailable, match="compacted"):
             await anext(watch)
+
+
+async def test_a_watch_begins_though_its_first_read_is_lost_with_a_leader(tmp_path):
+    async with replicas(tmp_path, 3) as (first, *_):
+        await insist(lambda: first.ledger.commit({}, {"kept": b"1"}))
+        ledger = EtcdLedger(first.member.etcd_client, None)
+        request = ledger.request
+
+        async def never_answered(*_):
+            ledger.request = request
+            await asyncio.Event().wait()
+
+        ledger.request = never_answered
+        async with aclosing(ledger.watch()) as watch, asyncio.timeout(60):
+            assert "kept" in (await anext(watch)).records
+        await ledger.close()

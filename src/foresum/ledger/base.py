@@ -4,8 +4,15 @@ Each commit that changes something takes the next revision. Any method may raise
 A commit that raises, or is cancelled, may still take effect, even later.
 """
 
-from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import NamedTuple, Protocol
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple, Protocol, TypeVar
+
+T = TypeVar("T")
+
+SYNC_TRIES = (0.5, 1.0, 1.5)
+"""The seconds allowed for each. A read in flight when etcd's leader dies is never answered."""
 
 
 class Record(NamedTuple):
@@ -58,3 +65,12 @@ class Ledger(Protocol):
         """First everything that the ledger holds, and then each later commit."""
 
     async def close(self) -> None: ...
+
+
+async def retried(read: Callable[[], Awaitable[T]], tries: Sequence[float]) -> T:
+    """Send it again whenever a try's seconds pass. Raises `TimeoutError` after the last."""
+    for seconds in tries:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                return await read()
+    raise TimeoutError

@@ -16,13 +16,13 @@ import re
 import ssl
 from base64 import b64decode, b64encode
 from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 import aiohttp
 from msgspec import json
 
-from foresum.ledger.base import Record, Update
+from foresum.ledger.base import SYNC_TRIES, Record, Update, retried
 from foresum.ledger.sockets import socket_folder
 from foresum.model.errors import Unavailable
 
@@ -133,13 +133,19 @@ class EtcdLedger:
     async def _read(self, prefix: str) -> tuple[int, dict[str, Record]]:
         query = {**_span(prefix), "limit": str(KEYS_A_PAGE)}
         records: dict[str, Record] = {}
-        revision = await self.revision()
+        revision = await self._revision_soon()
         while True:
             reply = await self._range(query, revision)
             records.update(map(_entry, reply.get("kvs", ())))
             if not reply.get("more"):
                 return revision, records
             query |= _key(next(reversed(records)) + "\0")
+
+    async def _revision_soon(self) -> int:
+        """Until its watch has begun a coordinator sees no beats, and so adopts no job."""
+        with suppress(TimeoutError):
+            return await retried(self.revision, SYNC_TRIES)
+        return await self.revision()
 
     async def _range(self, query: Mapping[str, str], revision: int) -> Any:
         """From this member's own copy. It refuses a revision that it does not have."""

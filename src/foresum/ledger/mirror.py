@@ -12,13 +12,11 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from math import inf
 
-from foresum.ledger.base import Change, Ledger, Record
+from foresum.ledger.base import SYNC_TRIES, Change, Ledger, Record, retried
 from foresum.ledger.batcher import Batcher
 from foresum.ledger.riders import Rider, Riders
 from foresum.model.errors import Unavailable
 
-SYNC_TRIES = (0.5, 1.0, 1.5)
-"""The seconds allowed for each. A read in flight when etcd's leader dies is never answered."""
 BOARDING_SECONDS = 0.05
 HISTORY = 1 << 16
 log = logging.getLogger(__name__)
@@ -113,13 +111,12 @@ class Mirror:
         async with self._one_round:
             self._next_round = None  # whoever comes after the read has left needs another
             began = time.monotonic()
-            for seconds in SYNC_TRIES:
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(seconds):
-                        await self._catch_up()
-                    self._synced = max(self._synced, began)
-                    return True
-            return False
+            try:
+                await retried(self._catch_up, SYNC_TRIES)
+            except TimeoutError:
+                return False
+            self._synced = max(self._synced, began)
+            return True
 
     async def _catch_up(self) -> None:
         while True:

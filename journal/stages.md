@@ -57,3 +57,13 @@ So a ratio's bounds are far too wide, and it pays for that: it was ready in 1.4 
   join or a sum over a union needs it for any keys, so stages now always do.
 - That writing a constant into a stage could be done in place. A CTE of rows may be shared by two stages, and the
   second would have run with the first's stand-in null.
+
+## A snapshot that never came
+
+With a worker down, a job of two stages sometimes showed two of its four scanned chunks for good. An estimate that comes
+before the next snapshot is due is withheld, and only a newer one replaced it. If the scans then stall, none comes.
+
+I first mended that where the stages' answers are combined, with a test of that layer alone, and without having reproduced the failure.
+It came again. Each stage has a publisher too, as does any plain job, and that was the one that held the estimate. A stage now
+releases it when it is due and no newer one is under way. Eight clusters on four cores then submitted such jobs in pairs. Before,
+each stuck by its 29th pair. After, none of 696 pairs did.

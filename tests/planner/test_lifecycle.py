@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from foresum.model.control import Conclude, Publish
 from foresum.model.errors import Crashed, Error
-from foresum.model.tasks import Forget
+from foresum.model.job import Request
+from foresum.model.tasks import Assign, Forget, Measured, Probe
 from foresum.planner.lifecycle import FIRST_EVENTS, LAST_EVENTS, Lifecycle
 from simulation.counting import Query
-from tests.planner.rig import Rig
+from tests.planner.rig import KEY, Rig
 
 
 def test_a_move_that_the_table_lacks_is_refused():
@@ -102,3 +103,28 @@ def test_a_computation_that_fails_ends_its_job_and_frees_the_workers():
 def test_a_job_with_no_worker_says_so():
     rig = Rig(2).start()
     assert "waiting for a worker" in rig.told[-1].message
+
+
+def test_an_estimate_that_came_too_soon_is_published_if_the_scans_then_stall():
+    def wait(seconds):
+        for _ in range(round(seconds / 0.01)):
+            for name, order in rig.sent[len(seen) :]:
+                seen.append(order)
+                if isinstance(order, Assign) and isinstance(order.task, Probe):
+                    moments = rig.load.measure(plan, order.task)
+                    rig.report(name, Measured(moments, job=KEY, number=order.number))
+            rig.wait(0.01)
+
+    rig, seen = Rig(8, a="fast"), []
+    rig.load.queries["q"] = Query(needs=8)
+    plan = rig.load.compile(None, Request("q"), "t")
+    rig.start()
+    while not any(isinstance(order, Publish) for order in rig.told):
+        wait(0.01)
+    wait(0.05)
+    chunk = rig.assignments("a")[0][0]
+    rig.scanned("a", [chunk], grant=0)
+    wait(0.1)
+    assert not rig.last.scanned and rig.planner.jobs[KEY].publisher.is_withholding
+    wait(2.0)
+    assert list(rig.last.scanned) == [chunk]

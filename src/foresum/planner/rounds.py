@@ -116,6 +116,11 @@ class EstimationRounds:
         return self._in_hand == self._seen or self._context.plan.listing is not None
 
     @property
+    def is_caught_up(self) -> bool:
+        """No newer estimate will come until more runs do."""
+        return not self.is_open and self.is_current
+
+    @property
     def _in_hand(self) -> int:
         return len(self._accumulator.inline) + self.collector.chunks
 

@@ -249,8 +249,7 @@ class RunningStage:
 
     def lack_of_money(self, now: float) -> str:
         """Why the job must stop now, if the money does not cover this stage."""
-        is_ready, rounds = self._publisher.is_ready, self._rounds
-        is_published = not rounds.is_open and rounds.is_current
+        is_ready, is_published = self._publisher.is_ready, self._rounds.is_caught_up
         return self._allotment.excuse(now, is_ready=is_ready, is_published=is_published)
 
     def wind_down(self, now: float) -> bool:
@@ -322,6 +321,8 @@ class RunningStage:
         is_wanted = is_eager or life.age >= self._publisher.due
         if is_wanted and rounds.is_due(now, is_enough, is_last=not self.scans.grants):
             rounds.begin(now)
+        elif life.age >= self._publisher.due and rounds.is_caught_up:
+            self._publisher.release()  # if the scans are stalled, no newer answer will come
         rounds.read(now)
         if rounds.is_cold and life.is_in("sampling"):
             life.move("queued", "the table has no stored sample for it")

@@ -88,3 +88,12 @@ are CPU seconds for the other synopses, and then for the layout.
 - Many jobs still read over a tenth of their range to be exact, as the tables show.
 - Shuffled day blocks, to compare with these.
 - These figures are of one process and few chunks. They say nothing of time to ready on a busy pool.
+
+## A listing read only one tier
+
+The test of damaged blocks failed on two cores. I blamed the test, and in part rightly: with two workers, one scans the files of
+the other if that is late, so a job need not meet every block. That happened in 6 of about 230 tries on crowded cores.
+
+So I gave the test one worker, and it failed 40 times of 40. A scan that lists its rows took the blocks of only the first layout in
+its slice, and read the files of the rest, while its story said `layout`. Lean blocks beside whole ones went unread, as did an old
+layout's beside a new one's. Answers were right. A listing now takes them all. The time that this saves was not measured.

@@ -1,6 +1,7 @@
 """The layout as a client meets it, on a real cluster."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import duckdb
@@ -31,10 +32,15 @@ def data(files, tmp_path):
     return shutil.copytree(files, tmp_path / "data")
 
 
+@pytest.fixture(params=[1, 2])
+def workers(request):
+    return request.param
+
+
 @pytest.fixture
-def cluster(monkeypatch):
+def cluster(monkeypatch, workers):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1] / "tables/hasty"))
-    with foresum.LocalCluster(workers=2, planners=1) as cluster:
+    with foresum.LocalCluster(workers=workers, planners=1) as cluster:
         yield cluster
 
 
@@ -54,13 +60,21 @@ def ask(db, data, sql=SQL):
     return job, {path: paths.count(path) for path in set(paths)}
 
 
+def ask_layout(db, data):
+    """A job that read only blocks. Of two workers, one may scan the files of a late other."""
+    for _ in range(1 if len(db.pool().workers) == 1 else 8):
+        job, paths = ask(db, data)
+        if paths == {"layout": 12}:
+            return job
+    raise AssertionError(paths)
+
+
 def packs(cluster, pattern="layout*"):
     return sorted(path for node in cluster.nodes for path in node.folder.glob(f"packs/{pattern}"))
 
 
 def test_a_new_table_gets_a_layout_that_jobs_read_and_verify_does_not(cluster, db, data):
-    job, paths = ask(db, data)
-    assert paths == {"layout": 12}
+    job = ask_layout(db, data)
     size = sum(path.stat().st_size for path in packs(cluster, "*"))
     assert size <= 0.5 * db.table("events").info.bytes
     run = CliRunner(env={"FORESUM_URL": cluster.url}).invoke
@@ -85,7 +99,7 @@ def test_a_new_table_gets_a_layout_that_jobs_read_and_verify_does_not(cluster, d
 
 
 def test_a_job_that_no_planner_remembers_still_says_that_it_read_the_layout(cluster, db, data):
-    job, _ = ask(db, data)
+    job = ask_layout(db, data)
     cluster.nodes[0].kill()
     cluster.nodes[0].start()
     cluster.wait()
@@ -93,18 +107,29 @@ def test_a_job_that_no_planner_remembers_still_says_that_it_read_the_layout(clus
     assert set(job.story()["access"].to_pylist()) == {"layout"}
 
 
-def test_lost_and_damaged_blocks_are_scanned_for_and_built_again(cluster, db, data):
-    lost, torn, changed, *_ = blocks = packs(cluster)
-    before = [path.stat().st_size for path in blocks]
+@pytest.mark.parametrize("order", [(0, 1, 2), (3, 2, 1)])
+def test_lost_and_damaged_blocks_are_scanned_for_and_built_again(cluster, db, data, workers, order):
+    def contents():
+        while True:
+            with suppress(FileNotFoundError):
+                return [path.read_bytes() for path in packs(cluster)]
+
+    blocks = sorted(packs(cluster), key=lambda path: path.name)
+    assert ["lean" in path.name for path in blocks[:4]] == [True, True, False, False]
+    lost, torn, changed = (blocks[at] for at in order)
+    before = sorted(path.stat().st_size for path in blocks)
     lost.unlink()
-    torn.write_bytes(torn.read_bytes()[:5000])
+    torn.write_bytes(stump := torn.read_bytes()[:5000])
     spoilt = bytearray(changed.read_bytes())
     spoilt[: len(spoilt) * 9 // 10 : 64] = bytes(len(range(0, len(spoilt) * 9 // 10, 64)))
     changed.write_bytes(spoilt)
-    ask(db, data)
-    eventually(lambda: sorted(p.stat().st_size for p in packs(cluster)) == sorted(before))
-    assert bytes(spoilt) not in [path.read_bytes() for path in packs(cluster)]
-    assert ask(db, data)[1] == {"layout": 12}
+    for _ in range(1 if workers == 1 else 8):  # a job that read every block must find it all
+        is_whole = ask(db, data)[1] == {"layout": 12}
+        if is_whole or not {stump, bytes(spoilt)} & set(contents()):
+            break
+    eventually(lambda: sorted(map(len, contents())) == before and spoilt not in contents())
+    db.table("events").wait()
+    ask_layout(db, data)
 
 
 def test_new_files_get_blocks_and_removed_ones_stop_counting(cluster, db, data):
@@ -114,5 +139,5 @@ def test_new_files_get_blocks_and_removed_ones_stop_counting(cluster, db, data):
     db.table("events").refresh()
     ask(db, data)
     db.table("events").wait()
-    assert ask(db, data)[1] == {"layout": 12}
+    ask_layout(db, data)
     assert len({path.name for path in packs(cluster)} - before) == 1

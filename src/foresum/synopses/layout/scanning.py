@@ -53,6 +53,8 @@ def from_blocks(
         try:
             return read(rows := LeafRows(blocks, cells, bands)), rows.bytes_read
         except Damaged as error:
+            if all(block.path != error.path for block in blocks):
+                raise  # `read` has other blocks too
             _remove(error.path)
             blocks = [block for block in blocks if block.path != error.path]
     return None, 0

@@ -71,11 +71,11 @@ def _list(engine: Engine, context: Context, order: Order[Scan]) -> Product:
     task, layout, lookups = order.task, order.brief.layout, order.inputs.lookups
     shuffle, ids = shuffle_of(engine, context, order), ChunkSet(chunk.id for chunk in task.chunks)
 
-    def cut(rows: LeafRows | None = None) -> Product:
-        rest = [chunk for chunk in task.chunks if not (rows and chunk.id in rows.chunks)]
+    def cut(laid: list[LeafRows]) -> Product:
+        rest = [chunk for chunk in task.chunks if not any(chunk.id in rows.chunks for rows in laid)]
 
         def pieces(plan: Plan, by_kernel: bool = True) -> Iterator[pa.Table]:
-            if rows:
+            for rows in laid:
                 yield from scanning.listed(engine, plan, layout, rows, lookups, by_kernel)
             with _reading(context, [order], rest) as source:
                 yield from fold.listed(engine, layout, rest, lookups, source, plan)
@@ -85,7 +85,15 @@ def _list(engine: Engine, context: Context, order: Order[Scan]) -> Product:
             return shuffle.cut(layout, pieces, ids, most, order.run)
         return shuffle.cut(layout, partial(pieces, by_kernel=False), ids, most, order.run)
 
-    return next(_from_blocks(context, [order], cut), None) or cut()
+    def open_and_cut(names: list[str], laid: list[LeafRows]) -> Product:
+        """All the layouts' blocks go into one listing, which starts again if any is damaged."""
+        if not names:
+            return cut(laid)
+        name, *others = names
+        made = _from_blocks(context, [order], name, lambda r: open_and_cut(others, [*laid, r]))
+        return made or open_and_cut(others, laid)
+
+    return open_and_cut(list(order.brief.cells), [])
 
 
 @contextmanager
@@ -103,17 +111,16 @@ def _reading(
 
 
 def _from_blocks(
-    context: Context, orders: list[Order[Scan]], read: Callable[[LeafRows], T]
-) -> Iterator[T]:
-    """What `read` makes of each layout's blocks that are here and sound."""
-    for name in orders[0].brief.cells:
-        if chunks := [c for c in orders[0].task.chunks if c.block and c.block.layout == name]:
-            cells = ChunkSet().union(*(order.brief.cells[name] for order in orders))
-            context.source.require_unchanged(chunk for chunk in chunks if not is_url(chunk.path))
-            made, size = scanning.from_blocks(context.folder / "packs", name, chunks, cells, read)
-            context.bytes_read += size
-            if made:
-                yield made
+    context: Context, orders: list[Order[Scan]], name: str, read: Callable[[LeafRows], T]
+) -> T | None:
+    """What `read` makes of that layout's blocks that are here and sound, if any are."""
+    if not (chunks := [c for c in orders[0].task.chunks if c.block and c.block.layout == name]):
+        return None
+    cells = ChunkSet().union(*(order.brief.cells[name] for order in orders))
+    context.source.require_unchanged(chunk for chunk in chunks if not is_url(chunk.path))
+    made, size = scanning.from_blocks(context.folder / "packs", name, chunks, cells, read)
+    context.bytes_read += size
+    return made
 
 
 def _read_blocks(engine: Engine, context: Context, orders: list[Order[Scan]]) -> list[Run]:
@@ -124,7 +131,7 @@ def _read_blocks(engine: Engine, context: Context, orders: list[Order[Scan]]) ->
     def aggregate(rows: LeafRows) -> list[Run]:
         return scanning.aggregate(engine, plans, layout, rows, lookups, may_stop=len(plans) == 1)
 
-    runs = list(_from_blocks(context, orders, aggregate))
+    runs = filter(None, (_from_blocks(context, orders, n, aggregate) for n in first.brief.cells))
     return [
         fold.merge(engine, plan, list(own)) if own[1:] else own[0]
         for plan, own in zip(plans, zip(*runs, strict=True), strict=False)

@@ -4,6 +4,7 @@ No Kubernetes and no container engine takes part.
 """
 
 import shutil
+import socket
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -16,6 +17,7 @@ import yaml
 import foresum
 from foresum.cluster import certificates, ports
 from foresum.gateway import tokens
+from tests.waiting import eventually
 
 CHART = Path(__file__).parents[2] / "examples/deploy/helm/foresum"
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="helm is missing")
@@ -67,6 +69,11 @@ def command_of(pod, name, root, toml, secrets):
     return [sys.executable, "-m", "foresum", *arguments]
 
 
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
 def test_its_pods_make_a_cluster(tmp_path, ad_log):
     made = rendered("--set=coordinators.count=1", "--set=settings=[limits]\nquery_bytes = 999")
     certificates.make(secrets := tmp_path / "secrets", ["any"], 1)
@@ -80,6 +87,7 @@ def test_its_pods_make_a_cluster(tmp_path, ad_log):
             pod = made["StatefulSet", role]["spec"]["template"]["spec"]
             command = command_of(pod, f"{role}-0", tmp_path / role, toml, secrets / "any")
             stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
+        eventually(lambda: is_listening(port))
         token = tokens.issue(tokens.read_key(secrets), "root", True, 1)
         url, ca = f"https://127.0.0.1:{port}", secrets / "ca.pem"
         db = stack.enter_context(foresum.connect(url, token=token, ca=ca))

@@ -802,3 +802,135 @@ The last figures of `failover` are from one run at 6186cd8: snapshots stopped fo
 
 Not run were `failover`, `straggler`, the simulation, S3, lakes, OpenID Connect, backups, power loss and several machines. Nor were
 streams that are open at a revoke, or `foresum verify` under faults.
+
+## An eleventh check
+
+On 32 chunks of 20,000 rows, on 14 cores of a shared machine of 32, at a load average of 50 to 85. The last five
+rows are a second checker's, on 10 cores, at 45 to 160. Seed 1031 shared those with `peak`, and then with the simulation.
+
+| Command | Seed | Commit | Faults | Jobs | Snapshots | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `run --layout` | 1021 | 5be73cc | 45 | 1,098 | 1,948 | clean |
+| `run`, five coordinators | 1022 | 5be73cc | 40 | 834 | 1,806 | clean |
+| `peak` | 1023 | 5be73cc | 9 | 1,837 | 3,203 | clean |
+| `overload` | 1024 | 5be73cc | 0 | 53 | 153 | clean |
+| The stages' script | 1025 | 5be73cc | 30 | 1,231 | 3,464 | **failed**, by the script's fault |
+| The stages' script, with `lookup_mb = 1` | 1026 | 5be73cc | 16 | 610 | 1,856 | clean |
+| `tests/tables/test_moving.py` | | 5be73cc | | | | **failed**, in the case of two stages |
+| That case alone, six times at once | | 5be73cc | | | | passed |
+| `run --layout` | 1027 | 6520a99 | 32 | 852 | 1,440 | clean |
+| The stages' script, with `lookup_mb = 1` | 1028 | 6520a99 | 16 | 987 | 2,765 | clean |
+| `tests/tables/test_moving.py` | | 6520a99 | | | | passed |
+| `run`, five coordinators | 1031 | 6520a99 | 46 | 1,098 | 2,329 | clean |
+| `peak` | 1032 | 6520a99 | 9 | 1,331 | 2,041 | clean |
+| `overload` | 1033 | 6520a99 | 0 | 55 | 180 | clean |
+| `failover` | | 6520a99 | 24 | | | within its 5 s |
+| The simulation, 3,000 schedules | 0 to 2,999 | 6520a99 | | | | clean |
+
+No value was wrong, and no promise was broken. But until 6520a99 a job's progress could go unshown, as below.
+
+- At 5be73cc, in `peak`, snapshots stopped for 1.0 to 4.3 s at a fault, and for 2.9 s with none. In `overload`, 1,306 of 1,681
+  jobs were refused, and the cluster recovered in 13 s.
+- At 6520a99, in `peak`, they stopped for 1.7 to 3.7 s, and for 3.2 s with none. In `overload`, 1,837 of 2,272 jobs were refused,
+  and the cluster recovered in 8.8 s. In `failover` they stopped for 0.59 to 2.79 s, and for 0.56 to 0.90 s with no fault.
+- 20 jobs or more were running at 42 of seed 1031's 46 faults, and at 7 of seed 1032's 9.
+- Seed 1025: all 479 findings were of one query, a `UNION ALL` of two tables. The script expected the chunks of both, but
+  the second was small enough to be a lookup. Seed 1026 makes it a large table, and checks the same.
+
+The script is not kept. Twelve clients ran seven queries of several stages, with CTEs, unions, scalar subqueries and `IN`.
+Workers and coordinators were killed and paused, and all three coordinators were killed at once. Versions only rose, only
+ready snapshots followed a ready one, and each stage listed each chunk once. All 2,797 exact answers were DuckDB's, and
+8,084 snapshots were the same when read back. Of 24,534 early bounds at 95%, 319 missed. They are not independent.
+
+### A stage withheld its newest answer
+
+a6e9d82 was to mend the failure of `test_a_job_that_has_published_starts_again_on_the_new_version` with two stages, and
+did not. That test stops a worker, and waits for a snapshot of the other's four chunks. A script repeated just that wait,
+with six jobs at a time and a limit of 12 s:
+
+| Commit | Jobs of two stages that never showed four chunks | Of one stage |
+| --- | --- | --- |
+| a40fa2a | 7 of 36 | 0 of 36 |
+| 5be73cc | 0 of 36, then 25 of 120 | 0 of 156 |
+| 6520a99 | 0 of 180 | 0 of 180 |
+
+Each stage has a `Publisher` of its own, and a6e9d82 releases only the job's. In the one stall that was traced, a stage
+published two chunks at 0.27 s, and withheld four at 0.38 s, as it was not due until 0.52 s. With nothing more to scan, it
+never estimated again. The answer was late, not wrong. 6520a99 releases a stage's too.
+
+By its code, a6e9d82 can publish nothing wrong or out of order. A withheld answer is newer than any that was published, and
+passes the same guards when it is released. `tests/stages/test_withheld.py` fails without the change to `staged.py`, but has
+no real stages.
+
+### The last two fixes
+
+By their code, neither can break a promise. Each one's new test passes at 6520a99, and fails with the source of 5be73cc.
+
+**a690446 cannot make a mirror step back.** What it sends again is a write that changes nothing, so a try that lands late
+is harmless, and its reply is never read. The revision that is used still passed through Raft's log after the last watch ended,
+and every page is read at that revision. The test replaces one request with one that never returns, and allows 60 s. So it
+shows that the read is sent again, but not how soon, and it loses no real leader.
+
+**6520a99 cannot publish out of order, or an unready answer after a ready one.** Every publication, the exact one too, discards
+the withheld answer. One that is released goes through `offer` again, which checks its readiness and its scanned chunks, and gets its
+version only when it is sent. It keeps the `elapsed` and cost of the time when it was computed. The test is of one planner, with no
+real workers.
+
+### A listing of every tier
+
+A third checker's runs, of 68dbc84, on 12 cores at a load average of 16 to 30. They shared those cores with each other.
+
+| Run | Counts | Verdict |
+| --- | --- | --- |
+| `run --layout --seed 1041 --faults 35` | 36 faults, all under 20 jobs or more; 1,013 jobs, of which 344 read the layout; 1,801 snapshots | clean |
+| A script of varied queries, three times | 293 answers, 194 of them just after damage | all DuckDB's |
+| `tests/layout/test_cluster.py` | 6 cases | passed |
+| Its three cases of damage, and the old one, on two cores | three times each | passed |
+| Those three cases, with the source of 33f79d1 | | both of one worker **failed**, as they should; that of two passed |
+| A probe that damaged blocks again and again, on two cores | 2 cases | **failed**, by the probe's fault |
+| That probe on four cores, listing the blocks and going on | 59 rounds, 30 of them with two workers | 57 mended; in 2, a new layout came instead |
+
+The probe waited for blocks of the old sizes. But after its 40 warm-up jobs the table got a new layout, with other sizes.
+
+**By its code, 68dbc84 cannot count a chunk twice, miss one or loop.** A chunk has one block, and every try works out anew which
+files are left and writes to a new file. Only the tier that has a damaged block catches its error. Each retry drops a block, which
+is deleted. The abandoned file stays in the job's folder, one for each retry, and counts towards its use of the disk.
+
+The script is not kept. It asked for medians, distinct counts and many groups of that test's table, with one worker or two, and lost,
+tore or changed blocks. Of 454 listings, 369 had both tiers, 158 met damage halfway, and 36 met it in both tiers. Its last run had smaller
+pieces, so that 12 listings met damage after the same tier had given rows.
+
+**The old test of damaged blocks asked for more than is promised.** Another worker may scan a late one's files, and `table.wait()`, not a
+file on disk, tells that a build is over. Neither race came up in the probe, so this rests on the documents and the author's count.
+The two cases of one worker are stricter, as they change a block of each tier. But this is lost:
+
+- With two workers, no case here shows that one job finds all the damage, or that the next reads only blocks. The new case of two
+  asks until both are so, and passes with the old source. Should it ask often enough to get a new layout, it would fail as the probe did.
+- The file's other three tests no longer have blocks on two workers. So they would miss a planner that sends chunks to the wrong one.
+- A job that comes between a block's rebuilding and the end of `table.wait()` need no longer read it.
+
+Not checked were listings from an old layout beside a new one, joins to lookups, the time saved, and whether the harness's tables had
+two tiers. `peak`, `overload` and `failover` were not run again.
+
+### The tests that changed in the eleventh check
+
+| Test | Finding |
+| --- | --- |
+| The comparer's sort key (a40fa2a) | As strict. Both forms caught all 10,666 planted wrong answers. Of 20,000 right ones in another order, the old refused 95 and the new none. |
+| The messy table's ids (9d11dbf) | As strict. Only `id` changes, and not at scale 1. From scale 4 it had repeats, so it could not break ties. |
+| An upload with `lookup_mb = 0` (5be73cc) | `tests/http/test_uploads.py` passes. It met no faults. |
+
+### Not checked in the eleventh check
+
+No run aimed at losing etcd's leader just as a watch begins, or counted how often that happened. So a690446's gain in time was not
+measured again. `failover` ran with three coordinators only, and the simulation without `--grouped`.
+
+Not run again were the tenth's scripts: rows, joins, views, thinning, purges, grants and Postgres. Nor were
+`straggler`, S3, lakes, OpenID Connect, backups, power loss and several machines. The stages' script had no
+partitions, lost disks or changing files, and did not recompute early answers from their chunks.
+
+### The layout's cluster tests, once more
+
+087dcea runs each of those tests with one worker and with two. Another reviewer found them as strict as the first form in what the
+manual promises, and all four cases of damage fail with the source of 33f79d1. With two workers they allow eight jobs for one that
+reads only blocks, so a planner that misroutes chunks now and then would pass.

@@ -58,6 +58,10 @@ Each is ten minutes and 120 jobs, with the two tables side by side on a busy mac
 
 The noise is as large as the gains, so these do not prove either fix.
 
+At 68dbc84, three pairs ran with five cores for each cluster and nothing else on those. The gaps were 17, 12 and 10%: 11.7 s against 13.8,
+11.7 against 13.1, and 12.4 against 13.6. No run was left out. In each, the growing table's coordinator gained 0.5 GB between the
+second minute and the end, and the still one's 0.1 to 0.3. What holds that memory was not traced.
+
 ## What is left
 
 - A job that samples make ready takes one more round, as it first scans the newest files.

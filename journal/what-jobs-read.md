@@ -95,4 +95,21 @@ budget, and its next build took the blocks of the oldest chunks. That is the lik
 
 With the layout, lone drill-downs on 32 cores were ready in 88 ms by the geometric mean, and 487 ms at p95.
 Before there was a layout, 80 jobs of another seed on another such machine had a p95 of 1.3 to 1.4 s, and a geometric mean
-of 59 ms. So the slow jobs are quicker now, and small ones may be slower. The two were not timed alternately.
+of 59 ms. That suggested that small jobs had become much slower.
+
+`experiments/lone_jobs_paired.py` then gave each job to d0a1b31 and to 68dbc84 in turn. The table was 128 chunks of 1.5 million rows
+from `foresum generate`, and each had three coordinators and 16 workers on one quiet machine of 32 cores. Both were warmed on 200 jobs.
+Three seeds of 100 jobs followed, with no wide ones, and every exact answer matched DuckDB's. Times are milliseconds to ready.
+
+| In each seed | d0a1b31 | 68dbc84 | Median added to a job |
+| --- | --- | --- | --- |
+| All jobs, geometric mean | 87, 98, 95 | 79, 86, 87 | 0.3, 0.4, -1.1 |
+| All jobs, p95 | 481, 1,079, 516 | 253, 559, 275 | |
+| Plain | 51, 59, 68 | 53, 62, 74 | **2.0, 3.8, 6.1** |
+| Many groups | 95, 71, 109 | 99, 81, 104 | -4.0, **10.8**, -0.3 |
+| Entity | 74, 95, 80 | 61, 71, 70 | -1.1, -6.0, -6.5 |
+| Extreme, 3 to 9 jobs | 61, 189, 97 | 74, 156, 88 | **8.7**, -37, -5.8 |
+| Distinct | 612, 346, 396 | 278, 278, 246 | -248, -17, -139 |
+
+The rows of kinds are geometric means. In the second seed, the p95 of its 14 distinct jobs rose from 1.9 to 2.9 s.
+So most of the earlier gap was probably the machine or the seed. What plain jobs have lost was not profiled.

@@ -8,7 +8,7 @@ import click
 
 from foresum.cli.options import POSITIVE, Address, Embedded, with_address, with_embedded
 from foresum.cli.query import job_options, read_sql
-from foresum.model.errors import JobStopped, Unavailable
+from foresum.model.errors import JobStopped, QueryError, Unavailable
 
 
 @click.command()
@@ -36,14 +36,17 @@ def explain(
     """
     from foresum.cli.explanation import show
     from foresum.cli.session import Session
+    from foresum.client.job import is_change
 
     if id is not None and sql is None:
         show(address.connect().job(id), top)
         return
     if id is not None or sql is None:
         raise click.UsageError("give either SQL or --job")
+    if is_change(sql := read_sql(sql)):
+        raise QueryError("explain runs its SQL, so it takes only a query, and no CREATE or DROP")
     options["stop_when_ready"], options["reuse"] = True, False
-    job = Session(address, embedded).submit(read_sql(sql), **options)
+    job = Session(address, embedded).submit(sql, **options)
     try:
         with suppress(Unavailable, JobStopped):
             job.wait_ready(wait)

@@ -22,10 +22,11 @@ from foresum.client.transport import Reply, route
 from foresum.model.api import Compiled, JobInfo, Update
 from foresum.model.codec import decode
 from foresum.model.control import Event
-from foresum.model.errors import Error, JobStopped, Unavailable
+from foresum.model.errors import Error, JobStopped, QueryError, Unavailable
 from foresum.model.job import Progress, Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest
+from foresum.model.statements import read_statement
 
 if TYPE_CHECKING:
     import pandas
@@ -34,6 +35,13 @@ T = TypeVar("T")
 
 LONGEST_WAIT = 5.0
 MOVED = "files that it needed have gone, so from here on it counts its table's new version"
+
+
+def is_change(sql: str) -> bool:
+    """Whether it makes or drops a view or a table."""
+    with suppress(QueryError):
+        return read_statement(sql).change is not None
+    return False
 
 
 class Job:
@@ -50,7 +58,10 @@ class Job:
     def submit(cls, store: Store, request: Request) -> Self:
         """The id is chosen here, so that however often the call is repeated it makes one job."""
         path = route("jobs", secrets.token_hex(8))
-        reply = store.transport.call("PUT", path, request, is_urgent=True)
+        if is_change(request.sql):
+            reply = store.transport.write("PUT", path, request)
+        else:
+            reply = store.transport.call("PUT", path, request, is_urgent=True)
         return cls(store, reply.json(JobInfo), reply.coordinator)
 
     def refresh(self) -> Progress:

@@ -71,7 +71,7 @@ class Access:
             raise Denied(f"{name} is private, and {user} has not been granted it")
         if action == "refresh":
             self.require_operator(caller, "refresh a table")
-        elif action != "read" and not _may_change(caller, entry):
+        elif action != "read" and not may_change(caller, entry):
             raise Denied(f"{user} did not upload or add {name}, and so may not {action} it")
 
     def require_operator(self, caller: Caller, action: str) -> None:
@@ -119,7 +119,7 @@ class Access:
 
     def grants(self, caller: Caller, entry: Entry) -> list[Grant]:
         """Only those who may change them are told."""
-        is_told = _may_change(caller, entry)
+        is_told = may_change(caller, entry)
         return list(self._granted(entry.name, entry.guard).values()) if is_told else []
 
     def entry(self, name: str) -> Entry | None:
@@ -177,7 +177,7 @@ def guard_after(old: Entry | None, new: Entry, user: str, private: bool) -> Guar
     return Guard(old.guard.id, old.guard.owner if old.guard.private else user, private)
 
 
-def _may_change(caller: Caller, entry: Entry) -> bool:
+def may_change(caller: Caller, entry: Entry) -> bool:
     if entry.guard.private:
         return caller.manages_all_jobs or caller.user == entry.guard.owner
     return caller.manages_cluster or caller.user == entry.uploader

@@ -37,10 +37,10 @@ class QuerySession:
         """The columns that a query would give. It is compiled, and nothing is run or recorded."""
         return await self.front.ask(service.DescribeQuery(self.caller, _portable(request)))
 
-    async def submit(self, id: str, request: Request) -> JobInfo:
+    async def submit(self, id: str, request: Request, sent: service.Sent) -> JobInfo:
         """Returns once the job is durable. The same id and request again give the same job."""
         with self.front.ticket(self._is_waiting) as ticket:
-            ask = service.Submit(self.caller, id, _portable(request), ticket)
+            ask = service.Submit(self.caller, id, _portable(request), ticket, sent)
             return await self.front.ask(ask)
 
     async def follow(

@@ -8,7 +8,7 @@ import hashlib
 import zlib
 from collections.abc import Awaitable, Callable
 from functools import cache
-from typing import Any, ClassVar, Generic, Literal, TypeVar, get_args
+from typing import Any, ClassVar, Generic, Literal, NamedTuple, TypeVar, get_args
 
 import pyarrow as pa
 from msgspec import Struct
@@ -67,10 +67,20 @@ class IsWaiting(Struct, frozen=True):
     ticket: int
 
 
+class Sent(NamedTuple):
+    """Where a statement stands among the writes to its name. The first two are a `TableWrite`'s."""
+
+    since: int | None = None
+    arrived: float | None = None
+    series: str = ""
+    """The same for all the statements of one Postgres connection."""
+
+
 class Submit(UsersAsk[JobInfo], frozen=True):
     id: str
     request: Request
     ticket: int
+    sent: Sent
 
 
 class DescribeQuery(UsersAsk[Outline], frozen=True):

@@ -5,6 +5,8 @@ what the ledger held before that check, so it cannot follow anything that the cl
 hangs up. A client that names no revision is given the one that this coordinator knew when the
 call arrived. So its call cannot land on a later one either, however long it then waits here, and
 even if the client gives up without hanging up.
+
+A statement has no receipt. Its write shares one commit with a change to its job, which is as good.
 """
 
 import asyncio
@@ -15,13 +17,22 @@ from contextlib import suppress
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import Call, Receipt
-from foresum.ledger import Change, Mirror
+from foresum.ledger import Change, Mirror, View
 from foresum.model.api import Failure
 from foresum.model.entry import Entry
 from foresum.model.errors import Error, Fenced, Unavailable, rebuild
 
 CATCH_UP_SECONDS = 0.05
 """After a call's arrival, in which this coordinator may still hear of an earlier write."""
+Rule = Callable[[View], Change | None]
+"""As in `foresum.coordinator.jobs.rules`."""
+
+
+async def revision_on_arrival(mirror: Mirror, arrived: float) -> int:
+    moment = arrived + CATCH_UP_SECONDS
+    with suppress(TimeoutError):
+        await asyncio.wait_for(mirror.sync(), moment - time.monotonic())
+    return mirror.revision_at(moment)
 
 
 class _Settled(Exception):
@@ -47,9 +58,7 @@ class Attempt:
         """Repeat a step, which ends in `commit`, until the call is settled. Gives its outcome."""
         call = self._call
         if call.since is None and call.arrived is not None and call.is_ordering:
-            self._call = call._replace(
-                since=await self._revision_by(call.arrived + CATCH_UP_SECONDS)
-            )
+            self._call = call._replace(since=await revision_on_arrival(self._mirror, call.arrived))
         try:
             while True:
                 await self._admit(Receipt())
@@ -85,17 +94,13 @@ class Attempt:
         change = await self._admit(receipt)
         expect, put = {**change.expect, **rewriting}, change.put | dict.fromkeys(rewriting, b"")
         put |= beside
+        change = Change(expect, put, change.delete)
         if entry is None:
-            is_written = await self._entries.remove(self._call.table, revision, expect, put)
+            is_written = await self._entries.remove(self._call.table, revision, change)
         else:
-            is_written = await self._entries.write(entry, revision, expect, put)
+            is_written = await self._entries.write(entry, revision, *change)
         if is_written:
             raise _Settled(receipt)
-
-    async def _revision_by(self, moment: float) -> int:
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self._mirror.sync(), moment - time.monotonic())
-        return self._mirror.revision_at(moment)
 
     async def _fail(self, error: Error) -> None:
         receipt = Receipt(failure=Failure.of(error))
@@ -111,3 +116,31 @@ class Attempt:
         await self._require_caller()
         assert change is not None
         return change
+
+
+class JointAttempt(Attempt):
+    """Commits together with what a rule gives, and is settled once that gives nothing."""
+
+    def __init__(
+        self,
+        entries: Entries,
+        mirror: Mirror,
+        call: Call,
+        require_caller: Callable[[], Awaitable[None]],
+        rule: Rule,
+    ) -> None:
+        super().__init__(entries, mirror, call, require_caller)
+        self._rule = rule
+
+    async def _fail(self, error: Error) -> None:
+        await self._admit(Receipt())  # what stood in its way may be its own, earlier commit
+        raise error
+
+    async def _admit(self, receipt: Receipt) -> Change:
+        await self._mirror.sync()
+        view, call = self._mirror.records, self._call
+        if (own := self._rule(view)) is None:
+            raise _Settled(Receipt())
+        turn = receipts.take_turn(view, call), receipts.end_intents(view, call, is_drop=False)
+        await self._require_caller()
+        return receipts.together(own, *turn, Change({}, dict(call.beside)))

@@ -11,7 +11,7 @@ from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.model.access import Caller
 from foresum.model.entry import Entry, View
-from foresum.model.errors import NotFound, QueryError, TableError
+from foresum.model.errors import Fenced, NotFound, QueryError, TableError
 from foresum.model.statements import BY_SQL, Change
 
 
@@ -51,7 +51,7 @@ class Definitions:
         async def step() -> None:
             old, revision = await self._entries.read(change.name)
             if not self.is_needed(change, caller, old):
-                return await attempt.commit(old, revision)
+                raise Fenced(f"{change.name} has been written meanwhile")
             if view is None:
                 return await attempt.commit(None, revision)
             counted = await self._admit(old, caller.user)

@@ -4,12 +4,12 @@ Storing a value only drafts its blobs. They reach the disks along with an entry 
 """
 
 import asyncio
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from typing import Any, TypeVar, cast
 
 from foresum.blobs import Blobs, blob_id, owner_of
-from foresum.ledger import Ledger
+from foresum.ledger import Change, Ledger
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.entry import FENCE, TABLES, Entry, Places, grants_key, key_of
 from foresum.model.errors import NotFound, Unavailable
@@ -53,10 +53,11 @@ class Entries:
         revision: int,
         fence: Mapping[str, int] = {},
         put: Mapping[str, bytes] = {},
+        delete: Sequence[str] = (),
     ) -> bool:
         """False if the entry, or a key of `fence`, has changed since it was read.
 
-        `put` is written in the same commit.
+        `put` is written, and `delete` removed, in the same commit.
         """
         key = key_of(entry.name)
         old, _ = await self.read(entry.name)
@@ -70,17 +71,17 @@ class Entries:
                 raise Unavailable(
                     f"a part of {entry.name} went before its commit: {error}"
                 ) from error
-        done = await self.ledger.commit({key: revision, **fence}, {key: encode(entry), **put})
+        expect, put = {key: revision, **fence}, {key: encode(entry), **put}
+        done = await self.ledger.commit(expect, put, delete)
         self.changed.set()
         for blob in entry.blobs if done is not None else ():
             self._drafts.pop(blob, None)
         return done is not None
 
-    async def remove(
-        self, name: str, revision: int, fence: Mapping[str, int], put: Mapping[str, bytes]
-    ) -> bool:
+    async def remove(self, name: str, revision: int, beside: Change) -> bool:
         key = key_of(name)
-        done = await self.ledger.commit({key: revision, **fence}, put, [key, grants_key(name)])
+        expect, delete = {key: revision, **beside.expect}, [key, grants_key(name), *beside.delete]
+        done = await self.ledger.commit(expect, beside.put, delete)
         self.changed.set()
         return done is not None
 

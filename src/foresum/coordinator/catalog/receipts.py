@@ -14,25 +14,32 @@ attempt that sat in a paused coordinator may arrive long after the client has mo
 Old receipts and marks are removed, and the floor rises to the last one's revision. An attempt from
 below the floor is `Refused`, so their removal lets nothing in.
 
-    catalog/receipts/<call>   how the call ended
-    catalog/marks/<table>     empty; its revision is that of the table's last write by a client
+A CREATE TABLE AS may run for longer than marks are kept. So it is recorded with an intent, which
+every write to that name removes, and it stores its table only if the intent still stands.
+
+    catalog/receipts/<call>                how the call ended
+    catalog/marks/<table>                  the series of the last call on it, at its revision
+    catalog/intents/<table>/<user>/<job>   the series of a job that is to make it
     catalog/floor
 
 There is no network, disk or clock here, as in `foresum.coordinator.jobs.rules`.
 """
 
 from typing import NamedTuple
+from urllib.parse import quote
 
 from msgspec import Struct
 
 from foresum.coordinator.catalog.entries import TABLES, key_of
 from foresum.ledger import Change, View, revision_of
+from foresum.model.access import Caller
 from foresum.model.api import Failure
 from foresum.model.codec import decode, encode
 from foresum.model.entry import Entry
 from foresum.model.errors import Fenced, Refused
 
 RECEIPTS, MARKS, FLOOR = "catalog/receipts/", "catalog/marks/", "catalog/floor"
+INTENTS = "catalog/intents/"
 KEPT = 4096
 """Receipts and marks together. Only a client that names no revision depends on the number."""
 REMOVED_AT_ONCE = 50
@@ -51,6 +58,9 @@ class Call(NamedTuple):
     """When the attempt reached this machine, by `time.monotonic`. It stands in for `since`."""
     beside: tuple[tuple[str, bytes], ...] = ()
     """Written with its receipt, unless it only fails."""
+    series: str = ""
+    """Calls that one connection sent ahead are carried out in turn, and do not fence each other."""
+    caller: Caller | None = None
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True):
@@ -64,21 +74,63 @@ def receipt_of(view: View, call: Call) -> Receipt | None:
     return record and decode(record.value, Receipt)
 
 
+def mark_key(table: str) -> str:
+    return MARKS + key_of(table).removeprefix(TABLES)
+
+
+def intent_key(table: str, user: str | None = None, job: str = "") -> str:
+    """With no job it stands for all of the user's, and with no user for all of the table's."""
+    rest = "" if user is None else f"{quote(user, safe='')}/{job}"
+    return f"{INTENTS}{key_of(table).removeprefix(TABLES)}/{rest}"
+
+
+def require_turn(view: View, call: Call) -> None:
+    if call.since is None:
+        return
+    if call.since < _floor(view):
+        raise Refused(f"the call is too old to tell whether it has changed {call.table} already")
+    mark = view.get(mark_key(call.table))
+    if mark and call.since < mark.revision and not call.series == mark.value.decode() != "":
+        raise Fenced(f"{call.table} has been written since revision {call.since}")
+
+
+def take_turn(view: View, call: Call, is_marked: bool = True) -> Change:
+    """A mark shuts out older calls."""
+    require_turn(view, call)
+    mark = mark_key(call.table)
+    return Change(
+        {mark: revision_of(view, mark), FLOOR: revision_of(view, FLOOR)},
+        {mark: call.series.encode()} if is_marked else {},
+    )
+
+
+def end_intents(view: View, call: Call, is_drop: bool) -> Change:
+    """To drop what is not there writes nothing, and so fails only the caller's own jobs."""
+    is_idle = is_drop and key_of(call.table) not in view
+    if is_idle and call.caller and not call.caller.manages_all_jobs:
+        return Change({}, {}, (intent_key(call.table, call.caller.user),))
+    return Change({}, {}, (intent_key(call.table),))
+
+
 def settle(view: View, call: Call, receipt: Receipt) -> Change | None:
     """What to commit together with the call's own change. None if it is settled already."""
-    key, mark = RECEIPTS + call.id, MARKS + key_of(call.table).removeprefix(TABLES)
-    if key in view:
+    if (key := RECEIPTS + call.id) in view:
         return None
-    if call.since is not None and call.since < _floor(view):
-        raise Refused(f"the call is too old to tell whether it has changed {call.table} already")
-    if call.since is not None and call.since < revision_of(view, mark):
-        raise Fenced(f"{call.table} has been written since revision {call.since}")
+    turn = take_turn(view, call, is_write := call.is_ordering and receipt.failure is None)
+    if is_write:
+        turn = together(turn, end_intents(view, call, is_drop=receipt.entry is None))
     put = {key: encode(receipt)}
     if receipt.failure is None or receipt.entry:
         put.update(call.beside)
-    if call.is_ordering and receipt.failure is None:
-        put[mark] = b""
-    return Change({key: 0, mark: revision_of(view, mark), FLOOR: revision_of(view, FLOOR)}, put)
+    return together(turn, Change({key: 0}, put))
+
+
+def together(*changes: Change) -> Change:
+    """All must have been made from one view."""
+    whole = Change({}, {})
+    for expect, put, delete in changes:
+        whole = Change(whole.expect | expect, whole.put | put, whole.delete + delete)
+    return whole
 
 
 def expire(view: View, kept: int = KEPT) -> Change | None:

@@ -21,7 +21,7 @@ from msgspec.structs import replace as changed
 from foresum.blobs import Blobs
 from foresum.coordinator.access import Access, guard_after
 from foresum.coordinator.catalog import receipts, surveying
-from foresum.coordinator.catalog.attempts import Attempt
+from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
 from foresum.coordinator.catalog.entries import TABLES, Entries
@@ -79,10 +79,14 @@ class Catalog:
         return (await self._entries.require(name))[0]
 
     def attempt(
-        self, call: receipts.Call, require_caller: Callable[[], Awaitable[None]]
+        self,
+        call: receipts.Call,
+        require_caller: Callable[[], Awaitable[None]],
+        rule: Rule | None = None,
     ) -> Attempt:
-        """What each of the writes below is given."""
-        return Attempt(self._entries, self._mirror, call, require_caller)
+        """What each of the writes below is given. With a `rule`, both take effect or neither."""
+        parts = self._entries, self._mirror, call, require_caller
+        return JointAttempt(*parts, rule) if rule else Attempt(*parts)
 
     async def add(
         self, attempt: Attempt, name: str, asked: NewTable, caller: Caller

@@ -1,37 +1,65 @@
 """Statements that change the catalog. Each is a job, so it comes through every protocol alike.
 
-A view is stored, or a name dropped, before its job is recorded. That job only says what was done.
-CREATE TABLE AS is the job of its query, and the table is stored just before the exact snapshot is
-committed. The call to the catalog is named after the job, so whoever repeats it finds its receipt.
+A statement takes effect in one commit with its job, so never without it and never twice. A view is
+stored, or a name dropped, in the commit that records the job, which then only says what was done.
+CREATE TABLE AS is the job of its query, and the table is stored with the exact snapshot.
+
+A statement takes its turn among the writes to its name as any call does: see `catalog.receipts`.
 """
 
 import hashlib
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
 
 import pyarrow as pa
 
 from foresum.blobs import Blobs
+from foresum.coordinator.access import may_change
 from foresum.coordinator.audit.records import of_statement
+from foresum.coordinator.catalog import receipts
+from foresum.coordinator.catalog.attempts import Rule, revision_on_arrival
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
+from foresum.ledger import Change as Commit
+from foresum.ledger import View as Records
+from foresum.ledger import revision_of
 from foresum.model.access import Caller
 from foresum.model.api import Outline
 from foresum.model.codec import encode, table_from_bytes
 from foresum.model.config import Limits
 from foresum.model.entry import View, key_of
-from foresum.model.errors import Fenced, QueryError, Refused, TableError, Unavailable
+from foresum.model.errors import Fenced, QueryError, Refused, TableError, Unavailable, rebuild
 from foresum.model.export import narrowed
-from foresum.model.job import Job, NewRows, Request
+from foresum.model.job import Job, Request
+from foresum.model.service import Sent
 from foresum.model.snapshot import Manifest
-from foresum.model.statements import Change
+from foresum.model.statements import Change, read_statement
 from foresum.sql.intake import sql_types
 
 Check = Callable[[], Awaitable[None]]
 """Raises if the client has hung up. Its call may then be so old that the job's id has been used,
 deleted and forgotten since."""
+Settle = Callable[[Rule], Awaitable[None]]
+"""Commits what a rule of `jobs.rules` gives, as `JobStore.settle` does, and perhaps more."""
+MOST_SOURCES = 100
+"""etcd takes 128 expectations in a commit."""
+
+
+class Statement(NamedTuple):
+    change: Change
+    caller: Caller
+    call: Call
+    """Its id is the job's."""
+    require_caller: Check
+
+
+def has_taken_effect(job: Job) -> bool:
+    """Whether it only says what was done as it was recorded."""
+    return bool(job.written and not job.makes and read_statement(job.written.sql).change)
 
 
 def report(change: Change, request: Request) -> Request:
@@ -48,57 +76,118 @@ def view_of(sql: str, reads: list[str], outline: Outline) -> View:
 class Changes:
     def __init__(self, limits: Limits, store: JobStore, blobs: Blobs, catalog: Catalog) -> None:
         self._limits, self._store, self._blobs, self._catalog = limits, store, blobs, catalog
+        self._records, self._access = store.mirror.records, catalog.access
 
-    def new_rows(self, change: Change, caller: Caller) -> NewRows | None:
-        """For CREATE TABLE AS, unless there is nothing to do. The mirror must have caught up."""
+    async def call(self, id: str, caller: Caller, change: Change, sent: Sent) -> Call:
         key_of(change.name)
-        old = self._catalog.access.entry(change.name)
-        if not self._catalog.definitions.is_needed(change, caller, old):
-            return None
-        return NewRows(change.name, change.replaces, caller, self._store.mirror.revision)
+        since = sent.since
+        if since is None and sent.arrived is not None:
+            since = await revision_on_arrival(self._store.mirror, sent.arrived)
+        return Call(id, change.name, since, series=sent.series, caller=caller)
 
-    async def apply(
-        self, id: str, change: Change, view: View | None, caller: Caller, require_caller: Check
-    ) -> None:
-        """A write that comes between is no reason to fail, while the client still waits."""
-        name = _call_id(id, caller.user, change, view and view.sql)
-        while True:
-            await require_caller()
-            record = of_statement(caller, change.tag, change.name, view.sql if view else "")
-            call = Call(name, change.name, None, True, time.monotonic(), record)
-            with suppress(Fenced):
-                attempt = self._catalog.attempt(call, require_caller)
-                return await self._catalog.definitions.apply(attempt, change, view, caller)
+    def is_needed(self, statement: Statement) -> bool:
+        """Raises if it may not be done, or comes too late. The mirror must have caught up."""
+        change, caller, call, _ = statement
+        if self._catalog.definitions.is_needed(change, caller, self._access.entry(change.name)):
+            receipts.require_turn(self._records, call)
+            return True
+        return False
 
-    async def keep(self, job: Job, manifest: Manifest) -> None:
+    async def record_idle(self, statement: Statement, rule: Rule) -> None:
+        """It changes nothing. If its caller could have, it still shuts out their older calls."""
+        change, caller, call, _ = statement
+
+        def beside(records: Records) -> Commit:
+            old, key = self._access.entry(change.name), key_of(change.name)
+            if self._catalog.definitions.is_needed(change, caller, old):
+                raise Fenced(f"{change.name} has been written meanwhile")
+            stands = Commit({key: revision_of(records, key)}, {})
+            with suppress(Fenced, Refused):
+                is_marked = old is None or may_change(caller, old)
+                stands = receipts.together(stands, receipts.take_turn(records, call, is_marked))
+                if change.verb == "drop":
+                    return receipts.together(stands, receipts.end_intents(records, call, True))
+            return stands
+
+        await self._store.settle(partial(_both, rule, beside))
+
+    async def record_intent(self, statement: Statement, rule: Rule) -> None:
+        _, caller, call, _ = statement
+
+        def beside(records: Records) -> Commit:
+            if not self.is_needed(statement):
+                raise Fenced(f"{call.table} has been written meanwhile")
+            intent = {receipts.intent_key(call.table, caller.user, call.id): call.series.encode()}
+            return receipts.together(Commit({}, intent), receipts.take_turn(records, call))
+
+        await self._store.settle(partial(_both, rule, beside))
+
+    async def apply(self, statement: Statement, view: View | None, rule: Rule) -> None:
+        """Store the view, or drop what the statement names."""
+        change, caller, call, require_caller = statement
+        record = of_statement(caller, change.tag, change.name, view.sql if view else "")
+        attempt = self._catalog.attempt(call._replace(beside=record), require_caller, rule)
+        await self._catalog.definitions.apply(attempt, change, view, caller)
+
+    async def keep(self, job: Job, manifest: Manifest, rule: Rule) -> None:
         """Store the exact answer of a CREATE TABLE AS. What came from a private table stays so."""
-
-        async def require_job() -> None:
-            if job.id not in self._store.running:
-                raise Unavailable(f"job {job.id} has ended")
-            self._catalog.access.require_job(caller, job, "read")  # there may have been a revoke
-
         assert job.makes
-        (name, replaces, caller, since), answer = job.makes, manifest.answer
+        (name, replaces, caller, _), answer = job.makes, manifest.answer
+        await self._store.mirror.sync()
+        if self._was_kept_apart(job):
+            return await self._store.settle(rule)
+        private = self._access.is_private(job)
+
+        def beside(records: Records) -> Commit:
+            self._require_intent(job)
+            self._access.require_job(caller, job, "read")  # there may have been a revoke
+            if self._access.is_private(job) != private:
+                raise Unavailable(f"a table that job {job.id} reads has been made private")
+            marks = map(receipts.mark_key, list(job.guards)[:MOST_SOURCES])
+            return Commit({mark: revision_of(records, mark) for mark in marks}, {})
+
         if sum(page.size for page in answer.pages) > (most := self._limits.lookup_mb) << 20:
             raise Refused(f"{name} is larger than the {most} MB that limits.lookup_mb allows")
         pages = [table_from_bytes(await self._blobs.get(page.blob)) for page in answer.pages]
         cells = pa.concat_tables([answer.cells] * bool(len(answer.cells) or not pages) + pages)
         record = of_statement(caller, "CREATE TABLE", name, job.request.sql)
-        call = Call(_call_id(job.id, job.submitted), name, since, beside=record)
-        try:
-            attempt = self._catalog.attempt(call, require_job)
-            rows, private = _as_stored(manifest.values(cells)), self._catalog.access.is_private(job)
-            await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None)
-        except Fenced as error:
-            raise TableError(f"{name} was written by someone else while the query ran") from error
+        intent = self._records.get(receipts.intent_key(name, job.user, job.id))
+        call = Call(job.id, name, beside=record, series=intent.value.decode() if intent else "")
+        attempt = self._catalog.attempt(call, assume_waiting, partial(_both, rule, beside))
+        rows = _as_stored(manifest.values(cells))
+        await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None)
+        return None
+
+    def _require_intent(self, job: Job) -> None:
+        """An earlier release recorded a revision in its place, which a restore makes void."""
+        assert job.makes
+        name, since = job.makes.name, job.makes.since
+        if receipts.intent_key(name, job.user, job.id) in self._records:
+            return None
+        if 0 < since < revision_of(self._records, rules.JOB + job.id):
+            with suppress(Fenced, Refused):
+                return receipts.require_turn(self._records, Call(job.id, name, since))
+        raise TableError(f"{name} was written by someone else while the query ran")
+
+    def _was_kept_apart(self, job: Job) -> bool:
+        """An earlier release stored the table, with a receipt, before it published."""
+        digest = hashlib.sha256(encode((job.id, job.submitted))).hexdigest()
+        receipt = receipts.receipt_of(self._records, Call(f"job-{digest[:32]}", ""))
+        if receipt and receipt.failure:
+            raise rebuild(receipt.failure.error, receipt.failure.message)
+        return receipt is not None
+
+
+async def assume_waiting() -> None:
+    pass
+
+
+def _both(rule: Rule, beside: Callable[[Records], Commit], records: Records) -> Commit | None:
+    own = rule(records)
+    return own and receipts.together(own, beside(records))
 
 
 def _as_stored(rows: pa.Table) -> pa.Table:
     """Arrow holds a sum of integers as a decimal, which `//` would divide without rounding."""
     columns = [narrowed(c) if c.type == pa.decimal128(38, 0) else c for c in rows.columns]
     return pa.table(columns, rows.column_names)
-
-
-def _call_id(*facts: object) -> str:
-    return f"job-{hashlib.sha256(encode(facts)).hexdigest()[:32]}"

@@ -18,8 +18,9 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.attempts import Rule
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.changing import Changes
+from foresum.coordinator.jobs.changing import Changes, Settle
 from foresum.coordinator.jobs.detector import FAILOVER_SECONDS, FailureDetector
 from foresum.coordinator.jobs.keeping import Keeping
 from foresum.coordinator.jobs.manifests import Manifests
@@ -115,13 +116,14 @@ class Ownership:
         retry_after: float = 0.0,
         kept: Keep | None = None,
         beside: Callable[[Job], dict[str, bytes]] = lambda _: {},
+        settle: Settle | None = None,
     ) -> None:
         """Start a new job and record it, while its planner works. Bad SQL leaves no record.
 
         Nor does a job that would scan, if there is a time to `retry_after`, or a `check` that
         raises. That is made between the two, and gives the fence for `rules.create`.
         Raises `Fenced` if it must be tried again from the start. What `beside` makes of the
-        compiled job is written in the same commit.
+        compiled job is written in the same commit, which a statement makes through its `settle`.
         """
         tenure = self._open(job, 0)
         epoch, tenure.kept = tenure.epoch, kept
@@ -131,7 +133,7 @@ class Ownership:
                     reads = await self._start(tenure, None, retry_after)
                     job = tenure.job = replace(job, reads=reads or {})
                 fence, more = await check(), beside(job)
-                await self._store.settle(
+                await (settle or self._store.settle)(
                     lambda view: rules.create(view, job, self._me, epoch, fence, more)
                 )
         except BaseException as error:
@@ -157,15 +159,17 @@ class Ownership:
                 await self._move(
                     tenure, self.moves.before_first(job, epoch, tenure.began, manifest)
                 )
-            if manifest.exact and job.makes and self.changes:
-                await self._make_table(tenure, partial(self.changes.keep, job, manifest))
             if manifest.exact and manifest.version == 1:
                 await _await_follower(tenure)
             blob, inline = await self._persist(tenure, lambda: self._manifests.put(manifest))
-            facts = order.epoch, manifest, blob
-            await self._commit(
-                tenure, lambda view: rules.publish(view, *facts, time.time(), source, inline)
-            )
+
+            def rule(view: View) -> Change | None:
+                return rules.publish(view, order.epoch, manifest, blob, time.time(), source, inline)
+
+            if manifest.exact and job.makes and self.changes:
+                await self._make_table(tenure, rule, partial(self.changes.keep, job, manifest))
+            else:
+                await self._commit(tenure, rule)
 
     async def conclude(self, order: Conclude) -> None:
         with suppress(Fenced):
@@ -286,10 +290,10 @@ class Ownership:
         self._drop(tenure)
         raise Fenced(f"job {tenure.job.id} moves to its table's new version")
 
-    async def _make_table(self, tenure: Tenure, keep: Callable[[], Awaitable[None]]) -> None:
+    async def _make_table(self, tenure: Tenure, rule: Rule, keep: Settle) -> None:
         """If the table is refused, the job fails, and this raises `Fenced`."""
         try:
-            await self._persist(tenure, keep)
+            await self._commit(tenure, rule, keep)
         except Fenced:
             raise
         except Error as error:
@@ -299,10 +303,10 @@ class Ownership:
             )
             raise Fenced(why) from error
 
-    async def _commit(self, tenure: Tenure, rule: Callable[[View], Change | None]) -> None:
+    async def _commit(self, tenure: Tenure, rule: Rule, settle: Settle | None = None) -> None:
         tenure.is_committing = True
         try:
-            await self._persist(tenure, lambda: self._store.settle(rule))
+            await self._persist(tenure, partial(settle or self._store.settle, rule))
         finally:
             tenure.is_committing = False
 

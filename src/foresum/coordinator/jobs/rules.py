@@ -17,6 +17,7 @@ from collections.abc import Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.receipts import intent_key
 from foresum.ledger import Change, View, revision_of
 from foresum.model.codec import decode, encode
 from foresum.model.entry import FENCE
@@ -152,7 +153,8 @@ def conclude(
         return None
     ended = None if state == "running" else now
     held = _held(view, job, epoch)
-    return _swap(view, job, replace(held, state=state, message=message, ended=ended))
+    change = _swap(view, job, replace(held, state=state, message=message, ended=ended))
+    return change if state == "running" else change._replace(delete=_intent(view, job))
 
 
 def adopt(view: View, job: str, from_epoch: int, owner: str, epoch: int) -> Change | None:
@@ -180,13 +182,14 @@ def cancel(view: View, job: str, now: float) -> Change | None:
     progress = progress_of(view, job)
     if progress is None or progress.state != "running":
         return None
-    return _swap(view, job, replace(progress, state="cancelled", message="cancelled", ended=now))
+    change = _swap(view, job, replace(progress, state="cancelled", message="cancelled", ended=now))
+    return change._replace(delete=_intent(view, job))
 
 
 def delete(view: View, job: str) -> Change | None:
     if (record := view.get(PROGRESS + job)) is None:
         return None
-    keys = JOB + job, PROGRESS + job, f"{SNAPSHOT}{job}/"
+    keys = JOB + job, PROGRESS + job, f"{SNAPSHOT}{job}/", *_intent(view, job)
     return Change({PROGRESS + job: record.revision}, {DELETED + job: b""}, keys)
 
 
@@ -209,6 +212,14 @@ def _sources(manifest: Manifest) -> set[str]:
     chunks = {"summaries": manifest.pruned, "samples": manifest.sampled, "rollups": rolled}
     chunks |= {"layout": laid, "files": manifest.scanned - rolled - laid}
     return {source for source, served in chunks.items() if served}
+
+
+def _intent(view: View, job: str) -> tuple[str, ...]:
+    """Its key, if the job was to make a table."""
+    makes = JOB + job in view and decode(view[JOB + job].value, Job).makes
+    return (
+        (key,) if makes and (key := intent_key(makes.name, makes.caller.user, job)) in view else ()
+    )
 
 
 def _held(view: View, job: str, epoch: int) -> Progress:

@@ -15,7 +15,7 @@ from foresum.blobs import Blobs
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
-from foresum.coordinator.jobs.changing import Changes, Check
+from foresum.coordinator.jobs.changing import Changes, Check, assume_waiting, has_taken_effect
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.moving import Moves
 from foresum.coordinator.jobs.ownership import Ownership
@@ -31,17 +31,13 @@ from foresum.model.config import Limits
 from foresum.model.control import PutPage, Story
 from foresum.model.errors import Fenced, NotFound, QueryError, Unavailable
 from foresum.model.job import STAGE_MARK, Progress, Request
-from foresum.model.service import Evaluate, Stowed
+from foresum.model.service import Evaluate, Sent, Stowed
 from foresum.model.versions import is_root
 
 __all__ = ["Jobs", "Status"]
 
 CHECK_SECONDS = 1.0
 """How often a waiting client's coordinator makes sure that no news means no news."""
-
-
-async def _assume_waiting() -> None:
-    pass
 
 
 class Jobs:
@@ -75,10 +71,15 @@ class Jobs:
         return self._submits.is_crowded
 
     async def submit(
-        self, id: str, caller: Caller, request: Request, require_caller: Check = _assume_waiting
+        self,
+        id: str,
+        caller: Caller,
+        request: Request,
+        require_caller: Check = assume_waiting,
+        sent: Sent | None = None,
     ) -> Status:
         """Returns once the job is durable. If the id is taken, that job is returned."""
-        return await self._submits.submit(id, caller, request, require_caller)
+        return await self._submits.submit(id, caller, request, require_caller, sent or Sent())
 
     async def describe(self, caller: Caller, request: Request) -> Outline:
         return await self._submits.describe(caller, request)
@@ -103,10 +104,16 @@ class Jobs:
         await self._store.mirror.sync()
         return self._store.status(id)
 
-    async def cancel(self, id: str, require_caller: Check = _assume_waiting) -> None:
-        await self._end(id, lambda view: rules.cancel(view, id, time.time()), require_caller)
+    async def cancel(self, id: str, require_caller: Check = assume_waiting) -> None:
+        """A statement that has taken effect is left to say so."""
 
-    async def delete(self, id: str, require_caller: Check = _assume_waiting) -> None:
+        def rule(view: View) -> Change | None:
+            is_done = has_taken_effect(self.known(id).job)
+            return None if is_done else rules.cancel(view, id, time.time())
+
+        await self._end(id, rule, require_caller)
+
+    async def delete(self, id: str, require_caller: Check = assume_waiting) -> None:
         await self._end(id, lambda view: rules.delete(view, id), require_caller)
 
     async def snapshot(self, id: str, version: int | None = None) -> Stowed:

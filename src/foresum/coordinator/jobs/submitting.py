@@ -27,7 +27,7 @@ from foresum.coordinator.catalog.entries import key_of
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
-from foresum.coordinator.jobs.changing import Changes, Check, report, view_of
+from foresum.coordinator.jobs.changing import Changes, Check, Settle, Statement, report, view_of
 from foresum.coordinator.jobs.moving import staleness
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.resolving import Resolver
@@ -50,6 +50,7 @@ from foresum.model.errors import (
 )
 from foresum.model.job import EDITION, ColumnsByTable, Job, NewRows, Pin, Request
 from foresum.model.purge import PURGE_BEGUN
+from foresum.model.service import Sent
 from foresum.model.statements import Change, read_statement
 
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
@@ -73,6 +74,8 @@ class Submission(NamedTuple):
     """As it was sent. `request` has only the query in it."""
     change: Change | None = None
     makes: NewRows | None = None
+    settle: Settle | None = None
+    """Records a statement's job together with its effect."""
 
 
 class Submits:
@@ -102,7 +105,7 @@ class Submits:
         return self._submitting >= CROWD or time.monotonic() - self._crowded_at < CROWD_SECONDS
 
     async def submit(
-        self, id: str, caller: Caller, request: Request, require_caller: Check
+        self, id: str, caller: Caller, request: Request, require_caller: Check, sent: Sent
     ) -> Status:
         if not JOB_ID.fullmatch(id):
             raise Refused("a job's id is up to 64 letters, digits, hyphens and underscores")
@@ -115,8 +118,10 @@ class Submits:
         self._recent_users[caller.user] = None
         with self._in_line():
             if change:
-                submission = await self._change(submission, change)
-                request = submission.request
+                call = await self._changes.call(id, caller, change, sent)
+                return await self._carry_out(
+                    submission, Statement(change, caller, call, require_caller)
+                )
             parse = partial(self._ownership.planners.table_names, caller.user, request.sql)
             guess = self._only_table(request.sql)
             names, failure = guess or await parse(), None
@@ -157,20 +162,33 @@ class Submits:
             entries = await self._with_rows(entries, refusal)
             return await planners.outline(await self._pinned("", caller, request, entries))
 
-    async def _change(self, submission: Submission, change: Change) -> Submission:
-        """Do what need not wait for the job, and give the job that is left."""
-        id, caller, request, require_caller, *_ = submission
+    async def _carry_out(self, submission: Submission, statement: Statement) -> Status:
+        id, planners = submission.id, self._ownership.planners
+        for _ in range(TRIES):
+            await self._store.mirror.sync()
+            rules.require_undeleted(self._view, id)
+            if id not in self._store.jobs:
+                left = await self._prepared(submission, statement)
+                names = await planners.table_names(left.caller.user, left.request.sql)
+                with suppress(Fenced):
+                    await self._create(left, names)
+            if id in self._store.jobs:
+                return self._store.jobs[id]
+        self._changes.is_needed(statement)  # which may know why
+        raise Unavailable(f"job {id} could not be started here")
+
+    async def _prepared(self, submission: Submission, statement: Statement) -> Submission:
+        """With the query that the statement's job runs, and the way to record it."""
+        (change, caller, *_), request, changes = statement, submission.request, self._changes
         done = submission._replace(request=report(change, request))
-        await self._store.mirror.sync()
-        rules.require_undeleted(self._view, id)
-        if id in self._store.jobs:
-            return done
+        if not changes.is_needed(statement):
+            return done._replace(settle=partial(changes.record_idle, statement))
         if change.tag == "CREATE TABLE":
-            makes, exact = (
-                self._changes.new_rows(change, caller),
-                replace(request, stop_when_ready=False),
+            return submission._replace(
+                request=replace(request, stop_when_ready=False),
+                makes=NewRows(change.name, change.replaces, caller, 0),
+                settle=partial(changes.record_intent, statement),
             )
-            return submission._replace(request=exact, makes=makes) if makes else done
         view = None
         if change.verb == "create":
             reads = await self._ownership.planners.table_names(caller.user, request.sql)
@@ -179,9 +197,7 @@ class Submits:
             if change.name.lower() in map(str.lower, beneath):
                 raise QueryError(f"The view {change.name} would read itself.")
             view = view_of(request.sql, reads, outline)
-        self._admit(id, caller.user)
-        await self._changes.apply(id, change, view, caller, require_caller)
-        return done
+        return done._replace(settle=partial(changes.apply, statement, view))
 
     def _only_table(self, sql: str) -> list[str]:
         with suppress(TableError):  # a word that is too long to be a name
@@ -272,7 +288,9 @@ class Submits:
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
         audited = partial(records.of_query, caller)
         try:
-            await self._ownership.begin(job, stand_in, check, retry_after, kept, audited)
+            await self._ownership.begin(
+                job, stand_in, check, retry_after, kept, audited, submission.settle
+            )
         except (Overloaded, QueryError) as error:
             self._admission.withdraw(id)
             if isinstance(error, NeedsRows):
@@ -301,7 +319,7 @@ class Submits:
 
     async def _job_of(self, submission: Submission, entries: dict[str, Entry]) -> Job:
         """A statement's job is private, as its text may tell of private tables."""
-        id, caller, request, _, _, written, change, makes = submission
+        id, caller, request, _, _, written, change, makes, _ = submission
         job = await self._pinned(id, caller, request, entries)
         if change and not makes:
             job = replace(job, guards={change.name: Guard(id, caller.user, private=True)})

@@ -42,7 +42,7 @@ class JobAnswers:
 
     async def _submit(self, visit: Visit, ask: service.Submit) -> JobInfo:
         id, caller, waits = ask.id, ask.caller, partial(visit.require_caller, ask.ticket)
-        status = await self._jobs.submit(id, caller, ask.request, waits)
+        status = await self._jobs.submit(id, caller, ask.request, waits, ask.sent)
         if (status.job.user, status.job.written or status.job.request) != (
             caller.user,
             ask.request,

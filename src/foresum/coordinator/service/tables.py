@@ -99,7 +99,7 @@ class TableAnswers:
     def attempt(self, visit: Visit, ask: service.TableWrite[Any]) -> Attempt:
         is_ordering = not isinstance(ask, service.RefreshTable)
         record = tuple(records.as_put(records.of_ask(ask)).items())
-        call = Call(ask.call, ask.name, ask.since, is_ordering, ask.arrived, record)
+        call = Call(ask.call, ask.name, ask.since, is_ordering, ask.arrived, record, "", ask.caller)
         return self._catalog.attempt(call, partial(visit.require_caller, ask.ticket))
 
     def _info(self, caller: Caller, entry: Entry) -> TableInfo:

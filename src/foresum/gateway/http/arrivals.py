@@ -29,15 +29,22 @@ class Arrivals:
 
     def time_of(self, request: web.Request) -> float:
         """Call it as soon as the request's head has been read."""
+        transport = None if request.method == "GET" else request.transport
+        is_long = request.body_exists and not request.content.is_eof()
+        return self.time_on(transport, is_long, "Expect" in request.headers)
+
+    def time_on(
+        self, transport: asyncio.BaseTransport | None, is_long: bool, was_prompted: bool = False
+    ) -> float:
+        """Of what has just been read. A prompt is a 100, which was sent but is no reply."""
         self._note_stall(now := time.monotonic())
         earliest = self._stalled if now < self._woke + WAKING_SECONDS else now
-        sock = request.transport and request.transport.get_extra_info("socket")
-        if sys.platform != "linux" or not sock or request.method == "GET":
+        sock = transport and transport.get_extra_info("socket")
+        if sys.platform != "linux" or not sock:
             return earliest
         info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, IDLE_MILLISECONDS.size)
         sent, received = (now - idle / 1000 for idle in IDLE_MILLISECONDS.unpack(info))
-        sent = earliest if "Expect" in request.headers else sent  # that was a 100, and no reply
-        is_long = request.body_exists and not request.content.is_eof()
+        sent = earliest if was_prompted else sent
         return min(received, max(earliest, sent)) if is_long else received
 
     def _tick(self) -> None:

@@ -22,7 +22,7 @@ from foresum.gateway.front import Front
 from foresum.gateway.queries import QuerySession
 from foresum.model import errors
 from foresum.model.access import Caller
-from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, Failure
+from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, SINCE_HEADER, Failure
 from foresum.model.config import Limits
 from foresum.model.export import to_json
 from foresum.model.service import Ask, RequireQuorum
@@ -79,6 +79,13 @@ def options_of(request: web.Request, kind: type[T]) -> T:
         return msgspec.convert(dict(request.query), kind, strict=False)
     except msgspec.ValidationError as error:
         raise errors.QueryError(f"bad request: {error}") from error
+
+
+def since_of(request: web.Request) -> int | None:
+    since = request.headers.get(SINCE_HEADER)
+    if since is not None and not (since.isascii() and since.isdigit() and len(since) < 20):
+        raise errors.QueryError(f"bad request: {SINCE_HEADER} must be a revision")
+    return None if since is None else int(since)
 
 
 def session(request: web.Request) -> QuerySession:

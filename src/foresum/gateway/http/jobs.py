@@ -8,10 +8,20 @@ from typing import Annotated
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from foresum.gateway.http.calls import CALLER, LIMITS, ask, body_of, options_of, reply, session
+from foresum.gateway.http.arrivals import ARRIVED
+from foresum.gateway.http.calls import (
+    CALLER,
+    LIMITS,
+    ask,
+    body_of,
+    options_of,
+    reply,
+    session,
+    since_of,
+)
 from foresum.model.errors import NotFound, Refused
 from foresum.model.job import Request
-from foresum.model.service import GetJob, ListJobs
+from foresum.model.service import GetJob, ListJobs, Sent
 
 JOB = "/v1/jobs/{id:[A-Za-z0-9_-]{1,64}}"
 routes = web.RouteTableDef()
@@ -41,7 +51,8 @@ async def describe(request: web.Request) -> web.Response:
 @routes.put(JOB)
 async def submit(request: web.Request) -> web.Response:
     id = request.match_info.get("id") or secrets.token_hex(8)
-    return reply(await session(request).submit(id, await _query(request)))
+    sent = Sent(since_of(request), request[ARRIVED])
+    return reply(await session(request).submit(id, await _query(request), sent))
 
 
 @routes.get("/v1/jobs")

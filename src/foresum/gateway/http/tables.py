@@ -20,13 +20,14 @@ from foresum.gateway.http.calls import (
     is_waiting,
     options_of,
     reply,
+    since_of,
 )
 from foresum.gateway.http.uploads import RECEIVING_SECONDS, InFlight, expanded_size, read_upload
 from foresum.gateway.tokens import checked_name
 from foresum.model import service
 from foresum.model.access import Grant
-from foresum.model.api import KEY_HEADER, SINCE_HEADER, NewTable, Sharing, TableOptions
-from foresum.model.errors import QueryError, Refused, Unavailable
+from foresum.model.api import KEY_HEADER, NewTable, Sharing, TableOptions
+from foresum.model.errors import Refused, Unavailable
 from foresum.model.purge import GetPurge, PurgeTable
 
 TABLE = "/v1/tables/{name:[^/]+}"
@@ -146,16 +147,14 @@ async def _write(
     request: web.Request, kind: Callable[..., service.TableWrite[Any]], *details: object
 ) -> web.Response:
     """Attempts are at one call if they have the same key, caller, route and body."""
-    caller, since = request[CALLER], request.headers.get(SINCE_HEADER)
-    if since is not None and not (since.isascii() and since.isdigit() and len(since) < 20):
-        raise QueryError(f"bad request: {SINCE_HEADER} must be a revision")
+    caller, since = request[CALLER], since_of(request)
     key = request.headers.get(KEY_HEADER) or secrets.token_hex(16)
     digest = hashlib.sha256(ascii((key, caller.user, request.method, request.path_qs)).encode())
     await asyncio.to_thread(digest.update, await request.read())
-    name, revision = request.match_info["name"], None if since is None else int(since)
+    name = request.match_info["name"]
     with request.app[FRONT].ticket(partial(is_waiting, request)) as ticket:
         write = kind(
-            caller, name, digest.hexdigest()[:32], revision, request[ARRIVED], ticket, *details
+            caller, name, digest.hexdigest()[:32], since, request[ARRIVED], ticket, *details
         )
         table = await ask(request, write)
     return web.Response(status=204) if table is None else reply(table)

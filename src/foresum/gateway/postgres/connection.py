@@ -14,16 +14,18 @@ import logging
 import secrets
 import ssl
 import struct
+import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
 from foresum.gateway.front import Front
+from foresum.gateway.http.arrivals import Arrivals
 from foresum.gateway.identity import Identities
 from foresum.gateway.postgres import types
 from foresum.gateway.postgres.handshake import Opening, open_connection
@@ -53,6 +55,8 @@ from foresum.system import Background
 HANDSHAKE_SECONDS = 30.0
 MOST_STATEMENTS, MOST_TOKENS, MOST_PORTALS = 1024, 200_000, 32
 PIECE_ROWS, THREADED_ROWS, AHEAD = 1 << 16, 2000, 4
+LONG_BYTES = 1 << 14
+"""So much may have filled the socket, so that its rest came late."""
 log = logging.getLogger(__name__)
 
 
@@ -74,6 +78,23 @@ class Portal:
     rest: pa.Table | None = None
 
 
+class Reader(asyncio.StreamReader):
+    """It knows when the oldest of the bytes that it holds reached this machine."""
+
+    _buffer: bytearray
+    _transport: asyncio.BaseTransport | None
+
+    def __init__(self, arrivals: Arrivals) -> None:
+        super().__init__()
+        self._arrivals, self.arrived = arrivals, time.monotonic()
+
+    def feed_data(self, data: Any) -> None:
+        if not self._buffer:
+            with suppress(OSError):  # it has been closed
+                self.arrived = self._arrivals.time_on(self._transport, len(data) >= LONG_BYTES)
+        super().feed_data(data)
+
+
 class Postgres:
     """What a gateway's connections share."""
 
@@ -81,12 +102,12 @@ class Postgres:
         self, front: Front, limits: Limits, tls: ssl.SSLContext | None, identities: Identities
     ) -> None:
         self.front, self.limits, self.chores = front, limits, Background()
-        self._tls, self._identities = tls, identities
+        self._tls, self._identities, self._arrivals = tls, identities, Arrivals()
 
     def protocol(self) -> asyncio.Protocol:
-        return _Watched(self._serve, self.chores)
+        return _Watched(Reader(self._arrivals), self._serve, self.chores)
 
-    async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _serve(self, reader: Reader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError, asyncio.IncompleteReadError):
             try:
                 async with asyncio.timeout(HANDSHAKE_SECONDS):
@@ -117,15 +138,16 @@ class _Watched(asyncio.StreamReaderProtocol):
 
     def __init__(
         self,
-        serve: Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]],
+        reader: Reader,
+        serve: Callable[[Reader, asyncio.StreamWriter], Awaitable[None]],
         chores: Background,
     ) -> None:
         self._serving: asyncio.Task[None] | None = None
 
-        def begin(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        def begin(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             self._serving = self._serving or chores.start(serve(reader, writer))  # type: ignore[arg-type]
 
-        super().__init__(asyncio.StreamReader(), begin)
+        super().__init__(reader, begin)
 
     def eof_received(self) -> bool:
         super().eof_received()
@@ -141,7 +163,7 @@ class Conversation:
     def __init__(
         self,
         shared: Postgres,
-        reader: asyncio.StreamReader,
+        reader: Reader,
         writer: asyncio.StreamWriter,
         opening: Opening,
     ) -> None:
@@ -153,6 +175,8 @@ class Conversation:
         self._statements: dict[str, Statement] = {}
         self._portals: dict[str, Portal] = {}
         self._undescribed: Portal | None = None
+        self._arrived = reader.arrived
+        """Of the message in hand."""
         self._unsent: list[bytes | memoryview] = []
         self._steps: dict[bytes, Callable[[Fields], Awaitable[None]]] = {
             b"Q": self._simple_query,
@@ -169,6 +193,7 @@ class Conversation:
         has_failed = False
         while True:
             letter, fields = await read_message(self._reader, self._most + 1024)
+            self._arrived = self._reader.arrived
             if letter == b"X":
                 return
             if letter not in (*self._steps, b"S", b"H"):
@@ -303,7 +328,7 @@ class Conversation:
             count = await self._send_rows(portal, most)
             is_whole = not most or count < most
             self._unsent.append(message(b"C", f"SELECT {count}") if is_whole else message(b"s"))
-        elif tag := await self._runner.change(tokens, portal.params):
+        elif tag := await self._runner.change(tokens, portal.params, self._arrived):
             self._unsent.append(message(b"C", tag))
         else:
             self._unsent.append(message(b"C", self._command(tokens)) if tokens else message(b"I"))

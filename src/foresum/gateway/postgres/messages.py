@@ -19,6 +19,7 @@ STATES: dict[type, str] = {
     errors.TableError: "58030",
     errors.NotFound: "42P01",
     errors.Denied: "42501",
+    errors.Fenced: "40001",
     errors.Overloaded: "53000",
     errors.Refused: "54000",
     errors.Unavailable: "57P03",

@@ -10,9 +10,9 @@ taken for the sake of clients that send them.
 """
 
 import asyncio
+import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
-from itertools import count
 from typing import NamedTuple, TypeVar
 
 import pyarrow as pa
@@ -26,7 +26,7 @@ from foresum.model.errors import Error, JobStopped, QueryError, Unavailable
 from foresum.model.job import Request
 from foresum.model.lexing import Token, spell, statements
 from foresum.model.parameters import Parameter
-from foresum.model.service import Evaluate, ListColumns
+from foresum.model.service import Evaluate, ListColumns, Sent
 from foresum.model.snapshot import Manifest
 from foresum.model.statements import SHOW_TABLES, read_statement
 from foresum.system import Background
@@ -59,7 +59,7 @@ class StatementRunner:
     ) -> None:
         """The ids of its jobs begin with `label`."""
         self._session, self._settings, self._chores = session, settings, chores
-        self._ids = (f"{label}{number}" for number in count(1))
+        self._label = label
         self._at_begin: dict[str, str] | None = None
         self._outside: dict[str, str] = {}
         """What `SET LOCAL` has hidden."""
@@ -82,7 +82,9 @@ class StatementRunner:
         async with self._within_timeout():
             return await self._route(tokens, params, self._run_job)
 
-    async def change(self, tokens: list[Token], params: list[Parameter]) -> str | None:
+    async def change(
+        self, tokens: list[Token], params: list[Parameter], arrived: float
+    ) -> str | None:
         """Make or drop a view or a table, if that is what the statement does. Gives its tag."""
         try:
             change = read_statement(spell(tokens)).change
@@ -92,7 +94,7 @@ class StatementRunner:
             return None
         request = replace(self._request(tokens, params), stop_when_ready=False)
         async with self._within_timeout():
-            manifest = await self._outcome(request)
+            manifest = await self._outcome(request, arrived)
         return f"SELECT {manifest.num_rows}" if change.tag == "CREATE TABLE" else change.tag
 
     @asynccontextmanager
@@ -183,10 +185,11 @@ class StatementRunner:
         ask = Evaluate(caller, sql, zone, catalog.SETUP, relations)
         return _small(await _patiently(lambda: front.ask(ask)))
 
-    async def _outcome(self, request: Request) -> Manifest:
-        id = next(self._ids)
+    async def _outcome(self, request: Request, arrived: float | None = None) -> Manifest:
+        """Its id cannot be guessed, or another user could take it first."""
+        id, sent = self._label + secrets.token_hex(8), Sent(None, arrived, self._label)
         try:
-            await _patiently(lambda: self._session.submit(id, request))
+            await _patiently(lambda: self._session.submit(id, request, sent))
             return await _patiently(lambda: self._answer(id, request.stop_when_ready))
         except (asyncio.CancelledError, Unavailable):
             self._chores.start(self._abandon(id))

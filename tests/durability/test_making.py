@@ -1,0 +1,104 @@
+"""A statement's write and the change to its job are one commit."""
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog import receipts
+from foresum.coordinator.jobs import rules
+from foresum.model.codec import encode
+from foresum.model.errors import Fenced
+from foresum.model.job import Request
+from tests.durability.rig import ANN, until
+
+MAKE, DROP = Request("CREATE TABLE made AS SELECT count(*) FROM events"), Request("DROP TABLE made")
+MADE = "catalog/tables/made"
+
+
+@pytest.fixture
+def is_inline():
+    return True
+
+
+@pytest.fixture
+async def node(start):
+    async def table_names(_, sql):
+        return ["events"] * ("events" in sql)
+
+    node = await start()
+    node.planners.table_names = table_names
+    node.adopting.cancel()
+    return node
+
+
+async def make(node, id="make"):
+    await node.jobs.submit(id, ANN, MAKE)
+    await node.publish(id, 1, exact=True)
+
+
+def intents(ledger):
+    return [key for key in ledger.records if key.startswith("catalog/intents/")]
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        lambda view: rules.cancel(view, "a", 0.0),
+        lambda view: rules.delete(view, "a"),
+        lambda view: rules.adopt(view, "a", rules.progress_of(view, "a").epoch, "other", 99),
+    ],
+    ids=["cancelled", "deleted", "adopted"],
+)
+async def test_a_table_in_flight_is_not_stored_once_its_job_is_lost(node, ledger, ending):
+    await node.jobs.submit("a", ANN, MAKE)
+    node.wire.is_holding = True
+    node.publish("a", 1, exact=True)
+    await until(lambda: node.wire.held)
+    assert MADE in node.wire.held[0][1]
+    assert await ledger.commit(*ending(ledger.records))
+    assert await ledger.commit(*node.wire.held[0]) is None
+    progress = rules.progress_of(ledger.records, "a")
+    assert len(intents(ledger)) == bool(progress and progress.state == "running")
+
+
+async def test_writes_to_other_tables_do_not_fail_it(node, ledger):
+    await node.jobs.submit("a", ANN, MAKE)
+    for number in range(4):
+        await node.jobs.submit(f"b{number}", ANN, Request(f"DROP TABLE IF EXISTS t{number}"))
+    while change := receipts.expire(ledger.records, kept=1):
+        await ledger.commit(*change)
+    await node.publish("a", 1, exact=True)
+    assert ledger.records[MADE].revision == ledger.records["progress/a"].revision
+    assert not intents(ledger)
+
+
+async def test_a_statement_under_an_id_that_was_forgotten_takes_effect(node, ledger):
+    for id in "first", "second":
+        await make(node, id)
+        await node.jobs.submit("tidy", ANN, DROP)
+        assert MADE not in ledger.records
+        await node.jobs.delete("tidy")
+        await ledger.commit({}, {}, ["deleted/tidy"])
+
+
+async def test_a_drop_that_has_taken_effect_is_not_called_cancelled(node):
+    await make(node)
+    await node.jobs.submit("a", ANN, DROP)
+    await node.jobs.cancel("a")
+    await node.publish("a", 1, exact=True)
+    assert (await node.jobs.status("a")).progress.state == "exact"
+
+
+@pytest.mark.parametrize("since", ["its own", "another ledger's", "before a write"])
+async def test_a_job_of_an_earlier_release_goes_by_its_revision(node, ledger, since):
+    job, _ = await node.jobs.submit("a", ANN, MAKE)
+    revision = 10**6 if since == "another ledger's" else node.store.mirror.revision
+    job = node.ownership.tenures["a"].job = replace(job, makes=job.makes._replace(since=revision))
+    mark = {receipts.mark_key("made"): b""} if since == "before a write" else {}
+    await ledger.commit({}, {"job/a": encode(job), **mark}, intents(ledger))
+    node.store.jobs["a"] = node.store.jobs["a"]._replace(job=job)
+    if since == "its own":
+        await node.publish("a", 1, exact=True)
+    else:
+        with pytest.raises(Fenced, match="written by someone else"):
+            await node.publish("a", 1, exact=True)
+    assert (MADE in ledger.records) == (since == "its own")

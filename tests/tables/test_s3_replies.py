@@ -104,26 +104,21 @@ def test_a_reply_with_other_bytes_than_were_asked_for_is_never_used(engine, stor
     assert ask(engine, table, "SELECT sum(x) FROM t") == [(ROWS,)]
     assert not store.faults
     store.faults = [fault] * 9
-    with pytest.raises(Unavailable if fault == "cut" else ChunkError, match=r"short|incomplete"):
+    with pytest.raises(Unavailable, match=r"short|incomplete"):
         ask(engine, table, "SELECT sum(x) FROM t")
 
 
 def test_jobs_that_overlap_get_no_wrong_answer_from_a_store_that_keeps_slipping(store):
     def total(n):
-        """A request that meets a slip at each of its tries fails the job."""
         with foresum.connect(cluster.url, f"user{n % 6}") as db:
-            try:
-                return db.submit(f"SELECT sum(x) + {n} FROM t").result(120)[0][0].as_py() - n
-            except foresum.Error as error:
-                assert re.search("short|incomplete", str(error))
-                return None
+            return db.submit(f"SELECT sum(x) + {n} FROM t").result(120)[0][0].as_py() - n
 
     with foresum.LocalCluster(workers=2, planners=1) as cluster, ThreadPoolExecutor(6) as users:
         with foresum.connect(cluster.url) as db:
             db.add_table("t", URL, samples=False)
         store.faults = faults = ["short", None, "cut", None, "shifted", None, "whole", None] * 99
         totals = list(users.map(total, range(30)))
-    assert set(totals) <= {ROWS, None} and totals.count(ROWS) > 15
+    assert totals == [ROWS] * 30
     assert len(faults) < 8 * 98
 
 

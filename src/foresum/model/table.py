@@ -32,9 +32,11 @@ Quirk = Literal[
 | renamed | is stored under another name, which is empty or was taken |
 """
 
-EDITION = 1
-"""Raised by a release that reads files differently. Stored tables are then inspected again, and
-their summaries and views are built again."""
+EDITION = 2
+"""Raised by a release that reads files, or derives synopses, differently. The summaries and views
+of stored tables are then built again."""
+INSPECTED = 1
+"""Files that an earlier edition than this inspected are inspected again."""
 OPENING_BYTES = 2_000_000
 """Opening a chunk takes about as long as scanning this many of its bytes."""
 BYTE_SECONDS = 4e-10
@@ -88,6 +90,14 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     block: BlockPath | None = None
     """Set only in a job's tasks."""
     logged: Logged | None = None
+    inodes: tuple[int, ...] = ()
+    """As `stamps`, or empty if none is known. 0 is unknown."""
+
+    @property
+    def copies(self) -> list[tuple[str, int, int]]:
+        """The holder, stamp and inode of each. On shared storage the holder is the empty name."""
+        inodes = self.inodes or [0] * len(self.stamps)
+        return list(zip(self.holders or [""], self.stamps, inodes, strict=True))
 
 
 def bulk(chunk: Chunk) -> int:

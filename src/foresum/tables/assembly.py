@@ -31,6 +31,7 @@ from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import (
     EDITION,
+    INSPECTED,
     Chunk,
     FileFormat,
     Layout,
@@ -59,6 +60,10 @@ class _Copy(NamedTuple):
     row: int | None
     """Its place among the new summaries of its shape, or None if it is as it was."""
     logged: Logged | None
+    inode: int
+
+    def at(self, path: str) -> Listed:
+        return Listed(path, self.size, self.stamp, self.logged, self.inode)
 
 
 class Survey:
@@ -78,7 +83,9 @@ class Survey:
         self._reader = previous.reader if previous else reader
         self._old = {chunk.path: chunk for chunk in previous.chunks} if previous else {}
         self._shapes = {s: i for i, s in enumerate(previous.layout.shapes if previous else ())}
-        self._outdated = {i: shape for shape, i in self._shapes.items() if shape.edition < EDITION}
+        self._outdated = {
+            i: shape for shape, i in self._shapes.items() if shape.edition < INSPECTED
+        }
         """The shapes that older releases found. Their files are inspected again, once."""
         self._doubted = {path for path, c in self._old.items() if c.shape in self._outdated}
         self._uncompared = {
@@ -95,15 +102,18 @@ class Survey:
         """The copies to inspect, by holder."""
         self.left_out: list[str] = []
         """Once the table is made: why some paths are left as they were."""
+        self.uncounted: set[str] = set()
+        """And those paths, but for new ones that hold no rows yet."""
+        self._rowless: set[str] = set()
         self.put_off: set[str] = set()
         """Paths whose hashes will come too late. Their new copies are left out for now."""
         self.unsure: list[str] = []
         """And which chunks have another file at their path on some worker."""
 
         known = {
-            (holder, c.path): _Copy(c.size, stamp, c.fingerprint, c.shape, None, c.logged)
+            (holder, c.path): _Copy(c.size, stamp, c.fingerprint, c.shape, None, c.logged, inode)
             for c in self._old.values()
-            for holder, stamp in zip(c.holders or [SHARED], c.stamps, strict=True)
+            for holder, stamp, inode in c.copies
         }
         for (holder, path), copy in known.items():
             if holder not in listings:
@@ -113,7 +123,7 @@ class Survey:
         for holder, files in listings.items():
             for file in files:
                 old = known.get((holder, file.path))
-                is_untouched = old and Listed(file.path, old.size, old.stamp, old.logged) == file
+                is_untouched = old and old.at(file.path).is_like(file)
                 if old and is_untouched:
                     self._copies[file.path][holder] = old
                 is_known = old and is_untouched and old.shape not in self._outdated
@@ -130,6 +140,7 @@ class Survey:
         return Inspect(paths, self._source, self._reader, self._declared, logged)
 
     def receive(self, holder: str, findings: Findings) -> None:
+        self._rowless.update(path for path in findings.rowless if path not in self._old)
         for path, problem in findings.problems.items():
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:
@@ -139,7 +150,9 @@ class Survey:
             self._summaries[shape].append(group.summaries)
             for file, fingerprint in zip(group.files, group.fingerprints, strict=True):
                 row = self._counts[shape]
-                copy = _Copy(file.size, file.stamp, fingerprint, shape, row, file.logged)
+                copy = _Copy(
+                    file.size, file.stamp, fingerprint, shape, row, file.logged, file.inode
+                )
                 self._copies[file.path][holder] = self._updated(
                     holder, file.path, copy, group.shape
                 )
@@ -213,7 +226,7 @@ class Survey:
 
     def _assemble(self, engine: Engine, refused: Mapping[int, str]) -> Table:
         """`refused` says why new files of some shapes are to be left out."""
-        self.left_out, self.unsure = [], []
+        self.left_out, self.unsure, self.uncounted = [], [], set()
         next_id = self._previous.next_id if self._previous else 0
         kept: list[Chunk] = []
         fresh: list[Chunk] = []
@@ -227,6 +240,7 @@ class Survey:
                 if self._previous is None or path in self._doubted or self._declared:
                     raise
                 self.left_out.append(str(error))
+                self.uncounted |= {path} - self._rowless
                 kept += [self._old[path]] if path in self._old else []
                 continue
             if row is None:
@@ -291,6 +305,7 @@ class Survey:
             self.unsure.append(f"{path} on {others} is not proved the same as the table's copy")
         holders = sorted(same or copies)
         first = min((copies[h] for h in holders), key=lambda copy: copy.shape in self._outdated)
+        inodes = tuple(copies[holder].inode for holder in holders)
         chunk = Chunk(
             old.id if old and same else new_id,
             path,
@@ -300,6 +315,7 @@ class Survey:
             tuple(copies[holder].stamp for holder in holders),
             first.shape,
             logged=first.logged,
+            inodes=inodes if any(inodes) else (),
         )
         return chunk, None if same else first.row
 
@@ -371,7 +387,7 @@ def survey_here(
 ) -> Table:
     """The table of a source on shared storage, with all the work done in this process."""
     source = settle(str(source))
-    files, declared = Source(source).list(lambda: list_files(source, Path()))
+    files, declared, _ = Source(source).list(lambda: list_files(source, Path()))
     survey = Survey(name, {SHARED: files}, previous, source, reader, declared)
     survey.receive(SHARED, inspect(engine, survey.order(survey.wanted[SHARED]), Path()))
     return survey.table(engine)

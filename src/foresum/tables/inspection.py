@@ -17,12 +17,12 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, QueryError
 from foresum.model.table import Chunk, Column, FileFormat, Layout, Logged, ReaderOptions, Shape
-from foresum.tables import delimited, jsonl, parquet, s3, storage
+from foresum.tables import delimited, jsonl, parquet, s3, storage, unfinished
 from foresum.tables.dialect import verify_archive
 from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import check_fields, given_keys
-from foresum.tables.listing import Listed, kind_of
+from foresum.tables.listing import Listed, kind_of, of_status
 from foresum.tables.partitions import partition_keys
 from foresum.tables.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.relation import ROW_NUMBER, hides, reader
@@ -44,6 +44,8 @@ class Inspect(Struct, frozen=True):
     declared: Declared | None = None
     logged: dict[str, Logged] = {}
     """These two are what the table's log says, if it has one."""
+    is_unasked: bool = False
+    """Whether the files were only noticed. If so, nobody has said that they are finished."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -80,6 +82,8 @@ class Findings(Struct, frozen=True):
     groups: list[Group]
     problems: dict[str, str]
     """Why a file could not be read, by path."""
+    rowless: list[str] = []
+    """Those of them that are Parquet files with no footer yet."""
 
 
 def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
@@ -96,6 +100,8 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                     shape, row = _read_footer(engine, local, described, old_fields, order.declared)
                 else:
                     verify_archive(local, compression)
+                    if (form, compression) == ("csv", "none") and not s3.is_url(path):
+                        unfinished.await_last_line(local, order.is_unasked)
                     examine = delimited.examine if form == "csv" else jsonl.examine
                     shape, row = examine(engine, local, compression, order.reader, stated)
         except ChunkError as error:
@@ -115,7 +121,10 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         names = dict.fromkeys(name for row in rows for name in row)
         summaries = pa.table({name: _array([row.get(name) for row in rows]) for name in names})
         groups.append(Group(shape, files, fingerprints, summaries))
-    return Findings(groups, problems)
+    local_problems = [path for path in problems if not s3.is_url(path)]
+    return Findings(
+        groups, problems, [p for p in local_problems if unfinished.lacks_footer(folder / p)]
+    )
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:
@@ -178,8 +187,7 @@ def _hint(path: str, form: FileFormat) -> Iterator[None]:
 def _describe(path: str, folder: Path) -> Listed:
     if s3.is_url(path):
         return Listed(*s3.describe(path))
-    status = (folder / path).stat()
-    return Listed(path, status.st_size, status.st_ctime_ns)
+    return of_status(path, str(folder / path), (folder / path).stat())
 
 
 def _read_footer(

@@ -18,7 +18,7 @@ from pathlib import Path, PurePosixPath
 from msgspec import Struct
 
 from foresum.model.errors import TableError, Unavailable
-from foresum.model.table import FileFormat, Logged
+from foresum.model.table import Chunk, FileFormat, Logged
 from foresum.tables import managed, s3, storage
 
 ON_WORKERS, CATALOG = "workers:", "iceberg://"
@@ -48,6 +48,26 @@ class Listed(Struct, frozen=True, array_like=True, omit_defaults=True):
     stamp: int
     """The change time, in nanoseconds."""
     logged: Logged | None = None
+    inode: int = 0
+    """0 if it is unknown."""
+
+    def is_like(self, other: "Listed") -> bool:
+        """Whether nothing shows them to be different files, or different versions of one."""
+        is_other = self.inode and other.inode and self.inode != other.inode
+        mine, theirs = ((each.size, each.stamp, each.logged) for each in (self, other))
+        return mine == theirs and not is_other
+
+
+def as_listed(chunk: Chunk) -> dict[str, Listed]:
+    """By holder, what it would list at the chunk's path if nothing had changed."""
+    return {
+        holder: Listed(chunk.path, chunk.size, stamp, chunk.logged, inode)
+        for holder, stamp, inode in chunk.copies
+    }
+
+
+def of_status(path: str, real: str, status: os.stat_result) -> Listed:
+    return Listed(path, status.st_size, status.st_ctime_ns, inode=storage.inode(real, status))
 
 
 def settle(source: str) -> str:
@@ -98,7 +118,7 @@ def list_files(source: str, folder: Path) -> list[Listed]:
     """The files of a settled source, in order. `folder` is this worker's own."""
     if s3.is_url(source):
         root, pattern = _split(source)
-        entries = [Listed(*entry) for entry in s3.walk(root)]
+        entries = [Listed(url, size, stamp) for url, size, stamp in s3.walk(root)]
         found = [
             e for e in entries if _is_wanted(e.path.removeprefix(root).split("/")[1:], pattern)
         ]
@@ -122,8 +142,13 @@ class Walk:
             root, self._pattern = (whole, []) if (folder / whole).exists() else _split(whole)
         self.root = str(Path(root))
         self.folders: set[str] = set()
+        self.bare: list[str] = []
+        """The folders that hold nothing, as a mount point does without its disk."""
         self.linked: set[str] = set()
         """The files that are symbolic links, or have other names."""
+        self._symbolic: set[str] = set()
+        self._led_to: dict[str, tuple[int, int]] = {}
+        """The device and inode of the folder that each link to one led to."""
 
     def run(self, enter: Callable[[str, str, int], None] | None = None) -> list[Listed]:
         """`enter` is told each folder's real path, listed path and device, before it is read."""
@@ -142,20 +167,32 @@ class Walk:
                     self.folders.add(path)
                     if enter:
                         enter(self._real(path), path, status.st_dev)
-                    inside = ((join(path, n), [*below, n]) for n in _names(self._real(path)))
+                    names = _names(self._real(path))
+                    self.bare += [path] * all(name.startswith(".") for name in names)
+                    inside = ((join(path, n), [*below, n]) for n in names)
                     pending += [e for e in inside if _is_wanted(e[1], self._pattern, so_far=True)]
                 elif status and is_wanted:
-                    found.append(_describe(path, status))
-            managed.refuse_local(self._real(file.path) for file in found)
+                    found.append(self._describe(path, status))
+            paths = (self._real(file.path) for file in found)
+            managed.refuse_local(paths, map(self._real, self._symbolic))
         return found
 
     def again(self, paths: Iterable[str]) -> dict[str, Listed]:
         """Those of these wanted paths that are files now."""
         with self._blame(self.root):
             known = self.linked.copy()
-            found = {p: _describe(p, status) for p in paths if (status := self._stat(p, True))}
-            managed.refuse_local(map(self._real, found.keys() - known))
+            found = {p: self._describe(p, s) for p in paths if (s := self._stat(p, True))}
+            links = map(self._real, self._symbolic - known)
+            managed.refuse_local(map(self._real, found.keys() - known), links)
         return found
+
+    def is_led_elsewhere(self) -> bool:
+        """Whether a link to a folder has been switched or broken, anywhere along its way."""
+        try:
+            now = {path: os.stat(self._real(path)) for path in self._led_to}  # noqa: PTH116
+        except OSError:
+            return True
+        return self._led_to != {path: (s.st_dev, s.st_ino) for path, s in now.items()}
 
     def may_want(self, path: str) -> bool:
         """Whether it, or something inside it, may be one of the source's files."""
@@ -176,20 +213,35 @@ class Walk:
         return path if path[0] == "/" else f"{self._base}/{path}"
 
     def _stat(self, path: str, is_wanted: bool) -> os.stat_result | None:
-        """None if it has gone. A broken link that is wanted is an error."""
+        """None if it has gone. A broken link is an error, as it may have led to files."""
         real = self._real(path)
         self.linked.discard(path)
+        self._symbolic.discard(path)
         try:
             status = os.lstat(real)
         except (FileNotFoundError, NotADirectoryError):
+            for above in Path(real).parents if path == self.root else ():
+                if above.is_symlink():
+                    above.stat()
             return None
         if is_link := stat.S_ISLNK(status.st_mode):
-            if not (is_wanted and path != self.root) and not Path(real).exists():
+            try:
+                status = Path(real).stat()
+            except FileNotFoundError:
+                if os.path.lexists(real) and (is_wanted or not _is_a_files_name(path)):
+                    raise
                 return None
-            status = Path(real).stat()
+            if stat.S_ISDIR(status.st_mode):
+                self._led_to[path] = status.st_dev, status.st_ino
         if is_wanted and stat.S_ISREG(status.st_mode) and (is_link or status.st_nlink > 1):
             self.linked.add(path)
+            self._symbolic.update([path] * is_link)
         return status
+
+    def _describe(self, path: str, status: os.stat_result) -> Listed:
+        if not stat.S_ISREG(status.st_mode) or UNDECODED.search(path):
+            raise TableError(f"{path!a} is not an ordinary file with a UTF-8 name")
+        return of_status(path, self._real(path), status)
 
     @contextmanager
     def _blame(self, root: str) -> Iterator[None]:
@@ -207,10 +259,10 @@ def _names(folder: str) -> list[str]:
         return []
 
 
-def _describe(path: str, status: os.stat_result) -> Listed:
-    if not stat.S_ISREG(status.st_mode) or UNDECODED.search(path):
-        raise TableError(f"{path!a} is not an ordinary file with a UTF-8 name")
-    return Listed(path, status.st_size, status.st_ctime_ns)
+def _is_a_files_name(path: str) -> bool:
+    """Whether it is that of a note, which is not taken for a folder's."""
+    name = path.rpartition("/")[2]
+    return "=" not in name and bool(NOTES.fullmatch(name))
 
 
 def _split(source: str) -> tuple[str, list[str]]:

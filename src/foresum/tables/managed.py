@@ -14,11 +14,13 @@ from pathlib import Path
 from foresum.model.errors import TableError
 from foresum.tables import s3
 
+METADATA = re.compile(r"(v\d+(-.*?)?|\d{5,}-.*?)(\.\w+)?\.metadata\.json(\.gz)?")
+"""The name of one of an Iceberg table's metadata files, whatever its codec."""
 LOGS = {
     "_delta_log": ("Delta Lake", re.compile("")),
     ".hoodie": ("Hudi", re.compile("")),
     "_spark_metadata": ("Spark streaming", re.compile("")),
-    "metadata": ("Iceberg", re.compile(r"(v\d+|\d{5,}-.*)(\.gz)?\.metadata\.json|snap-\d.*\.avro")),
+    "metadata": ("Iceberg", re.compile(rf"{METADATA.pattern}|snap-\d.*\.avro")),
     "snapshot": ("Paimon", re.compile(r"snapshot-\d+$")),
 }
 """By the name of a log's folder: its format, and how a name inside it must begin."""
@@ -31,11 +33,13 @@ NAMES = {
 """Formats whose log is in a database. They are known by how they name their folders or files."""
 
 
-def refuse_local(paths: Iterable[str]) -> None:
-    """`paths` are the files of a source."""
+def refuse_local(paths: Iterable[str], links: Iterable[str] = ()) -> None:
+    """`paths` are the files of a source, and `links` those of them that may lead elsewhere."""
     names = [os.path.split(p if p[0] == "/" else Path(p).absolute()) for p in paths]
+    names += [os.path.split(os.path.realpath(link)) for link in links]
     folders = {folder for folder, _ in names}
     real = {os.path.realpath(folder) for folder in folders}
+    above = _above(f"{folder}/" for folder in {*map(os.path.normpath, folders), *real})
 
     def inside(folder: str) -> list[str] | None:
         try:
@@ -43,12 +47,12 @@ def refuse_local(paths: Iterable[str]) -> None:
         except (FileNotFoundError, NotADirectoryError):
             return None
         except PermissionError:
+            if folder.endswith("/metadata") and f"{folder.removesuffix('metadata')}data" in above:
+                raise  # it is laid out as an Iceberg table is
             return [] if Path(folder).exists() else None
 
     _refuse_names("/".join(pair) for pair in names)
-    _refuse_logs(
-        _above(f"{folder}/" for folder in {*map(os.path.normpath, folders), *real}), inside
-    )
+    _refuse_logs(above, inside)
     _refuse_names(real)
 
 
@@ -64,8 +68,7 @@ def refuse_s3(root: str, urls: list[str], everything: list[str]) -> None:
         if folder.startswith(f"{root}/"):
             return logs.get(folder)
         with suppress(TableError):  # credentials may reach no higher than the source
-            urls = (url for url, _, _ in s3.walk(folder, recursive=False) if url != folder)
-            return [url.removeprefix(f"{folder}/") for url in urls] or None
+            return [url.removeprefix(f"{folder}/") for url, *_ in s3.inside(folder)] or None
         return None
 
     _refuse_names(urls)

@@ -3,7 +3,8 @@
 Both leave an empty folder. But a mount point is not the folder that was mounted on it, so each
 folder's identity is noted while it has files. Files count as deleted unless the nearest folder that
 is left of their path holds no file and is not the one that was noted, or a folder that was a mount
-point has gone altogether.
+point has gone altogether or is one no longer. An empty folder in the place of a `key=value` one
+that was no mount point is a partition that has been cleared.
 """
 
 import fcntl
@@ -13,6 +14,7 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
 from msgspec import Struct
 
 GET_GENERATION = 0x80087601
@@ -30,34 +32,54 @@ class CheckFolders(Struct, frozen=True):
     """Those that held some, and hold none now."""
     noted: dict[str, int]
     """The `identities` of the last reply."""
+    missed: dict[str, str] = {}
+    """For each emptied folder, one of the files that it held."""
+    bare: list[str] = []
+    """Folders in which another worker found nothing."""
 
 
 class Folders(Struct, frozen=True):
     identities: dict[str, int]
     unmounted: dict[str, str]
     """For some of the emptied folders, the mount point."""
+    filled: list[str] = []
+    """Those of the bare folders that hold files here."""
 
 
 def check_folders(order: CheckFolders, base: Path) -> Folders:
     """`base` is this worker's own folder."""
-    unmounted = {}
+    unmounted, points = {}, {mount.mountpoint for mount in psutil.disk_partitions(all=True)}
+
+    def is_mounted(folder: str) -> bool:
+        return os.path.realpath(base / folder) in points
+
+    def is_same(folder: str) -> bool:
+        return order.noted.get(folder) == _identity(base / folder)
+
+    def is_lost(folder: str) -> bool:
+        return folder + MOUNTED in order.noted and not (is_mounted(folder) or is_same(folder))
+
+    def is_cleared(folder: str) -> bool:
+        is_plain = folder + MOUNTED not in order.noted and not (base / folder).is_symlink()
+        return is_plain and "=" in Path(folder).name and is_same(str(Path(folder).parent))
+
     for folder in order.emptied:
-        chain = _with_parents([folder])
+        chain = with_parents([folder])
         nearest = next((above for above in chain if (base / above).is_dir()), chain[-1])
-        is_same = order.noted.get(nearest) == _identity(base / nearest)
-        if mounts := [
-            gone for gone in chain[: chain.index(nearest)] if gone + MOUNTED in order.noted
-        ]:
+        if mounts := [each for each in chain if is_lost(each)]:
             unmounted[folder] = mounts[-1]
-        elif not is_same and not _has_files(base / nearest):
+        elif folder in order.missed and (base / order.missed[folder]).is_file():
+            unmounted[folder] = folder  # it was away only while it was listed
+        elif not (is_same(nearest) or is_cleared(nearest) or _has_files(base / nearest)):
             unmounted[folder] = nearest
-    holding, kept = _with_parents(order.holding), _with_parents(unmounted)
+    holding, kept = with_parents(order.holding), with_parents(unmounted)
     identities = {folder: _identity(base / folder) for folder in holding}
-    identities |= {f + MOUNTED: 1 for f in holding if os.path.ismount(os.path.realpath(base / f))}
-    return Folders(identities | _only(order.noted, kept + [f + MOUNTED for f in kept]), unmounted)
+    identities |= {f + MOUNTED: 1 for f in holding if is_mounted(f)}
+    identities |= _only(order.noted, kept + [f + MOUNTED for f in kept])
+    return Folders(identities, unmounted, [f for f in order.bare if _has_files(base / f)])
 
 
-def _with_parents(folders: Iterable[str]) -> list[str]:
+def with_parents(folders: Iterable[str]) -> list[str]:
     paths = (path for folder in folders for path in (Path(folder), *Path(folder).parents))
     return list(dict.fromkeys(map(str, paths)))
 

@@ -16,6 +16,7 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from datetime import datetime
 from email.utils import parsedate_to_datetime
 from functools import cache
@@ -42,7 +43,7 @@ PAUSES = (0.05, 0.2)
 """Before each further try of a request that may yet succeed."""
 CONNECTIONS = 192
 """The most requests that a process has under way."""
-_LISTED = ("Key", "Size", "LastModified")
+_LISTED = ("Key", "Size", "LastModified", "ETag")
 
 
 class Version(NamedTuple):
@@ -57,16 +58,35 @@ def is_url(path: str) -> bool:
     return path.startswith(SCHEME)
 
 
-def walk(url: str, recursive: bool = True) -> Iterator[tuple[str, int, int]]:
-    """The URL, size and change time of the object at `url`, or of each one below it."""
-    try:
+def walk(url: str) -> Iterator[tuple[str, int, int]]:
+    """The URL, size and change time of the object at `url`, or of each one below it.
+
+    An empty object that has others below its name only marks a folder.
+    """
+    own, refusal = [], None
+    with _listing(url):
         try:
-            return iter([describe(url)])
+            own = [describe(url)]
         except FileNotFoundError:
-            return iter(list(_list(url, recursive)))
-    except (OSError, ValueError, ElementTree.ParseError) as error:
-        may_pass = isinstance(error, Outage) and not isinstance(error, NoCredentials)
-        raise (Unavailable if may_pass else TableError)(f"cannot list {url}: {error}") from error
+            pass
+        except Outage:
+            raise
+        except OSError as error:  # keys may reach only what lies below
+            refusal = error
+        if own and own[0][1]:
+            return iter(own)
+        found = [entry[:3] for entry in _list(url, recursive=True)]
+        if refusal and not found:
+            raise refusal
+    empty = {path for path, size, _ in found if not size}
+    above = {path[:at] for path, _, _ in found if empty for at in _slashes(path)}
+    return iter([entry for entry in found if entry[1] or entry[0] not in above] or own)
+
+
+def inside(url: str) -> list[tuple[str, int, int, str]]:
+    """As `walk` gives them, with their ETags, the objects that lie directly in a folder."""
+    with _listing(url):
+        return list(_list(url, recursive=False))
 
 
 def describe(url: str) -> tuple[str, int, int]:
@@ -106,8 +126,21 @@ def access() -> tuple[str | None, str, Keys]:
     return _client().access()
 
 
-class _Misread(ValueError):
-    """It is tried again at once. A store that keeps to it will not mend by being waited for."""
+class _Misread(Outage):
+    """The store, or something before it, is at fault, and not the object."""
+
+
+@contextmanager
+def _listing(url: str) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, ValueError, ElementTree.ParseError) as error:
+        may_pass = isinstance(error, Outage) and not isinstance(error, NoCredentials)
+        raise (Unavailable if may_pass else TableError)(f"cannot list {url}: {error}") from error
+
+
+def _slashes(path: str) -> list[int]:
+    return [match.start() for match in re.finditer("/", path)]
 
 
 def _head(url: str) -> Mapping[str, str]:
@@ -119,7 +152,7 @@ def _head(url: str) -> Mapping[str, str]:
     return headers
 
 
-def _list(url: str, recursive: bool) -> Iterator[tuple[str, int, int]]:
+def _list(url: str, recursive: bool) -> Iterator[tuple[str, int, int, str]]:
     bucket, _, folder = url.removeprefix(SCHEME).rstrip("/").partition("/")
     query = {"list-type": "2", "prefix": folder and f"{folder}/"}
     query |= {} if recursive else {"delimiter": "/"}
@@ -133,10 +166,10 @@ def _list(url: str, recursive: bool) -> Iterator[tuple[str, int, int]]:
         if not page.tag.endswith("ListBucketResult"):
             raise ValueError("the store's reply is not a listing")
         for entry in page.iterfind("{*}Contents"):
-            key, size, changed = (entry.findtext(f"{{*}}{name}", "") for name in _LISTED)
+            key, size, changed, etag = (entry.findtext(f"{{*}}{name}", "") for name in _LISTED)
             if not key.endswith("/"):
                 stamp = _nanoseconds(datetime.fromisoformat(changed))
-                yield f"{SCHEME}{bucket}/{key}", int(size), stamp
+                yield f"{SCHEME}{bucket}/{key}", int(size), stamp, etag
         if page.findtext("{*}IsTruncated") != "true":
             return
         if not (token := page.findtext("{*}NextContinuationToken")):
@@ -149,7 +182,8 @@ def _etag(headers: Mapping[str, str]) -> str:
 
 
 def _nanoseconds(moment: datetime) -> int:
-    return round(moment.timestamp() * 1000) * 10**6
+    """In whole seconds: some stores list a finer time than a header can give."""
+    return int(moment.timestamp()) * 10**9
 
 
 def _send(request: Request, check: Callable[[Reply], None] = lambda _: None) -> Reply:
@@ -171,7 +205,7 @@ def _send(request: Request, check: Callable[[Reply], None] = lambda _: None) -> 
     for pause in PAUSES:
         try:
             return attempt()
-        except (Outage, _Misread) as error:
+        except Outage as error:
             if isinstance(error.__cause__, TimeoutError):
                 raise
             time.sleep(pause)

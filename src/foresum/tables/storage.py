@@ -41,6 +41,10 @@ PASSING = (
 )
 """A network file system that is away, or a machine that is short of something."""
 REMOTE = re.compile(r"nfs4?|cifs|smb3|ceph|lustre|beegfs|gpfs|afs|9p|virtiofs|fuse(\..*)?")
+MADE_UP_INODES = re.compile(r"cifs|smb3|afs|9p|virtiofs|vfat|exfat|fuse.*")
+"""On these, a file's number may differ between machines, or from one mount to the next."""
+_keeps_inodes: dict[int, bool] = {}
+"""By device."""
 CHANGED = s3.CHANGED
 
 
@@ -79,10 +83,20 @@ def is_passing(error: BaseException | None, path: str = "") -> bool:
 
 def is_remote(path: str) -> bool:
     """From a disk, EIO means a bad sector. A soft NFS mount and its like give it for a timeout."""
+    return bool(REMOTE.fullmatch(_file_system(path)))
+
+
+def inode(path: str, status: os.stat_result) -> int:
+    """What tells a file from another of the same size and stamp, or 0 if nothing does."""
+    if status.st_dev not in _keeps_inodes:
+        _keeps_inodes[status.st_dev] = not MADE_UP_INODES.fullmatch(_file_system(path))
+    return status.st_ino if _keeps_inodes[status.st_dev] else 0
+
+
+def _file_system(path: str) -> str:
     kinds = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
     real = Path(os.path.realpath(path))
-    kind = next((kinds[place] for place in (real, *real.parents) if place in kinds), "")
-    return bool(REMOTE.fullmatch(kind))
+    return next((kinds[place] for place in (real, *real.parents) if place in kinds), "")
 
 
 def explain(path: str, error: Exception) -> str:

@@ -7,7 +7,7 @@ On a local file system, inotify names the paths that changed, and only those are
 It misses a write through a link, so linked files are looked at each time. It may miss more, so the
 whole source is still listed every few seconds, and a listing's age is counted from then. S3 and
 network file systems are always listed whole. So is a table that has a log, though inotify tells of
-its commits.
+its commits. A change counts only once a further listing has confirmed it: see `confirming`.
 """
 
 import hashlib
@@ -18,18 +18,21 @@ from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from math import inf
 from pathlib import Path
+from typing import NamedTuple
 
 from inotify_simple import INotify, flags
 from msgspec import Struct
 
-from foresum.tables import listing, s3, storage
+from foresum.tables import listing, mounts, s3, storage
+from foresum.tables.confirming import Changes, Listings, apply
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.finding import Source
 from foresum.tables.listing import Listed
 
 WHOLE_SECONDS = 8.0
 """A watched source is listed whole so often, or half as often for a caller who cannot wait."""
-HISTORY = 256
+HISTORY, MOST_DELETED = 256, 4096
+TORN = "files came and went while they were listed, so some may be missed or counted twice"
 EVENTS = (
     flags.CREATE | flags.DELETE | flags.MOVED_FROM | flags.MOVED_TO | flags.MODIFY
     | flags.ATTRIB | flags.CLOSE_WRITE | flags.DELETE_SELF | flags.MOVE_SELF
@@ -47,6 +50,8 @@ class Look(Struct, frozen=True):
     """Tell of these too."""
     within: float = 0.0
     """How many seconds old a listing may be. At 0, it must begin after the call."""
+    is_thorough: bool = False
+    """Whether that must be a whole listing, which relies on nothing that is kept."""
 
 
 class Seen(Struct, frozen=True):
@@ -65,6 +70,12 @@ class Seen(Struct, frozen=True):
     """The worker's Unix time, which the files' stamps can be compared with."""
     declared: Declared | None = None
     """The schema of the commit that was listed, if the source has a log."""
+    doubt: str = ""
+    """Why the source may hold other rows than these files do."""
+    deleted: list[str] = []
+    """Folders that held some of the files, and were seen to be deleted."""
+    bare: list[str] = []
+    """For a thorough look: the folders that hold nothing."""
 
 
 class Stirred(Struct, frozen=True):
@@ -74,6 +85,14 @@ class Stirred(Struct, frozen=True):
     holder: str
     is_loss: bool
     """Whether a file may have gone or been rewritten. If not, there are only new ones."""
+
+
+class _Times(NamedTuple):
+    """When a listing began, and the last whole one up to it, and the last thorough one."""
+
+    updated: float = -inf
+    listed: float = -inf
+    thorough: float = -inf
 
 
 class Notifier:
@@ -120,7 +139,10 @@ class Watch:
         self._notifier = None if s3.is_url(source) else notifier
         self._lister = Source(source)
         self._declared: Declared | None = None
+        self._doubt = ""
+        self._listings = Listings()
         self._files: dict[str, Listed] = {}
+        """The listing that callers are told of."""
         self._digest = 0
         self._history: deque[tuple[int, Collection[str]]] = deque(maxlen=HISTORY)
         """Earlier digests, each with the paths that changed next."""
@@ -131,34 +153,52 @@ class Watch:
         self._heard: deque[str | None] = deque()
         """Paths to look at again. None calls for a whole listing."""
         self._footing: object = None
-        self._listed_at = self._updated_at = -inf
+        self._deleted: set[str] = set()
+        self._times = self._latest_times = _Times()
+        """Of the listing that callers are told of, and of the latest."""
         self._took = 0.0
 
     def is_current(self, order: Look, asked: float) -> bool:
         """Whether it can answer a call that was made then. An unknown listing may be the newer."""
-        if self._updated_at >= asked:
+        if self.has_looked(order, asked):
             return True
         is_known = order.known == self._digest or any(d == order.known for d, _ in self._history)
-        is_recent = self._updated_at >= asked - order.within - self._took
+        is_recent = self._times.updated >= asked - order.within - self._took
         return bool(order.within) and is_known and is_recent and not (self._walk or self._heard)
 
-    def update(self, can_wait: bool) -> None:
-        began = time.monotonic()
+    def has_looked(self, order: Look, asked: float) -> bool:
+        """Whether its listing began after a call that was made then."""
+        return (self._times.thorough if order.is_thorough else self._times.updated) >= asked
+
+    def update(self, order: Look, asked: float) -> None:
+        """List once more. That may only confirm the listing before."""
+        began, before = time.monotonic(), self._latest_times
         heard = {self._heard.popleft() for _ in range(len(self._heard))}
         walk, self._walk = self._walk, None
-        is_recent = began - self._listed_at < WHOLE_SECONDS * (1 if can_wait else 2)
-        if walk and is_recent and None not in heard and self._footing == self._stand(walk):
+        is_thorough = order.is_thorough and before.thorough < asked
+        is_due = began - before.listed >= WHOLE_SECONDS * (1 if order.within else 2)
+        if walk and not (is_thorough or is_due or None in heard or self._has_shifted(walk)):
             paths = walk.linked.union(filter(None, heard))
-            self._take(paths, walk.again(paths))
-            self._walk = walk
+            sound, doubt = self._listings.add(paths, walk.again(paths)), ""
+            self._walk, self._latest_times = walk, before._replace(updated=began)
         else:
-            files, declared = self._lister.list(self._list)
+            deleted = self._deleted.copy()
+            files, declared, doubt = self._lister.list(self._list, is_thorough)
             self._declare(declared)
             self._watch_log()
             found = {file.path: file for file in files}
-            self._take(found.keys() | self._files.keys(), found)
-            self._listed_at, self._took = began, time.monotonic() - began
-        self._updated_at = began
+            sound = self._listings.add(found.keys() | self._listings.latest.keys(), found)
+            self._latest_times = _Times(began, began, began if is_thorough else before.thorough)
+            self._took = time.monotonic() - began
+            self._forget_deletions(deleted)
+        if sound is not None:
+            self._take(sound, before, doubt)
+        if self._declared or self._listings.is_settled:  # a commit is never torn
+            self._take(self._listings.release(), self._latest_times, doubt)
+
+    def give_up(self) -> None:
+        """Tell of the latest listing, though it may be torn."""
+        self._take(self._listings.release(), self._latest_times, TORN)
 
     def seen(self, order: Look, asked: float) -> Seen:
         paths, digest = set(order.paths), self._digest
@@ -171,12 +211,16 @@ class Watch:
             paths = set(self._files)
         files = [self._files[path] for path in sorted(paths) if path in self._files]
         gone = [path for path in paths if path not in self._files]
-        age, is_watched = asked - self._listed_at, self._walk is not None
+        age, is_watched = asked - self._times.listed, self._walk is not None
         facts = is_whole, age, self._took, is_watched, time.time(), self._declared
-        return Seen(self._digest, files, gone, *facts)
+        deleted = list(self._deleted) if gone or is_whole else []
+        bare = self._walking.bare if self._walking and order.is_thorough else []
+        return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
+        if walk and mask & flags.DELETE_SELF:
+            self._deleted.add(folder)
         if walk is None or not name:  # a log or the folder itself has changed, or events were lost
             self._heard.append(None)
             self._stir(walk is not None and not mask & flags.ATTRIB)
@@ -184,7 +228,7 @@ class Watch:
             is_folder = mask & flags.ISDIR or path in walk.folders or walk.is_folder(path)
             if is_folder or walk.wants(path):
                 self._heard.append(None if is_folder else path)
-                self._stir(path in self._files or bool(is_folder and not mask & ARRIVALS))
+                self._stir(path in self._listings.latest or bool(is_folder and not mask & ARRIVALS))
 
     def close(self) -> None:
         if self._notifier:
@@ -224,6 +268,17 @@ class Watch:
         self._walk = walk if is_local and all(is_local.values()) else None
         return found
 
+    def _forget_deletions(self, earlier: set[str]) -> None:
+        """A folder that holds files again may yet be unmounted."""
+        if len(earlier) > MOST_DELETED:
+            self._deleted -= earlier
+        elif earlier:
+            holding = {os.path.dirname(path) for path in self._listings.latest}  # noqa: PTH120
+            self._deleted -= earlier.intersection(mounts.with_parents(holding))
+
+    def _has_shifted(self, walk: listing.Walk) -> bool:
+        return self._footing != self._stand(walk) or walk.is_led_elsewhere()
+
     def _stand(self, walk: listing.Walk) -> object:
         """It differs once another folder is at the source's path, or anything is mounted."""
         with suppress(OSError):
@@ -239,21 +294,19 @@ class Watch:
             self._digest = (self._digest + new - old) % 2**64
         self._declared = declared
 
-    def _take(self, paths: Iterable[str], found: dict[str, Listed]) -> None:
-        changed = [path for path in paths if found.get(path) != self._files.get(path)]
+    def _take(self, changes: Changes, times: _Times, doubt: str) -> None:
+        changed = [path for path, file in changes.items() if file != self._files.get(path)]
         if changed:
             self._history.append((self._digest, changed))
         for path in changed:
-            change = _hash(found.get(path)) - _hash(self._files.get(path))
+            change = _hash(changes[path]) - _hash(self._files.get(path))
             self._digest = (self._digest + change) % 2**64
-            if path in found:
-                self._files[path] = found[path]
-            else:
-                del self._files[path]
+        apply(changes, self._files)
+        self._times, self._doubt = times, doubt
 
 
 def _hash(file: Listed | None) -> int:
     if file is None:
         return 0
-    text = f"{file.size} {file.stamp} {file.path}{file.logged or ''}".encode()
+    text = f"{file.size} {file.stamp} {file.path}{file.logged or ''}{file.inode or ''}".encode()
     return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest())

@@ -8,6 +8,7 @@ the next loss, so a stream of changes costs it no more messages than it makes lo
 import asyncio
 import time
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 from foresum.tables import ON_WORKERS, SHARED
@@ -15,6 +16,7 @@ from foresum.tables.watching import Look, Notifier, Seen, Stirred, Watch
 from foresum.wire import Link
 
 UNUSED_SECONDS = 900.0
+LEAST_TRIES, TRYING_SECONDS = 4, 0.5
 
 
 class _Source:
@@ -46,8 +48,21 @@ class Watches:
                 links -= {known for known in links if known.closed.done()}
                 links.add(link)
             if not source.watch.is_current(order, asked):
-                await asyncio.to_thread(source.watch.update, bool(order.within))
+                await self._update(source.watch, order, asked)
             return source.watch.seen(order, asked)
+
+    async def _update(self, watch: Watch, order: Look, asked: float) -> None:
+        """Until a listing is confirmed, or it is clear that the files do not hold still."""
+        deadline = time.monotonic() + TRYING_SECONDS
+        for tries in count(1):
+            await asyncio.to_thread(watch.update, order, asked)
+            if watch.has_looked(order, asked):
+                break
+            if tries >= LEAST_TRIES and time.monotonic() > deadline:
+                watch.give_up()
+                break
+            if self._notifier:
+                self._notifier.drain()
 
     def _open(self, name: str) -> _Source:
         loop = asyncio.get_running_loop()

@@ -22,8 +22,8 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.looking import LOOK_SECONDS, Looker, Looks, differences
-from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.surveying import await_workers, in_brief
+from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
+from foresum.coordinator.catalog.surveying import await_workers, expected, in_brief
 from foresum.model.entry import Entry, Places
 from foresum.model.errors import Error, NotFound, TableError, Unavailable
 from foresum.tables import ON_WORKERS, SHARED
@@ -37,6 +37,8 @@ REST, LEAST_REST = 4.0, 0.5
 """Unless a job waits, a refresh is followed by a rest of so many times its length."""
 HOLDER_SECONDS = 10.0
 """A worker whose own disk hangs holds up the others' changes for no longer."""
+UNSETTLED_SECONDS = 30.0
+"""Files that never hold still are taken as they come after so long, and the table is then stale."""
 GATHER_SECONDS = 0.02
 """Changes come in bursts."""
 log = logging.getLogger(__name__)
@@ -70,6 +72,7 @@ class Follower:
         """The files that are left out while they are written, and since when each has counted."""
         self._asked: dict[str, tuple[float, Link | None]] = {}
         self._stirred: set[str] = set()
+        self._unsettled_since = inf
         self._gap, self._rest_until, self._retry_at = LEAST_GAP, -inf, -inf
         self._is_hurried = self._is_running = False
         self._wake, self._ended = asyncio.Event(), asyncio.Event()
@@ -187,7 +190,7 @@ class Follower:
         Any other may have had rows since its holder was last looked at."""
         entry, before = self.entry, self._unfinished
         places, self._unfinished = await self._refresher.places(entry), {}
-        for holder, paths in ({} if entry.refresh_problem else places.pending).items():
+        for holder, paths in places.pending.items():
             table, seen = await self._refresher.table(entry), looks.seen.get(holder)
             ages = {f.path: seen.clock - f.stamp / 1e9 for f in seen.files} if seen else {}
             for path in set(paths).difference(places.proving):
@@ -206,7 +209,7 @@ class Follower:
                 f"{in_brief(absent)} cannot be reached (if it is gone for good, "
                 "refresh with forget_absent)"
             )
-        elif self._unfinished and not looks.failed:
+        elif self._unfinished and not (looks.failed or self.entry.refresh_problem):
             self.unchecked = f"{in_brief(self._unfinished)} is still being written"
         else:
             self.unchecked = in_brief(
@@ -216,7 +219,8 @@ class Follower:
     async def _holders(self) -> set[str]:
         if not self.entry.source.startswith(ON_WORKERS):
             return {SHARED}
-        return set((await self._refresher.table(self.entry)).holders)
+        entry, refresher = self.entry, self._refresher
+        return expected(entry.source, await refresher.table(entry), await refresher.places(entry))
 
     async def _look_and_take(self, due: set[str], within: float) -> Looks:
         """Gives the looks that `entry` now accounts for."""
@@ -231,6 +235,7 @@ class Follower:
             self._refreshed = self.began
             if not self._is_news(entry, places, looks):
                 self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
+                self._unsettled_since = inf
                 return looks
             began = time.monotonic()
             try:
@@ -249,6 +254,8 @@ class Follower:
 
     def _is_news(self, entry: Entry, places: Places, looks: Looks) -> bool:
         if looks.seen and (entry.refresh_problem or places.pending) and self.began > self._retry_at:
+            return True
+        if not entry.refresh_problem and any(seen.doubt for seen in looks.seen.values()):
             return True
         listed = set(places.listed)
         return any(
@@ -279,8 +286,14 @@ class Follower:
         looks = looks.then(await self._look(places, again - looks.failed.keys()))
         if not looks.seen:
             return looks
+        listed = places.listed or table.holders
+        may_wait = self.began < self._unsettled_since + UNSETTLED_SECONDS
         try:
-            taken = await self._refresher.take(entry, looks, places.listed or table.holders)
+            taken = await self._refresher.take(entry, looks, listed, may_wait)
+        except Unsettled:
+            self._unsettled_since = min(self._unsettled_since, self.began)
+            self._stirred.update(looks.seen)
+            raise
         except TableError as error:
             self.doubts |= dict.fromkeys(looks.seen, str(error))
             return looks._replace(seen={})
@@ -288,6 +301,8 @@ class Follower:
             await self._is_newest(entry)
             return None
         self.learn(taken)
+        if not taken.refresh_problem:
+            self._unsettled_since = inf
         self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
         return looks
 
@@ -312,6 +327,8 @@ class Follower:
         """Of a pinned table."""
         doubts = {}
         for holder, seen in looks.seen.items():
+            if seen.doubt:
+                doubts[holder] = seen.doubt
             if seen.files or seen.gone or seen.is_whole:
                 found = differences(await self._refresher.table(entry), holder, seen)
                 if found.lost:

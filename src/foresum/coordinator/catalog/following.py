@@ -172,14 +172,14 @@ class Following:
         return self.describe(entry, time.monotonic() - FRESH_SECONDS)
 
     async def _look(self, entry: Entry, holders: list[str]) -> Differences | None:
-        """None if no answer came in time."""
+        """None if an answer did not come in time, and those that did show no difference."""
         places, found = await self._refresher.places(entry), Differences([], [], [])
         looks = await self._looker.look(entry.source, places, holders, timeout=LOOK_SECONDS)
         for holder, seen in looks.seen.items():
             if seen.files or seen.gone or seen.is_whole:
                 more = differences(await self._refresher.table(entry), holder, seen)
                 found = Differences(*(a + b for a, b in zip(found, more, strict=True)))
-        return None if looks.failed else found
+        return None if looks.failed and not any(found) else found
 
     async def _joinable(self, follower: Follower) -> Entry:
         """With its rows. A file may go while they are read, or the look may have failed."""
@@ -197,13 +197,10 @@ class Following:
         raise Unavailable(f"cannot join to {tried.name} yet: its files go as they are read")
 
     async def _verify_lookup(self, follower: Follower) -> None:
-        """One copy of each file is looked at. A join never uses the old rows of a rewritten one."""
+        """Every holder is looked at. A join never uses the old rows of a rewritten one."""
         for is_last in (False, False, True):
-            entry, live = follower.entry, self._looker.workers.live
-            chunks = (await self._refresher.table(entry)).chunks
-            holders = list({next((h for h in c.holders if h in live), SHARED) for c in chunks})
-            if entry.source.startswith(ON_WORKERS) and SHARED in holders:
-                holders.remove(SHARED)
+            entry = follower.entry
+            holders = list(self._looker.holders(entry.source))
             found = await self._look(entry, holders)
             if found is None or not any(found) or is_last:
                 break

@@ -19,14 +19,17 @@ from foresum.model.entry import Places
 from foresum.model.errors import Error, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, SHARED, Listed
-from foresum.tables.watching import Look, Seen
+from foresum.tables.listing import as_listed
+from foresum.tables.watching import TORN, Look, Seen
 
 LOOK_SECONDS = 120.0
 CANDIDATES = 3
 LATE_SECONDS = 0.25
-"""Past twice its last listing's time, a worker is late by so much when the next one is asked."""
+"""Past four times its last listing's time, a worker is late by so much when the next is asked."""
 CHOICE_SECONDS = 30.0
 """For so long, the worker that last answered is asked first."""
+STILL_SECONDS = 10.0
+"""An add or a refresh waits so long for files to stop moving."""
 log = logging.getLogger(__name__)
 
 
@@ -37,15 +40,17 @@ class Looks(NamedTuple):
     failed: dict[str, Error]
     as_of: dict[str, float]
     """The monotonic time before which every change is in `seen`."""
+    by: dict[str, str]
+    """The worker that answered. Another may see other mounts."""
 
-    def whole(self) -> dict[str, Seen]:
-        for error in self.failed.values():
-            raise error
-        return self.seen
+    @property
+    def is_torn(self) -> bool:
+        return any(reply.doubt == TORN for reply in self.seen.values())
 
     def then(self, later: "Looks") -> "Looks":
         seen = {holder: reply for holder, reply in self.seen.items() if holder not in later.failed}
-        return Looks(seen | later.seen, self.failed | later.failed, self.as_of | later.as_of)
+        times, by = self.as_of | later.as_of, self.by | later.by
+        return Looks(seen | later.seen, self.failed | later.failed, times, by)
 
 
 class Differences(NamedTuple):
@@ -64,7 +69,7 @@ def differences(table: Table, holder: str, seen: Seen) -> Differences:
     """How the holder's files differ from its copies of the table's chunks."""
     found = Differences([], [], [])
     for file in seen.files:
-        if (held := copy_of(table, holder, file.path)) != file:
+        if not ((held := copy_of(table, holder, file.path)) and held.is_like(file)):
             (found.changed if held else found.new).append(file.path)
     absent = table.by_path.keys() - {f.path for f in seen.files} if seen.is_whole else seen.gone
     found.gone.extend(path for path in absent if copy_of(table, holder, path))
@@ -74,9 +79,7 @@ def differences(table: Table, holder: str, seen: Seen) -> Differences:
 def copy_of(table: Table, holder: str, path: str) -> Listed | None:
     """What the holder would list at this path, if nothing had changed."""
     chunk = table.by_path.get(path)
-    if chunk is None or holder not in (holders := chunk.holders or (SHARED,)):
-        return None
-    return Listed(path, chunk.size, chunk.stamps[holders.index(holder)], chunk.logged)
+    return as_listed(chunk).get(holder) if chunk else None
 
 
 class Looker:
@@ -89,6 +92,16 @@ class Looker:
         """Those that can be asked now."""
         return self.workers.live.keys() if source.startswith(ON_WORKERS) else (SHARED,)
 
+    async def look_thoroughly(self, source: str, places: Places) -> Looks:
+        """For an add or a refresh. Raises unless every holder that is connected answers."""
+        deadline = time.monotonic() + STILL_SECONDS
+        while True:
+            looks = await self.look(source, places, self.holders(source), is_thorough=True)
+            for error in looks.failed.values():
+                raise error
+            if not looks.is_torn or time.monotonic() > deadline:
+                return looks
+
     async def look(
         self,
         source: str,
@@ -96,19 +109,24 @@ class Looker:
         holders: Collection[str],
         within: float = 0.0,
         timeout: float = LOOK_SECONDS,
+        is_thorough: bool = False,
     ) -> Looks:
-        looks = Looks({}, {}, {})
+        looks = Looks({}, {}, {}, {})
 
         async def ask(holder: str) -> None:
-            order = Look(source, places.digests.get(holder), places.pending.get(holder, []), within)
+            known = places.digests.get(holder), places.pending.get(holder, [])
+            order = Look(source, *known, within, is_thorough)
             sent = time.monotonic()
             try:
-                call = self._call(holder, order, timeout) if holder else self._race(order, timeout)
-                seen = looks.seen[holder] = await call
+                if holder:
+                    name, seen = holder, await self._call(holder, order, timeout)
+                else:
+                    name, seen = await self._race(order, timeout)
             except Error as error:
                 log.warning("cannot look at %s on %s: %s", source, holder or "any worker", error)
                 looks.failed[holder] = error
             else:
+                looks.seen[holder], looks.by[holder] = seen, name
                 looks.as_of[holder] = sent - seen.age
 
         await asyncio.gather(*map(ask, list(holders)))
@@ -119,7 +137,7 @@ class Looker:
             raise Unavailable(f"{name} is not connected")
         return await self.workers.live[name].link.call(order, Seen, timeout)
 
-    async def _race(self, order: Look, timeout: float) -> Seen:
+    async def _race(self, order: Look, timeout: float) -> tuple[str, Seen]:
         source, live = order.source, self.workers.live
         names, took = self._watchers.get(source, ([], 0.0))
         if is_new := not (names and names[0] in live):
@@ -132,7 +150,7 @@ class Looker:
                 if waiting:
                     name, left = waiting.pop(0), max(deadline - time.monotonic(), LATE_SECONDS)
                     calls[asyncio.create_task(self._call(name, order, left))] = name
-                late = min(LATE_SECONDS + 2 * took, timeout / CANDIDATES) if waiting else None
+                late = min(LATE_SECONDS + 4 * took, timeout / CANDIDATES) if waiting else None
                 done, _ = await asyncio.wait(calls, timeout=late, return_when="FIRST_COMPLETED")
                 for call in done:
                     name = calls.pop(call)
@@ -143,7 +161,7 @@ class Looker:
                         continue
                     if is_new or (name, seen.took) != (names[0], took):
                         self._watchers[source] = sorted(names, key=name.__ne__), seen.took
-                    return seen
+                    return name, seen
         finally:
             for call in calls:
                 if not call.cancel():

@@ -36,6 +36,10 @@ OF_A_VERSION = (
 """The fields of an entry that a refresh sets. Others may change while it runs."""
 
 
+class Unsettled(Unavailable):
+    """The files are between two states, so the table keeps its version for now."""
+
+
 class Refresher:
     def __init__(self, entries: Entries, looker: Looker, lookups: Lookups) -> None:
         self._entries, self._looker, self._lookups = entries, looker, lookups
@@ -79,16 +83,24 @@ class Refresher:
             if await self._commit(entry, found, attempt):
                 return None
 
-    async def take(self, entry: Entry, looks: Looks, listed: Collection[str]) -> Entry | None:
+    async def take(
+        self, entry: Entry, looks: Looks, listed: Collection[str], may_wait: bool
+    ) -> Entry | None:
         """Commit what was seen. None if another survey came first.
 
         A file that cannot be read while it is being written is no reason to call the table stale.
+        But no version is fresh that has lost rows which may lie in such a file, or whose listing
+        may be torn. If it `may_wait` for a better one, it raises `Unsettled`.
         """
+        if looks.is_torn and may_wait:
+            raise Unsettled("its files are being moved")
         before, places = await self.table(entry), await self.places(entry)
         found = await surveying.resurvey(
-            self._workers, entry.source, before, places, looks.seen, listed, is_hasty=True
+            self._workers, entry.source, before, places, looks, listed, is_hasty=True
         )
-        if found.is_settling and not entry.refresh_problem:
+        if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
+            raise Unsettled(f"its files are changing: {found.problem}")
+        if found.is_settling and not (found.is_partial or entry.refresh_problem):
             found = found._replace(left_out=[], unsure=[])
         is_news = (found.places, found.problem) != (places, entry.refresh_problem)
         if _is_same(before, found.table) and not is_news:
@@ -111,9 +123,10 @@ class Refresher:
     async def _resurvey(self, entry: Entry, forget_absent: bool) -> Surveyed:
         source, workers, looker = entry.source, self._workers, self._looker
         before, places = await self.table(entry), await self.places(entry)
-        await surveying.await_workers(workers, before.holders if forget_absent else ())
-        seen = (await looker.look(source, places, looker.holders(source))).whole()
-        return await surveying.resurvey(workers, source, before, places, seen, (), forget_absent)
+        awaited = surveying.expected(source, before, places) if forget_absent else ()
+        await surveying.await_workers(workers, awaited)
+        looks = await looker.look_thoroughly(source, places)
+        return await surveying.resurvey(workers, source, before, places, looks, (), forget_absent)
 
     async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:
         """The entry of a new version, which has no samples yet.

@@ -7,21 +7,25 @@ worker's own disk are inspected by that worker.
 
 import asyncio
 import math
-import posixpath
 import time
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
-from functools import partial
 from itertools import chain
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.assigning import Errand, assign
-from foresum.coordinator.catalog.looking import Looker, differences
-from foresum.coordinator.workers import Worker, Workers
+from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
+from foresum.coordinator.catalog.looking import Looker, Looks, differences
+from foresum.coordinator.catalog.mounting import (
+    check_folders,
+    keep_unmounted,
+    note_folders,
+    refuse_unmounted,
+)
+from foresum.coordinator.workers import Workers
 from foresum.engine import Engine, quote
 from foresum.model.entry import Places
 from foresum.model.errors import Error, TableError, Unavailable
@@ -36,18 +40,16 @@ from foresum.tables import (
     ReadWhole,
     Survey,
     amending,
-    s3,
 )
 from foresum.tables.lakes.commit import Declared
-from foresum.tables.mounts import CheckFolders, Folders
+from foresum.tables.listing import as_listed
+from foresum.tables.mounts import Folders
 from foresum.tables.watching import Seen
 
-T = TypeVar("T")
 Listings = dict[str, list[Listed]]
 
 BATCH_FILES, READS_AT_ONCE = 32, 4
 BATCH_TEXT_BYTES = 32 * 2**20
-CALL_SECONDS = 60.0
 SLOWEST_BYTES_S = 1e5
 WORKER_WAIT_SECONDS = 5.0
 SETTLING_SECONDS, HASTY_SECONDS = 10.0, 0.5
@@ -64,6 +66,8 @@ class Surveyed(NamedTuple):
     """The ways in which its files may have changed, for all that is known."""
     is_settling: bool = False
     """Whether all that it left out was written a moment ago, and so may be unfinished."""
+    is_partial: bool = False
+    """Whether it has lost rows that may now be in a file that it left out."""
 
     @property
     def problem(self) -> str | None:
@@ -72,15 +76,17 @@ class Surveyed(NamedTuple):
 
 async def survey(looker: Looker, name: str, source: str, reader: ReaderOptions) -> Surveyed:
     """A table's first version. Raises `Unavailable` if a needed worker is lost."""
-    seen = (await looker.look(source, Places(), looker.holders(source))).whole()
+    looks = await looker.look_thoroughly(source, Places())
+    seen = looks.seen
     listings = {holder: reply.files for holder, reply in seen.items()}
     if not (any(listings.values()) or _declared(seen)):
         raise TableError(f"there are no files at {source}")
-    folders = await _check_folders(looker.workers, source, listings, {}, Places())
+    await refuse_unmounted(looker, source, looks)
+    folders = await check_folders(looker.workers, source, looks, listings, {}, Places())
     found = await asyncio.to_thread(Survey, name, listings, None, source, reader, _declared(seen))
     table = await _inspect(looker.workers, found)
     places = await asyncio.to_thread(_placed, Places(sorted(seen)), table, seen, folders)
-    return Surveyed(table, places, [], [])
+    return Surveyed(table, places, [], _doubts(seen))
 
 
 async def resurvey(
@@ -88,7 +94,7 @@ async def resurvey(
     source: str,
     previous: Table,
     places: Places,
-    seen: Mapping[str, Seen],
+    looks: Looks,
     listed: Collection[str],
     forget_absent: bool = False,
     is_hasty: bool = False,
@@ -98,14 +104,21 @@ async def resurvey(
     Holders that were not `seen` are taken to hold what they did, and are missed unless they are
     `listed`. Their files, and those under an empty mount point, stay unless they are forgotten.
     """
-    absent = (previous.holders if source.startswith(ON_WORKERS) else set()) - {*seen, *listed}
+    seen = looks.seen
+    absent = expected(source, previous, places) - {*seen, *listed}
     unsure = [f"its last refresh could not list {in_brief(absent)}"] if absent else []
+    unsure += [
+        f"{in_brief(untaken)} on {holder} could not be taken"
+        for holder, pending in places.pending.items()
+        if holder not in seen and (untaken := set(pending).difference(places.proving))
+    ]
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
     paths = {path for found in changes.values() for path in chain(*found)}
     may_lose = any(changes[holder].lost or reply.is_whole for holder, reply in seen.items())
     if forget_absent:
         paths.update(c.path for c in previous.chunks if not absent.isdisjoint(c.holders))
         unsure = []
+    unsure += _doubts(seen)
     part = await asyncio.to_thread(amending.extract, previous, paths)
 
     def listings_of(table: Table) -> tuple[Listings, Listings]:
@@ -121,14 +134,14 @@ async def resurvey(
     if may_lose or forget_absent:
         held, now = await asyncio.to_thread(listings_of, previous)
         looked = {holder: now[holder] for holder in seen}
-        folders = await _check_folders(
-            workers, source, looked, {} if forget_absent else held, places
+        folders = await check_folders(
+            workers, source, looks, looked, {} if forget_absent else held, places
         )
     else:
-        held, folders = {}, await _note_folders(workers, source, seen, places)
+        held, folders = {}, await note_folders(workers, source, looks, places)
     for basis in part, previous:
         listings = (await asyncio.to_thread(listings_of, basis))[1]
-        left_out = await asyncio.to_thread(_keep_unmounted, listings, held, folders, basis)
+        left_out = await asyncio.to_thread(keep_unmounted, listings, held, folders, basis)
         found = await asyncio.to_thread(
             Survey, previous.name, listings, basis, source, declared=_declared(seen)
         )
@@ -140,7 +153,18 @@ async def resurvey(
     places = replace(places, listed=sorted({*seen, *listed}), proving=sorted(found.put_off))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
-    return Surveyed(table, places, left_out + found.left_out, unsure + found.unsure, is_settling)
+    is_partial = bool(found.uncounted and basis.everything - after.everything)
+    problems = left_out + found.left_out, unsure + found.unsure
+    return Surveyed(table, places, *problems, is_settling, is_partial)
+
+
+def expected(source: str, table: Table, places: Places) -> set[str]:
+    """The workers whose own disks count. One that held no file may have been given some since."""
+    return table.holders | places.digests.keys() if source.startswith(ON_WORKERS) else set()
+
+
+def _doubts(seen: Mapping[str, Seen]) -> list[str]:
+    return sorted({reply.doubt for reply in seen.values()} - {""})
 
 
 def _declared(seen: Mapping[str, Seen]) -> Declared | None:
@@ -180,62 +204,9 @@ def _as_listings(table: Table) -> dict[str, list[Listed]]:
     """What its holders would list if nothing had changed."""
     listings = defaultdict(list)
     for chunk in table.chunks:
-        for holder, stamp in zip(chunk.holders or [SHARED], chunk.stamps, strict=True):
-            listings[holder].append(Listed(chunk.path, chunk.size, stamp, chunk.logged))
+        for holder, file in as_listed(chunk).items():
+            listings[holder].append(file)
     return dict(listings)
-
-
-async def _check_folders(
-    workers: Workers,
-    source: str,
-    listings: Mapping[str, list[Listed]],
-    held: Mapping[str, list[Listed]],
-    places: Places,
-) -> dict[str, Folders]:
-    if s3.is_url(source):
-        return {}
-    orders = []
-    for holder, files in listings.items():
-        now, before = (
-            {_folder(f) for f in some if not f.logged} for some in (files, held.get(holder, []))
-        )
-        order = CheckFolders(sorted(now), sorted(before - now), places.folders.get(holder, {}))
-        orders.append((order, _only(holder), CALL_SECONDS))
-    return dict(zip(listings, await _ask(workers, orders, Folders), strict=True))
-
-
-async def _note_folders(
-    workers: Workers, source: str, seen: Mapping[str, Seen], places: Places
-) -> dict[str, Folders]:
-    """Where files were only added, only their new folders need be looked at."""
-    noted = places.folders
-    news = {h: [f for f in r.files if _folder(f) not in noted.get(h, ())] for h, r in seen.items()}
-    found = await _check_folders(workers, source, {h: f for h, f in news.items() if f}, {}, places)
-    return {h: Folders(noted.get(h, {}) | reply.identities, {}) for h, reply in found.items()}
-
-
-def _keep_unmounted(
-    listings: dict[str, list[Listed]],
-    held: Mapping[str, list[Listed]],
-    folders: Mapping[str, Folders],
-    table: Table,
-) -> list[str]:
-    """List again its files that are under an empty mount point and nowhere else. Says which."""
-    seen, problems = {file.path for files in listings.values() for file in files}, set()
-    for holder, reply in folders.items():
-        for file in held[holder] if reply.unmounted else ():
-            is_unseen = file.path in table.by_path and file.path not in seen
-            if is_unseen and (mount := reply.unmounted.get(_folder(file))):
-                listings[holder].append(file)
-                problems.add(
-                    f"{mount}{f' on {holder}' if holder else ''} is empty, as if its disk were not "
-                    "mounted (if its files are gone for good, refresh with forget_absent)"
-                )
-    return sorted(problems)
-
-
-def _folder(file: Listed) -> str:
-    return posixpath.dirname(file.path) or "."
 
 
 def _only(holder: str) -> list[str]:
@@ -248,8 +219,9 @@ async def _inspect(workers: Workers, found: Survey, is_hasty: bool = False) -> T
         sharers = max(1, len(_only(holder) or workers.live))
         for batch in _batches(files, math.ceil(len(files) / sharers), is_text):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_text else 0
-            orders.append((found.order(batch), _only(holder), CALL_SECONDS + reading))
-    findings = await _ask(workers, orders, Findings)
+            order = replace(found.order(batch), is_unasked=is_hasty)
+            orders.append((order, _only(holder), CALL_SECONDS + reading))
+    findings = await ask_each(workers, orders, Findings)
 
     def receive() -> list[tuple[str, Listed]]:
         for (_, sender, _), reply in zip(orders, findings, strict=True):
@@ -263,7 +235,7 @@ async def _inspect(workers: Workers, found: Survey, is_hasty: bool = False) -> T
     hashing = [
         (HashWhole(f.path), [h], CALL_SECONDS + f.size / SLOWEST_BYTES_S) for h, f in doubted
     ]
-    for (holder, _), hashed in zip(doubted, await _ask(workers, hashing, Hashed), strict=True):
+    for (holder, _), hashed in zip(doubted, await ask_each(workers, hashing, Hashed), strict=True):
         found.receive_hash(holder, hashed)
     return await asyncio.to_thread(_assemble, found)
 
@@ -308,7 +280,7 @@ async def read_whole(workers: Workers, table: Table, most_bytes: int) -> pa.Tabl
     for start in range(0, len(batches), READS_AT_ONCE):
         room, some = most_bytes - sum(p.nbytes for p in parts), batches[start:][:READS_AT_ONCE]
         orders = [(ReadWhole(table.layout, own, room), only, CALL_SECONDS) for own, only in some]
-        parts += await _ask(workers, orders, pa.Table)
+        parts += await ask_each(workers, orders, pa.Table)
         if not all(part.num_columns for part in parts):
             return None
     return pa.concat_tables(parts)
@@ -336,37 +308,3 @@ def _batches(files: list[Listed], fair_share: int, is_text: bool) -> Iterator[li
             batch = []
     if batch:
         yield batch
-
-
-async def _ask(
-    workers: Workers, orders: Sequence[tuple[object, Sequence[str], float]], reply: type[T]
-) -> list[T]:
-    """The reply to each order: a message, who can answer it (if not just anyone) and how long."""
-    replies: dict[int, T] = {}
-
-    async def run(number: int, worker: Worker) -> None:
-        message, _, seconds = orders[number]
-        replies.setdefault(number, await worker.link.call(message, reply, seconds))
-
-    async def work_through(name: str, numbers: list[int]) -> None:
-        """What only one worker can do needs no scheduling, unless it fails."""
-        with suppress(Error):
-            for number in numbers:
-                if worker := workers.live.get(name):
-                    await run(number, worker)
-
-    own = defaultdict(list)
-    for number, (_, only, _) in enumerate(orders):
-        if len(only) == 1:
-            own[only[0]].append(number)
-    await asyncio.gather(*(work_through(name, numbers) for name, numbers in own.items()))
-    left = [number for number in range(len(orders)) if number not in replies]
-    errands = [Errand(partial(run, number), orders[number][1]) for number in left]
-    await assign(errands, lambda: dict(workers.live))
-    for errand in errands:
-        if isinstance(errand.error, Unavailable):
-            who = " or ".join(errand.only) or "any worker"
-            raise Unavailable(f"no answer about files from {who}: {errand.error}")
-        if errand.error:
-            raise errand.error
-    return [replies[number] for number in range(len(orders))]

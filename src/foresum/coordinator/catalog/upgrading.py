@@ -20,7 +20,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.entry import Entry
 from foresum.model.errors import Error, TableError
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import EDITION, Table
+from foresum.model.table import EDITION, INSPECTED, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
 
@@ -68,7 +68,7 @@ class Upgrades:
         """The files that only absent workers hold are left for when one is back."""
         try:
             table = await self._entries.load(entry.table, Table)
-            old = {n for n, shape in enumerate(table.layout.shapes) if shape.edition < EDITION}
+            old = {n for n, shape in enumerate(table.layout.shapes) if shape.edition < INSPECTED}
             outdated = ChunkSet(chunk.id for chunk in table.chunks if chunk.shape in old)
             await self._set_aside(entry.name)
             if not outdated:

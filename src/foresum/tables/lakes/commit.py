@@ -40,6 +40,8 @@ class Commit(NamedTuple):
     """Each by its path or `s3://` URL."""
     folder: str
     """Where most of them lie."""
+    doubt: str = ""
+    """Why it may not be the newest."""
 
 
 def unsupported(what: str, remedy: str = "") -> TableError:

@@ -11,16 +11,24 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from importlib import import_module
+from pathlib import Path
 from typing import Any, NamedTuple
+
+from msgspec.structs import replace
 
 from foresum.model.errors import Error, TableError, Unavailable
 from foresum.model.table import Logged
 from foresum.tables import managed, s3, storage
 from foresum.tables.lakes.commit import Commit, Declared
-from foresum.tables.listing import CATALOG, ON_WORKERS, Listed
+from foresum.tables.listing import CATALOG, ON_WORKERS, Listed, of_status
+from foresum.tables.managed import METADATA
 
-METADATA = re.compile(r"(v\d+|\d{5,}-.*?)(\.gz)?\.metadata\.json")
 WITH_HINT = re.compile(rf"{METADATA.pattern}|version-hint\.text")
+OUT_OF_REACH = re.compile(
+    r"status code: (408|429|5\d\d)|SlowDown|RequestTimeout|ExpiredToken|error sending request"
+    r"|response body|timed out|ServiceUnavailableError|Max retries exceeded"
+)
+"""The libraries tell only in words that a store or a catalog is away, slow or overloaded."""
 FORMATS = {"delta": "Delta Lake", "iceberg": "Iceberg"}
 """By the name of a format's module, which is also that of its extra."""
 
@@ -28,6 +36,7 @@ FORMATS = {"delta": "Delta Lake", "iceberg": "Iceberg"}
 class Listing(NamedTuple):
     files: list[Listed]
     declared: Declared | None = None
+    doubt: str = ""
 
 
 class _Log(NamedTuple):
@@ -48,8 +57,10 @@ class Source:
         self.log_folder: str | None = None
         """Where its next commit will appear, if that is on a file system."""
 
-    def list(self, plainly: Callable[[], list[Listed]]) -> Listing:
+    def list(self, plainly: Callable[[], list[Listed]], afresh: bool = False) -> Listing:
         """A plain listing refuses whatever lies under a log, so a log is sought only after that."""
+        if afresh:
+            self._kept = None
         if self._is_logged and (listing := self._by_log()):
             return listing
         try:
@@ -82,15 +93,16 @@ class Source:
             return _Log("iceberg", file, lambda iceberg: iceberg.read(file))
         if self._names_metadata():
             with self._blame("iceberg"):
-                return _Log("iceberg", _describe(root), lambda iceberg: iceberg.read(root))
-        if commits := _inside(folder := f"{root}/_delta_log"):
+                state = s3.current(root) if s3.is_url(root) else _describe(root)
+                return _Log("iceberg", state, lambda iceberg: iceberg.read(root))
+        is_sure = self._is_logged
+        if commits := _inside(folder := f"{root}/_delta_log", is_sure):
             log = _Log("delta", commits, lambda delta: delta.read(root))
-        elif commits := _inside(folder := f"{root}/metadata", WITH_HINT):
+        elif commits := _inside(folder := f"{root}/metadata", is_sure, WITH_HINT):
             log = _Log("iceberg", commits, lambda ice: ice.read_folder([c[0] for c in commits]))
         else:
             return None
-        if not self._kept:  # where one log is a translation of another, it may lag
-            managed.refuse_other_logs(root, folder, _names)
+        managed.refuse_other_logs(root, folder, _names)  # a translation of another may lag
         self.log_folder = None if s3.is_url(root) else folder
         return log
 
@@ -99,8 +111,9 @@ class Source:
         try:
             yield
         except Exception as error:  # each library has errors of its own, and lets others through
-            may_pass = isinstance(error, Unavailable) or storage.is_passing(error)
             cause = str(error) if isinstance(error, Error | OSError) else repr(error)
+            may_pass = isinstance(error, Unavailable) or storage.is_passing(error)
+            may_pass |= not isinstance(error, Error) and bool(OUT_OF_REACH.search(cause))
             message = f"cannot read the {FORMATS[format]} table {self._source}: {cause[:1000]}"
             raise (Unavailable if may_pass else TableError)(message) from error
 
@@ -117,36 +130,56 @@ def _looked_at(commit: Commit) -> Listing:
     if twice := [path for path, count in counts.items() if count > 1]:
         raise TableError(f"its log lists {twice[0]} more than once")
     below = s3.walk(commit.folder) if s3.is_url(commit.folder) else ()
-    known, digest = {entry[0]: entry for entry in below}, commit.declared.digest
+    known, digest = {entry[0]: Listed(*entry) for entry in below}, commit.declared.digest
     files = [
-        Listed(*(known.get(path) or _describe(path)), Logged(digest, values))
+        replace(known.get(path) or _describe(path), logged=Logged(digest, values))
         for path, values in commit.files
     ]
-    return Listing(sorted(files, key=lambda file: file.path), commit.declared)
+    return Listing(sorted(files, key=lambda file: file.path), commit.declared, commit.doubt)
 
 
-def _describe(path: str) -> tuple[str, int, int]:
+def _describe(path: str) -> Listed:
     try:
         if s3.is_url(path):
-            return s3.describe(path)
-        status = os.stat(path)  # noqa: PTH116
+            return Listed(*s3.describe(path))
+        return of_status(path, path, os.stat(path))  # noqa: PTH116
     except FileNotFoundError:
         raise TableError(f"{path} is missing") from None
-    return path, status.st_size, status.st_ctime_ns
 
 
-def _inside(folder: str, form: re.Pattern[str] = re.compile(".*")) -> list[tuple[str, int, int]]:
-    """The files in it that are so named, or none if it cannot be listed."""
-    found = []
-    with suppress(TableError, OSError):
+def _inside(
+    folder: str, is_sure: bool, form: re.Pattern[str] = re.compile(".*")
+) -> list[tuple[str, object]]:
+    """The files in it that are so named, each with what changes when it does.
+
+    A folder that is closed to us is an error if it `is_sure` to be a table's, and otherwise empty.
+    """
+    found: list[tuple[str, object]] = []
+    try:
         if s3.is_url(folder):
-            found = list(s3.walk(folder, recursive=False))
+            found = [(entry[0], entry) for entry in s3.inside(folder)]
         else:
-            for name in os.listdir(folder):  # noqa: PTH208
+            for path in (f"{folder}/{name}" for name in os.listdir(folder)):  # noqa: PTH208
                 with suppress(TableError):  # a writer's draft
-                    found.append(_describe(f"{folder}/{name}"))
+                    found.append((path, _version(path)))
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    except (TableError, OSError) as error:
+        if storage.is_passing(error, folder):
+            raise Unavailable(f"cannot list {folder}: {error}") from error
+        if is_sure:
+            raise TableError(f"cannot list {folder}, which may be a log: {error}") from error
+        return []
     return sorted(entry for entry in found if form.fullmatch(entry[0].rpartition("/")[2]))
 
 
+def _version(path: str) -> object:
+    """A hint may be rewritten within one tick of the clock."""
+    file = _describe(path)
+    with suppress(FileNotFoundError):
+        return (file, Path(path).read_bytes()) if path.endswith("/version-hint.text") else file
+    return None
+
+
 def _names(folder: str) -> list[str] | None:
-    return [path.rpartition("/")[2] for path, _, _ in _inside(folder)] or None
+    return [path.rpartition("/")[2] for path, _ in _inside(folder, is_sure=True)] or None

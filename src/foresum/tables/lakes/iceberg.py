@@ -18,7 +18,7 @@ from pyiceberg.io import FileIO, InputFile
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.manifest import DataFileContent, FileFormat, ManifestFile
 from pyiceberg.schema import index_by_id
-from pyiceberg.serializers import FromInputFile
+from pyiceberg.serializers import NOOP_COMPRESSOR, FromByteStream, GzipCompressor
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.transforms import IdentityTransform
 
@@ -30,6 +30,7 @@ from foresum.tables.lakes.commit import Commit, Declared, located, partition_tex
 KEPT_ENTRIES = 200_000
 COMPACT = "Apply them with rewrite_data_files, and then rewrite_position_delete_files"
 HINT = "version-hint.text"
+GZIPPED = re.compile(r"\.(gz|gzip)\.metadata\.json$|\.gz$")
 NAME_IT = "Name it in its catalog, as iceberg://CATALOG/NAMESPACE.TABLE, or name one metadata file"
 Entry = tuple[str, tuple[Any, ...]]
 """A data file's path, and its partition."""
@@ -48,22 +49,30 @@ def read_folder(files: list[str]) -> Commit:
 
     One named `v7` was committed by being given that name, and the hint may lag. One named
     `00007-...` may have been left by a write that failed, so it counts only if the hint names it.
+    Nor does anything show that it failed, so one that is later than the hint's is a doubt.
     """
     paths = {path.rpartition("/")[2]: path for path in files}
     hint = _File(paths.pop(HINT)).open().read().decode().strip() if HINT in paths else ""
     numbers = {name: int(re.findall(r"\d+", name)[0]) for name in paths}
-    if own := [name for name in paths if not name.startswith("v")]:
+    if own := [name for name in paths if not re.match(r"v\d+\.", name)]:
         found = [name for name in own if hint in (name, name.removesuffix(".metadata.json"))]
         found = found or [name for name in own if hint.isdecimal() and numbers[name] == int(hint)]
     else:
         found = [name for name in paths if numbers[name] == max(numbers.values())]
+        found = [name for name in found if not hint.isdecimal() or int(hint) <= numbers[name]]
     if len(found) != 1:
         raise TableError(f"its folder does not tell which metadata file is committed. {NAME_IT}")
     ends = min(numbers.values()), max(numbers.values())
     witnesses = {*found, *(name for name in paths if numbers[name] in ends)}
     if len({_metadata(paths[name]).table_uuid for name in witnesses}) > 1:
         raise TableError(f"its folder has the metadata of two tables. {NAME_IT}")
-    return read(paths[found[0]])
+    commit, newest = read(paths[found[0]]), max(paths, key=numbers.__getitem__)
+    if numbers[newest] == numbers[found[0]]:
+        return commit
+    return commit._replace(
+        doubt=f"{newest} is later than the file that {HINT} names, and may have been committed. "
+        f"{NAME_IT}"
+    )
 
 
 def read(path: str) -> Commit:
@@ -88,7 +97,8 @@ def read(path: str) -> Commit:
 
 
 def _metadata(path: str) -> Any:
-    return FromInputFile.table_metadata(_File(path))
+    codec = GzipCompressor() if GZIPPED.search(path) else NOOP_COMPRESSOR
+    return FromByteStream.table_metadata(_File(path).open(), compression=codec)
 
 
 @cached(

@@ -1,0 +1,98 @@
+"""Keeps a disk that is not mounted from passing for deleted files. See `tables.mounts`."""
+
+import asyncio
+import posixpath
+from collections.abc import Mapping
+from contextlib import suppress
+
+from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
+from foresum.coordinator.catalog.looking import Looker, Looks
+from foresum.coordinator.workers import Worker, Workers
+from foresum.model.entry import Places
+from foresum.model.errors import Error, TableError
+from foresum.model.table import Table
+from foresum.tables import SHARED, Listed, s3
+from foresum.tables.mounts import CheckFolders, Folders
+
+WITNESS_SECONDS = 2.0
+
+
+async def refuse_unmounted(looker: Looker, source: str, looks: Looks) -> None:
+    """For a first listing of shared storage, whose worker may lack a mount that others have."""
+    if not (bare := looks.seen[SHARED].bare if SHARED in looks.seen else []):
+        return
+    filled: dict[str, str] = {}
+
+    async def ask(name: str, worker: Worker) -> None:
+        with suppress(Error):
+            order = CheckFolders([], [], {}, bare=bare)
+            reply = await worker.link.call(order, Folders, WITNESS_SECONDS)
+            filled.update(dict.fromkeys(reply.filled, name))
+
+    await asyncio.gather(*(ask(name, worker) for name, worker in looker.workers.live.items()))
+    lister, order = looks.by[SHARED], CheckFolders([], [], {}, bare=list(filled))
+    (own,) = await ask_each(looker.workers, [(order, [lister], CALL_SECONDS)], Folders)
+    for folder in filled.keys() - set(own.filled):
+        raise TableError(
+            f"{folder} has files on {filled[folder]}, but is empty on {lister}, as if its disk "
+            f"were not mounted there. Every worker must see all of {source}"
+        )
+
+
+async def check_folders(
+    workers: Workers,
+    source: str,
+    looks: Looks,
+    listings: Mapping[str, list[Listed]],
+    held: Mapping[str, list[Listed]],
+    places: Places,
+) -> dict[str, Folders]:
+    """Each is asked of the worker that listed them."""
+    if s3.is_url(source):
+        return {}
+    orders = []
+    for holder, files in listings.items():
+        now, before = (
+            {_folder(f): f.path for f in some if not f.logged}
+            for some in (files, held.get(holder, []))
+        )
+        emptied = sorted(before.keys() - now.keys() - set(looks.seen[holder].deleted))
+        missed = {folder: before[folder] for folder in emptied}
+        order = CheckFolders(sorted(now), emptied, places.folders.get(holder, {}), missed)
+        orders.append((order, [looks.by[holder]], CALL_SECONDS))
+    return dict(zip(listings, await ask_each(workers, orders, Folders), strict=True))
+
+
+async def note_folders(
+    workers: Workers, source: str, looks: Looks, places: Places
+) -> dict[str, Folders]:
+    """Where files were only added, only their new folders need be looked at."""
+    noted, seen = places.folders, looks.seen
+    news = {h: [f for f in r.files if _folder(f) not in noted.get(h, ())] for h, r in seen.items()}
+    news = {holder: files for holder, files in news.items() if files}
+    found = await check_folders(workers, source, looks, news, {}, places)
+    return {h: Folders(noted.get(h, {}) | reply.identities, {}) for h, reply in found.items()}
+
+
+def keep_unmounted(
+    listings: dict[str, list[Listed]],
+    held: Mapping[str, list[Listed]],
+    folders: Mapping[str, Folders],
+    table: Table,
+) -> list[str]:
+    """List again its files that are under an empty mount point and nowhere else. Says which."""
+    seen, problems = {file.path for files in listings.values() for file in files}, set()
+    for holder, reply in folders.items():
+        for file in held[holder] if reply.unmounted else ():
+            is_unseen = file.path in table.by_path and file.path not in seen
+            if is_unseen and (mount := reply.unmounted.get(_folder(file))):
+                listings[holder].append(file)
+                problems.add(
+                    f"{mount}{f' on {holder}' if holder else ''} is empty, as if its disk were not "
+                    "mounted (if its files are gone for good, refresh with forget_absent)"
+                )
+    return sorted(problems)
+
+
+def _folder(file: Listed) -> str:
+    return posixpath.dirname(file.path) or "."

@@ -1,0 +1,58 @@
+"""Tells the listings of a source that are sound from those that a moving file may have torn.
+
+A listing takes time. A file that moves to where it has yet to look is listed twice, and one that
+moves the other way is missed. The next listing shows either: the double's old name goes, or the
+missed file arrives. So a listing that differs from the one before it is held until the next, and is
+sound unless an arrival was followed by a loss, or a loss by an arrival. A source that only grows,
+or only shrinks, is thus never in doubt. See journal/bug-torn-listings.md for what this cannot tell.
+"""
+
+from collections.abc import Iterable, Mapping
+
+from foresum.tables.listing import Listed
+
+Changes = dict[str, Listed | None]
+"""By path: the file that is there now, if any."""
+
+
+class Listings:
+    def __init__(self) -> None:
+        self.latest: dict[str, Listed] = {}
+        self._held: Changes = {}
+        self._has_gained, self._has_lost = False, True
+        """Of the latest listing. Nothing tells what the first one has missed."""
+        self._is_first = True
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether the latest listing has been released."""
+        return not (self._held or self._is_first)
+
+    def add(self, paths: Iterable[str], found: Mapping[str, Listed]) -> Changes | None:
+        """Take a listing of these paths. Gives the changes up to the one before, if it is sound."""
+        changes = {p: found.get(p) for p in paths if found.get(p) != self.latest.get(p)}
+        has_gained = any(path not in self.latest for path in changes)
+        has_lost = any(
+            path in self.latest and (file is None or file.inode != self.latest[path].inode)
+            for path, file in changes.items()
+        )
+        is_torn = (self._has_gained and has_lost) or (self._has_lost and has_gained)
+        sound = None if is_torn else self.release()
+        self._has_gained, self._has_lost = has_gained, has_lost or (self._is_first and has_gained)
+        self._is_first = False
+        self._held |= changes
+        apply(changes, self.latest)
+        return sound
+
+    def release(self) -> Changes:
+        """The changes up to the latest listing, sound or not."""
+        held, self._held = self._held, {}
+        return held
+
+
+def apply(changes: Changes, files: dict[str, Listed]) -> None:
+    for path, file in changes.items():
+        if file:
+            files[path] = file
+        else:
+            files.pop(path, None)

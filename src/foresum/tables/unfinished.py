@@ -1,0 +1,56 @@
+"""Signs that a file on a file system is still being written.
+
+Most formats show it by themselves. A prefix of a CSV file is a CSV file, though its last value may
+be cut. Many finished files lack a last line end too, so that alone proves nothing. Such a file is
+refused while a program has it open for writing, and must lie still for a while if it is new.
+"""
+
+import fcntl
+import os
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from foresum.model.errors import TableError
+from foresum.tables import storage
+from foresum.tables.listing import kind_of
+
+CLOSED_SECONDS, UNKNOWN_SECONDS = 1.0, 4.0
+"""How long it must lie still if no program has it open, and if that cannot be known."""
+
+
+def await_last_line(path: Path, is_unasked: bool) -> None:
+    """Raises `ValueError` if its last line is being written. The caller must see if it changes."""
+    with path.open("rb", buffering=0) as file:
+        status = os.fstat(file.fileno())
+        end = os.pread(file.fileno(), 2, max(status.st_size - 2, 0))
+        if not end or end.removesuffix(b"\0").endswith((b"\n", b"\r")):
+            return
+        is_open = _has_writer(path, file.fileno())
+    if is_open:
+        raise ValueError("it is still being written: it is open, and its last line has no end")
+    still = UNKNOWN_SECONDS if is_open is None else CLOSED_SECONDS
+    if is_unasked and abs(age := time.time() - status.st_ctime) < still:
+        time.sleep(still - max(age, 0.0))
+
+
+def lacks_footer(path: Path) -> bool:
+    """Whether it is a Parquet file that has been begun, and can give no rows yet."""
+    with suppress(OSError, TableError), path.open("rb") as file:
+        size, start = os.fstat(file.fileno()).st_size, file.read(4)
+        is_begun = start == b"PAR1" or (not size and kind_of(path.name)[0] == "parquet")
+        return is_begun and (size <= 8 or os.pread(file.fileno(), 4, size - 4) != b"PAR1")
+    return False
+
+
+def _has_writer(path: Path, descriptor: int) -> bool | None:
+    """Linux grants a file's owner a lease for reading only if nobody has it open for writing."""
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO would end this process
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except BlockingIOError:
+        return None if storage.is_remote(str(path)) else True  # NFS says so of most files
+    except (OSError, AttributeError):
+        return None
+    return False

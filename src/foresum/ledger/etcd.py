@@ -12,17 +12,19 @@ Two of etcd's own promises are not relied on, as releases in common use break th
   of the compacted one. So a watch here ends unless it has provably seen everything.
 """
 
+import asyncio
 import re
 import ssl
 from base64 import b64decode, b64encode
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import aiohttp
 from msgspec import json
 
 from foresum.ledger.base import SYNC_TRIES, Record, Update, retried
+from foresum.ledger.sealing import Damaged, seal, unseal
 from foresum.ledger.sockets import socket_folder
 from foresum.model.errors import Unavailable
 
@@ -50,9 +52,34 @@ def _span(prefix: str) -> dict[str, str]:
     return {"key": _text(prefix.encode() or b"\0"), "range_end": _text(prefix.encode() + b"\xff")}
 
 
-def _entry(pair: Any) -> tuple[str, Record]:
-    record = Record(b64decode(pair.get("value", "")), int(pair["mod_revision"]))
-    return b64decode(pair["key"]).decode(), record
+def _put(key: str, value: bytes) -> dict[str, str]:
+    return _key(key) | {"value": _text(seal(key.encode(), value))}
+
+
+class Page(NamedTuple):
+    """Some records, as a member has them."""
+
+    pairs: tuple[tuple[str, str, str], ...]
+    """The key, value and revision of each, as the gateway gives them."""
+    following: bytes
+    """Where the next page starts. Empty after the last."""
+
+
+def _pair(pair: Any) -> tuple[str, str, str]:
+    return pair.get("key", ""), pair.get("value", ""), pair.get("mod_revision", "0")
+
+
+def _page(reply: Any) -> Page:
+    pairs = tuple(map(_pair, reply.get("kvs", ())))
+    return Page(pairs, b64decode(pairs[-1][0]) + b"\0" if reply.get("more") else b"")
+
+
+def _from(start: bytes, limit: int) -> dict[str, str]:
+    return _span("") | {"key": _text(start), "limit": str(limit)}
+
+
+OUT_OF_STEP = Page((), b"\xff")
+"""From a member that has applied all that was committed, and yet lacks the revision asked for."""
 
 
 class EtcdLedger:
@@ -65,10 +92,14 @@ class EtcdLedger:
             self._url, connector = "http://localhost", aiohttp.UnixConnector(path, limit=256)
         headers = {"Grpc-Metadata-hasleader": "true"}
         self._session = aiohttp.ClientSession(connector=connector, headers=headers)
+        self.doubt = ""
+        """Why this member is not to be believed for now. Every call is refused meanwhile."""
+        self.damage: asyncio.Queue[Damaged] = asyncio.Queue()
+        """What reads have met, for its supervisor."""
 
     async def get(self, key: str) -> Record | None:
         pairs = (await self._range(_key(key), await self.revision())).get("kvs")
-        return _entry(pairs[0])[1] if pairs else None
+        return self._entry(*_pair(pairs[0]))[1] if pairs else None
 
     async def list(self, prefix: str) -> dict[str, Record]:
         return (await self._read(prefix))[1]
@@ -77,7 +108,7 @@ class EtcdLedger:
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> int | None:
         compare = [_key(k) | {"target": "MOD", "mod_revision": str(at)} for k, at in expect.items()]
-        success = [{"request_put": _key(k) | {"value": _text(value)}} for k, value in put.items()]
+        success = [{"request_put": _put(k, value)} for k, value in put.items()]
         success += [{"request_delete_range": _span(k) if k[-1] == "/" else _key(k)} for k in delete]
         reply = await self.request("kv/txn", {"compare": compare, "success": success})
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
@@ -117,12 +148,44 @@ class EtcdLedger:
         errors: Sequence[str] = (await self.request("maintenance/status", {})).get("errors", ())
         return sorted({alarm for error in errors for alarm in re.findall(r"alarm:(\w+)", error)})
 
+    async def page(self, start: bytes, limit: int) -> tuple[int, Page]:
+        """As of the last revision that this member has applied, and that revision."""
+        revision = int((await self._range(_key(NO_KEY), 0))["header"]["revision"])
+        return revision, _page(await self._range(_from(start, limit), revision))
+
+    async def page_at(self, start: bytes, limit: int, revision: int) -> Page:
+        """As of a revision that another member has applied."""
+        with suppress(Unavailable):
+            return _page(await self._range(_from(start, limit), revision))
+        await self.revision()
+        try:
+            return _page(await self._range(_from(start, limit), revision))
+        except Unavailable as error:
+            if "required revision" in str(error):
+                return OUT_OF_STEP
+            raise
+
+    def check(self, page: Page) -> None:
+        for pair in page.pairs:
+            self._entry(*pair)
+
+    def _entry(self, key: str, value: str, revision: str) -> tuple[str, Record]:
+        name = b64decode(key)
+        try:
+            return name.decode(errors="replace"), Record(
+                unseal(name, b64decode(value)), int(revision)
+            )
+        except Damaged as damage:
+            self.doubt = str(damage)
+            self.damage.put_nowait(damage)
+            raise
+
     async def _following(self, revision: int, result: Any) -> Update:
         """A watch's result, if it holds all that came after `revision`. Each has some event."""
         records: dict[str, Record | None] = {}
         last = revision
         for event in result["events"]:
-            key, record = _entry(event["kv"])
+            key, record = self._entry(*_pair(event["kv"]))
             if record.revision not in (last, last + 1):
                 raise Unavailable(f"etcd's watch skipped from revision {last} to {record.revision}")
             records[key], last = None if event.get("type") == "DELETE" else record, record.revision
@@ -136,7 +199,7 @@ class EtcdLedger:
         revision = await self._revision_soon()
         while True:
             reply = await self._range(query, revision)
-            records.update(map(_entry, reply.get("kvs", ())))
+            records.update(self._entry(*pair) for pair in _page(reply).pairs)
             if not reply.get("more"):
                 return revision, records
             query |= _key(next(reversed(records)) + "\0")
@@ -156,6 +219,8 @@ class EtcdLedger:
     async def _post(
         self, method: str, body: Mapping[str, object], timeout: aiohttp.ClientTimeout
     ) -> AsyncIterator[aiohttp.ClientResponse]:
+        if self.doubt:
+            raise Unavailable(f"this coordinator's ledger is not served, as {self.doubt}")
         url = f"{self._url}/v3/{method}"
         try:
             async with self._session.post(url, data=json.encode(body), timeout=timeout) as response:

@@ -7,11 +7,15 @@ vote could elect a leader that lacks acknowledged writes. So before every start:
    then holds all that it ever acknowledged. If it has no log, or etcd found the one it has
    damaged, it leaves the cluster, comes back as a learner, and votes once it has caught up.
 2. If they have none, wait to hear from every supervisor, and follow `standing.starters`.
-3. If no disk has ever seen the cluster work, found it together.
+3. If no disk has ever seen the cluster work, found it together, under a new id.
+
+A disk of another cluster counts as empty, and its own coordinator refuses to start. Nothing is
+served from a member that has started until `comparing` has vetted its records.
 """
 
 import asyncio
 import logging
+import secrets
 import shutil
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
@@ -21,19 +25,22 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from foresum.ledger.comparing import Comparer
 from foresum.ledger.etcd import EtcdLedger, etcd_url
 from foresum.ledger.process import Ending, run_etcd
 from foresum.ledger.scrubbing import scrub
+from foresum.ledger.sealing import Damaged
 from foresum.ledger.standing import AskStanding, Standing, WriteOff, starters
 from foresum.ledger.wal import log_position
 from foresum.model.config import Config, Member
 from foresum.model.errors import Error, Unavailable
-from foresum.system import sync
+from foresum.system import drafted, sync
 from foresum.wire import Channel, Handlers, tls
 
 BARRIER = "cluster/barrier"
 SHORTEST_WAIT, LONGEST_WAIT = 0.05, 0.5
 ALARM_SECONDS = 0.5
+UNVETTED = "it has yet to be compared with the others'"
 QUORUM_PATIENCE = 10.0
 """How long a joining member goes without a sign of the others' quorum before it starts over."""
 log = logging.getLogger(__name__)
@@ -49,8 +56,8 @@ class EtcdMember:
         self._config, self._me, self._catch_up = config, me, catch_up
         folder.mkdir(exist_ok=True)
         sync(folder.parent)
-        self._data, self._founded, self._joining, self._private = (
-            folder / name for name in ("data", "founded", "joining", "private")
+        self._data, self._founded, self._joining, self._private, self._cluster = (
+            folder / name for name in ("data", "founded", "joining", "private", "cluster")
         )
         self._tls = tls.node_context(config.certificates, server=False)
         others = [member for member in config.coordinators if member != me]
@@ -58,7 +65,11 @@ class EtcdMember:
         self._ledgers = {m.name: EtcdLedger(m.etcd_client, self._tls) for m in others}
         self._written_off: set[str] = set()
         self._standing = self._look()
-        self.ledger = EtcdLedger(me.etcd_client, self._tls)
+        self.ledger, self._own = (EtcdLedger(me.etcd_client, self._tls) for _ in range(2))
+        self.ledger.doubt = UNVETTED
+        self._comparer = Comparer(self._own, self._ledgers.values(), self.ledger)
+        self.complaint = ""
+        """Why etcd is not started."""
         self.recovered = asyncio.Event()
         self.alarms: Sequence[str] = ()
         """While etcd has any, it takes no writes."""
@@ -69,20 +80,21 @@ class EtcdMember:
 
     async def run(self) -> None:
         try:
-            complaint, wait = "", SHORTEST_WAIT
+            wait = SHORTEST_WAIT
             while True:
                 try:
                     await self._live_once()
-                    complaint, wait = "", LONGEST_WAIT if self._standing.failing else SHORTEST_WAIT
+                    wait = LONGEST_WAIT if self._standing.failing else SHORTEST_WAIT
                 except (Unavailable, OSError) as error:
                     wait = min(1.1 * wait, LONGEST_WAIT)
-                    if complaint != str(error):
-                        log.info("etcd is not started yet: %s", complaint := str(error))
+                    if self.complaint != str(error):
+                        log.info("etcd is not started yet: %s", error)
+                    self.complaint = str(error)
                 await asyncio.sleep(wait)
         finally:
             for channel in self._supervisors.values():
                 channel.close()
-            for ledger in self._ledgers.values():
+            for ledger in (self._own, *self._ledgers.values()):
                 await ledger.close()
 
     async def scrub(self) -> None:
@@ -95,25 +107,63 @@ class EtcdMember:
         everyone = await self._ask_everyone()
         absent = self._supervisors.keys() - everyone.keys()
         if not absent and not any(member.founded for member in everyone.values()):
+            self._agree_on_cluster(everyone)
             await self._catch_up(0)
-            await self._run_etcd(None, self._found)
-        elif await self._barrier(everyone):
+            return await self._run_etcd(None, self._found)
+        await self._require_own_cluster(everyone)
+        everyone = self._ours(everyone)
+        if await self._barrier(everyone):
             await self._catch_up(len(absent & self._written_off))
             if self._standing.log is None or self._standing.damaged:
-                await self._rejoin()
+                await self._rejoin(everyone[next(iter(self._ledgers))].cluster)
             else:
                 await self._run_etcd(None, self._resume)
         elif awaited := absent - self._written_off:
-            raise Unavailable(f"there is no quorum, so waiting for {', '.join(sorted(awaited))}")
+            raise Unavailable(
+                f"there is no quorum, so waiting for {', '.join(sorted(awaited))}, which may have "
+                "the newest writes. For one that is gone for good, run `foresum write-off`"
+            )
         elif self._may_start(everyone | dict.fromkeys(absent, Standing())):
             await self._catch_up(len(absent))
-            now = await self._ask_everyone()  # catching up may have taken long
+            now = self._ours(await self._ask_everyone())  # catching up may have taken long
             if now.keys() >= everyone.keys() and self._may_start(
                 dict.fromkeys(absent, Standing()) | now
             ):
                 await self._run_etcd(None, self._resume)
         else:
             raise Unavailable("waiting for the members with the longest logs to form a quorum")
+        return None
+
+    def _agree_on_cluster(self, everyone: dict[str, Standing]) -> None:
+        """The first by name draws the id, unless a founding that was cut short has left one."""
+        if known := {each.cluster for each in everyone.values() if each.cluster or each.log}:
+            if self._standing.log is None:
+                self._enter(min(known))
+        elif self._me.name == min(everyone):
+            self._enter(secrets.token_hex(8))
+        else:
+            raise Unavailable(f"waiting for {min(everyone)} to found the cluster")
+
+    def _enter(self, cluster: str) -> None:
+        if cluster != self._standing.cluster:
+            with drafted(self._cluster, durable=True) as draft:
+                draft.write_text(cluster)
+            self._standing = replace(self._standing, cluster=cluster)
+
+    def _ours(self, everyone: dict[str, Standing]) -> dict[str, Standing]:
+        mine = self._standing
+        return {n: Standing() if s.is_stranger_to(mine) else s for n, s in everyone.items()}
+
+    async def _require_own_cluster(self, everyone: dict[str, Standing]) -> None:
+        """It stays until the others work, so that after a full stop they need not wait for it."""
+        strangers = {n: s for n, s in everyone.items() if s.is_stranger_to(self._standing)}
+        if 2 * len(strangers) > len(self._config.coordinators):
+            why = (
+                f"{self._data.parents[1]} belongs to another cluster than that of "
+                f"{' and '.join(sorted(strangers))}, perhaps one from before a restore. "
+                f"Start {self._me.name} on its folder of theirs, or on an empty one"
+            )
+            raise Error(why) if await self._barrier(strangers) else Unavailable(why)
 
     def _may_start(self, everyone: dict[str, Standing]) -> bool:
         return self._me.name in starters(everyone)
@@ -124,14 +174,22 @@ class EtcdMember:
         await self._await_everyone(lambda member: member.founded or member.state == "running")
         self._mark_founded()
         await self._await_everyone(lambda member: member.founded)
-        self.recovered.set()
+        await self._serve()
 
     async def _resume(self) -> None:
         await self._await_quorum()
         self._mark_founded()
         if self._has_old_port:
             await self._leave_old_port()
+        await self._serve()
+
+    async def _serve(self) -> None:
+        await self._comparer.vet()
         self.recovered.set()
+        await self._comparer.patrol()
+
+    async def _await_damage(self) -> None:
+        raise await self.ledger.damage.get()
 
     @property
     def _has_old_port(self) -> bool:
@@ -140,16 +198,17 @@ class EtcdMember:
 
     async def _leave_old_port(self) -> None:
         """Have the others call its socket. Until this is marked it listens on both."""
-        id = (await self.ledger.request("maintenance/status", {}))["header"]["member_id"]
+        id = (await self._own.request("maintenance/status", {}))["header"]["member_id"]
         urls = [etcd_url(self._me.etcd_peer, None)]
-        await self.ledger.request("cluster/member/update", {"ID": id, "peerURLs": urls})
+        await self._own.request("cluster/member/update", {"ID": id, "peerURLs": urls})
         _mark(self._private)
         raise Unavailable("it has moved to a private socket, and must close its port")
 
-    async def _rejoin(self) -> None:
+    async def _rejoin(self, id: str) -> None:
         """The barrier has made this member's log needless, and each step can be done again."""
-        self._standing = replace(self._standing, log=None)
+        self._standing = replace(self._standing, log=None, damaged=False)
         _mark(self._joining)
+        self._enter(id)
         await asyncio.to_thread(shutil.rmtree, self._data, ignore_errors=True)
         url = etcd_url(self._me.etcd_peer, self._tls)
         if any(other.state == "joining" for other in (await self._ask_everyone()).values()):
@@ -195,17 +254,30 @@ class EtcdMember:
         if self._standing.log is None:
             _mark(self._private)
         self._standing = replace(self._standing, state="joining" if joining else "running")
+        self.complaint = self._own.doubt = ""
+        while not self.ledger.damage.empty():
+            self.ledger.damage.get_nowait()
         ending: Ending = "killed"
         try:
             async with asyncio.TaskGroup() as group:
-                tasks = group.create_task(beside()), group.create_task(self._follow_alarms())
+                steps = beside, self._follow_alarms, self._await_damage
+                tasks = [group.create_task(step()) for step in steps]
                 ending = await run_etcd(
-                    self._config, self._me, self._data, joining, old_port=self._has_old_port
+                    self._config,
+                    self._me,
+                    self._data,
+                    joining,
+                    old_port=self._has_old_port,
+                    cluster=self._standing.cluster,
                 )
                 for task in tasks:
                     task.cancel()
+        except* Damaged as errors:
+            log.error("stopped etcd, whose database is damaged: %s", errors.exceptions[0])
+            ending = "damaged"
         except* (Unavailable, OSError) as errors:
             log.warning("stopped etcd: %s", errors.exceptions[0])
+        self.ledger.doubt = UNVETTED
         self._written_off.clear()
         self._standing = await asyncio.to_thread(self._look, ending)
 
@@ -213,7 +285,7 @@ class EtcdMember:
         while True:
             await asyncio.sleep(ALARM_SECONDS)
             with suppress(Unavailable):
-                before, self.alarms = self.alarms, await self.ledger.alarms()
+                before, self.alarms = self.alarms, await self._own.alarms()
                 if self.alarms and not before:
                     log.error("etcd takes no writes: it has the alarm %s", ", ".join(self.alarms))
 
@@ -233,10 +305,11 @@ class EtcdMember:
             await asyncio.sleep(0.02)
 
     async def _await_quorum(self) -> None:
+        """By a write, after which a member whose revisions have parted has other records too."""
         while True:
             with suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(2):
-                    await self.ledger.revision()
+                    await self._own.commit({}, {BARRIER: b""})
                 return
             await asyncio.sleep(0.02)
 
@@ -257,7 +330,8 @@ class EtcdMember:
     def _look(self, ending: Ending = "killed") -> Standing:
         position = None if self._joining.exists() else log_position(self._data)
         failing, damaged = ending != "killed", ending == "damaged"
-        return Standing("stopped", position, self._founded.exists(), failing, damaged)
+        cluster = self._cluster.read_text(errors="replace") if self._cluster.exists() else ""
+        return Standing("stopped", position, self._founded.exists(), failing, damaged, cluster)
 
     def _mark_founded(self) -> None:
         sync(self._data)

@@ -39,6 +39,8 @@ DAMAGE = re.compile(
     r"|\bsnap: |failed to recover v3 backend|database file \(.*\) of the backend is missing"
     r"|invalid database|checksum error|file size too small|bbolt[^\s/]*[./].*\.go:\d+"
     r"|has already been bootstrapped"
+    r"|(failed to|cannot) unmarshal|(failed to|cannot) find rev|unexpected smaller revision"
+    r"|unexpected fault address|/mvcc/\w+\.go:\d+"
 )
 NOT_DAMAGE = re.compile(
     r"downgrade|flag provided|invalid value|address already in use|no space left|quota exceeded"
@@ -50,13 +52,22 @@ log = logging.getLogger(__name__)
 
 
 async def run_etcd(
-    config: Config, me: Member, data: Path, joining: dict[str, str] | None, *, old_port: bool
+    config: Config,
+    me: Member,
+    data: Path,
+    joining: dict[str, str] | None,
+    *,
+    old_port: bool,
+    cluster: str,
 ) -> Ending:
     """`joining` is the peer URL of each member of the cluster that it has just been added to.
 
     With `old_port` it also listens on the plain port by which the first release's peers know it.
+    etcd makes its ids from `cluster` as it is founded, and then talks to no member of another.
     """
     flags = await asyncio.to_thread(_flags, config, me, data, joining, old_port)
+    if cluster:
+        flags["initial-cluster-token"] = cluster
     sockets = socket_folder() if config.certificates is None else None
     if sockets:  # those of a killed etcd are in the way. No other can be live: we hold the ports
         for address in (me.etcd_client, me.etcd_peer):

@@ -2,7 +2,8 @@
 
 Any minority may have come back with an old or empty disk, and nobody can tell which. But the
 best log of all holds every acknowledged write. So exactly a majority starts, with the best log
-among them: an election then needs that member's vote, which it gives to no shorter log.
+among them: an election then needs that member's vote, which it gives to no shorter log. A disk
+that is known to be damaged is one of that minority, and counts as empty.
 """
 
 from collections.abc import Mapping
@@ -32,14 +33,21 @@ class Standing(Struct, frozen=True):
     failing: bool = False
     """Whether etcd last stopped of its own accord."""
     damaged: bool = False
-    """Whether it then blamed its files."""
+    """Whether its files were blamed, by etcd or by a check of its records."""
+    cluster: str = ""
+    """The id drawn as its cluster was founded. Empty if an earlier release founded it."""
+
+    def is_stranger_to(self, other: "Standing") -> bool:
+        """An empty disk is of no cluster."""
+        are_of_any = all(each.founded or each.log for each in (self, other))
+        return are_of_any and self.cluster != other.cluster
 
 
 def starters(everyone: Mapping[str, Standing]) -> list[str]:
     """The stopped members that may start now, given the standing of every member."""
     if any(member.state == "joining" for member in everyone.values()):
         return []  # it may have a vote by now; it will soon say so, or stop
-    logs = {name: member.log for name, member in everyone.items() if member.log is not None}
+    logs = {name: each.log for name, each in everyone.items() if each.log and not each.damaged}
     running = {name for name, member in everyone.items() if member.state == "running"}
     healthy = {name for name in logs if not everyone[name].failing}
     best = max(logs, key=lambda n: (logs[n], n in running, n in healthy, n), default=None)

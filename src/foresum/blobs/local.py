@@ -42,16 +42,20 @@ class BlobReader:
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder / FORMAT
+        self.damaged: set[str] = set()
+        """Those whose last read did not match. They count as missing, so repair replaces them."""
 
     def read(self, id: str) -> bytes:
-        """A damaged file is removed, so that repair sees that it is missing."""
+        """A damaged file is kept: it may be the only copy, and the fault may be in the read."""
         path = self._path(id)
         with suppress(FileNotFoundError):
             data = path.read_bytes()
             if blob_id(data, owner_of(id)) == id:
+                self.damaged.discard(id)
                 return data
-            log.error("removing %s, which does not match its hash", path)
-            path.unlink()
+            if id not in self.damaged:
+                log.error("%s does not match its hash", path)
+            self.damaged.add(id)
         raise NotFound(f"there is no blob {id}")
 
     def _path(self, id: str) -> Path:
@@ -72,6 +76,9 @@ class LocalBlobStore(BlobReader):
         self._verdict = threading.Lock()
 
     def ids(self) -> set[str]:
+        return self._files() - self.damaged
+
+    def _files(self) -> set[str]:
         return {file.name for file in os.scandir(self._folder) if ID.fullmatch(file.name)}
 
     def sizes(self) -> dict[str, int]:
@@ -82,7 +89,7 @@ class LocalBlobStore(BlobReader):
         return sizes
 
     def lacks(self, ids: Iterable[str]) -> list[str]:
-        return [id for id in ids if not self._path(id).exists()]
+        return [id for id in ids if id in self.damaged or not self._path(id).exists()]
 
     def write(self, id: str, data: bytes | memoryview) -> None:
         """Returns once the blob would survive a power cut."""
@@ -98,6 +105,7 @@ class LocalBlobStore(BlobReader):
             with self._verdict:
                 self._condemned.discard(id)
                 Path(part).replace(path)
+                self.damaged.discard(id)
         except OSError:
             Path(part).unlink(missing_ok=True)
             raise
@@ -118,7 +126,7 @@ class LocalBlobStore(BlobReader):
     def condemn(self) -> set[str]:
         """List the blobs that `remove` may take. Writing one again spares it."""
         with self._verdict:
-            self._condemned = self.ids()
+            self._condemned = self._files()
             return set(self._condemned)
 
     def remove(self, ids: Iterable[str]) -> None:
@@ -126,3 +134,4 @@ class LocalBlobStore(BlobReader):
             with self._verdict:
                 if id in self._condemned:
                     self._path(id).unlink(missing_ok=True)
+                    self.damaged.discard(id)

@@ -115,9 +115,14 @@ class Blobs:
         """Raises `NotFound` only if every coordinator says that it has no copy."""
         if id in self._recent:
             return self._recent[id]
-        with suppress(NotFound, Unavailable):
+        try:
             return (await self._read([id]))[id]
-        return (await self._fetch([id]))[id]
+        except NotFound:
+            return (await self._fetch([id]))[id]
+        except Unavailable:
+            with suppress(NotFound):
+                return (await self._fetch([id]))[id]
+            raise
 
     async def get_or_draft(self, id: str) -> bytes | memoryview:
         drafted = next((blobs[id] for blobs in self.drafts.values() if id in blobs), None)

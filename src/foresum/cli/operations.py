@@ -1,5 +1,6 @@
 """The commands that act on a running cluster's durable state. They need a node's certificates."""
 
+import signal
 from pathlib import Path
 
 import click
@@ -16,6 +17,7 @@ def backup(config: Config, file: Path) -> None:
     """Save the tables, jobs and snapshots of a running cluster to FILE."""
     from foresum.cluster import operate
 
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the draft is removed
     saved = operate.backup(config, file)
     click.echo(f"Saved {len(saved.records):,} records and {len(saved.blobs):,} blobs.", err=True)
 

@@ -1,12 +1,14 @@
 """An operator's actions on a running cluster's durable state. Each blocks until it is done.
 
 They use the coordinators' node ports, so they need the configuration and its certificates.
-A backup is a tar file of `blobs/<id>` and then `ledger.msgpack`, which holds a `Dumped`.
+A backup is a tar file of `blobs/<id>` and then `ledger.sha256`, the hash of `ledger.msgpack`, which
+holds a `Dumped`.
 """
 
 import asyncio
 import hashlib
 import io
+import secrets
 import tarfile
 import time
 from collections import deque
@@ -15,7 +17,10 @@ from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
 
-from foresum.blobs import owner_of
+from msgspec import DecodeError
+
+from foresum.blobs import blob_id, owner_of
+from foresum.coordinator.backup import loading_order
 from foresum.ledger import WriteOff
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.codec import decode, encode
@@ -28,7 +33,7 @@ from foresum.wire.tls import node_context
 
 T = TypeVar("T")
 
-LEDGER = "ledger.msgpack"
+LEDGER, CHECKSUM = "ledger.msgpack", "ledger.sha256"
 SILENCE = 1.0
 SECONDS, FIRST_SECONDS = 60.0, 8.0
 """For which a call is tried: once the cluster has answered, and before."""
@@ -48,11 +53,11 @@ def backup(config: Config, path: Path) -> Dumped:
 
 
 def restore(config: Config, path: Path) -> Dumped:
-    """Load a backup into an empty cluster of any size. If interrupted, run it again."""
+    """Load a backup into an empty cluster of any size. Until one restore ends, it stays closed."""
     try:
         with tarfile.open(path) as tar:
             return asyncio.run(_load(config, tar))
-    except (OSError, KeyError, tarfile.TarError) as error:
+    except (OSError, KeyError, tarfile.TarError, DecodeError) as error:
         raise Error(f"{path} is not a whole Foresum backup: {error}") from error
 
 
@@ -86,20 +91,28 @@ async def _save(config: Config, tar: tarfile.TarFile) -> Dumped:
         tar.addfile(header, io.BytesIO(data))
 
     saved: set[str] = set()
+    doubted = ""
     with closing(AnyCoordinator(config)) as cluster:
         dumped = await cluster.call(Dump(), Dumped)
         while unsaved := [id for id in dumped.blobs if id not in saved]:
             for id in unsaved:
                 try:
-                    add(f"blobs/{id}", await cluster.call(GetBlob(id), bytes))
+                    seconds = SECONDS if id == doubted else 0.0
+                    add(f"blobs/{id}", await cluster.call(GetBlob(id), bytes, seconds))
                     saved.add(id)
-                except NotFound:  # it was deleted meanwhile, so take a later moment
+                except (NotFound, Unavailable):  # it may have been swept, so take a later moment
                     dumped = await cluster.call(Dump(), Dumped)
-                    if id in dumped.blobs:
+                    if id == doubted and id in dumped.blobs:
                         raise
+                    doubted = id
                     break
-    add(LEDGER, encode(dumped))
+    add(CHECKSUM, _checksum(ledger := encode(dumped)))
+    add(LEDGER, ledger)
     return dumped
+
+
+def _checksum(data: bytes) -> bytes:
+    return hashlib.sha256(data).hexdigest().encode()
 
 
 async def _load(config: Config, tar: tarfile.TarFile) -> Dumped:
@@ -109,18 +122,30 @@ async def _load(config: Config, tar: tarfile.TarFile) -> Dumped:
         file = tar.extractfile(members[name])
         return file.read() if file else b""
 
-    dumped = decode(ledger := read(LEDGER), Dumped)
+    def blob(id: str) -> memoryview:
+        if blob_id(data := read(f"blobs/{id}"), owner_of(id)) != id:
+            raise Error(f"the backup is damaged: blobs/{id} does not match its hash")
+        return memoryview(data)
+
+    ledger = read(LEDGER)
+    if CHECKSUM in members and read(CHECKSUM) != _checksum(ledger):
+        raise Error(f"the backup is damaged: {LEDGER} does not match its hash")
+    dumped = decode(ledger, Dumped)
     if dumped.format > Dumped({}, []).format:
         raise Error(f"the backup has format {dumped.format}, which needs another Foresum")
+    if dumped.format >= 4 and CHECKSUM not in members:
+        raise Error(f"the backup is damaged: it lacks {CHECKSUM}")
+    records, attempt = loading_order(dumped), secrets.token_hex(8)
+    for id in dumped.blobs:  # the cluster is not touched until all is known to be whole
+        blob(id)
     with closing(AnyCoordinator(config)) as cluster:
-        await cluster.call(BeginRestore(hashlib.sha256(ledger).hexdigest()), type(None))
+        await cluster.call(BeginRestore(attempt), type(None))
         for id in dumped.blobs:
-            blob = LoadBlob(owner_of(id), memoryview(read(f"blobs/{id}")))
-            if await cluster.call(blob, str) != id:
-                raise Error(f"the backup is damaged: blobs/{id} does not match its hash")
-        for batch in _batches(dumped.records):
-            await cluster.call(LoadRecords(batch), type(None))
-        await cluster.call(EndRestore(), type(None))
+            if await cluster.call(LoadBlob(owner_of(id), blob(id)), str) != id:
+                raise Error(f"blobs/{id} was damaged on its way")
+        for number, batch in enumerate(_batches(records)):
+            await cluster.call(LoadRecords(batch, attempt, number), type(None))
+        await cluster.call(EndRestore(attempt), type(None))
     return dumped
 
 
@@ -143,7 +168,7 @@ class AnyCoordinator:
         self._link: Link | None = None
         self._has_answered = False
 
-    async def call(self, message: object, reply: type[T]) -> T:
+    async def call(self, message: object, reply: type[T], seconds: float = SECONDS) -> T:
         """A slow call is waited for, as long as its coordinator answers pings."""
         began, patience = time.monotonic(), SILENCE
         while True:
@@ -159,7 +184,7 @@ class AnyCoordinator:
                     self._has_answered = True
                     return answer
             waited = time.monotonic() - began
-            if waited > (SECONDS if self._has_answered else FIRST_SECONDS):
+            if waited > (seconds if self._has_answered else FIRST_SECONDS):
                 raise Unavailable("; ".join(problems))
             patience = max(patience, waited / 4)
             await asyncio.sleep(0.25)

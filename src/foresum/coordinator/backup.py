@@ -1,74 +1,195 @@
-"""A coordinator's side of backup and restore. `foresum.cluster.operate` has the operator's side."""
+"""A coordinator's side of backup and restore. `foresum.cluster.operate` has the operator's side.
+
+A restore begins a new history, in which the old ledger's revisions mean nothing. So the cluster is
+closed until it ends, what was ordered by revision is loaded in that order, and a second attempt
+begins by removing what the first has loaded.
+"""
+
+import asyncio
+from functools import partial
 
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
 from foresum.coordinator.audit.archive import SEALED
 from foresum.coordinator.audit.records import OPEN
+from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS
+from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.retention import RESTORING, Retention
+from foresum.coordinator.purging.clearing import purge_of
+from foresum.coordinator.restoring import CLOSED, LEDGER_ID, Closure, closure_of, why_closed
+from foresum.coordinator.retention import Retention, blobs_named
 from foresum.coordinator.tokens import TOKENS
-from foresum.ledger import Change, View
+from foresum.ledger import Change, View, revision_of
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.codec import decode, encode
-from foresum.model.entry import GRANTS, TABLES, Entry
-from foresum.model.errors import Refused
+from foresum.model.entry import FENCE, GRANTS, TABLES, Entry
+from foresum.model.errors import Refused, Unavailable
+from foresum.model.job import Job, Progress
+from foresum.model.purge import PURGES, Purge
 from foresum.wire import Handlers
 
-KEPT = (GRANTS, TABLES, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)
-"""In an order in which they can be loaded: a job exists once it has its progress."""
-MERGED = (OPEN, SEALED, TOKENS)
-"""A cluster that has only these counts as empty, and keeps its own beside the backup's."""
+KEPT = (GRANTS, TABLES, INTENTS, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)
+"""These are the backup's alone."""
+MERGED = (OPEN, SEALED, TOKENS, PURGES, ROSTER, rules.DELETED)
+"""A cluster keeps its own beside the backup's."""
+ABANDONED = "cluster/restoring"
+"""An earlier release served with it for ever, if a restore was given up."""
+RESTORED = "cluster/restored"
+"""The attempt that ended last."""
+PURGE_SECONDS, POLL_SECONDS = 30.0, 0.1
+
+
+def loading_order(dumped: Dumped) -> dict[str, bytes]:
+    """A job exists once it has its progress, and is as old as that record.
+
+    An earlier release's job that makes a table has no intent, and fails if that table's mark is
+    newer than itself. Nothing says which tables were written while it ran, so all count as written.
+    """
+    records = dict(dumped.records)
+    for key, value in dumped.records.items():
+        blobs_named(key, value)  # a record that cannot be decoded would stop every coordinator
+        if key.startswith(TABLES):
+            records[MARKS + key.removeprefix(TABLES)] = b""
+
+    def place(key: str) -> tuple[int, float]:
+        if not key.startswith(rules.PROGRESS):
+            return key.startswith((MARKS, *MERGED)), 0.0
+        ended = decode(records[key], Progress).ended
+        return (3, 0.0) if ended is None else (2, ended)
+
+    return {key: records[key] for key in sorted(records, key=place)}
 
 
 class Backups:
     def __init__(self, store: JobStore, blobs: Blobs, retention: Retention) -> None:
         self._store, self._retention = store, retention
+        self._view = store.mirror.records
         self.handlers: Handlers = {
             Dump: lambda _, __: self._dump(),
-            BeginRestore: lambda _, order: self._begin(order.backup),
+            BeginRestore: lambda _, order: self._begin(order.attempt),
             LoadBlob: lambda _, blob: blobs.put(blob.data, blob.owner),
-            LoadRecords: lambda _, order: self._load(order.records),
-            EndRestore: lambda _, __: self._end(),
+            LoadRecords: lambda _, order: self._load(order),
+            EndRestore: lambda _, order: self._end(order.attempt),
         }
+
+    async def clear_abandoned(self) -> None:
+        """Remove the parts of jobs that an earlier release's restore never finished loading."""
+
+        def rule(view: View) -> Change | None:
+            if ABANDONED not in view:
+                return None
+            ids = (key.removeprefix(rules.JOB) for key in view if key.startswith(rules.JOB))
+            if id := next((id for id in ids if rules.PROGRESS + id not in view), None):
+                return Change(
+                    {rules.PROGRESS + id: 0}, {}, (rules.JOB + id, f"{rules.SNAPSHOT}{id}/")
+                )
+            return rules.forget(view, ABANDONED, view[ABANDONED].revision)
+
+        while ABANDONED in self._view:
+            await self._store.settle(rule)
+
+    async def _catch_up(self) -> None:
+        await self._store.mirror.sync()
+        if LEDGER_ID not in self._view:
+            raise Unavailable("the cluster is starting")
 
     async def _dump(self) -> Dumped:
-        await self._store.mirror.sync()
-        await self._retention.read_roots()
-        view = self._store.mirror.records
-        records = {
-            k: view[k].value for prefix in (*MERGED, *KEPT) for k in view if k.startswith(prefix)
-        }
+        """A purge that has begun must first delete its jobs, or a restore would keep them."""
+        view = self._view
+        for _ in range(int(PURGE_SECONDS / POLL_SECONDS)):
+            await self._catch_up()
+            if why := why_closed(view):
+                raise Refused(why)
+            await self._retention.require_roots()
+            if all(purge_of(view, key).is_cleared for key in view if key.startswith(PURGES)):
+                break
+            await asyncio.sleep(POLL_SECONDS)
+        else:
+            raise Unavailable("a purge has yet to delete its jobs")
+        records = {k: record.value for k, record in view.items() if k.startswith(KEPT + MERGED)}
         return Dumped(records, list(self._retention.named))
 
-    async def _begin(self, backup: str) -> None:
-        def rule(view: View) -> Change | None:
-            if RESTORING in view and view[RESTORING].value == backup.encode():
+    async def _begin(self, attempt: str) -> None:
+        """No commit can expect a range to be empty. So it is looked at again once it is closed."""
+
+        def close(view: View) -> Change | None:
+            closure = closure_of(view)
+            if closure and (closure.attempt == attempt or closure.stage == "checking"):
                 return None
-            if RESTORING in view or any(key.startswith(KEPT) for key in view):
-                raise Refused("a backup can be restored only into a cluster with no tables or jobs")
-            return Change({RESTORING: 0}, {RESTORING: backup.encode()})
+            if closure is None and _has_tables_or_jobs(view):
+                return None
+            # Clients' writes that are on their way expect the fence or the floor.
+            expect = {key: revision_of(view, key) for key in (CLOSED, FLOOR)}
+            put = {FENCE: b"", FLOOR: view[FLOOR].value if FLOOR in view else encode(0)}
+            put[CLOSED] = encode(Closure("loading" if closure else "checking", attempt))
+            return Change(expect, put, (*KEPT, MARKS) if closure else ())
 
+        def check(view: View) -> Change | None:
+            if (closure := closure_of(view)) is None or closure.stage != "checking":
+                return None
+            if _has_tables_or_jobs(view):
+                return rules.forget(view, CLOSED, view[CLOSED].revision)
+            return _advance(view, Closure("loading", attempt), {})
+
+        await self._catch_up()
+        await self._store.settle(close)
+        await self._store.settle(check)
+        if CLOSED not in self._view:
+            raise Refused("a backup can be restored only into a cluster with no tables or jobs")
+
+    async def _load(self, order: LoadRecords) -> None:
         await self._store.mirror.sync()
-        await self._store.settle(rule)
-
-    async def _load(self, records: dict[str, bytes]) -> None:
-        """What an interrupted restore has loaded may have moved on since, and is left alone."""
-        for key in [key for key in records if key.startswith(TABLES)]:
-            entry = decode(records[key], Entry)  # a backup holds no packs
-            records[key] = encode(replace(entry, sampled=False, built=0))
+        rebased = partial(_rebased, revision=self._store.mirror.revision)
+        records = {key: rebased(key, value) for key, value in order.records.items()}
 
         def rule(view: View) -> Change | None:
-            absent = {key: value for key, value in records.items() if key not in view}
-            if RESTORING not in view:  # a late attempt must not bring back what was dropped since
-                raise Refused("no restore is under way")
-            expect = dict.fromkeys(absent, 0) | {RESTORING: view[RESTORING].revision}
-            return Change(expect, absent) if absent else None
+            closure = _own(view, order.attempt)
+            if closure.batches > order.number:  # the call has been repeated
+                return None
+            put = {k: v for k, v in records.items() if not (k.startswith(MERGED) and k in view)}
+            if ROSTER in records and ROSTER in view:
+                rosters = records[ROSTER], view[ROSTER].value
+                put[ROSTER] = encode({name for each in rosters for name in decode(each, set[str])})
+            return _advance(view, replace(closure, batches=order.number + 1), put)
+
+        await self._store.settle(rule)
+
+    async def _end(self, attempt: str) -> None:
+        def rule(view: View) -> Change | None:
+            if RESTORED in view and view[RESTORED].value == attempt.encode():
+                return None
+            _own(view, attempt)
+            return Change({CLOSED: view[CLOSED].revision}, {RESTORED: attempt.encode()}, (CLOSED,))
 
         await self._store.mirror.sync()
         await self._store.settle(rule)
 
-    async def _end(self) -> None:
-        up_to = self._store.mirror.revision
-        await self._store.settle(lambda view: rules.forget(view, RESTORING, up_to))
+
+def _has_tables_or_jobs(view: View) -> bool:
+    return any(key.startswith((TABLES, rules.JOB)) for key in view)
+
+
+def _own(view: View, attempt: str) -> Closure:
+    if (closure := closure_of(view)) is None:
+        raise Refused("no restore is under way")
+    if closure.attempt != attempt:
+        raise Refused("another restore has taken this one's place")
+    return closure
+
+
+def _advance(view: View, closure: Closure, put: dict[str, bytes]) -> Change:
+    expect = {key: revision_of(view, key) for key in (CLOSED, *put)}
+    return Change(expect, put | {CLOSED: encode(closure)})
+
+
+def _rebased(key: str, value: bytes, revision: int) -> bytes:
+    """A record as the new cluster must have it."""
+    if key.startswith(TABLES):  # a backup holds no packs
+        return encode(replace(decode(value, Entry), sampled=False, built=0))
+    if key.startswith(rules.JOB) and (job := decode(value, Job)).makes and job.makes.since:
+        return encode(replace(job, makes=job.makes._replace(since=revision)))
+    if key.startswith(PURGES):  # only workers keep their disks
+        return encode(replace(decode(value, Purge), coordinators=frozenset()))
+    return value

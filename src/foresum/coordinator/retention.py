@@ -29,8 +29,10 @@ from functools import partial
 from foresum.blobs import FEW_BLOBS, Blobs, owner_of
 from foresum.coordinator.audit.archive import SEALED, Segment
 from foresum.coordinator.catalog import entries
+from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.restoring import CLOSED, require_open
 from foresum.ledger import Record, revision_of
 from foresum.model.codec import decode
 from foresum.model.config import Limits
@@ -39,8 +41,6 @@ from foresum.model.errors import NotFound, Unavailable
 from foresum.model.job import Job
 from foresum.model.versions import Root, is_root
 
-RESTORING = "cluster/restoring"
-"""While it is in the ledger, blobs arrive ahead of their records, and none is removed."""
 TICK = 1.0
 SWEEP_SECONDS = 30.0
 FENCE_SECONDS = 20.0
@@ -94,7 +94,7 @@ class Retention:
             await asyncio.sleep(TICK)  # most copies that are missing now are on their way
             try:
                 await self.repair(due)
-                await self.read_roots()
+                await self._try_roots()
                 if is_time := time.monotonic() - swept > SWEEP_SECONDS:
                     await self.expire()
                 if is_time or any(map(self._may_go, self._released)):
@@ -105,15 +105,36 @@ class Retention:
                 log.debug("the sweep will be tried again: %s", error)
 
     async def read_roots(self) -> None:
+        """Add to `named` the parts of every version. A root that is not found stays unread."""
+        missing = set[str]()
+        while roots := self._unread - missing:
+            for root in roots:
+                try:
+                    parts = list(map(sys.intern, decode(await self._blobs.get(root), Root).parts))
+                except NotFound:  # it is no longer named, or is lost, or is yet to be put back
+                    missing.add(root)
+                    continue
+                if root in self._unread:
+                    self._unread.remove(root)
+                    self._parts[root] = parts
+                    self._name(parts)
+
+    async def _try_roots(self) -> None:
+        with suppress(Unavailable):  # jobs' blobs can be swept all the same
+            await self.read_roots()
+
+    async def require_roots(self) -> None:
         """When this returns, `named` has every part of every version that the ledger names."""
-        while self._unread:
-            root, parts = next(iter(self._unread)), []
-            with suppress(NotFound):  # it is lost, which `repair` reports, or no longer named
-                parts = list(map(sys.intern, decode(await self._blobs.get(root), Root).parts))
-            if root in self._unread:
-                self._unread.remove(root)
-                self._parts[root] = parts
-                self._name(parts)
+        await self.read_roots()
+        while missing := set(self._unread):
+            await self._store.mirror.sync()  # the others may have swept what it no longer names
+            await self.read_roots()
+            if lost := missing & self._unread:
+                keys = [key for key, names in self._by_key.items() if not lost.isdisjoint(names)]
+                raise NotFound(
+                    f"no coordinator has the blob {min(lost)}. Put it back, or drop the table and "
+                    f"delete the jobs that need it: {in_brief(keys)}"
+                )
 
     async def repair(self, ids: set[str]) -> None:
         lacking = await asyncio.to_thread(self._blobs.local.lacks, ids) if ids else []
@@ -130,16 +151,17 @@ class Retention:
 
     async def sweep(self, at_once: bool = False) -> None:
         """`at_once`, no blob is left for a commit that may be coming, or for a later batch."""
-        if at_once and RESTORING in self._view:
-            raise Unavailable("a restore is under way")
+        if at_once:
+            require_open(self._view)
         async with self._sweeping:  # another's list would condemn what has been spared since ours
             await self._sweep(at_once)
 
     async def _sweep(self, at_once: bool) -> None:
+        read_roots = self.require_roots if at_once else self._try_roots
         held = await asyncio.to_thread(self._blobs.local.condemn)
         await self._store.mirror.sync()
-        await self.read_roots()
-        self._newly_named |= self.named.keys() - held
+        await read_roots()
+        self._newly_named |= (self.named.keys() - held) | self._blobs.local.damaged
         released, self._released = self._released, set()
         now = time.monotonic()
         self._unnamed_since = {
@@ -157,13 +179,15 @@ class Retention:
         if fenced:
             await self._raise_fence()
             self._fenced_at = now
-            await self.read_roots()
+            await read_roots()
         await self._blobs.remove(self._garbage(garbage | fenced))
 
     async def expire(self) -> None:
         """Delete the oldest ended jobs beyond the limits, and old records of deletions."""
         await self._store.mirror.sync()
         horizon = self._horizon()
+        if CLOSED in self._view:
+            return
         sizes = await asyncio.to_thread(self._blobs.local.sizes)
         sizes |= {k: len(r.value) for k, r in self._view.items() if k.startswith(rules.SNAPSHOT)}
         is_over = sum(sizes.values()) > self._limits.kept_mb << 20
@@ -194,15 +218,16 @@ class Retention:
                 by_job.setdefault(key.split("/")[1], []).append(key)
                 for name in self._by_key.get(key, ()):
                     by_job[key.split("/")[1]] += name, *self._parts.get(name, ())
-        ended = {
-            id: self._view[rules.PROGRESS + id].revision
-            for id in self._store.jobs.keys() - self._store.running.keys()
+        ended = {  # a restore loads many in one commit
+            id: (self._view[rules.PROGRESS + id].revision, progress.ended or 0.0)
+            for id, (_, progress) in self._store.jobs.items()
+            if id not in self._store.running
         }
         size, excess = 0, []
         for count, id in enumerate(sorted(ended, key=ended.__getitem__, reverse=True), 1):
             size += sum(sizes.pop(name, 0) for name in by_job[id])
             is_excess = count > self._limits.kept_jobs or size > self._limits.kept_mb << 20
-            if is_excess and ended[id] <= horizon:
+            if is_excess and ended[id][0] <= horizon:
                 excess.append(id)
         return excess
 
@@ -218,9 +243,10 @@ class Retention:
         return not _is_a_tables(id) or time.monotonic() - self._fenced_at >= FENCE_SECONDS
 
     def _garbage(self, ids: set[str]) -> set[str]:
-        if RESTORING in self._view:
+        if CLOSED in self._view:
             return set()
-        return {id for id in ids - self.named.keys() if owner_of(id) not in self._store.running}
+        unnamed = {id for id in ids - self.named.keys() if owner_of(id) not in self._store.running}
+        return {id for id in unnamed if not (self._unread and _is_a_tables(id))}
 
     async def _raise_fence(self) -> None:
         """Another coordinator's will do, as it too comes after the blobs were condemned."""

@@ -11,17 +11,17 @@ class Dumped(Struct, frozen=True):
     """The tables and jobs, as of one revision of the ledger."""
 
     records: dict[str, bytes]
-    """In the order in which to load them."""
     blobs: list[str]
     """The ids of all that they name."""
-    format: int = 3
-    """In format 1, no snapshot's record holds its manifest. In 2, no table is private."""
+    format: int = 4
+    """In format 1, no snapshot's record holds its manifest. In 2, no table is private. In 3, there
+    is no checksum, and a job that makes a table has no intent."""
 
 
 class BeginRestore(Struct, frozen=True):
-    """Refused unless the cluster is empty, or this backup's restore was interrupted."""
+    """Refused unless the cluster is empty, or is closed for a restore, which this one replaces."""
 
-    backup: str
+    attempt: str
 
 
 class LoadBlob(Struct, frozen=True):
@@ -35,7 +35,10 @@ class LoadRecords(Struct, frozen=True):
     """Few enough for one commit."""
 
     records: dict[str, bytes]
+    attempt: str = ""
+    number: int = 0
+    """Of the batch, from 0."""
 
 
 class EndRestore(Struct, frozen=True):
-    pass
+    attempt: str

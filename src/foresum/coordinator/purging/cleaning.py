@@ -1,7 +1,8 @@
 """One coordinator's share of every purge that the ledger records.
 
-Its folder has a mark of the last purge that its disk was cleaned after. So a disk that was away,
-or has been rolled back, is cleaned whatever the record says of it.
+Its folder has a mark of the last purge that its disk was cleaned after, and of that purge's
+ledger. So a disk that was away, has been rolled back or has had another ledger is cleaned, whatever
+the record says of it.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from pathlib import Path
 from foresum.coordinator.purging import clearing
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector
+from foresum.coordinator.restoring import LEDGER_ID
 from foresum.ledger import revision_of
 from foresum.model.errors import Error
 from foresum.model.purge import PURGE_CLEARED, PURGES, Purge
@@ -22,7 +24,7 @@ from foresum.system import drafted, files_under
 
 TICK = 0.5
 MARK = "purged"
-QUOTING = "system.jobs", "system.tables"
+QUOTING = "system.jobs", "system.tables", "information_schema.views"
 """A job on these may hold other jobs' SQL, or an error that quotes a file."""
 log = logging.getLogger(__name__)
 
@@ -44,9 +46,9 @@ class Cleaner:
         self._store = self.beginning.store
         self._view = self._store.mirror.records
         self._store.mirror.listeners.append(self._follow)
-        self._cleaned = 0
+        self._cleaned = ""
         with suppress(OSError, ValueError):
-            self._cleaned = int((self.folder / MARK).read_text())
+            self._cleaned = (self.folder / MARK).read_text()
 
     async def run(self) -> None:
         if any(purge.coordinators for purge in self.purges.values()):
@@ -82,15 +84,16 @@ class Cleaner:
 
     async def _clean_self(self) -> None:
         purges, cleared = self._cleared(), revision_of(self._view, PURGE_CLEARED)
-        if self._cleaned < cleared:
+        mark = f"{self._view[LEDGER_ID].value.decode()} {cleared}"
+        if cleared and self._cleaned != mark:
             await self.sweep()
             await self.scrub()
             await self._outlast_spills()
             await self.inspector.await_clean(list(self.inspector.workers.live))  # of its own builds
             await self.sweep()  # of copies that were on their way
             with drafted(self.folder / MARK) as draft:
-                draft.write_text(str(cleared))
-            self._cleaned = cleared
+                draft.write_text(mark)
+            self._cleaned = mark
             log.info("this coordinator's disk is clean of all that has been purged")
         await self._strike_off(purges, {self.name}, set())
 

@@ -19,6 +19,7 @@ from foresum.coordinator.audit.recorder import Recorder
 from foresum.coordinator.catalog.columns import censored
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.restoring import require_open
 from foresum.coordinator.tokens import Tokens
 from foresum.model.audit import AuditRecord
 from foresum.model.errors import Denied, NotFound, QueryError, TableError, Unavailable
@@ -52,6 +53,7 @@ class Visit(NamedTuple):
     link: Link
     arrived: float
     require_token: Callable[[], None]
+    """It also raises while a restore has the cluster closed."""
 
     async def require_caller(self, ticket: int) -> None:
         if not await self.link.call(IsWaiting(ticket), bool):
@@ -81,7 +83,7 @@ class Door:
             return await answer(Visit(link, time.monotonic(), lambda: None), ask)
         if not self.is_open:
             raise Unavailable(f"{self._name} is starting")
-        visit = Visit(link, time.monotonic(), partial(self._tokens.require_valid, ask.caller))
+        visit = Visit(link, time.monotonic(), partial(self._require_welcome, ask))
         try:
             return await self._serve(answer, ask, visit)
         except Denied as error:
@@ -97,6 +99,11 @@ class Door:
             if (text := censored(str(error))) != str(error) and self._may_be_of_hidden(ask):
                 raise type(error)(text) from None
             raise
+
+    def _require_welcome(self, ask: UsersAsk[Any]) -> None:
+        self._tokens.require_valid(ask.caller)
+        if not isinstance(ask, WITHOUT_QUORUM):
+            require_open(self._store.mirror.records)
 
     def _may_be_of_hidden(self, ask: UsersAsk[Any]) -> bool:
         if isinstance(ask, AboutTable) and (entry := self._access.entry(ask.name)):

@@ -1,0 +1,56 @@
+"""The record that closes a cluster until a restore has ended, and the one that names its ledger.
+
+While a cluster is closed its clients are refused, and no blob is swept: blobs arrive ahead of their
+records. A new ledger beside old blobs begins closed, as all of them would look like orphans.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from foresum.ledger import Change, View
+from foresum.model.codec import decode, encode
+from foresum.model.errors import Unavailable
+
+CLOSED, LEDGER_ID = "cluster/closed", "cluster/ledger"
+USED = "catalog/", "job/", "deleted/", "audit/"
+"""An earlier release's ledger has no id, but one of these if it has ever had a blob."""
+
+
+class Closure(Struct, frozen=True):
+    stage: Literal["lost", "checking", "loading"]
+    """The ledger was lost, or a restore is checking that the cluster is empty, or is loading."""
+    attempt: str = ""
+    """One run of the command."""
+    batches: int = 0
+    """How many it has loaded."""
+
+
+def closure_of(view: View) -> Closure | None:
+    return decode(view[CLOSED].value, Closure) if CLOSED in view else None
+
+
+def why_closed(view: View) -> str:
+    if (closure := closure_of(view)) is None:
+        return ""
+    if closure.stage == "lost":
+        return (
+            "the coordinators' folders have blobs, but their ledger is missing. Stop them and put "
+            "it back, or restore a backup, or start them on empty folders"
+        )
+    return "a restore has not ended. If it was interrupted, run it again, with any backup"
+
+
+def require_open(view: View) -> None:
+    if why := why_closed(view):
+        raise Unavailable(why)
+
+
+def christen(view: View, id: str, has_blobs: bool) -> Change | None:
+    """Give the ledger its id, before anything else is done with it."""
+    if LEDGER_ID in view:
+        return None
+    put = {LEDGER_ID: id.encode()}
+    if has_blobs and not any(key.startswith(USED) for key in view):
+        put[CLOSED] = encode(Closure("lost"))
+    return Change({LEDGER_ID: 0}, put)

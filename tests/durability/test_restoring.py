@@ -1,0 +1,222 @@
+"""A restore begins one new history: whole or not at all, and closed to clients until it ends."""
+
+import asyncio
+import io
+import tarfile
+from contextlib import contextmanager
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+import foresum
+from foresum.cluster import operate
+from foresum.coordinator import backup as backups
+from foresum.ledger import SqliteLedger
+from foresum.model.backup import Dump, Dumped, EndRestore
+from foresum.model.codec import decode, encode
+from foresum.model.config import Limits
+from foresum.model.job import Job
+from foresum.model.purge import Purge, Removed, purge_key
+from tests.durability.rig import Node, until
+from tests.waiting import eventually
+
+MAKE = "CREATE OR REPLACE TABLE {} AS SELECT sum(x) AS x FROM logs"
+ONE = pa.table({"x": [1]})
+
+
+@contextmanager
+def started(folder=None, workers=0, **options):
+    cluster = foresum.LocalCluster(folder, workers=workers, planners=1, **options)
+    with cluster, foresum.connect(cluster.url, timeout=2) as db:
+        yield cluster, db
+
+
+def patient(cluster):
+    return foresum.connect(cluster.url)
+
+
+def rewrite(source, target, change):
+    """`change` gives each member's new bytes, or None to leave it out."""
+    with tarfile.open(source) as old, tarfile.open(target, "w") as new:
+        for member in old:
+            if (data := change(member.name, old.extractfile(member).read())) is not None:
+                member.size = len(data)
+                new.addfile(member, io.BytesIO(data))
+    return target
+
+
+@pytest.fixture(scope="module")
+def saved(tmp_path_factory):
+    """A folder with two backups. In the later one, three jobs that make tables are running."""
+    folder = tmp_path_factory.mktemp("saved")
+    pq.write_table(pa.table({"x": range(100)}), folder / "logs.parquet")
+    with started(workers=1) as (cluster, _), patient(cluster) as db:
+        db.upload("monday", ONE)
+        operate.backup(cluster.config, folder / "earlier.tar")
+        db.table("monday").drop()
+        db.add_table("logs", folder / "logs.parquet", samples=False)
+        db.submit("CREATE VIEW dear AS FROM logs WHERE x >= 10").result()
+        for _ in range(50):  # its revisions are far above a new ledger's
+            db.upload("untouched", ONE, replace=True)
+        cluster.nodes[-1].kill()
+        for name in "untouched", "before", "after":
+            (folder / name).write_text(db.submit(MAKE.format(name)).id)
+        db.upload("before", ONE)
+        operate.backup(cluster.config, folder / "later.tar")
+    return folder
+
+
+def as_format_3(name, data):
+    if name == operate.LEDGER:
+        dumped = decode(data, Dumped)
+        records = {k: v for k, v in dumped.records.items() if k.startswith(backups.KEPT)}
+        for key in [key for key in records if key.startswith("job/")]:
+            if (job := decode(records[key], Job)).makes:
+                records[key] = encode(replace(job, makes=job.makes._replace(since=10_000)))
+        records = {k: v for k, v in records.items() if not k.startswith("catalog/intents/")}
+        return encode(replace(dumped, records=records, format=3))
+    return None if name.endswith(".sha256") else data
+
+
+@pytest.mark.parametrize("format", [3, 4])
+def test_a_restored_job_overwrites_no_later_write(saved, tmp_path, format):
+    path = saved / "later.tar"
+    if format == 3:
+        path = rewrite(path, tmp_path / "old.tar", as_format_3)
+    with started() as (cluster, _), patient(cluster) as db:
+        operate.restore(cluster.config, path)
+        db.upload("after", ONE)
+        cluster.add_worker()
+        for name in "before", "after":
+            with pytest.raises(foresum.Error, match="written by someone else"):
+                db.job((saved / name).read_text()).result(60)
+            assert db.submit(f"FROM {name}").result(60) == ONE
+        if format == 4:  # an earlier backup does not say that this one was not written
+            db.job((saved / "untouched").read_text()).result(60)
+            assert db.submit("FROM untouched").result(60)["x"].to_pylist() == [4950]
+
+
+def test_a_damaged_backup_is_refused_before_the_cluster_is_touched(saved, tmp_path):
+    damages = [
+        lambda name, data: data.replace(b"x >= 10", b"x >= 90") if name == operate.LEDGER else data,
+        lambda name, data: data + b"?" if name.startswith("blobs/") else data,
+        lambda name, data: None if name.endswith(".sha256") else data,
+    ]
+    with started() as (cluster, _), patient(cluster) as db:
+        for damage in damages:
+            with pytest.raises(foresum.Error, match="the backup is damaged"):
+                operate.restore(
+                    cluster.config, rewrite(saved / "later.tar", tmp_path / "x", damage)
+                )
+            assert db.tables() == []
+        operate.restore(cluster.config, saved / "earlier.tar")
+        assert [table.name for table in db.tables()] == ["monday"]
+
+
+def test_an_unfinished_restore_serves_nobody_and_gives_way_to_another(saved, tmp_path, monkeypatch):
+    call = operate.AnyCoordinator.call
+
+    async def until_the_end(self, message, *rest):
+        if isinstance(message, EndRestore):
+            raise InterruptedError
+        return await call(self, message, *rest)
+
+    with started(tmp_path) as (cluster, _), monkeypatch.context() as patch:
+        patch.setattr(operate.AnyCoordinator, "call", until_the_end)
+        with pytest.raises(foresum.Error):
+            operate.restore(cluster.config, saved / "later.tar")
+    with started(tmp_path) as (cluster, db):
+        for step in (
+            db.tables,
+            lambda: db.upload("new", ONE),
+            lambda: db.submit("DROP VIEW dear"),
+            lambda: operate.backup(cluster.config, tmp_path / "half.tar"),
+        ):
+            with pytest.raises(foresum.Error, match="a restore has not ended"):
+                step()
+        operate.restore(cluster.config, saved / "earlier.tar")
+        db = patient(cluster)
+        assert ([table.name for table in db.tables()], db.jobs()) == (["monday"], [])
+
+
+def test_the_oldest_jobs_are_the_first_to_expire_after_a_restore(tmp_path):
+    with started(workers=1) as (cluster, _), patient(cluster) as db:
+        ids = []
+        for number in range(12):
+            (job := db.submit(f"SELECT {number}")).result()
+            ids.append(job.id)
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+    with started(tmp_path / "new") as (cluster, _):
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+    with started(tmp_path / "new", limits=Limits(kept_jobs=6, kept_seconds=0)) as (cluster, _):
+        db = patient(cluster)
+        eventually(lambda: len(db.jobs()) == 6)
+        assert {job.id for job in db.jobs()} == set(ids[6:])
+
+
+def test_a_folder_without_its_ledger_is_not_swept_and_is_purged_after_a_restore(tmp_path):
+    folder, secret = tmp_path / "cluster/coordinator-0", "erase-me@example.com"
+    with started(folder.parent, workers=1) as (cluster, _), patient(cluster) as db:
+        for _ in range(60):
+            db.upload("scratch", ONE, replace=True)
+        db.purge("scratch")
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+    for path in folder.glob("ledger.sqlite*"):
+        path.unlink()
+    with started(folder.parent, workers=1) as (cluster, db):
+        with pytest.raises(foresum.Error, match="their ledger is missing"):
+            db.tables()
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+        (db := patient(cluster)).upload("people", pa.table({"email": [secret]}))
+        db.submit(f"SELECT count(*) FROM people WHERE email = '{secret}'").result()
+        db.table("people").drop()
+        db.purge("people")
+        files = list(folder.glob("ledger.sqlite*"))
+        assert files and not any(secret.encode() in path.read_bytes() for path in files)
+
+
+def test_a_restore_that_an_earlier_release_gave_up_holds_up_no_purge(tmp_path):
+    async def abandon():
+        ledger = SqliteLedger(tmp_path / "coordinator-0/ledger.sqlite")
+        (job,) = (await ledger.list("job/")).values()
+        await ledger.commit({}, {"cluster/restoring": b"x", "job/half": job.value})
+        await ledger.close()
+
+    with started(tmp_path, workers=1) as (cluster, _), patient(cluster) as db:
+        db.upload("people", ONE)
+        db.submit("FROM people").result()
+    asyncio.run(abandon())
+    with started(tmp_path, workers=1) as (cluster, _), patient(cluster) as db:
+        db.table("people").drop()
+        db.purge("people")
+        assert list(tmp_path.glob("coordinator-0/blobs/*/catalog*")) == []
+
+
+def test_a_restored_cluster_knows_which_workers_are_absent(tmp_path):
+    for worker in "old/worker-0", "old/worker-1", "new/worker-0":
+        (folder := tmp_path / worker / "chunks/logs").mkdir(parents=True)
+        pq.write_table(ONE, folder / f"{worker[-1]}.parquet")
+    with started(tmp_path / "old", workers=2) as (cluster, _), patient(cluster) as db:
+        db.add_table("logs", "workers:logs", samples=False)
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+    with started(tmp_path / "new", workers=1) as (cluster, _), patient(cluster) as db:
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+        with pytest.raises(foresum.TableError, match=r"absent workers hold \(worker-1\)"):
+            db.add_table("again", "workers:logs")
+
+
+async def test_a_backup_waits_until_a_purge_has_deleted_its_jobs(ledger, tmp_path, monkeypatch):
+    node, syncs = Node(ledger, tmp_path, Limits()), []
+    purge = Purge("people", "ann", 0.0, Removed(), frozenset(), frozenset({"away"}))
+    await ledger.commit({}, {"cluster/ledger": b"id", purge_key("people"): encode(purge)})
+    revision = ledger.revision
+    monkeypatch.setattr(ledger, "revision", lambda: syncs.append(1) or revision())
+    dump = backups.Backups(node.store, node.blobs, node.retention).handlers[Dump]
+    dumping = node.spawn(dump(None, Dump()))
+    await until(lambda: dumping.done() or len(syncs) > 2)
+    assert not dumping.done()
+    await ledger.commit({}, {purge_key("people"): encode(replace(purge, is_cleared=True))})
+    assert decode((await dumping).records[purge_key("people")], Purge).workers == {"away"}
+    node.crash()

@@ -86,11 +86,11 @@ def worker(
     from foresum.cluster.launch import run_worker
     from foresum.wire.tls import is_loopback
 
-    name = name or f"{socket.gethostname()}-{folder.name}"
+    default = f"{socket.gethostname()}-{folder.name}"
     listen = listen if ":" in listen else f"{listen}:0"
     if is_loopback(listen.rpartition(":")[0]) and not is_loopback(config.coordinators[0].host):
         click.echo("Warning: workers elsewhere cannot reach this one. See --listen.", err=True)
-    run_worker(config, name, folder, CLASSES[machine], listen, data)
+    run_worker(config, name or default, folder, CLASSES[machine], listen, data, not name)
 
 
 @click.group()

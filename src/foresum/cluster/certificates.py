@@ -26,6 +26,7 @@ from foresum.model.errors import Error
 from foresum.wire.tls import AUTHORITY, CERTIFICATE, KEY
 
 AUTHORITY_KEY = "ca.key"
+SECRETS = AUTHORITY, AUTHORITY_KEY, tokens.KEY
 AUTHORITY_DAYS = 3650
 LOOPBACK = x509.IPAddress(ip_address("127.0.0.1")), x509.DNSName("localhost")
 PEM = serialization.Encoding.PEM
@@ -35,8 +36,14 @@ Key = ec.EllipticCurvePrivateKey
 def make(folder: Path, hosts: Iterable[str], days: int) -> None:
     names = {host: _alternative_name(host) for host in hosts}
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if not (folder / AUTHORITY).exists():
+    missing = [name for name in SECRETS if not (folder / name).exists()]
+    if len(missing) == len(SECRETS):
         _found_authority(folder)
+    elif missing:
+        raise Error(
+            f"{folder} lacks {' and '.join(missing)}. Put back what is missing: each host's folder "
+            f"has {AUTHORITY} and {tokens.KEY}. For a new authority, use an empty folder"
+        )
     authority = x509.load_pem_x509_certificate((folder / AUTHORITY).read_bytes())
     signer = serialization.load_pem_private_key((folder / AUTHORITY_KEY).read_bytes(), None)
     assert isinstance(signer, Key)

@@ -12,7 +12,7 @@ from foresum.system import log_as_json
 def run_coordinator(config: Config, name: str, folder: Path) -> None:
     from foresum.coordinator.node import serve_coordinator
 
-    _prepare(name, folder)
+    _prepare(name)
     serve_coordinator(config, name, folder)
 
 
@@ -23,16 +23,16 @@ def run_worker(
     machine: MachineClass,
     listen: str = "127.0.0.1:0",
     data: Path | None = None,
+    is_default_name: bool = False,
 ) -> None:
     from foresum.worker.node import serve_worker
 
-    _prepare(name, folder)
-    serve_worker(config, name, folder, machine, listen, data)
+    _prepare(name)
+    serve_worker(config, name, folder, machine, listen, data, is_default_name)
 
 
-def _prepare(name: str, folder: Path) -> None:
+def _prepare(name: str) -> None:
     os.umask(0o077)  # samples, answers and spills hold the tables' rows, whoever made the folder
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     # A coordinator has a socket for each worker and client: more than the usual limit of 1,024.
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     wanted = 65536 if hard == resource.RLIM_INFINITY else hard

@@ -77,7 +77,8 @@ class LocalCluster:
     """Starts every node, returns once all have joined, and stops them on exit.
 
     By default it has a temporary folder, one coordinator (or as many as the folder had) and a
-    worker a core. `throttle` deals the workers into the four standard classes.
+    worker a core. `throttle` deals the workers into the four standard classes. A setting that is
+    not given stays as the folder's `foresum.toml` has it.
     """
 
     def __init__(
@@ -88,7 +89,7 @@ class LocalCluster:
         throttle: bool = False,
         *,
         port: int | None = None,
-        planners: int = 2,
+        planners: int | None = None,
         gateways: int | None = None,
         limits: Limits | None = None,
         certificates: str | os.PathLike[str] | None = None,
@@ -97,24 +98,30 @@ class LocalCluster:
         oidc: Oidc | None = None,
     ) -> None:
         workers = usable_cores() if workers is None else workers
-        if workers < 0 or planners > ports.BLOCK - 4:
-            raise Error(f"cannot start {workers} workers and {planners} planners")
         with ExitStack() as stack:
             self.folder = _claim(folder, stack)
-            members = _members(self.folder / CONFIG, coordinators, port, stack)
-            secrets = str(Path(certificates).absolute()) if certificates else None
-            config = Config(
-                members,
-                planners,
-                secrets,
-                limits or Limits(),
-                tuning=tuning or Tuning(),
-                gateways=_gateways(len(members), workers) if gateways is None else gateways,
-                audit=audit or Audit(),
-                oidc=oidc,
+            path = self.folder / CONFIG
+            saved = settings.load(path) if path.exists() else None
+            members = _members(path, saved.coordinators if saved else (), coordinators, port, stack)
+            given: dict[str, object] = {
+                "coordinators": members,
+                "planners": planners,
+                "certificates": str(Path(certificates).absolute()) if certificates else None,
+                "limits": limits,
+                "tuning": tuning,
+                "gateways": gateways,
+                "audit": audit,
+                "oidc": oidc,
+            }
+            config = msgspec.structs.replace(
+                saved or Config(members, gateways=_gateways(len(members), workers)),
+                **{name: value for name, value in given.items() if value is not None},
             )
+            if workers < 0 or config.planners > ports.BLOCK - 4:
+                raise Error(f"cannot start {workers} workers and {config.planners} planners")
             self.config = settings.checked(config)
-            settings.save(config, self.folder / CONFIG)
+            if config != saved:
+                settings.save(config, path)
             self.url, self.postgres_url = settings.url_of(config), settings.postgres_url_of(config)
             self._nursery = Nursery()
             stack.callback(self._nursery.stop)
@@ -194,10 +201,9 @@ def _claim(folder: str | os.PathLike[str] | None, stack: ExitStack) -> Path:
 
 
 def _members(
-    saved: Path, count: int | None, port: int | None, stack: ExitStack
+    saved: Path, known: tuple[Member, ...], count: int | None, port: int | None, stack: ExitStack
 ) -> tuple[Member, ...]:
     """A folder's coordinators keep their ports, since etcd members know each other by them."""
-    known = settings.load(saved).coordinators if saved.exists() else ()
     if known and count not in (None, len(known)):
         raise Error(f"{saved.parent} holds a cluster of {len(known)} coordinators, not {count}")
     if len(known) > 1:

@@ -3,16 +3,17 @@
 Used for anything else, its ledger would look empty, and its blobs would be swept away as orphans.
 """
 
-import fcntl
-import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from msgspec import Struct, json
+from msgspec import Struct
 
+from foresum.folders import Mark, refuse_foreign
 from foresum.model.errors import Error
-from foresum.system import sync
+
+FORMAT = 2
+"""Earlier releases refuse any but 1. They would sweep away what they do not understand."""
 
 
 class Identity(Struct, frozen=True):
@@ -23,25 +24,18 @@ class Identity(Struct, frozen=True):
 
 @contextmanager
 def claim(folder: Path, name: str, coordinators: int) -> Iterator[None]:
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    wanted = Identity(name, coordinators)
-    with (folder / "identity.json").open("a+b") as file:
-        try:
-            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError:
-            raise Error(f"another coordinator is using {folder}") from None
-        file.seek(0)
-        if not (text := file.read().strip(b"\0")):  # a power cut can leave zeros
-            file.truncate(0)
-            file.write(json.encode(wanted))
-            file.flush()
-            os.fsync(file)
-            sync(folder.parent)
-        elif (found := json.decode(text, type=Identity)).format != wanted.format:
-            raise Error(f"{folder} has format {found.format}, which needs another Foresum")
-        elif found != wanted:
-            raise Error(
-                f"{folder} belongs to {found.name}, one of {found.coordinators} coordinators. "
-                "To change their number, back the cluster up and restore it into a new one"
-            )
+    path, wanted = folder / "identity.json", Identity(name, coordinators, FORMAT)
+    if not path.exists() and not (folder / "blobs/v1").is_dir():
+        refuse_foreign("coordinator", [*folder.glob("spill-*"), *folder.glob("etcd")])
+    with Mark(path, "coordinator") as mark:
+        if found := mark.read(Identity):
+            if found.format > FORMAT:
+                raise Error(f"{folder} has format {found.format}, which needs another Foresum")
+            if (found.name, found.coordinators) != (name, coordinators):
+                raise Error(
+                    f"{folder} belongs to {found.name}, one of {found.coordinators} coordinators. "
+                    "To change their number, back the cluster up and restore it into a new one"
+                )
+        if found != wanted:
+            mark.write(wanted)
         yield

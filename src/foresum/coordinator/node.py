@@ -7,10 +7,12 @@ any part fails, the process ends: what it held is in the ledger, and its jobs ar
 
 import asyncio
 import logging
+import secrets
 import signal
 import sys
 from collections.abc import Mapping, Sequence
 from contextlib import AsyncExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -33,10 +35,12 @@ from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
+from foresum.coordinator.naming import Names
 from foresum.coordinator.planners.supervisor import Forked, Planners
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.cleaning import Cleaner
 from foresum.coordinator.purging.inspecting import Inspector
+from foresum.coordinator.restoring import christen, why_closed
 from foresum.coordinator.retention import Retention
 from foresum.coordinator.service.dispatch import Door
 from foresum.coordinator.service.jobs import JobAnswers
@@ -50,12 +54,13 @@ from foresum.coordinator.service.tables import TableAnswers
 from foresum.coordinator.spreading import Spreading
 from foresum.coordinator.tokens import Tokens
 from foresum.coordinator.workers import Workers
+from foresum.folders import with_room
 from foresum.ledger import EtcdMember, Ledger, Mirror, Record, SqliteLedger
 from foresum.model import control
 from foresum.model.codec import decode
 from foresum.model.config import Config
 from foresum.model.entry import Entry
-from foresum.model.errors import Error
+from foresum.model.errors import Error, Unavailable
 from foresum.model.lookups import GetLookup
 from foresum.model.machine import Hello
 from foresum.sql import table_names
@@ -97,6 +102,8 @@ class Coordinator:
         manifests = Manifests(self.store, self.blobs)
         self.retention = Retention(config.limits, self.store, self.blobs)
         self.workers = Workers()
+        self._names = Names(self.store, self.workers)
+        self._backups = Backups(self.store, self.blobs, self.retention)
         self._spreading = Spreading(self.blobs, self.workers)
         self.catalog = Catalog(
             self.ledger, self.mirror, self.blobs, self.workers, config, list(members).index(name)
@@ -144,6 +151,8 @@ class Coordinator:
     def _trouble(self) -> str:
         if alarms := self._etcd.alarms if self._etcd else ():
             return f"the ledger takes no writes: etcd has the alarm {', '.join(alarms)}"
+        if why := self._etcd and (self._etcd.complaint or self._etcd.ledger.doubt):
+            return f"its ledger is not served: {why}"
         return "" if self._door.is_open else "it is starting"
 
     async def run(self) -> None:
@@ -167,6 +176,8 @@ class Coordinator:
                     await self._etcd.recovered.wait()
                 parts.create_task(self.mirror.run())
                 await self.mirror.reach(0)
+                await self._adopt_ledger()
+                self._names.is_open.set()
                 parts.create_task(self.detector.run(lambda: bool(self.planners.answering)))
                 parts.create_task(self.catalog.run(self._pinned_synopses))
                 parts.create_task(self.retention.run())
@@ -179,6 +190,21 @@ class Coordinator:
                 parts.create_task(self._admission.run())
                 self._door.is_open = True
                 log.info("%s is ready", self.member.name)
+
+    async def _adopt_ledger(self) -> None:
+        while True:
+            try:
+                has_blobs = bool(await self.blobs.ids())
+                await self.store.settle(
+                    partial(christen, id=secrets.token_hex(8), has_blobs=has_blobs)
+                )
+                await self._backups.clear_abandoned()
+                break
+            except Unavailable as error:
+                log.warning("cannot start yet: %s", error)
+                await asyncio.sleep(1)
+        if why := why_closed(self.mirror.records):
+            log.error("clients are refused: %s", why)
 
     async def _pinned_synopses(self) -> set[str]:
         await self.mirror.sync()
@@ -212,7 +238,7 @@ class Coordinator:
             **self.ownership.keeping.handlers,
             **self._service(),
             **(self._etcd.handlers if self._etcd else {}),
-            **Backups(self.store, self.blobs, self.retention).handlers,
+            **self._backups.handlers,
             Hello: self._greet,
             Stirred: lambda _, news: self.catalog.following.hear(news),
             control.Attach: lambda link, attach: self.planners.attach(link, attach.number),
@@ -251,7 +277,11 @@ class Coordinator:
         )
         return metrics.counting_refusals(handlers)
 
-    def _greet(self, link: Link, hello: Hello) -> control.Planners:
+    async def _greet(self, link: Link, hello: Hello) -> control.Planners:
+        if hello.tenancy:
+            await self._names.admit(hello.name, hello.tenancy)
+        if link.closed.done():
+            raise Unavailable(f"{hello.name} has hung up")
         self.workers.join(link, hello)
         numbers = range(self.config.planners)
         return control.Planners([self.member.planner_address(number) for number in numbers])
@@ -266,11 +296,17 @@ def serve_coordinator(config: Config, name: str, folder: Path) -> None:
         require_tls(config.certificates, member.host)
 
     async def main() -> None:
-        running = asyncio.create_task(Coordinator(config, name, folder, forked).run())
+        node = with_room(partial(Coordinator, config, name, folder, forked))
+        running = asyncio.create_task(node.run())
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, running.cancel)
-        with suppress(asyncio.CancelledError):
-            await running
+        try:
+            with suppress(asyncio.CancelledError):
+                await running
+        except ExceptionGroup as failures:
+            if type(refusal := failures.exceptions[0]) is Error:
+                raise refusal from None
+            raise
 
     with claim(folder, name, len(names)):
         member = config.coordinators[names.index(name)]

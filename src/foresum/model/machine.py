@@ -23,6 +23,18 @@ STANDARD_POOL = {
 CLASSES = {machine.name: machine for machine in (UNTHROTTLED, *STANDARD_POOL)}
 
 
+class Tenancy(Struct, frozen=True):
+    """What tells two workers of one name apart."""
+
+    folder: str
+    """The id in its folder's mark."""
+    path: str
+    process: str
+    """Drawn at each start."""
+    is_default: bool
+    """Whether its name was made from its host's and its folder's."""
+
+
 class Hello(Struct, frozen=True):
     """A worker's first message on each link that it opens."""
 
@@ -30,3 +42,5 @@ class Hello(Struct, frozen=True):
     address: str
     """Where peers fetch from it."""
     machine: MachineClass
+    tenancy: Tenancy | None = None
+    """Only coordinators are told. They answer `Refused` if the name is another's."""

@@ -10,9 +10,11 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from foresum.model.config import Config
 from foresum.model.control import Planners
-from foresum.model.errors import Unavailable
+from foresum.model.errors import Refused, Unavailable
 from foresum.model.machine import Hello
 from foresum.wire import Handlers, Link, Ping, dial, keep
 from foresum.wire.flow import WORKER_WINDOW, this_flow
@@ -96,18 +98,26 @@ class Links:
         for_coordinators: Handlers,
         for_planners: Handlers,
         serve_planner: Callable[[Link], Awaitable[None]],
-    ) -> None:
+    ) -> Refused:
+        """Returns only if a coordinator refuses this worker."""
         planners: set[str] = set()
+        refusals: asyncio.Queue[Refused] = asyncio.Queue()
+        keeping: list[asyncio.Task[None]] = []
 
         async def greet_planner(link: Link) -> None:
-            link.send(hello)
+            link.send(replace(hello, tenancy=None))
             await serve_planner(link)
 
         async def greet_coordinator(group: asyncio.TaskGroup, link: Link) -> None:
-            reply = await link.call(hello, Planners, HELLO_TIMEOUT)
+            try:
+                reply = await link.call(hello, Planners, HELLO_TIMEOUT)
+            except Refused as refusal:
+                refusals.put_nowait(refusal)
+                return
             for address in sorted(set(reply.addresses) - planners):
                 planners.add(address)
-                group.create_task(keep(address, for_planners, self._tls, greet_planner))
+                kept = keep(address, for_planners, self._tls, greet_planner)
+                keeping.append(group.create_task(kept))
             self._coordinators.append(link)
             await asyncio.shield(link.closed)
             self._coordinators.remove(link)
@@ -115,7 +125,12 @@ class Links:
         async with asyncio.TaskGroup() as group:
             for member in self._config.coordinators:
                 greet = partial(greet_coordinator, group)
-                group.create_task(keep(member.address, for_coordinators, self._tls, greet))
+                kept = keep(member.address, for_coordinators, self._tls, greet)
+                keeping.append(group.create_task(kept))
+            refusal = await refusals.get()
+            for task in keeping:
+                task.cancel()
+        return refusal
 
     async def coordinator(self) -> Link:
         """Any that answers now. One that is paused or cut off may still have an open link."""

@@ -30,7 +30,7 @@ from foresum.model.control import Drain
 from foresum.model.costs import QUERY_CPU, machine_seconds
 from foresum.model.groups import Delegation, Lead, Roster
 from foresum.model.lookups import FetchLookup
-from foresum.model.machine import Hello, MachineClass
+from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.table import BYTE_SECONDS
 from foresum.model.tasks import Assign, Order, Recount, Report
 from foresum.scan.source import ChunkSource
@@ -41,6 +41,7 @@ from foresum.wire import Handlers, Link, bulk, listen
 from foresum.wire.tls import node_context, require_tls
 from foresum.worker import building, files, inventory
 from foresum.worker.core import Core
+from foresum.worker.folder import claim
 from foresum.worker.held import FETCHES, FOLDER, HeldRuns
 from foresum.worker.kinds import Context
 from foresum.worker.links import BUSY_BEAT, Links, Reporter
@@ -89,19 +90,22 @@ def serve_worker(
     machine: MachineClass,
     listen: str = "127.0.0.1:0",
     data: Path | None = None,
+    is_default_name: bool = False,
 ) -> None:
     """Run a worker until it is stopped. `data` is the folder of its own chunks."""
 
     async def main() -> None:
-        worker = Worker(config, name, folder, machine, data or folder / "chunks", executors)
+        worker = Worker(config, name, folder, machine, chunks, executors)
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGTERM, worker.drain)
         loop.add_signal_handler(signal.SIGINT, worker.stop)
-        await worker.run(listen)
+        await worker.run(listen, tenancy)
 
     pa.set_memory_pool(pa.system_memory_pool())  # the default pool keeps what it frees
-    executors = start_executors(folder, config.limits.worker_memory_mb)
-    uvloop.run(main())
+    chunks = data or folder / "chunks"
+    with claim(folder, chunks, is_default_name) as tenancy:
+        executors = start_executors(folder, config.limits.worker_memory_mb)
+        uvloop.run(main())
 
 
 def _in_utc(engine: Engine, function: Callable[..., T], *args: object) -> T:
@@ -148,7 +152,8 @@ class Worker:
         self._draining = False
         self._stopped = asyncio.Event()
 
-    async def run(self, address: str) -> None:
+    async def run(self, address: str, tenancy: Tenancy | None = None) -> None:
+        """Raises `Refused` if its name is another worker's."""
         host = address.rpartition(":")[0]
         for named in (host, *(member.host for member in self._config.coordinators)):
             require_tls(self._config.certificates, named)
@@ -171,13 +176,14 @@ class Worker:
         server = await listen(address, from_peers, tls)
         bound, port = server.sockets[0].getsockname()[:2]
         host = socket.getfqdn() if ipaddress.ip_address(bound).is_unspecified else host
-        hello = Hello(self.name, f"{host}:{port}", self._machine)
+        hello = Hello(self.name, f"{host}:{port}", self._machine, tenancy)
         orders = {**orders, Roster: self._enrol, Delegation: self._schedule}
         try:
             self._executors.fill()
             async with asyncio.TaskGroup() as group:
                 memory = group.create_task(self._memory.run())
                 links = group.create_task(self._links.run(hello, calls, orders, self._serve))
+                links.add_done_callback(lambda _: self.stop())
                 await self._stopped.wait()
                 links.cancel()
                 memory.cancel()
@@ -186,6 +192,8 @@ class Worker:
                 appointment.end()
             server.close()
             self._executors.close()
+        if not links.cancelled():
+            raise links.result()
 
     def drain(self) -> None:
         if self._draining:

@@ -1,0 +1,56 @@
+"""A worker's folder belongs to one process at a time, and has an id, which its name is bound to.
+
+A worker empties some of its subfolders as it starts. So it takes no folder in which one of those
+is somebody else's.
+"""
+
+import re
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec import Struct
+
+from foresum.folders import Mark, refuse_foreign
+from foresum.model.errors import Error
+from foresum.model.machine import Tenancy
+
+MARK = "worker.json"
+OWN = "packs", "staging", "spill", "held", "held.trash"
+MADE = {"staging": r"(ended-)?[0-9a-f]{32,}", "spill": r"\d+"}
+"""The names that a worker makes in the subfolders that may be absent while it runs."""
+PACK = r".+\.pack|\.[0-9a-f]{32}\.tmp"
+
+
+class Identity(Struct, frozen=True):
+    id: str
+    format: int = 1
+
+
+@contextmanager
+def claim(folder: Path, data: Path, is_default_name: bool) -> Iterator[Tenancy]:
+    if any(data.resolve().is_relative_to((folder / name).resolve()) for name in OWN):
+        raise Error(f"a worker would delete its chunks in {data}. Keep them elsewhere")
+    refuse_foreign("worker", _foreign(folder))
+    with Mark(folder / MARK, "worker") as mark:
+        if (identity := mark.read(Identity)) is None:
+            mark.write(identity := Identity(secrets.token_hex(8)))
+        if identity.format > 1:
+            raise Error(f"{folder} has format {identity.format}, which needs another Foresum")
+        yield Tenancy(identity.id, str(folder.absolute()), secrets.token_hex(8), is_default_name)
+
+
+def _foreign(folder: Path) -> list[Path]:
+    """Earlier releases left no mark, but always `packs`, and `held` only with `held.trash`."""
+
+    def others(name: str, made: str = "") -> list[Path]:
+        return [path for path in folder.glob(f"{name}/*") if not re.fullmatch(made, path.name)]
+
+    found = [path for name, made in MADE.items() for path in others(name, made)]
+    if (folder / MARK).exists():
+        return found
+    if not (folder / "packs").is_dir():
+        return [path for name in OWN for path in others(name)]
+    found += others("packs", PACK)
+    return found if (folder / "held.trash").is_dir() else found + others("held")

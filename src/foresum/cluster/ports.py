@@ -9,7 +9,8 @@ kernel releases it however the holder dies.
 import random
 import socket
 
-FIRST, LAST, BLOCK = 10_000, 32_000, 20
+FIRST, LAST, BLOCK = 10_100, 32_000, 20
+"""Browsers refuse port 10080, and none above it."""
 
 
 def reserve(port: int) -> socket.socket | None:

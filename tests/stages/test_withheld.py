@@ -5,6 +5,7 @@ import time
 from unittest.mock import AsyncMock, Mock
 
 import pyarrow as pa
+import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.planners.staged import StagedJob
@@ -31,7 +32,8 @@ EARLY = Manifest(
 )
 
 
-async def test_an_answer_that_came_too_soon_is_published_when_it_is_due():
+@pytest.mark.parametrize("set_back", [0, 3600])
+async def test_an_answer_that_came_too_soon_is_published_when_it_is_due(monkeypatch, set_back):
     sent = asyncio.Queue()
     order = Mock(epoch=1, last=None, job=Mock(submitted=time.time()))
     order.job.request.stop_when_ready = False
@@ -40,6 +42,7 @@ async def test_an_answer_that_came_too_soon_is_published_when_it_is_due():
     job._publisher.offer(EARLY)
     job._publisher.offer(replace(EARLY, scanned=ChunkSet([1])))
     assert job._publisher.is_withholding
+    monkeypatch.setattr(time, "time", lambda wall=time.time: wall() - set_back)
     running = asyncio.create_task(job.run())
     try:
         published = [(await asyncio.wait_for(sent.get(), 30)).manifest for _ in range(2)]

@@ -81,6 +81,8 @@ class StagedJob:
         self._host, self._order, self._job = host, order, order.job
         self._table, self._question, self._course = table, question, course
         self._publisher = Publisher(self, order.epoch, order.last, host.config.tuning.planner)
+        age = max(time.time() - self._job.submitted, order.last.elapsed if order.last else 0.0)
+        self._born = time.monotonic() - age
         self._outgoing: list[Publish | Conclude] = []
         self._news = asyncio.Event()
         self._ending: Conclude | None = None
@@ -111,6 +113,7 @@ class StagedJob:
             first = self._latest.get(name, message.manifest)
             demand = first.demand if self._publisher.is_blank else None
             self._latest[name], self._is_stale = replace(message.manifest, demand=demand), True
+            self._born = min(self._born, time.monotonic() - message.manifest.elapsed)
             self._messages.pop(name, None)
         elif message.state == "running":
             self._messages[name] = message.message and f"{name}: {message.message}"
@@ -146,7 +149,7 @@ class StagedJob:
 
     async def _wait(self) -> None:
         """For news, or until a withheld answer is due: a stalled stage brings no more news."""
-        publisher, age = self._publisher, time.time() - self._job.submitted
+        publisher, age = self._publisher, time.monotonic() - self._born
         try:
             async with asyncio.timeout(publisher.due - age if publisher.is_withholding else None):
                 await self._news.wait()
@@ -350,7 +353,7 @@ class StagedJob:
             sampled=sampled,
             pruned=pruned,
             cost=self._cost,
-            elapsed=max(time.time() - job.submitted, *(m.elapsed for m in latest.values()), 0.0),
+            elapsed=time.monotonic() - self._born,
             rolled=scanned - unrolled if own else ChunkSet(),
             stages=stages,
         )

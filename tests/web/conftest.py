@@ -1,6 +1,9 @@
+import threading
+
 import pytest
 
 from tests.web.browser import CHROMIUM, DRIVER, Page
+from tests.web.stand_in import Coordinator
 
 
 @pytest.fixture(scope="module")
@@ -17,3 +20,12 @@ def page(browser):
     yield browser
     browser.get("about:blank")
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+@pytest.fixture
+def coordinator():
+    with Coordinator() as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield server
+        server.events.is_closed = True
+        server.shutdown()

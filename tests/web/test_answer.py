@@ -3,7 +3,7 @@
 import pytest
 from selenium.webdriver import ActionChains, Keys
 
-from tests.web.test_live import coordinator, snapshot  # noqa: F401
+from tests.web.stand_in import snapshot
 
 SCREENS = {"laptop": (1366, 768), "phone": (360, 740)}
 DAYS = [f"2026-11-{day:02}" for day in range(1, 31)]
@@ -30,7 +30,7 @@ def screen(page, request):
 
 
 @pytest.fixture
-def show(page, coordinator):  # noqa: F811
+def show(page, coordinator):
     def show(*columns):
         rows = len(columns[0]["values"])
         page.get(coordinator.url)
@@ -122,6 +122,56 @@ def test_a_line_breaks_at_a_missing_day_and_says_which_series_it_leaves_out(page
     assert page.texts("#lines li") == ["s3", "s4", "s5", "s6", "s7"]
     assert "The 5 largest of 7 lines, by n." in page.texts("#caption")[0]
     assert page.find(".trace").get_attribute("d").count("M") == 2
+
+
+def legend(page):
+    """Each name, with the number of points in the line of its colour."""
+    script = """
+        const colour = (each) => each.style.getPropertyValue("--colour");
+        const lines = [...document.querySelectorAll(".trace")];
+        return [...document.querySelectorAll("#lines li")].map((name) => [
+            name.textContent,
+            lines.find((line) => colour(line.parentNode) === colour(name))
+                .getAttribute("d").match(/[ML]/g).length,
+        ])"""
+    return dict(page.execute_script(script))
+
+
+def test_a_legend_names_the_right_lines_if_a_key_is_empty(page, show):
+    names = [""] * 2 + ["a"] * 3 + ["b"] * 4
+    show(key("day", DAYS[:2] + DAYS[:3] + DAYS[:4]), key("k", names), measure("n", [5] * 9))
+    assert legend(page) == {"''": 2, "a": 3, "b": 4}
+
+
+def test_keys_whose_days_do_not_overlap_are_different_lines(page, show):
+    show(key("day", DAYS[:7]), key("k", [*"aaabbbb"]), measure("n", [5] * 7))
+    assert legend(page) == {"a": 3, "b": 4}
+
+
+def test_a_weekday_parts_no_lines_and_is_read_with_its_day(page, show):
+    show(key("day", DAYS[:9]), key("weekday", [*"UMTWRFSUM"]), measure("n", [5] * 9))
+    assert (len(boxes(page, ".trace")), legend(page)) == (1, {})
+    assert page.texts(".readout")[0].startswith("2026-11-09 · M: 5")
+
+
+def test_a_line_of_mostly_missing_days_is_broken_at_each(page, show):
+    show(key("day", [DAYS[day - 1] for day in (1, 2, 10, 20, 30)]), measure("n", [5] * 5))
+    assert page.find(".trace").get_attribute("d").count("M") == 4
+
+
+def test_weeks_are_not_labelled_as_months(page, show):
+    weeks = ["2026-01", "2026-02", "2026-03", "2026-04"]
+    show(key("week", weeks), measure("n", [5] * 4))
+    assert page.texts(".dates li") == weeks
+
+
+def test_bounds_are_rounded_outwards(page, show):
+    values = [12_345_600, 12_344_400, 12_345_600, 1.23456e-9, 0.5]
+    low = [12_345_600, None, 12_345_500, 1.23456e-9, -1.00004]
+    high = [None, 12_344_400, None, None, 2.00004]
+    show(key("k", [*"abcde"]), measure("n", values) | {"low": low, "high": high})
+    expected = ["≥ 12.34M", "≤ 12.35M", "≥ 12.34M", "≥ 1.234e-9", "-1.001 to 2.001"]
+    assert page.texts(".margin") == expected
 
 
 def test_the_best_days_are_bars_and_not_a_line(page, show):

@@ -1,109 +1,11 @@
-"""The page while a job runs, on a stand-in coordinator that holds the job wherever a test likes."""
-
-import json
-import threading
-from functools import partial
-from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
-from queue import Queue
-from urllib.parse import parse_qs, urlsplit
+"""The page while a job runs, on a stand-in coordinator."""
 
 import duckdb
 import pytest
-from selenium.webdriver import ActionChains
+from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.support.select import Select
 
-from foresum.web import STATIC
-
-RUNNING = {"state": "running", "version": 0, "first_ready": None, "message": ""}
-REQUEST = {"sql": "SELECT ...", "error": 0.02, "targets": {}}
-BREAK = None
-
-
-class Coordinator(ThreadingHTTPServer):
-    """Its one job is `j`, whose stream says what is put in `events`."""
-
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), partial(Handler, directory=STATIC.parent))
-        self.url = f"http://127.0.0.1:{self.server_port}/#j"
-        self.events, self.resumed_after, self.problem = Queue(), [], ""
-        self.is_deleted = False
-        job = {"id": "j", "user": "ann", "request": REQUEST, "progress": RUNNING, "tables": ["T"]}
-        self.replies = {"/v1/jobs/j": job, "/v1/jobs/j/story": story(4)}
-
-
-class Handler(SimpleHTTPRequestHandler):
-    def do_GET(self) -> None:
-        url = urlsplit(self.path)
-        if not url.path.startswith("/v1/"):
-            self.path = "/static/" if url.path == "/" else url.path
-            return super().do_GET()
-        if self.server.is_deleted and url.path.startswith("/v1/jobs/j"):
-            self.send_response(404)
-            self.end_headers()
-            return self.wfile.write(b'{"error": "NotFound", "message": "there is no job j"}')
-        self.send_response(503 if (problem := self.server.problem) else 200)
-        self.end_headers()
-        if problem:
-            failure = {"error": "Unavailable", "message": problem}
-            return self.wfile.write(json.dumps(failure).encode())
-        if not url.path.endswith("/snapshots"):
-            return self.wfile.write(json.dumps(self.server.replies.get(url.path, [])).encode())
-        self.server.resumed_after += parse_qs(url.query)["after"]
-        while (snapshot := self.server.events.get()) is not BREAK:
-            event = "end" if "state" in snapshot else "snapshot"
-            self.wfile.write(f"event: {event}\ndata: {json.dumps(snapshot)}\n\n".encode())
-        return self.wfile.write(b'event: snapshot\ndata: {"version": 99, "cut sh')
-
-    def do_POST(self) -> None:
-        self.rfile.read(int(self.headers["Content-Length"]))
-        self.do_GET()
-
-    def log_message(self, *_: object) -> None:
-        pass
-
-
-@pytest.fixture
-def coordinator():
-    with Coordinator() as server:
-        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-        yield server
-        server.events.put(BREAK)
-        server.shutdown()
-
-
-def snapshot(version, error, **changes):
-    """Two rows: a headline one with that error, and a small one with no upper bound."""
-    is_ready = error <= 0.02
-    spend = {"values": [1000, 50], "low": [1000 - 1000 * error, 20], "high": [1001, None]}
-    columns = [{"name": "key", "values": ["a", "b"]}, {"name": "spend", "error": error, **spend}]
-    return {
-        "version": version,
-        "grade": "ready" if is_ready else "estimate",
-        "ready": is_ready,
-        "exact": False,
-        "confidence": 0.95,
-        "cost": 0.1,
-        "elapsed": version / 10,
-        "chunks": {"scanned": 1, "sampled": 3, "pruned": 0, "unread": 0},
-        "rows": 2,
-        "offset": 0,
-        "columns": columns,
-        "headline": [0],
-        "in_doubt": [],
-        "unseen": 0,
-        "waiting_on": "" if is_ready else "the bounds of spend are too wide",
-    } | changes
-
-
-def story(chunks):
-    """A quarter of them in each state, and the last the most significant but for the pruned."""
-    return {
-        "id": list(range(chunks)),
-        "path": [f"part-{n}" for n in range(chunks)],
-        "significance": list(range(chunks)),
-        "state": ["pruned", "waiting", "running", "scanned"] * (chunks // 4),
-        "machine": [None, None, "slow", "fast"] * (chunks // 4),
-    }
+from tests.web.stand_in import BREAK, REQUEST, RUNNING, snapshot, story
 
 
 def reach(page):
@@ -208,17 +110,18 @@ def test_error_bars_tighten_from_estimate_to_ready(page, coordinator):
 
 def test_a_broken_stream_resumes_after_the_last_whole_snapshot(page, coordinator):
     coordinator.replies["/v1/jobs/j/snapshots/2"] = snapshot(2, 0.25)
-    page.get(coordinator.url)
     for event in (snapshot(1, 0.5), snapshot(3, 0.125), BREAK, snapshot(4, 0.01)):
         coordinator.events.put(event)
+    page.get(coordinator.url)
     page.expect("#grade", "Ready")
     assert coordinator.resumed_after[:2] == ["0", "3"]
     page.until(lambda: len(page.texts("#plot circle")) == 4)
 
 
 def test_a_silent_stream_is_dropped_and_resumed(page, coordinator):
-    page.get(coordinator.url)
+    coordinator.events.is_silent = True
     coordinator.events.put(snapshot(1, 0.5))
+    page.get(coordinator.url)
     page.until(lambda: coordinator.resumed_after[:2] == ["0", "1"])
     assert page.texts("#grade") == ["Estimate"]
 
@@ -280,3 +183,82 @@ def test_the_map_counts_and_names_its_chunks_and_fits_its_card(page, coordinator
     assert width / 4 < height < width
     ActionChains(page).move_to_element_with_offset(canvas, 1 - width / 2, 1 - height / 2).perform()
     page.expect("#map-detail", f"part-{chunks - 1}: scanned on a fast machine, 2 × the mean")
+
+
+def test_a_run_whose_reply_is_lost_is_sent_again_as_the_same_job(page, coordinator):
+    coordinator.lost_replies = 2
+    page.get(coordinator.url.removesuffix("#j"))
+    page.run("SELECT 1")
+    page.expect("#grade", "Starting")
+    first, *others = coordinator.submits
+    assert first.startswith("/v1/jobs/") and others == [first] * 2
+    page.run("SELECT 2")
+    page.until(lambda: len(set(coordinator.submits)) == 2)
+
+
+def test_a_run_that_was_never_confirmed_says_so_for_good_and_keeps_its_id(page, coordinator):
+    coordinator.failing = {"/v1/jobs/j"}
+    page.get(coordinator.url.removesuffix("#j"))
+    page.run("SELECT 1")
+    page.expect("#mistake", "Trying again: it is away")
+    page.execute_script("const now = Date.now; Date.now = () => now() + 3600e3")
+    page.expect("#mistake", "has not confirmed")
+    coordinator.failing, coordinator.replies["/v1/tables"] = set(), [table()]
+    page.expect("#tables summary", "1 rows")
+    assert "has not confirmed" in page.texts("#mistake")[0]
+    page.until(lambda: page.run("SELECT 1") or page.texts("#grade"))
+    assert len(set(coordinator.submits)) == 1
+
+
+def test_an_answer_never_stands_bare_under_other_parameters(page, coordinator):
+    job = coordinator.replies["/v1/jobs/j"]
+    job["request"] = REQUEST | {"params": [1]}
+    coordinator.replies["/v1/jobs/k"] = job | {"id": "k", "request": REQUEST | {"params": [2]}}
+    page.get(coordinator.url)
+    page.expect("#carried", "params [1]")
+    page.find("#sql").send_keys(" ")
+    page.execute_script("location.hash = 'k'")
+    page.expect("#job-name", "Job k")
+    page.find("#sql").send_keys(Keys.BACKSPACE)
+    assert page.texts("#answered") == [REQUEST["sql"] + "\n-- params [2]"]
+    page.find("#restore").click()
+    assert page.texts("#answered") == []
+    page.find('[aria-label="Drop params"]').click()
+    assert len(page.texts("#answered")) == 1
+
+
+def test_a_query_with_windows_line_ends_is_no_draft(page, coordinator):
+    coordinator.replies["/v1/jobs/j"]["request"] = REQUEST | {"sql": "SELECT\r\n1"}
+    page.get(coordinator.url)
+    page.expect("#grade", "Starting")
+    assert page.texts("#answered") == []
+
+
+def test_rows_that_could_not_be_fetched_are_shown_later(page, coordinator):
+    def long(version, error):
+        columns = [{"name": "key", "values": [f"v{version}"] * 1000}]
+        return snapshot(version, error, rows=2000, columns=columns)
+
+    coordinator.replies |= {f"/v1/jobs/j/snapshots/{n}": long(n, 1 / n**9) for n in (1, 2)}
+    coordinator.failing = {"/v1/jobs/j/snapshots/2"}
+    coordinator.events.put(long(1, 1))
+    page.get(coordinator.url)
+    page.expect("#grade", "Estimate")
+    page.find("#last").click()
+    page.expect("#range", "1,951 to")
+    page.execute_script(
+        "new MutationObserver(() => (window.hasFailed = true)).observe(trouble, {childList: true})"
+    )
+    coordinator.events.put(long(2, 0.01))
+    coordinator.events.put(RUNNING | {"state": "stopped", "version": 2})
+    page.until(lambda: page.execute_script("return window.hasFailed"))
+    coordinator.failing = set()
+    page.expect("#grade", "Ready")
+    assert set(page.texts("td.key")) == {"v2"}
+
+
+def test_a_view_is_listed_with_no_count_of_rows(page, coordinator):
+    coordinator.replies["/v1/tables"] = [table(source=None, rows=0, view="SELECT 1")]
+    page.get(coordinator.url)
+    page.expect("#tables summary", "view")
+    assert page.texts("#tables summary p") == ["view"]

@@ -5,6 +5,7 @@ import { $, isOutage, say } from "./dom.js";
 const SILENCE_MS = 5000; // a stream that is well speaks each second
 const HUNG_MS = 10_000;
 const RETRY_MS = 500;
+const SUBMIT_MS = 60_000; // a statement must not be carried out long after it was asked for
 const UNREACHABLE = { error: "Unavailable", message: "The coordinator cannot be reached." };
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
@@ -13,14 +14,15 @@ export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 /** Its `name` is one of the API's errors. */
 const failure = ({ error, message }) => Object.assign(new Error(message), { name: error });
 
+function unreachable(error) {
+  throw error.name === "AbortError" ? error : failure(UNREACHABLE);
+}
+
 async function request(path, options = {}) {
   const token = sessionStorage.getItem("token");
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const signal = options.patience ? AbortSignal.timeout(options.patience) : options.signal;
-  const reply = await fetch(`v1/${path}`, { ...options, headers, signal }).catch((error) => {
-    if (error.name === "AbortError") throw error;
-    throw failure(UNREACHABLE);
-  });
+  const reply = await fetch(`v1/${path}`, { ...options, headers, signal }).catch(unreachable);
   if (reply.ok) return reply;
   const error = failure(await reply.json().catch(() => UNREACHABLE)); // a proxy may answer
   if (reply.status !== 403 || options.method) throw error; // anyone who is known may read
@@ -30,7 +32,7 @@ async function request(path, options = {}) {
 
 /** `options` may have a `signal` that aborts the call, or the `patience` to give it, in ms. */
 export const get = async (path, options, parse = JSON.parse) =>
-  parse(await (await request(path, options)).text());
+  parse(await (await request(path, options)).text().catch(unreachable));
 
 /** Waits for a coordinator that is starting or away, and calls `onWait` with each reason. */
 export async function getWhenUp(path, signal, onWait, parse) {
@@ -47,8 +49,31 @@ export async function getWhenUp(path, signal, onWait, parse) {
   }
 }
 
-/** Takes and gives JSON as text. */
-export const post = (path, body) => get(path, { method: "POST", body }, String);
+export const post = (path) => get(path, { method: "POST" }, String);
+
+let unsettled = null; // the last submit, unless its job is known
+
+/**
+ * Starts a job, trying again through an outage and calling `onWait` with each reason. A lost reply
+ * may hide a job, so the same body keeps its id until the job is known.
+ */
+export async function submit(body, onWait) {
+  if (unsettled?.body !== body) {
+    const bytes = [...crypto.getRandomValues(new Uint8Array(8))];
+    unsettled = { body, id: bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("") };
+  }
+  for (const began = Date.now(); Date.now() - began < SUBMIT_MS; await pause(RETRY_MS)) {
+    try {
+      const job = await get(`jobs/${unsettled.id}`, { method: "PUT", body }, parseJob);
+      unsettled = null;
+      return job;
+    } catch (error) {
+      if (!isOutage(error)) throw error;
+      onWait(error);
+    }
+  }
+  throw new Error("The cluster has not confirmed this query. Run it again: it cannot start twice.");
+}
 
 /** A job, with `texts`: each member of its request, as the JSON that it came in. */
 export function parseJob(json) {

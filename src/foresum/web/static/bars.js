@@ -4,6 +4,8 @@ import { html } from "./dom.js";
 import { brief, isNumber, margin } from "./format.js";
 import { valueScale } from "./scale.js";
 
+const amount = (value, roundingMode) => brief(value, 3, roundingMode);
+
 export function bars(measure, rows, labels, isExact) {
   const { values, low, high } = measure;
   const { at, ends } = valueScale(measure, rows, true);
@@ -21,8 +23,8 @@ export function bars(measure, rows, labels, isExact) {
       {},
       html("span", { class: "label", title: labels[row] }, labels[row]),
       html("span", { class: "track" }, ...(isNumber(value) ? marks : [])),
-      html("span", { class: "amount" }, brief(value, 3)),
-      html("span", { class: "give" }, !isExact && margin(value, low[row], high[row])),
+      html("span", { class: "amount" }, amount(value)),
+      html("span", { class: "give" }, !isExact && margin(value, low[row], high[row], amount)),
     );
   };
   return html("ul", { class: "bars" }, ...rows.map(bar));

@@ -87,14 +87,17 @@ const isRanking = (values) => isSorted(values) && new Set(values).size > 1;
 const sizeOf = (value) => (isNumber(value) ? Math.abs(value) : 0);
 
 function labelsOf(keys, length) {
-  const texts = keys.map(wholeColumn);
+  const texts = keys.map((key) => wholeColumn(key).map((text) => text || "''"));
   return Array.from({ length }, (_, row) => texts.map((column) => column[row]).join(" · "));
 }
 
 function asLines({ rows, exact }, keys, [first], { key, times }) {
   if (times.length < rows) return null;
-  const others = keys.filter((other) => other !== key && !isTold(other, times));
-  const [labels, moments] = [labelsOf(others, rows), wholeColumn(key)];
+  const told = keys.filter((other) => other !== key && isTold(other, times));
+  const others = keys.filter((other) => other !== key && !told.includes(other));
+  const [labels, moments] = [labelsOf(others, rows), labelsOf([key, ...told], rows)];
+  // 2026-05 may be a month or a week, so the axis does not say which.
+  const periods = key.values.every((value) => (value ?? "").length <= 7) && key.values;
   const timed = [...times.keys()].filter((row) => isNumber(times[row]));
   const identity = (row) => JSON.stringify(others.map(({ texts }) => texts[row]));
   const all = [...Map.groupBy(timed, identity).values()].map((own) => ({
@@ -107,15 +110,22 @@ function asLines({ rows, exact }, keys, [first], { key, times }) {
   const note = [
     all.length > series.length &&
       `The ${series.length} largest of ${count(all.length)} lines, by ${visible(first.name)}.`,
+    told.length && `Point at it to read ${told.map(({ name }) => visible(name)).join(" and ")}.`,
     timed.length < rows && `It leaves out ${plural(rows - timed.length, "row")} with no time.`,
   ];
-  return { ...line(series, times, moments, exact), note: note.filter(Boolean).join(" ") };
+  return { ...line(series, times, moments, periods, exact), note: note.filter(Boolean).join(" ") };
 }
 
-/** Whether a key follows from the time, as a weekday does from a date, and so parts no lines. */
+/** Whether a key only names the time, or its weekday or hour, and so parts no lines. */
 function isTold({ texts }, times) {
-  const pairs = new Set(texts.map((text, row) => JSON.stringify([times[row], text])));
-  return pairs.size === new Set(times).size;
+  const distinct = (values) => new Set(values.map((value) => JSON.stringify(value))).size;
+  const names = (parts) => {
+    const pairs = distinct(texts.map((text, row) => [parts[row], text]));
+    return pairs === distinct(parts) && pairs === distinct(texts);
+  };
+  const dates = times.map((time) => new Date(time ?? NaN));
+  const [days, hours] = [dates.map((at) => at.getUTCDay()), dates.map((at) => at.getUTCHours())];
+  return distinct(texts) > 1 && [times, days, hours].some(names);
 }
 
 function asBars({ rows, exact }, keys, measures) {

@@ -97,14 +97,12 @@ function tableItem(table) {
   const toggle = (event) => load(event).catch(report);
   const state = opened.has(table.name) ? { toggle, open: "" } : { toggle };
   const kind =
-    table.source === null
-      ? [table.view ? "view" : "uploaded"]
-      : [plural(table.chunks, "chunk"), SAMPLES[table.samples]];
+    table.source === null ? ["uploaded"] : [plural(table.chunks, "chunk"), SAMPLES[table.samples]];
   const summary = html(
     "summary",
     {},
     visible(table.name),
-    quiet(`${compact(table.rows)} rows`, ...kind),
+    table.view ? quiet("view") : quiet(`${compact(table.rows)} rows`, ...kind),
   );
   const warnings = table.warnings.map((warning) => quiet(warning));
   return html(

@@ -2,7 +2,7 @@
 // underlines the place that an error points at.
 
 import { $, html, say } from "./dom.js";
-import { restoreOptions } from "./options.js";
+import { areCarried, fieldless, restoreOptions } from "./options.js";
 
 const KEYWORDS = new Set(
   `all and as asc between by case cube desc distinct else end false filter from group having in
@@ -30,7 +30,7 @@ const EXCERPT = /\nLINE (\d+): ([^\n]*)\n( *)\^\s*$/;
 
 const box = $("sql");
 let kept = ""; // text that can be had again from the job list, and so may be replaced
-let answered = ""; // the open job's query
+let answered = { sql: "", options: [] }; // of the open job
 
 function kindOf(token) {
   if (/^(--|\/\*)/.test(token)) return "comment";
@@ -44,7 +44,7 @@ function paint(fault = -1) {
     return kind ? html("span", { class: kind }, token) : token;
   });
   $("painted").replaceChildren(...parts, "\n");
-  $("other-query").hidden = box.value === answered;
+  $("other-query").hidden = box.value === answered.sql && areCarried(answered.options);
 }
 
 /** The offset in the query that a message's caret is under, or -1. */
@@ -73,13 +73,16 @@ export function showMistake(message) {
  * Shows a job's query and options, unless that would lose something that was typed and never run.
  * For as long as the editor holds anything else, the answer is headed by its own query.
  */
-export function offer({ request: { sql }, texts }) {
+export function offer({ request, texts }) {
+  const sql = request.sql.replace(/\r\n?/g, "\n"); // as a textarea holds it
   const restore = () => {
     box.value = kept = sql;
     restoreOptions(texts);
     showMistake("");
   };
-  say($("answered"), (answered = sql));
+  answered = { sql, options: fieldless(texts) };
+  const options = answered.options.map(([name, text]) => `-- ${name} ${text}`);
+  say($("answered"), [sql, ...options].join("\n"));
   $("restore").onclick = restore;
   if ([kept, sql, ""].includes(box.value)) restore();
   else showMistake("");
@@ -95,6 +98,7 @@ export function insert(name) {
 }
 
 box.addEventListener("input", () => paint());
+$("carried").addEventListener("click", () => paint());
 box.addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) $("run").click();
 });

@@ -5,8 +5,8 @@ const CONTROLS = /[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]/g;
 export const isNumber = (value) => typeof value === "number";
 export const count = (number) => number.toLocaleString("en");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
-export const digits = (number, most) =>
-  number.toLocaleString("en", { maximumSignificantDigits: most });
+export const digits = (number, most, roundingMode) =>
+  number.toLocaleString("en", { maximumSignificantDigits: most, roundingMode });
 export const compact = (number) => number.toLocaleString("en", { notation: "compact" });
 export const percent = (share) => `${digits(share * 100, 5)}%`;
 export const seconds = (time) =>
@@ -39,34 +39,47 @@ export function wholeColumn({ type, texts }) {
 
 export const withCommas = (text) => text.replace(/(?<=^-?\d+)(?=(\d{3})+\b)/g, ",");
 
-export function rounded(value) {
+function exponential(value, figures, roundingMode) {
+  const size = { minimumSignificantDigits: figures, maximumSignificantDigits: figures };
+  const text = value.toLocaleString("en", { notation: "scientific", ...size, roundingMode });
+  return text.replace(/E(-?)/, (_, sign) => `e${sign || "+"}`);
+}
+
+/** Here and below, `roundingMode` is "floor" for a lower bound and "ceil" for an upper one. */
+export function rounded(value, roundingMode) {
   if (!isNumber(value)) return whole(value);
   const size = Math.abs(value);
-  if (size >= 1e21 || (size && size < 1e-6)) return value.toExponential(3);
-  return size >= 1000 ? count(Math.round(value)) : digits(value, 4);
+  if (size >= 1e21 || (size && size < 1e-6)) return exponential(value, 4, roundingMode);
+  if (size < 1000) return digits(value, 4, roundingMode);
+  return value.toLocaleString("en", { maximumFractionDigits: 0, roundingMode });
 }
 
 /** To so many figures, with K, M, B or T for thousands, millions, billions or trillions. */
-export function brief(value, figures) {
+export function brief(value, figures, roundingMode) {
   if (!isNumber(value)) return whole(value);
   const size = Math.abs(value);
-  if (size >= 1e15 || (size && size < 1e-6)) return value.toExponential(figures - 1);
-  if (size < 1e4) return digits(value, Math.max(figures, String(Math.trunc(size)).length));
-  return value.toLocaleString("en", { notation: "compact", maximumSignificantDigits: figures });
+  if (size >= 1e15 || (size && size < 1e-6)) return exponential(value, figures, roundingMode);
+  const integers = String(Math.trunc(size)).length;
+  if (size < 1e4) return digits(value, Math.max(figures, integers), roundingMode);
+  const style = { notation: "compact", maximumSignificantDigits: figures, roundingMode };
+  return value.toLocaleString("en", style);
 }
 
 /** An estimate has no more figures than the least margin that is shown, 0.1%, leaves it. */
-export const estimated = (value) => (Math.abs(value) >= 1e6 ? brief(value, 4) : rounded(value));
+export const estimated = (value, roundingMode) =>
+  Math.abs(value) >= 1e6 ? brief(value, 4, roundingMode) : rounded(value, roundingMode);
 
-/** What stands beside an estimate. A null bound is unlimited. */
-export function margin(value, low, high) {
+/** What stands beside an estimate, which `show` has rounded. A null bound is unlimited. */
+export function margin(value, low, high, show = estimated) {
   if (low === null && high === null) return "± ?";
-  if (low === null) return high === value ? "or less" : `≤ ${estimated(high)}`;
-  if (high === null) return low === value ? "or more" : `≥ ${estimated(low)}`;
+  const [least, most] = [estimated(low, "floor"), estimated(high, "ceil")];
+  const isShown = (bound, mode) => bound === value && show(value, mode) === show(value);
+  if (low === null) return isShown(high, "ceil") ? "or less" : `≤ ${most}`;
+  if (high === null) return isShown(low, "floor") ? "or more" : `≥ ${least}`;
   if ([value, low, high].every(isNumber)) {
     const wider = Math.max(value - low, high - value);
     if (!wider) return "± 0";
     if (wider <= Math.abs(value)) return `± ${Math.ceil((wider / Math.abs(value)) * 1000) / 10}%`;
   }
-  return `${estimated(low)} to ${estimated(high)}`;
+  return `${least} to ${most}`;
 }

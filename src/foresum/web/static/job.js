@@ -24,6 +24,7 @@ export class OpenJob {
   #pages;
   #turn = 0; // counts what was asked to be shown, so that a late reply is dropped
   #isBroken = false;
+  #isLate = false; // whether rows that were to be shown could not be fetched
   #tables = null; // the cluster's, as last heard of since this job was opened
 
   constructor(job) {
@@ -82,6 +83,7 @@ export class OpenJob {
   async #hear(tables) {
     this.#tables = tables;
     this.#draw();
+    if (this.#isLate) this.#showNewest();
     if (["running", "deleted"].includes(this.job.progress.state)) return;
     await get(`jobs/${this.job.id}`, { signal: this.#closing.signal }).catch(
       (error) => error.name === "NotFound" && this.#markDeleted(),
@@ -118,8 +120,17 @@ export class OpenJob {
     this.#history.set(snapshot.version, { ...snapshot, columns, contenders: null });
     if (from === 1) this.#tables = null; // they may be older than its version
     if (this.#pinned) this.#draw();
-    else this.#show(this.#offset < snapshot.rows ? this.#offset : 0).catch(report);
+    else this.#showNewest();
     this.#fetchSkipped(from, snapshot.version).catch(() => {}); // the plot can do without them
+  }
+
+  /** Or else the version that was asked for. A failure is tried again when the cluster is heard. */
+  #showNewest() {
+    this.#isLate = false;
+    this.#show(this.#offset < this.#newest.rows ? this.#offset : 0).catch((error) => {
+      this.#isLate = error.name !== "NotFound";
+      report(error);
+    });
   }
 
   async #fetchSkipped(from, to) {

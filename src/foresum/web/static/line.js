@@ -5,18 +5,23 @@
 
 import { colourOf, html, legendItem, say, svg } from "./dom.js";
 import { brief, isNumber, margin } from "./format.js";
-import { timeTicks, valueScale } from "./scale.js";
+import { MOST_TICKS, timeTicks, valueScale } from "./scale.js";
 
 const SIDE = 1000;
-const GAP = 1.5; // times the usual step
+const GAP = 1.5; // times the least step
 const MOST_DOTS = 100;
 
-/** Each of `series` has a `name`, and its `rows` in order of time. `moments` are times as text. */
-export function line(series, times, moments, isExact) {
+const amount = (value, roundingMode) => brief(value, 4, roundingMode);
+
+/**
+ * Each of `series` has a `name`, and its `rows` in order of time. `moments` are times as text.
+ * `periods`, if given, label the axis in place of dates.
+ */
+export function line(series, times, moments, periods, isExact) {
   const all = series.flatMap(({ rows }) => rows);
   const instants = [...new Set(all.map((row) => times[row]))].sort((a, b) => a - b);
   const steps = instants.slice(1).map((time, at) => time - instants[at]);
-  const usual = steps.sort((a, b) => a - b)[steps.length >> 1];
+  const step = Math.min(...steps);
   const [from, to] = [instants[0], instants.at(-1)];
   const across = (time) => (time - from) / (to - from || 1);
 
@@ -25,7 +30,7 @@ export function line(series, times, moments, isExact) {
     const runs = [];
     for (const row of rows.filter((row) => isNumber(values[row]))) {
       const last = runs.at(-1);
-      if (last && times[row] - times[last.at(-1)] <= GAP * usual) last.push(row);
+      if (last && times[row] - times[last.at(-1)] <= GAP * step) last.push(row);
       else runs.push([row]);
     }
     return runs;
@@ -59,7 +64,7 @@ export function line(series, times, moments, isExact) {
     const found = series.map(({ name, rows }) => [name, rows.find((row) => times[row] === time)]);
     const present = found.filter(([, row]) => row !== undefined);
     const words = present.map(([name, row]) =>
-      [name, brief(values[row], 4), !isExact && margin(values[row], low[row], high[row])]
+      [name, amount(values[row]), !isExact && margin(values[row], low[row], high[row], amount)]
         .filter(Boolean)
         .join(" ")
         .replaceAll(" ", "\u00a0"),
@@ -92,9 +97,11 @@ export function line(series, times, moments, isExact) {
       ...series.map((one, place) => trace(one, place, measure, scale)),
     );
     const levels = scale.ticks.toReversed().map((tick) => html("li", {}, brief(tick, figures)));
-    const dates = timeTicks(from, to).map(([time, text]) =>
-      html("li", { "--at": across(time) }, text),
-    );
+    const stride = Math.ceil(instants.length / MOST_TICKS);
+    const ticks = periods
+      ? instants.filter((_, at) => !(at % stride)).map((at) => [at, periods[times.indexOf(at)]])
+      : timeTicks(from, to);
+    const dates = ticks.map(([time, text]) => html("li", { "--at": across(time) }, text));
     read(to);
     return [
       html(
@@ -108,6 +115,6 @@ export function line(series, times, moments, isExact) {
     ];
   }
 
-  const named = series.filter(({ name }) => name);
-  return { draw, legend: named.map(({ name }, place) => legendItem(colourOf(place), name)) };
+  const legend = series.map(({ name }, place) => name && legendItem(colourOf(place), name));
+  return { draw, legend: legend.filter(Boolean) };
 }

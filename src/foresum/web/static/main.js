@@ -4,9 +4,9 @@
 // chart.js, rows.js, plot.js and map.js draw it. cluster.js and jobs.js keep the side panel.
 // system.js shows the system tables. api.js makes every call.
 
-import { getWhenUp, parseJob, post } from "./api.js";
+import { getWhenUp, parseJob, submit } from "./api.js";
 import { refreshCluster, watchCluster } from "./cluster.js";
-import { $, isOutage, report, reporting } from "./dom.js";
+import { $, report, reporting } from "./dom.js";
 import { offer, showMistake } from "./editor.js";
 import { OpenJob } from "./job.js";
 import { submission } from "./options.js";
@@ -16,7 +16,6 @@ const DOUBLE_CLICK_MS = 500;
 
 let current = null;
 let last = { body: "", at: -Infinity }; // the last submit
-let isOutageShown = false;
 let opening = new AbortController();
 
 /** Shows that job, or none, and resolves when it has ended. */
@@ -45,23 +44,18 @@ $("query").addEventListener("submit", async (event) => {
   event.preventDefault();
   const [body, at] = [submission($("sql").value), event.timeStamp];
   if (body === last.body && at - last.at < DOUBLE_CLICK_MS) return;
-  [last, isOutageShown] = [{ body, at }, false];
+  last = { body, at };
   $("run").disabled = true;
   try {
-    const job = parseJob(await post("jobs", body));
+    const job = await submit(body, ({ message }) => showMistake(`Trying again: ${message}`));
     history.pushState(null, "", `#${job.id}`);
     show(job);
   } catch (error) {
     showMistake(error.message);
-    isOutageShown = isOutage(error);
   }
   $("run").disabled = false;
 });
 $("run").addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
-addEventListener("cluster", () => {
-  if (isOutageShown) showMistake("");
-  isOutageShown = false;
-});
 addEventListener("hashchange", navigate);
 addEventListener("hashchange", refreshCluster);
 

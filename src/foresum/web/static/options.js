@@ -15,15 +15,22 @@ let carried = new Map();
 
 /** `texts` has each member of a job's request, as JSON. */
 export function restoreOptions(texts) {
-  const { sql, error, confidence, stop_when_ready, reuse, ...others } = texts;
+  const { error, confidence, stop_when_ready, reuse } = texts;
   for (const [name, share] of Object.entries({ error, confidence })) {
     if (share) fields[name].value = Number((share * 100).toPrecision(12));
   }
   [fields.stop.checked, fields.reuse.checked] = [stop_when_ready === "true", reuse !== "false"];
-  const isSaid = ([name, text]) => ![...UNSAID, DEFAULTS[name]].includes(text);
-  carried = new Map(Object.entries(others).filter(isSaid));
+  carried = new Map(fieldless(texts));
   showCarried();
 }
+
+/** Those of a job's options that have no field, and are not as by default. */
+export function fieldless({ sql, error, confidence, stop_when_ready, reuse, ...others }) {
+  const isSaid = ([name, text]) => ![...UNSAID, DEFAULTS[name]].includes(text);
+  return Object.entries(others).filter(isSaid);
+}
+
+export const areCarried = (options) => JSON.stringify(options) === JSON.stringify([...carried]);
 
 function showCarried() {
   list($("carried"), [...carried], ([name, text]) => {

@@ -104,6 +104,7 @@ function showMeasure(cell, column, at, isExact, request) {
   } else {
     say(figure, (low === high && low !== null ? rounded : estimated)(value));
     say(beside, margin(value, low, high));
-    cell.title = [low, high].map((end) => (end === null ? "unlimited" : rounded(end))).join(" to ");
+    const end = (bound, mode) => (bound === null ? "unlimited" : rounded(bound, mode));
+    cell.title = `${end(low, "floor")} to ${end(high, "ceil")}`;
   }
 }

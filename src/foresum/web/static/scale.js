@@ -6,7 +6,7 @@ const [MINUTE, HOUR, DAY] = [60e3, 3600e3, 86_400e3];
 const STEPS = [1, 10, 100, 1e3, 1e4, MINUTE, 5 * MINUTE, 15 * MINUTE, HOUR, 3 * HOUR, 6 * HOUR];
 STEPS.push(12 * HOUR, DAY, 2 * DAY, 7 * DAY, 14 * DAY);
 const MONTHS = [1, 2, 3, 6, 12, 24, 60, 120, 240, 1200, 24_000];
-const MOST_TICKS = 5;
+export const MOST_TICKS = 5;
 
 /**
  * The scale of these rows of a measure. It makes room for their bounds, but no more than the

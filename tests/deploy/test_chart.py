@@ -4,7 +4,6 @@ No Kubernetes and no container engine takes part.
 """
 
 import shutil
-import socket
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -17,7 +16,7 @@ import yaml
 import foresum
 from foresum.cluster import certificates, ports
 from foresum.gateway import tokens
-from tests.waiting import eventually
+from tests.waiting import await_health
 
 CHART = Path(__file__).parents[2] / "examples/deploy/helm/foresum"
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="helm is missing")
@@ -69,11 +68,6 @@ def command_of(pod, name, root, toml, secrets):
     return [sys.executable, "-m", "foresum", *arguments]
 
 
-def is_listening(port):
-    with socket.socket() as probe:
-        return probe.connect_ex(("127.0.0.1", port)) == 0
-
-
 def test_its_pods_make_a_cluster(tmp_path, ad_log):
     made = rendered("--set=coordinators.count=1", "--set=settings=[limits]\nquery_bytes = 999")
     certificates.make(secrets := tmp_path / "secrets", ["any"], 1)
@@ -83,13 +77,15 @@ def test_its_pods_make_a_cluster(tmp_path, ad_log):
         host = '"fs-coordinator-0.fs-coordinator.default.svc"'
         assert host in toml
         toml = toml.replace(host, f'"127.0.0.1"\nport = {port}')
+        pods = []
         for role in "fs-coordinator", "fs-worker":
             pod = made["StatefulSet", role]["spec"]["template"]["spec"]
             command = command_of(pod, f"{role}-0", tmp_path / role, toml, secrets / "any")
-            stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
-        eventually(lambda: is_listening(port))
+            pods.append(stack.enter_context(subprocess.Popen(command)))
+            stack.callback(pods[-1].terminate)
         token = tokens.issue(tokens.read_key(secrets), "root", True, 1)
         url, ca = f"https://127.0.0.1:{port}", secrets / "ca.pem"
+        await_health(url, ca, 1, pods)
         db = stack.enter_context(foresum.connect(url, token=token, ca=ca))
         rows = db.add_table("events", ad_log / "chunk-00000.parquet", samples=False).info.rows
         assert db.submit("SELECT count(*) AS n FROM events").result()["n"][0].as_py() == rows > 0

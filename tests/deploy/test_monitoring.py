@@ -101,7 +101,8 @@ def test_freshness_and_builds(cluster, ad_log, tmp_path):
         assert value(cluster, "tables", freshness="stale") == 1
         assert value(cluster, "stale_jobs_total") == 1
         cluster.nodes[1].kill()
+        eventually(lambda: not db.pool().workers)
         table.alter(samples=True)
         assert value(cluster, "unsampled_chunks") == 1
         db.submit("SELECT sum(auction_id % 7) FROM events")
-        assert value(cluster, "longest_wait_seconds") > 0
+        eventually(lambda: value(cluster, "longest_wait_seconds") > 0)

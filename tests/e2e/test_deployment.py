@@ -3,17 +3,13 @@
 import json
 import os
 import shutil
-import ssl
 import subprocess
 import sys
-import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-import urllib3
-
 from foresum.cluster import ports
+from tests.waiting import await_health
 
 FORESUM = [sys.executable, "-m", "foresum"]
 EXAMPLE = Path(__file__).parents[2] / "examples" / "deploy" / "foresum.toml"
@@ -40,15 +36,8 @@ class Site:
         self.stack.callback(node.kill)
 
     def await_health(self, name, workers):
-        trust = ssl.create_default_context(cafile=self.folder / "secrets" / "ca.pem")
-        with urllib3.PoolManager(ssl_context=trust, retries=False) as http:
-            while self.nodes[name].poll() is None:
-                with suppress(urllib3.exceptions.HTTPError):
-                    health = http.request("GET", f"https://localhost:{self.ports[name]}/health")
-                    if health.status == 200 and health.json()["workers"] == workers:
-                        return
-                time.sleep(0.05)
-        pytest.fail(f"{name} has stopped")
+        url, ca = f"https://localhost:{self.ports[name]}", self.folder / "secrets" / "ca.pem"
+        await_health(url, ca, workers, [self.nodes[name]])
 
     def use(self, *names):
         hosts = ",".join(f"localhost:{self.ports[name]}" for name in names)

@@ -9,6 +9,7 @@ import pytest
 import foresum
 from foresum.bench.adlog import AdLog
 from foresum.bench.oracle import is_same
+from tests.waiting import ESTIMATE_FIRST
 
 LOG = AdLog(chunks=24, rows=60_000)
 REACH = "SELECT device, count(DISTINCT user_id) AS reach, avg(latency_ms) FROM events GROUP BY 1"
@@ -28,7 +29,10 @@ def truth(data, sql):
 
 
 def test_they_are_ready_unscanned_follow_the_traffic_and_survive_lost_workers(data):
-    with foresum.LocalCluster(workers=3, planners=1) as cluster, foresum.connect(cluster.url) as db:
+    with (
+        foresum.LocalCluster(workers=3, planners=1, tuning=ESTIMATE_FIRST) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
         db.add_table("events", data, seed=1, rollups=False).wait()
         for sql in (REACH, TOP):
             job = db.submit(sql, error=0.1, confidence=0.999, stop_when_ready=True)

@@ -170,6 +170,7 @@ def test_chunks_on_workers_disks(cluster, own, tmp_path):
         assert total(own, "t") == 100 * (97 + 98 + 99)
         shutil.copy(other.folder / "chunks/logs/b.parquet", node.folder / "chunks/logs")
     two.kill()
+    eventually(lambda: len(own.pool().workers) == 1)
     with pytest.raises(TableError, match=f"absent workers hold .{two.name}"):
         own.add_table("later", "workers:logs")
     assert table.refresh().info.chunks == 3

@@ -1,33 +1,49 @@
 """A repeated query reads only the chunks that its last job could not count for it."""
 
+import os
 import re
-import time
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
 import foresum
 from tests.tables.rig import write
+from tests.waiting import eventually
 
 HOUR = timedelta(hours=1)
 
 
 @pytest.fixture(scope="module")
-def db():
-    with (
-        foresum.LocalCluster(coordinators=3, workers=2, planners=1) as cluster,
-        foresum.connect(cluster.url) as db,
-    ):
-        yield db
+def db(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).with_name("keeping")))
+        (kept := tmp_path_factory.mktemp("kept") / "heard").touch()
+        patch.setenv("KEPT_FILE", str(kept))
+        with (
+            foresum.LocalCluster(coordinators=3, workers=2, planners=1) as cluster,
+            foresum.connect(cluster.url) as db,
+        ):
+            yield db
+
+
+@contextmanager
+def runs_kept(coordinators=3):
+    """A job's runs are kept after its answer is given. This waits until all have heard of them."""
+    heard = Path(os.environ["KEPT_FILE"])
+    wanted = heard.stat().st_size + coordinators
+    yield
+    eventually(lambda: heard.stat().st_size >= wanted)
 
 
 def ask(db, sql, **options):
     """Its one value, and how many chunks it took. A connection takes the coordinators in turn."""
-    job = db.submit(sql, **options)
-    value = job.result()[0][0].as_py()
+    with runs_kept(3 * options.get("reuse", True)):
+        job = db.submit(sql, **options)
+        value = job.result()[0][0].as_py()
     taken = re.search(r"took (\d+) chunks", " ".join(event.text for event in job.log()))
-    time.sleep(0.5)  # its runs are kept after its answer is given
     return value, int(taken[1]) if taken else 0
 
 
@@ -59,10 +75,10 @@ def test_an_answer_is_taken_only_while_the_same_chunks_are_counted(db, tmp_path)
     def ask_after(change):
         change()
         table.refresh()
-        job = db.submit("SELECT count(*) FROM past WHERE ts < '2026-01-01 03:00'")
-        count, log = job.result()[0][0].as_py(), " ".join(event.text for event in job.log())
+        with runs_kept():
+            job = db.submit("SELECT count(*) FROM past WHERE ts < '2026-01-01 03:00'")
+            count, log = job.result()[0][0].as_py(), " ".join(event.text for event in job.log())
         assert job.verify() == []
-        time.sleep(0.5)
         return count, "counted the same chunks" in log
 
     for hour in range(1, 5):

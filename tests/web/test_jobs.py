@@ -81,7 +81,7 @@ def test_a_page_whose_coordinator_is_lost_leads_to_another(page, ad_log, true_an
         page.run(sql)
         page.expect("#cancel", "Cancel")
         page.until(lambda: listed(page))
-        assert page.texts("#elsewhere") == []
+        page.until(lambda: page.texts("#elsewhere") == [])
         first.kill()
         page.expect("#waiting", "Resuming")
         page.expect("#others", second.name)

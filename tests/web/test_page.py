@@ -5,11 +5,12 @@ import csv
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver import Keys
 
 import foresum
 from foresum.cluster import certificates
 from foresum.gateway import tokens
+from tests.waiting import ESTIMATE_FIRST, eventually
 
 SQL = "SELECT region, count(*) AS n FROM events GROUP BY region ORDER BY region"
 
@@ -20,8 +21,20 @@ def home(page, shared_cluster):
     return page
 
 
-def test_a_typed_query_ends_exact_and_its_ready_snapshot_can_be_seen_again(home, db, true_answer):
-    truth = true_answer(SQL).to_pydict()
+@pytest.fixture
+def estimating(page, ad_log):
+    """A cluster whose scans always wait for the first estimate, with its page open."""
+    with (
+        foresum.LocalCluster(workers=2, planners=1, gateways=1, tuning=ESTIMATE_FIRST) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
+        db.add_table("events", ad_log, seed=1, rollups=False).wait()
+        page.get(cluster.url)
+        yield page, db
+
+
+def test_a_typed_query_ends_exact_and_its_ready_snapshot_can_be_seen_again(estimating, true_answer):
+    (home, db), truth = estimating, true_answer(SQL).to_pydict()
     home.find("[name=reuse]").click()
     home.find("[name=error]").clear()
     home.find("[name=error]").send_keys("25")
@@ -43,11 +56,22 @@ def test_a_typed_query_ends_exact_and_its_ready_snapshot_can_be_seen_again(home,
 def test_a_double_click_starts_one_job_and_running_it_again_says_that_it_is_reused(home, db):
     sql = "SELECT count(*) AS clicked_twice FROM events"
     home.find("#sql").send_keys(sql)
-    ActionChains(home).click(home.find("#run")).pause(0.3).click().pause(0.6).perform()
+
+    def click(ms, count):
+        script = """
+            const [value, detail] = arguments;
+            Object.defineProperty(Event.prototype, "timeStamp", { value, writable: true });
+            run.dispatchEvent(new MouseEvent("click", { detail, cancelable: true }))"""
+        home.execute_script(script, ms, count)
+        home.until(lambda: home.find("#run").is_enabled())
+
+    click(0, 1)
     home.expect("#grade", "Exact")
+    click(300, 1)
+    click(600, 2)
     assert [job.request.sql for job in db.jobs()].count(sql) == 1
     assert "files checked at" in (facts := home.texts("#facts")[0]) and "reused" not in facts
-    home.find("#run").click()
+    click(900, 1)
     home.expect("#facts", "reused from an earlier job")
 
 
@@ -139,6 +163,7 @@ def test_jobs_are_cancelled_and_followed_through_a_restart(page, ad_log, true_an
         coordinator, worker = cluster.nodes
         db.add_table("events", ad_log).wait()
         worker.kill()
+        eventually(lambda: not db.pool().workers)
         listed = db.submit("SELECT max(bid_cpm) FROM events")
         page.get(cluster.url)
         page.find(f'[aria-label="Cancel job {listed.id}"]').click()

@@ -1,0 +1,15 @@
+# Tests that slept or raced
+
+**Found by:** An independent study of why the tests failed now and then.
+
+**How it showed:** The chart's test failed 5 times in 16. The page's tests lost an event when the page reconnected.
+Others could fail by reading.
+
+**Cause:** The chart's test did not wait for its cluster. The stand-in coordinator had one queue for all streams, and
+sent nothing while idle. Other tests slept for half a second, timed a double click, or asserted just after a kill.
+
+**Fix:** Each now waits for what it means: health, the pool's size, the news of kept runs, or the first estimate. The
+double click sets its own clock. The stand-in gives each stream every event. Three tests still depend on time, as it is
+their subject: two of deadlines, and one that no worker of a group falls silent.
+
+**Test:** Those tests themselves, run beside a load on every core.

@@ -75,19 +75,19 @@ PLANTS = {
     "a commit does not compare": Plant(rules, "_swap", "{key: view[key].revision}", "{}"),
     "a cancelled job goes on": Plant(rules, "_held", 'progress.state != "running"', "False"),
     "every attempt at a table write is carried out": Plant(
-        receipts, "settle", "    if key in view:", "    return Change({}, {})\n    if key in view:"
+        receipts, "settle", "    if (key :=", "    return Change({}, {})\n    if (key :="
     ),
     "a receipt is not looked for": Plant(
         receipts, "settle", "RECEIPTS + call.id", "RECEIPTS + str(len(view))"
     ),
     "a write that was given up lands on a later one": Plant(
-        receipts, "settle", "call.since < revision_of(view, mark)", "False"
+        receipts, "require_turn", "call.since < mark.revision", "False"
     ),
     "a held-up commit does not compare the mark": Plant(
-        receipts, "settle", "mark: revision_of(view, mark), ", ""
+        receipts, "take_turn", "mark: revision_of(view, mark), ", ""
     ),
     "an attempt outlives its receipt": Plant(
-        receipts, "settle", "call.since < _floor(view)", "False"
+        receipts, "require_turn", "call.since < _floor(view)", "False"
     ),
     "an old owner is not fenced": Plant(rules, "_held", "progress.epoch != epoch", "False"),
 }

@@ -7,29 +7,36 @@ jobs that came before it, and reuse needs no rule of its own: whoever may submit
 one that it copies.
 
 A job outlives its tables, so it carries their guards. If a private table is dropped, or replaced
-by someone else's, its grants go with it, and only its owner and operators read its jobs.
+by someone else's, its grants go with it, and only its owner and operators read its jobs. If it was
+once shared, its guard stays in the ledger for good, to keep closed the jobs from that time.
+
+What is not known is not allowed.
 
 Nothing here waits. `service.dispatch` applies it, and catches up with the ledger for it.
 """
 
-import secrets
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from difflib import get_close_matches
 from functools import lru_cache
 from typing import Literal
 
+from msgspec.structs import replace
+
+from foresum.coordinator.reach import tables_of
 from foresum.ledger import View
-from foresum.model.access import EVERYONE, Caller, Grant, Grants, Guard
+from foresum.model.access import EVERYONE, Caller, Grant, Grants, Guard, Seen
 from foresum.model.codec import decode
-from foresum.model.entry import TABLES, Entry, grants_key, key_of
+from foresum.model.entry import TABLES, Entry, closed_key, grants_key, key_of
 from foresum.model.errors import Denied, NotFound
 from foresum.model.job import Job
 from foresum.model.service import JobAction
+from foresum.sql.parse import GIVEN_SCHEMAS
 
 TableAction = Literal["read", "refresh", "replace", "drop", "share"]
 Allowed = frozenset[str] | None
 """Of a table's columns. None is all."""
 NOTHING = frozenset[str]()
+AUDIT = "system.audit"
 
 
 class Access:
@@ -45,13 +52,27 @@ class Access:
 
     def may_know(self, caller: Caller, entry: Entry) -> bool:
         """A view's query and columns are for its maker, and those who may read all beneath it."""
-        due = list(entry.view.reads) if entry.view and caller.user != entry.uploader else []
+        if not entry.view or caller.user == entry.uploader or caller.manages_all_jobs:
+            return True
+        due = [*entry.view.reads, *entry.view.mentions]
         for name in due:
-            if beneath := self.entry(name):
-                if self.columns(caller, beneath) is not None:
+            if is_given(name):
+                if name == AUDIT:
                     return False
-                due += set(beneath.view.reads if beneath.view else ()).difference(due)
+            elif (beneath := self.entry(name)) is None or self.columns(caller, beneath) is not None:
+                return False
+            elif view := beneath.view:
+                due += {*view.reads, *view.mentions}.difference(due)
         return True
+
+    def may_know_plan(self, caller: Caller, job: Job) -> bool:
+        """It has the text of each view that the job reads, as that was."""
+        if caller.manages_all_jobs or not (job.written and " (view)" in job.request.sql):
+            return True
+        views = [entry for name in job.guards if (entry := self.entry(name)) and entry.view]
+        if views and all(view.uploader == caller.user for view in views):
+            return True
+        return not self.is_limited(caller, job) and all(self.may_know(caller, v) for v in views)
 
     def table(self, caller: Caller, name: str) -> Entry:
         """The table, if the caller may read it."""
@@ -79,25 +100,36 @@ class Access:
             raise Denied(f"only an operator may {action}")
 
     def may_read_job(self, caller: Caller, job: Job) -> bool:
-        for name, guard in job.guards.items():
-            if (allowed := self._allowed_pinned(caller, name, guard)) is not None:
-                read = _columns_read(job, name.lower())
-                if not allowed or read is None or not allowed.issuperset(read):
-                    return False
-        return True
+        return all(self._may_see(caller, seen) for seen in _seen_in(job))
 
     def is_limited(self, caller: Caller, job: Job) -> bool:
         """Whether any of its tables has columns that the caller may not read."""
-        return len(self.read_whole(caller, job)) < len(job.guards)
+        return len(self.read_whole(caller, job)) < len(tables_of(job))
 
     def read_whole(self, caller: Caller, job: Job) -> list[str]:
         """Those of its tables of which the caller may read every column."""
-        guards = job.guards.items()
-        return [name for name, guard in guards if self._allowed_pinned(caller, name, guard) is None]
+        tables = tables_of(job)
+        return [name for name, guard in tables if self._allowed_pinned(caller, name, guard) is None]
 
-    def is_private(self, job: Job) -> bool:
-        """Whether any of its tables was private at submit, or is now."""
-        return any(self._in_force(*each).private for each in job.guards.items())
+    def grants_to_keep(
+        self, old: Entry, job: Job
+    ) -> tuple[tuple[tuple[str, str], ...], list[Grant]]:
+        """The `made_from` and the grants of the table that a job makes in place of `old`.
+
+        A grant passes on only the private columns that the table was made from when it was given.
+        """
+        name, had = old.name.lower(), set(old.made_from)
+        private = self.private_sources(job)
+        others = [seen for seen in private if seen.table.lower() != name]
+        new = [s for s in others if not (_pairs(s) <= had or (s.table.lower(), "*") in had)]
+        grants = self._granted(old.name, old.guard).values()
+        kept = [g for g in grants if all(self._may_see(_holder(g), seen) for seen in new)]
+        return made_from(others, had if len(others) < len(private) else ()), kept
+
+    def private_sources(self, job: Job) -> list[Seen]:
+        """The tables that it reads which were private at submit, or have been since."""
+        sources = _seen_in(replace(job, makes=None))
+        return [seen for seen in sources if self._in_force(seen.table, seen.guard).private]
 
     def has_limits(self, caller: Caller) -> bool:
         """Whether the caller has been granted any table only in part."""
@@ -128,8 +160,19 @@ class Access:
         return record and decode(record.value, Entry)
 
     def _granted(self, name: str, guard: Guard) -> Mapping[tuple[str, str], Grant]:
-        record = self._view.get(grants_key(name))
-        return _by_grantee(record.value, guard.id) if record else {}
+        record, live = self._view.get(grants_key(name)), self._live_guard(name)
+        return (
+            _by_grantee(record.value, guard.id) if record and live and live.id == guard.id else {}
+        )
+
+    def _live_guard(self, name: str) -> Guard | None:
+        record = self._view.get(key_of(name))
+        return record and _guard_in(record.value)
+
+    def _may_see(self, caller: Caller, seen: Seen) -> bool:
+        if (allowed := self._allowed_pinned(caller, seen.table, seen.guard)) is None:
+            return True
+        return bool(allowed) and seen.columns is not None and allowed.issuperset(seen.columns)
 
     def _may_read(self, caller: Caller, name: str, guard: Guard) -> bool:
         return self._allowed(caller, name, guard) != NOTHING
@@ -148,9 +191,61 @@ class Access:
 
     def _in_force(self, name: str, pinned: Guard) -> Guard:
         """Making a table private closes its earlier jobs. Making it shared does not open them."""
-        if not pinned.private and (entry := self.entry(name)) and entry.guard.id == pinned.id:
-            return entry.guard
-        return pinned
+        if pinned.private:  # an earlier release gave the audit log to whoever was an operator
+            return Guard(name, private=True) if name == AUDIT else pinned
+        if closed := self._view.get(closed_key(name, pinned)):
+            return decode(closed.value, Guard)
+        live = self._live_guard(name)
+        return live if live and (live.id, live.era) == (pinned.id, pinned.era) else pinned
+
+
+def is_given(name: str) -> bool:
+    """Whether it names a table that is made for each caller at submit."""
+    schema, dot, _ = name.partition(".")
+    return bool(dot) and schema in GIVEN_SCHEMAS
+
+
+def given_guard(name: str, caller: Caller, shown: Iterable[Job]) -> Guard:
+    """Its rows are read only by one who could be given them now. They tell of the `shown` jobs."""
+    if caller.manages_all_jobs:
+        return Guard(name, private=True)
+    columns: dict[tuple[str, Guard], set[str] | None] = {}
+    for seen in (seen for job in shown for seen in _seen_in(job)):
+        if not (seen.guard.private and seen.guard.owner == caller.user):
+            known = columns.get(key := (seen.table, seen.guard), set())
+            columns[key] = (
+                None if known is None or seen.columns is None else {*known, *seen.columns}
+            )
+    shows = (Seen(*key, c if c is None else tuple(sorted(c))) for key, c in columns.items())
+    return Guard(name, caller.user, private=True, shows=tuple(shows))
+
+
+def made_from(
+    sources: Iterable[Seen], besides: Iterable[tuple[str, str]] = ()
+) -> tuple[tuple[str, str], ...]:
+    return tuple(sorted(set(besides).union(*map(_pairs, sources))))
+
+
+def _pairs(seen: Seen) -> set[tuple[str, str]]:
+    """A count of its rows is the empty name."""
+    columns = ["*"] if seen.columns is None else ["", *seen.columns]
+    return {(seen.table.lower(), column) for column in columns}
+
+
+def _holder(grant: Grant) -> Caller:
+    """One who has only what goes with its grantee. No user's name has a NUL."""
+    return Caller(grant.user or "\0", False, False, groups=frozenset(filter(None, [grant.group])))
+
+
+def _seen_in(job: Job) -> Iterator[Seen]:
+    for name, guard in tables_of(job):
+        yield Seen(name, guard, _columns_read(job, name.lower()))
+        yield from guard.shows
+
+
+@lru_cache(maxsize=1024)
+def _guard_in(stored: bytes) -> Guard:
+    return decode(stored, Entry).guard
 
 
 @lru_cache(maxsize=1024)
@@ -162,19 +257,6 @@ def _by_grantee(stored: bytes, guard: str) -> Mapping[tuple[str, str], Grant]:
 def _columns_read(job: Job, table: str) -> tuple[str, ...] | None:
     """None is all. Why a table is stale may quote any column that the job's user could read."""
     return job.reads[table] if table in job.reads and not job.stale else job.visible.get(table)
-
-
-def guard_after(old: Entry | None, new: Entry, user: str, private: bool) -> Guard:
-    """The guard of a table that is added or uploaded, perhaps in place of `old`.
-
-    It stays the same table, with its owner and grants, if files replace files or an uploader
-    replaces their own rows. But new private rows do not close the jobs that read shared ones.
-    """
-    if old is None or old.uploader != new.uploader:
-        return Guard(secrets.token_hex(8), user, private)
-    if private and not old.guard.private and old.is_lookup and old.lookup != new.lookup:
-        return Guard(secrets.token_hex(8), user, private)
-    return Guard(old.guard.id, old.guard.owner if old.guard.private else user, private)
 
 
 def may_change(caller: Caller, entry: Entry) -> bool:

@@ -42,6 +42,19 @@ class Guard(Struct, frozen=True, omit_defaults=True):
     """Tells this table from earlier and later ones of its name. Grants hold for one id."""
     owner: str = ""
     private: bool = False
+    era: int = 0
+    """Rises with new rows, if the jobs so far must not follow them in being shared or private."""
+    never_shared: bool = False
+    """Whether it has been private for all of this era."""
+    shows: "tuple[Seen, ...]" = ()
+    """Of a table that is given at submit: what one must be able to read, to be given its rows."""
+
+
+class Seen(Struct, frozen=True):
+    table: str
+    guard: Guard
+    columns: tuple[str, ...] | None
+    """None is all."""
 
 
 class Grant(Struct, frozen=True, omit_defaults=True):

@@ -80,12 +80,23 @@ class NameTables(Struct, frozen=True):
     sql: str
 
 
+class MentionTables(Struct, frozen=True):
+    """As `NameTables`, but with those that the query names and does not read."""
+
+    user: str
+    sql: str
+
+
 class SpellOut(Struct, frozen=True):
     """The reply is the query with these views, which are by name, written into it."""
 
     user: str
     sql: str
     views: dict[str, str]
+    hidden: dict[str, list[str]] = {}
+    """By table, the columns that the user may not read. No view may depend on one."""
+    own: list[str] = []
+    """The views that the user made."""
 
 
 class Stop(Struct, frozen=True):
@@ -135,6 +146,8 @@ class Story(Struct, frozen=True):
     """By chunk: `id`, `significance` (null until ranked), `state` (pruned, waiting, running or
     scanned), `machine` (the class that has or had it), and `access` (pruned, rollup or scan)."""
     events: list[Event] = []
+    submitted: float | None = None
+    """If a planner tells it, its job's. An earlier job may have had the same id."""
 
 
 _NONE = FrozenBitMap()

@@ -11,11 +11,16 @@ from foresum.model.table import ReaderOptions
 FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
 TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
+CLOSED = "catalog/closed/"
+
+
+def is_name(name: str) -> bool:
+    return 0 < len(name) <= 512 and name.isprintable()
 
 
 def key_of(name: str) -> str:
     """Names are matched whatever their case. Slashes are escaped, as `/` ends a key prefix."""
-    if not 0 < len(name) <= 512 or not name.isprintable():
+    if not is_name(name):
         raise TableError(f"{name!r} cannot name a table: use 1 to 512 printable characters")
     return TABLES + quote(name.lower(), safe="")
 
@@ -23,6 +28,11 @@ def key_of(name: str) -> str:
 def grants_key(name: str) -> str:
     """It is written only together with the table's entry."""
     return GRANTS + key_of(name).removeprefix(TABLES)
+
+
+def closed_key(name: str, guard: Guard) -> str:
+    """It holds the private guard that has closed the jobs which read the table under this one."""
+    return f"{CLOSED}{key_of(name).removeprefix(TABLES)}/{guard.id}.{guard.era}"
 
 
 class Places(Struct, frozen=True):
@@ -46,6 +56,8 @@ class View(Struct, frozen=True):
     """The tables and views that it names."""
     columns: dict[str, str]
     """Their types, as they were when it was made."""
+    mentions: tuple[str, ...] = ()
+    """The tables that it names and does not read, as in a CTE that it does not use."""
 
 
 class Entry(Struct, frozen=True, kw_only=True):
@@ -108,6 +120,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     reads the entry, and it is never stored."""
     view: View | None = None
     """A view has no rows of its own."""
+    made_from: tuple[tuple[str, str], ...] = ()
+    """If a query made it, the private tables and columns that went into it. A `*` is all."""
 
     @property
     def kind(self) -> str:

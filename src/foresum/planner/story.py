@@ -26,6 +26,7 @@ class Record:
     rolled: AbstractBitMap
     laid: AbstractBitMap
     events: list[Event]
+    submitted: float
 
     @classmethod
     def of(cls, job: RunningJob) -> "Record":
@@ -41,6 +42,7 @@ class Record:
             stage.rollups.chunks,
             job.laid,
             job.life.events(),
+            job.inputs.job.submitted,
         )
 
     def tell(self) -> Story:
@@ -68,4 +70,4 @@ class Record:
             "machine": pa.array(machine, pa.string()),
             "access": access_column(ids, self.pruned, self.rolled, self.laid),
         }
-        return Story(pa.table(columns), self.events)
+        return Story(pa.table(columns), self.events, self.submitted)

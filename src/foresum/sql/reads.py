@@ -10,7 +10,9 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from foresum.engine import Engine
 from foresum.model.job import ColumnsByTable
-from foresum.sql.parse import Node, children, is_table, parse, walk
+from foresum.sql.mistake import pointing_into
+from foresum.sql.parse import Node, children, is_table, parse, stored_name, walk
+from foresum.sql.views import _stored
 
 WORD = re.compile(r"\w+")
 
@@ -83,7 +85,16 @@ def _has_star(node: Node) -> bool:
 
 
 def _orders_by_all(node: Node) -> bool:
-    key = node.get("expression") or {}
-    return (
-        "null_order" in node and key.get("class") == "STAR" and key["columns"] and not key["expr"]
-    )
+    return "null_order" in node and is_all(node.get("expression") or {})
+
+
+def is_all(key: Node) -> bool:
+    """That of ORDER BY ALL. It is parsed as a `COLUMNS(*)` that is nowhere in the text."""
+    is_star = key.get("class") == "STAR" and key["columns"] and not key["expr"]
+    return bool(is_star and not key["query_location_length"])
+
+
+def tables_mentioned(engine: Engine, sql: str) -> list[str]:
+    """The stored tables that it names anywhere, as in a CTE that it does not use."""
+    with pointing_into(sql):
+        return list(dict.fromkeys(map(stored_name, _stored(parse(engine, sql), frozenset()))))

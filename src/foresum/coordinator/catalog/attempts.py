@@ -17,9 +17,11 @@ from contextlib import suppress
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import Call, Receipt
+from foresum.coordinator.guards import left_behind
 from foresum.ledger import Change, Mirror, View
 from foresum.model.api import Failure
-from foresum.model.entry import Entry
+from foresum.model.codec import decode
+from foresum.model.entry import Entry, key_of
 from foresum.model.errors import Error, Fenced, Unavailable, rebuild
 
 CATCH_UP_SECONDS = 0.05
@@ -93,7 +95,8 @@ class Attempt:
         receipt = Receipt(entry, Failure.of(error) if error else None)
         change = await self._admit(receipt)
         expect, put = {**change.expect, **rewriting}, change.put | dict.fromkeys(rewriting, b"")
-        put |= beside
+        old = self._mirror.records.get(key_of(self._call.table))  # or else the commit fails
+        put |= {**beside, **left_behind(old and decode(old.value, Entry), entry)}
         change = Change(expect, put, change.delete)
         if entry is None:
             is_written = await self._entries.remove(self._call.table, revision, change)

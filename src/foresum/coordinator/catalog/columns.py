@@ -25,7 +25,6 @@ from foresum.model.service import TableColumns
 from foresum.model.table import Table
 from foresum.sql.intake import sql_types
 from foresum.sql.mistake import suggest
-from foresum.sql.reads import named_in
 from foresum.tables.listing import FORMATS
 
 ABOUT_A_FILE = re.compile(
@@ -77,14 +76,6 @@ class Columns:
     async def hidden(self, caller: Caller, entry: Entry) -> set[str]:
         columns = await self._of(entry.table, entry.lookup)
         return columns.keys() - await self.visible(caller, entry)
-
-    async def tells_of_hidden(self, caller: Caller, text: str, written: str) -> bool:
-        """Whether a text names a hidden column that the caller has not written, and cannot see."""
-        hidden, seen = set[str](), set[str]()
-        for entry in self._access.tables(caller):
-            hidden |= await self.hidden(caller, entry)
-            seen |= (await self.visible(caller, entry)).keys()
-        return bool(named_in(text, list(hidden - seen)) - named_in(written, list(hidden)))
 
     async def grantable(self, entry: Entry, asked: Iterable[str]) -> tuple[str, ...]:
         """These columns as the table spells them."""

@@ -6,9 +6,10 @@ their order of writes and their backups. It is shared, and gives nobody a right 
 
 from collections.abc import Awaitable, Callable
 
-from foresum.coordinator.access import Access, guard_after
+from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.guards import guard_after
 from foresum.model.access import Caller
 from foresum.model.entry import Entry, View
 from foresum.model.errors import Fenced, NotFound, QueryError, TableError

@@ -11,7 +11,7 @@ workers' own disks is about to be listed without some of them.
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 
 import pyarrow as pa
@@ -19,7 +19,8 @@ from msgspec.structs import asdict
 from msgspec.structs import replace as changed
 
 from foresum.blobs import Blobs
-from foresum.coordinator.access import Access, guard_after
+from foresum.coordinator import reach
+from foresum.coordinator.access import Access, made_from, may_change
 from foresum.coordinator.catalog import receipts, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
 from foresum.coordinator.catalog.columns import Columns
@@ -31,6 +32,7 @@ from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.traffic import Traffic
 from foresum.coordinator.catalog.upkeep import CLAIMS, Upkeep
+from foresum.coordinator.guards import guard_after
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.access import Caller, Grant, Grants
@@ -39,6 +41,7 @@ from foresum.model.codec import decode, encode, table_to_bytes
 from foresum.model.config import Config
 from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
+from foresum.model.job import Job
 from foresum.tables import ON_WORKERS, settle
 
 ROSTER = "catalog/workers"
@@ -77,6 +80,10 @@ class Catalog:
 
     async def get(self, name: str) -> Entry:
         return (await self._entries.require(name))[0]
+
+    async def learn_tables(self, jobs: Iterable[tuple[Job, object]]) -> None:
+        """Of jobs of the first releases, which are closed until then."""
+        await reach.learn(self._entries.blobs, (job for job, _ in jobs))
 
     def attempt(
         self,
@@ -167,10 +174,11 @@ class Catalog:
         replace: bool,
         caller: Caller,
         private: bool | None = None,
+        maker: Job | None = None,
     ) -> Entry | None:
         """Keep uploaded rows, for queries to join to. An analyst may replace only their own.
 
-        Unless `private` is stated, new rows are private, and the same rows stay as they are.
+        They are private unless that is stated. Without `replace`, an upload may only be repeated.
         """
         data, most_mb = table_to_bytes(rows), self._limits.lookup_mb
         if len(data) > most_mb * 2**20:
@@ -184,20 +192,29 @@ class Catalog:
             old, revision = await self._entries.read(name)
             if old:
                 self.access.require_table(caller, old, "read")
+            if old and replace:
+                self.access.require_table(caller, old, "replace")
+            elif old and not (old.uploader in (None, caller.user) and may_change(caller, old)):
+                raise _taken(old)  # whatever the rows, or they could be guessed
             counted = await self._admit_upload(old, caller.user, entry.size)
             if entry.lookup is None:
                 entry = changed(entry, lookup=await self._entries.put(data))
-            is_same = old and old.is_lookup and old.lookup == entry.lookup
-            if old and is_same and private in (None, old.guard.private):
-                return await attempt.commit(old, revision)
             if old and not replace:
-                raise _taken(old)
-            if old:
-                self.access.require_table(caller, old, "replace")
+                is_same = old.is_lookup and old.lookup == entry.lookup
+                if not is_same or private not in (None, old.guard.private):
+                    raise _taken(old)
+                return await attempt.commit(old, revision)
             is_private = (not caller.is_everyone) if private is None else private
             guard = guard_after(old, entry, caller.user, is_private)
-            new = changed(entry, version=old.version + 1 if old else 1, guard=guard)
-            return await attempt.commit(new, revision, None, counted)
+            new, beside = changed(entry, version=old.version + 1 if old else 1, guard=guard), {}
+            if maker and old and old.guard.id == guard.id:
+                await self._mirror.reach(revision)  # which shows the grants as they then stood
+                sources, grants = self.access.grants_to_keep(old, maker)
+                new = changed(new, made_from=sources)
+                beside[grants_key(name)] = encode(Grants.of(guard.id, grants))
+            elif maker:
+                new = changed(new, made_from=made_from(self.access.private_sources(maker)))
+            return await attempt.commit(new, revision, None, counted, beside)
 
         return await attempt.run(step)
 

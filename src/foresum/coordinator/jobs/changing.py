@@ -67,10 +67,11 @@ def report(change: Change, request: Request) -> Request:
     return Request(f"SELECT '{change.tag}' AS statement", time_zone=request.time_zone, reuse=False)
 
 
-def view_of(sql: str, reads: list[str], outline: Outline) -> View:
+def view_of(sql: str, reads: list[str], mentions: list[str], outline: Outline) -> View:
     if len({name.lower() for name in outline.names}) < len(outline.names):
         raise QueryError("Each column of a view must have a name of its own.")
-    return View(sql, tuple(reads), sql_types(outline.cells.rename_columns(outline.names).schema))
+    columns = sql_types(outline.cells.rename_columns(outline.names).schema)
+    return View(sql, tuple(reads), columns, tuple(mentions))
 
 
 class Changes:
@@ -136,12 +137,12 @@ class Changes:
         await self._store.mirror.sync()
         if self._was_kept_apart(job):
             return await self._store.settle(rule)
-        private = self._access.is_private(job)
+        private = bool(self._access.private_sources(job))
 
         def beside(records: Records) -> Commit:
             self._require_intent(job)
             self._access.require_job(caller, job, "read")  # there may have been a revoke
-            if self._access.is_private(job) != private:
+            if bool(self._access.private_sources(job)) != private:
                 raise Unavailable(f"a table that job {job.id} reads has been made private")
             marks = map(receipts.mark_key, list(job.guards)[:MOST_SOURCES])
             return Commit({mark: revision_of(records, mark) for mark in marks}, {})
@@ -155,7 +156,7 @@ class Changes:
         call = Call(job.id, name, beside=record, series=intent.value.decode() if intent else "")
         attempt = self._catalog.attempt(call, assume_waiting, partial(_both, rule, beside))
         rows = _as_stored(manifest.values(cells))
-        await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None)
+        await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None, job)
         return None
 
     def _require_intent(self, job: Job) -> None:

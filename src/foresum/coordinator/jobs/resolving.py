@@ -6,30 +6,36 @@ that is private to them. Either way the query is spelled out anew. So reuse, the
 workers know of neither.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 
 import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
+from foresum.coordinator.access import given_guard, is_given
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model import information
-from foresum.model.access import Caller, Guard
+from foresum.model.access import Caller
 from foresum.model.codec import table_to_bytes
-from foresum.model.entry import Entry
-from foresum.model.errors import NotFound
+from foresum.model.control import SpellOut
+from foresum.model.entry import Entry, is_name
+from foresum.model.errors import NotFound, QueryError
 from foresum.model.job import Request
-from foresum.sql.parse import GIVEN_SCHEMAS, table_key
+from foresum.sql.parse import table_key
 
 Provider = Callable[[Caller], Awaitable[pa.Table]]
 """Gives the rows that the caller may see."""
+JOBS = "system.jobs"
 
 
 class Resolver:
-    def __init__(self, catalog: Catalog, blobs: Blobs, planners: Planners) -> None:
+    def __init__(self, catalog: Catalog, blobs: Blobs, planners: Planners, store: JobStore) -> None:
+        self._access, self._store = catalog.access, store
         self._catalog, self._blobs, self._planners = catalog, blobs, planners
         self.providers: dict[str, Provider] = {
             f"information_schema.{name}": partial(self._information, name)
@@ -48,16 +54,54 @@ class Resolver:
                 due += entry.view.reads if entry.view else ()
         views = {name: entry.view.sql for name, entry in entries.items() if entry.view}
         if views or not self.providers.keys().isdisjoint(entries):
-            sql = await self._planners.spell_out(caller.user, request.sql, views)
-            request = replace(request, sql=sql)
+            hidden = {
+                name: sorted(await self._catalog.columns.hidden(caller, entry))
+                for name, entry in entries.items()
+                if views and not entry.view and self._access.columns(caller, entry) is not None
+            }
+            own = [name for name in views if entries[name].uploader == caller.user]
+            order = SpellOut(caller.user, request.sql, views, hidden, own)
+            request = replace(request, sql=await self._planners.spell_out(order))
         return request, entries
+
+    async def unread(self, caller: Caller, sql: str, read: Iterable[str]) -> list[str]:
+        """The tables that a query names besides these, as it may in a CTE that it does not use."""
+        if "with" not in sql.lower():
+            return []
+        keys = set(map(table_key, read))
+        names = await self._planners.tables_mentioned(caller.user, sql)
+        return [name for name in names if table_key(name) not in keys and is_name(name)]
+
+    def beneath(self, caller: Caller, names: list[str]) -> list[Entry]:
+        """Those that are stored, and what their views read. The caller must be able to read all."""
+        entries, due = list[Entry](), list(names)
+        for name in due:
+            if entry := self._access.entry(name):
+                entries.append(self._access.table(caller, name))
+                due += set(entry.view.reads if entry.view else ()).difference(due)
+        return entries
+
+    @contextmanager
+    def discreetly(self, caller: Caller, entries: Mapping[str, Entry]) -> Iterator[None]:
+        """An error may quote the spelled-out query, and so a view that the caller may not know."""
+        try:
+            yield
+        except QueryError as error:
+            if all(self._access.may_know(caller, entry) for entry in entries.values()):
+                raise
+            raise type(error)(str(error).partition("\n")[0]) from None
 
     async def _entry(self, caller: Caller, name: str) -> Entry:
         if provider := self.providers.get(name):
-            blob = await self._blobs.put(table_to_bytes(await provider(caller)), OWNER)
-            return Entry(name=name, lookup=blob, guard=Guard(name, caller.user, private=True))
-        schema, dot, _ = name.partition(".")
-        if dot and schema in GIVEN_SCHEMAS:
+            jobs = dict(self._store.jobs) if name == JOBS else {}
+            rows = await provider(caller)
+            jobs |= self._store.jobs if name == JOBS else {}
+            ids = rows[0].to_pylist() if jobs else []
+            guard = given_guard(name, caller, (jobs[id].job for id in ids if id in jobs))
+            blob = await self._blobs.put(table_to_bytes(rows), OWNER)
+            return Entry(name=name, lookup=blob, guard=guard)
+        if is_given(name):
+            schema = name.partition(".")[0]
             known = ", ".join(each for each in self.providers if each.startswith(schema))
             raise NotFound(f"there is no table {name}, only {known}")
         return self._catalog.access.table(caller, name)

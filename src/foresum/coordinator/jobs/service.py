@@ -56,7 +56,7 @@ class Jobs:
         self._limits, self._store, self._blobs = limits, store, blobs
         self._catalog, self._manifests, self._stories = catalog, manifests, stories
         reuse = Reuse(store, manifests, ownership)
-        self.resolver = Resolver(catalog, blobs, ownership.planners)
+        self.resolver = Resolver(catalog, blobs, ownership.planners, store)
         ownership.changes = changes = Changes(limits, store, blobs, catalog)
         parts = catalog, ownership, reuse, admission, named, self.resolver, changes
         self._submits = Submits(limits, store, *parts)
@@ -204,4 +204,5 @@ class Jobs:
 
     async def list(self, user: str | None = None) -> list[Status]:  # last: it hides the built-in
         await self._store.mirror.sync()
+        await self._catalog.learn_tables(self._store.jobs.values())
         return [status for status in self._store.jobs.values() if user in (None, status.job.user)]

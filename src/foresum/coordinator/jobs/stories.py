@@ -35,7 +35,8 @@ class Stories:
         if owner := self._owners.get(status.progress.owner):
             with suppress(NotFound, Unavailable):
                 story = await owner.call(Describe(status.job.id), Story, SECONDS)
-                if await self._is_of_its_table(story, status):
+                is_anothers = story.submitted and story.submitted != status.job.submitted
+                if not is_anothers and await self._is_of_its_table(story, status):
                     return story if status.progress.state == "running" else _at_rest(story)
         return await self._from_snapshot(status)
 

@@ -6,14 +6,14 @@ not wait: it pins what the mirror shows, and the planner compiles while the mirr
 job is recorded only if that changed nothing which it rests on. Otherwise, or if it is refused for
 any reason that may have passed, it starts again in the plain order.
 
-Nor does the first try parse a text that mentions just one table. The planner has to parse it
+Nor does the first try parse a text that mentions just one table of files. The planner parses it
 anyway, and refuses it unless it names that table and no other.
 """
 
 import asyncio
 import re
 import time
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, partial
 from math import inf
@@ -28,16 +28,17 @@ from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.changing import Changes, Check, Settle, Statement, report, view_of
-from foresum.coordinator.jobs.moving import staleness
 from foresum.coordinator.jobs.ownership import Ownership
+from foresum.coordinator.jobs.pinning import large_of, pin
 from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.coordinator.reach import listed
 from foresum.ledger import revision_of
 from foresum.model.access import Caller, Guard
 from foresum.model.api import Outline
 from foresum.model.config import Limits
-from foresum.model.entry import FENCE, Entry
+from foresum.model.entry import FENCE, Entry, is_name
 from foresum.model.errors import (
     Error,
     Fenced,
@@ -45,10 +46,9 @@ from foresum.model.errors import (
     Overloaded,
     QueryError,
     Refused,
-    TableError,
     Unavailable,
 )
-from foresum.model.job import EDITION, ColumnsByTable, Job, NewRows, Pin, Request
+from foresum.model.job import ColumnsByTable, Job, NewRows, Request
 from foresum.model.purge import PURGE_BEGUN
 from foresum.model.service import Sent
 from foresum.model.statements import Change, read_statement
@@ -76,6 +76,8 @@ class Submission(NamedTuple):
     makes: NewRows | None = None
     settle: Settle | None = None
     """Records a statement's job together with its effect."""
+    unread: tuple[str, ...] = ()
+    """The tables that its text names, but that its job does not read."""
 
 
 class Submits:
@@ -125,6 +127,8 @@ class Submits:
             parse = partial(self._ownership.planners.table_names, caller.user, request.sql)
             guess = self._only_table(request.sql)
             names, failure = guess or await parse(), None
+            unread = await self._resolver.unread(caller, request.sql, names)
+            submission = submission._replace(unread=tuple(unread))
             try:
                 if await self._create_ahead(submission, names):
                     return self._store.status(id)
@@ -156,11 +160,12 @@ class Submits:
             entries = await self._checked(entries)
         except Fenced as error:
             raise Unavailable(str(error)) from error
-        try:
-            return await planners.outline(await self._pinned("", caller, request, entries))
-        except NeedsRows as refusal:
-            entries = await self._with_rows(entries, refusal)
-            return await planners.outline(await self._pinned("", caller, request, entries))
+        with self._resolver.discreetly(caller, entries):
+            try:
+                return await planners.outline(await self._pinned("", caller, request, entries))
+            except NeedsRows as refusal:
+                entries = await self._with_rows(entries, refusal)
+                return await planners.outline(await self._pinned("", caller, request, entries))
 
     async def _carry_out(self, submission: Submission, statement: Statement) -> Status:
         id, planners = submission.id, self._ownership.planners
@@ -180,38 +185,44 @@ class Submits:
     async def _prepared(self, submission: Submission, statement: Statement) -> Submission:
         """With the query that the statement's job runs, and the way to record it."""
         (change, caller, *_), request, changes = statement, submission.request, self._changes
-        done = submission._replace(request=report(change, request))
-        if not changes.is_needed(statement):
+        done, reads = submission._replace(request=report(change, request)), list[str]()
+        is_needed, unread = changes.is_needed(statement), list[str]()
+        if change.verb == "create":
+            with suppress(*[] if is_needed else [QueryError]):
+                reads = await self._ownership.planners.table_names(caller.user, request.sql)
+                unread = await self._resolver.unread(caller, request.sql, reads)
+        done = done._replace(unread=tuple(filter(is_name, reads + unread)))
+        if not is_needed:
             return done._replace(settle=partial(changes.record_idle, statement))
         if change.tag == "CREATE TABLE":
             return submission._replace(
+                unread=tuple(unread),
                 request=replace(request, stop_when_ready=False),
                 makes=NewRows(change.name, change.replaces, caller, 0),
                 settle=partial(changes.record_intent, statement),
             )
         view = None
         if change.verb == "create":
-            reads = await self._ownership.planners.table_names(caller.user, request.sql)
             outline = await self.describe(caller, Request(request.sql))
             _, beneath = await self._resolver.resolve(caller, request, reads)
             if change.name.lower() in map(str.lower, beneath):
                 raise QueryError(f"The view {change.name} would read itself.")
-            view = view_of(request.sql, reads, outline)
+            view = view_of(request.sql, reads, unread, outline)
         return done._replace(settle=partial(changes.apply, statement, view))
 
     def _only_table(self, sql: str) -> list[str]:
-        with suppress(TableError):  # a word that is too long to be a name
-            names = [word for word in set(WORD.findall(sql.lower())) if key_of(word) in self._view]
-            if len(names) == 1:
-                return names
-        return []
+        """The planner lets a lookup go unnamed, and does not look into a CTE that is not used."""
+        words = set(filter(is_name, WORD.findall(sql.lower())))
+        names = [word for word in words if key_of(word) in self._view]
+        entry = self._catalog.access.entry(names[0]) if len(names) == 1 else None
+        return names if entry and entry.table and "with" not in words else []
 
     async def _create_ahead(self, submission: Submission, names: list[str]) -> bool:
         """Whether the job is recorded. A `QueryError` is true of the tables as they are now."""
         id, tables = submission.id, list(map(key_of, names))
         if id in self._store.jobs or not all(key in self._view for key in tables):
             return False
-        if any(self._is_view(name) for name in names):  # what it reads may be behind too
+        if submission.unread or any(map(self._is_view, names)):  # other tables may be behind too
             return False
         keys = *tables, FENCE, rules.JOB + id, rules.DELETED + id
         before = [revision_of(self._view, key) for key in keys]
@@ -258,7 +269,7 @@ class Submits:
         leader, may_reuse = self._reuse.leader(job), True
         kept = None if leader else await self._ownership.keeping.for_job(job)
         if leader or (kept and kept.data):
-            may_reuse = all([await self._catalog.following.may_reuse(e) for e in _large(entries)])
+            may_reuse = all([await self._catalog.following.may_reuse(e) for e in large_of(entries)])
         if not may_reuse:
             job, kept = await self._job_of(submission, await self._checked(stored)), None
         if earlier := self._ownership.tenures.get(id):  # another try at the same submit
@@ -286,11 +297,10 @@ class Submits:
 
         retry_after = 0.0 if leader else admit()
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
-        audited = partial(records.of_query, caller)
+        writes = lambda job: records.of_query(caller, listed(job)), submission.settle
         try:
-            await self._ownership.begin(
-                job, stand_in, check, retry_after, kept, audited, submission.settle
-            )
+            with self._resolver.discreetly(caller, entries):
+                await self._ownership.begin(job, stand_in, check, retry_after, kept, *writes)
         except (Overloaded, QueryError) as error:
             self._admission.withdraw(id)
             if isinstance(error, NeedsRows):
@@ -300,7 +310,7 @@ class Submits:
 
     async def _with_rows(self, entries: dict[str, Entry], refusal: NeedsRows) -> dict[str, Entry]:
         """The one large table's are stored, if they fit. Otherwise the refusal stands."""
-        if len(large := _large(entries)) == 1:
+        if len(large := large_of(entries)) == 1:
             whole = await self._catalog.following.for_job(large[0], is_joined=True)
             if whole.lookup:
                 return {name: whole if e is large[0] else e for name, e in entries.items()}
@@ -309,7 +319,7 @@ class Submits:
     def _may_be_spared(self, submission: Submission, stored: dict[str, Entry]) -> bool:
         """Whether it looks like a job that is under way here, or that reuse will answer."""
         with suppress(QueryError):
-            if self._reuse.leader(_pin("", "", submission.request, stored, {})):
+            if self._reuse.leader(pin("", "", submission.request, stored, {})):
                 return True
         return submission.id in self._ownership.tenures
 
@@ -319,35 +329,41 @@ class Submits:
 
     async def _job_of(self, submission: Submission, entries: dict[str, Entry]) -> Job:
         """A statement's job is private, as its text may tell of private tables."""
-        id, caller, request, _, _, written, change, makes, _ = submission
+        id, caller, request, _, _, written, change, makes, _, unread = submission
         job = await self._pinned(id, caller, request, entries)
         if change and not makes:
-            job = replace(job, guards={change.name: Guard(id, caller.user, private=True)})
+            guards = dict.fromkeys((change.name, *unread), Guard(id, caller.user, private=True))
+            job = replace(job, guards=guards, visible={name.lower(): () for name in unread})
+        elif named := self._resolver.beneath(caller, list(unread)):
+            guards = {entry.name: entry.guard for entry in named} | job.guards
+            job = replace(job, guards=guards, visible=self._visible(caller, named) | job.visible)
         return job if written == request else replace(job, written=written, makes=makes)
 
     async def _pinned(
         self, id: str, caller: Caller, request: Request, entries: dict[str, Entry]
     ) -> Job:
         """With only the columns that the caller has been granted."""
-        given = (
-            (e.name.lower(), self._catalog.access.columns(caller, e)) for e in entries.values()
-        )
-        limits = {name: columns for name, columns in given if columns is not None}
-        visible = {name: tuple(sorted(columns)) for name, columns in limits.items()}
-        job = _pin(id, caller.user, request, entries, visible)
+        visible = self._visible(caller, entries.values())
+        job = pin(id, caller.user, request, entries, visible)
         lookups, narrowed = dict(job.lookups), self._catalog.columns.narrowed
         for name, blob in lookups.items():
-            if (columns := limits.get(name.lower())) is not None:
-                lookups[name] = await narrowed(blob, columns, self._named)
+            if (columns := visible.get(name.lower())) is not None:
+                lookups[name] = await narrowed(blob, frozenset(columns), self._named)
         return replace(job, lookups=lookups, groups=tuple(sorted(caller.groups)), visible=visible)
 
+    def _visible(self, caller: Caller, entries: Iterable[Entry]) -> ColumnsByTable:
+        given = ((e.name.lower(), self._catalog.access.columns(caller, e)) for e in entries)
+        return {name: tuple(sorted(columns)) for name, columns in given if columns is not None}
+
     async def _checked(self, stored: dict[str, Entry]) -> dict[str, Entry]:
-        main, entries = [entry.name for entry in _large(stored)[:1]], {}
+        main, entries = [entry.name for entry in large_of(stored)[:1]], {}
         for name, entry in stored.items():
             entries[name] = await self._catalog.following.for_job(entry, entry.name not in main)
             if entries[name].guard != entry.guard:
                 raise Fenced(f"{name} has been replaced")
-        if [entry.name for entry in _large(entries)[:1]] != main:  # one proved too large to join to
+        if [
+            entry.name for entry in large_of(entries)[:1]
+        ] != main:  # one proved too large to join to
             return await self._checked(entries)
         return entries
 
@@ -376,32 +392,3 @@ class Submits:
             if self._submitting >= CROWD:
                 self._crowded_at = time.monotonic()
             self._submitting -= 1
-
-
-def _large(entries: dict[str, Entry]) -> list[Entry]:
-    """Those read by the chunk: the largest table of files, and any other that is no lookup."""
-    tables = sorted(
-        (entry for entry in entries.values() if entry.table),
-        key=lambda entry: (bool(entry.lookup or entry.is_deferred), -entry.size),
-    )
-    return tables[:1] + [entry for entry in tables[1:] if entry.lookup is None]
-
-
-def _pin(
-    id: str, user: str, request: Request, entries: dict[str, Entry], visible: ColumnsByTable
-) -> Job:
-    large = _large(entries)
-    main, *others = large or [Entry(name="")]
-    stale = tuple(dict.fromkeys(line for e in entries.values() for line in staleness(e, visible)))
-    lookups = {name: e.lookup for name, e in entries.items() if e.lookup and e is not main}
-    guards = {entry.name: entry.guard for entry in entries.values()}
-    pinned = main.table or "", main.synopsis, lookups
-    times = [entry.checked or 0.0 for entry in entries.values() if entry.source]
-    return replace(
-        Job(id, user, time.time(), request, *pinned, EDITION, stale=stale, guards=guards),
-        lineage=main.lineage,
-        follows=not main.pinned,
-        checked=min(times, default=0.0) or None,
-        others={e.name: Pin(e.table or "", e.synopsis, e.lineage, not e.pinned) for e in others},
-        whole=None if others else main.lookup,
-    )

@@ -38,6 +38,7 @@ from foresum.model.control import (
     GetBlob,
     Keep,
     Load,
+    MentionTables,
     NameTables,
     Preload,
     Publish,
@@ -74,7 +75,8 @@ from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
 from foresum.planner.scripts import Question, attempt
 from foresum.planner.stepping import Stepper
-from foresum.sql.views import spell_out
+from foresum.sql.hiding import spell_out_granted
+from foresum.sql.reads import tables_mentioned
 from foresum.system import Background
 from foresum.wire import Handlers, Link, dial, listen
 from foresum.wire.tls import node_context
@@ -118,6 +120,7 @@ class PlannerProcess:
             Sketch: self._outline,
             Evaluate: self._evaluate,
             NameTables: self._name_tables,
+            MentionTables: self._mention_tables,
             SpellOut: self._spell_out,
             Describe: self._describe,
             Census: self._census,
@@ -303,7 +306,11 @@ class PlannerProcess:
         return await self._compile(key, source.job.user, attempt, args, source.reused)
 
     async def _spell_out(self, _: Link, order: SpellOut) -> str:
-        return await self._compile("", order.user, spell_out, (order.sql, order.views))
+        args = order.sql, order.views, order.hidden, order.own
+        return await self._compile("", order.user, spell_out_granted, args)
+
+    async def _mention_tables(self, _: Link, order: MentionTables) -> list[str]:
+        return await self._compile("", order.user, tables_mentioned, (order.sql,))
 
     async def _evaluate(self, _: Link, ask: Evaluate) -> pa.Table:
         args = ask.sql, ask.time_zone, ask.setup, ask.tables

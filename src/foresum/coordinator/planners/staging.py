@@ -38,7 +38,7 @@ class StagedJobs:
         self._running: dict[tuple[str, int], StagedJob] = {}
         self._tasks: dict[tuple[str, int], asyncio.Task[None]] = {}
         """These two are by id and epoch."""
-        self._stages: LRUCache[str, tuple[str, dict[str, Job]]] = LRUCache(ENDED_KEPT)
+        self._stages: LRUCache[str, tuple[str, float, dict[str, Job]]] = LRUCache(ENDED_KEPT)
         """By job, with the version of its own table."""
         self._kept: LRUCache[str, dict[str, bytes]] = LRUCache(BUNDLES)
 
@@ -87,16 +87,17 @@ class StagedJobs:
 
     def story(self, id: str) -> Story:
         """Its chunks are as the last stage over its own table has them."""
-        version, stages = self._stages.get(id, ("", {}))
+        version, submitted, stages = self._stages.get(id, ("", 0.0, {}))
         chunks, events = None, []
         for name, stage in stages.items():
             with suppress(NotFound):
-                story = self._planner.story(stage.id)
+                if (story := self._planner.story(stage.id)).submitted != submitted:
+                    continue
                 chunks = story.chunks if stage.table == version else chunks
                 events += [replace(event, text=f"{name}: {event.text}") for event in story.events]
         if chunks is None:
             raise NotFound(f"no planner remembers job {id}")
-        return Story(chunks, sorted(events, key=lambda event: event.age))
+        return Story(chunks, sorted(events, key=lambda event: event.age), submitted)
 
     async def _run(
         self, order: Start, refusal: QueryError | None, begun: "asyncio.Future[ColumnsByTable]"
@@ -105,7 +106,7 @@ class StagedJobs:
         try:
             course = await self._course(job, f"{job.id}/{order.epoch}", refusal)
             self._running[key] = running = StagedJob(self._host, order, *course)
-            self._stages[job.id] = job.table, running.stages
+            self._stages[job.id] = job.table, job.submitted, running.stages
             await running.begin()
             call = f"{job.id}/{order.epoch}", job.user, COMPILING, scripts.reads_of, course[1]
             begun.set_result(await self._host.compute(*call))

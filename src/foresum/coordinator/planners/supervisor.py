@@ -27,7 +27,7 @@ from foresum.coordinator.planners import program
 from foresum.executors.fork_server import fork
 from foresum.model.api import Compiled, Outline
 from foresum.model.config import Config, Member
-from foresum.model.control import Compile, NameTables, Preload, Sketch, SpellOut
+from foresum.model.control import Compile, MentionTables, NameTables, Preload, Sketch, SpellOut
 from foresum.model.errors import Unavailable
 from foresum.model.job import Job
 from foresum.sql import table_names
@@ -120,8 +120,11 @@ class Planners:
             return table_names(sql)
         return await self.least_busy().link.call(NameTables(user, sql), list[str])
 
-    async def spell_out(self, user: str, sql: str, views: dict[str, str]) -> str:
-        return await self.least_busy().link.call(SpellOut(user, sql, views), str)
+    async def tables_mentioned(self, user: str, sql: str) -> list[str]:
+        return await self.least_busy().link.call(MentionTables(user, sql), list[str])
+
+    async def spell_out(self, order: SpellOut) -> str:
+        return await self.least_busy().link.call(order, str)
 
     async def compiled(self, job: Job) -> Compiled:
         """Compile a job in an executor, and run nothing. Raises `QueryError` if it is refused."""

@@ -9,21 +9,21 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from foresum.coordinator import reach
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.receipts import MARKS
+from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import decode, encode
-from foresum.model.entry import FENCE, TABLES, Entry, key_of
+from foresum.model.entry import FENCE, Entry
 from foresum.model.errors import NotFound, TableError
 from foresum.model.job import Job
 from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import Table
 from foresum.synopses.census import kind_of
 from foresum.tables import ambiguity
 
@@ -48,7 +48,7 @@ class Beginning:
                 refreshed = old.lineage
                 return
             jobs, view = await self.jobs_on(name), self.store.mirror.records
-            mark = MARKS + key_of(name).removeprefix(TABLES)
+            mark = mark_key(name)
             if not (old or jobs or mark in view or purge_key(name) in view):
                 raise NotFound(f"there is no table {name}, and no trace of one")
             seen = decode(view[ROSTER].value, set[str]) if ROSTER in view else set()
@@ -62,15 +62,9 @@ class Beginning:
         await attempt.run(step)
 
     async def jobs_on(self, *tables: str) -> list[Job]:
-        """A job from the first release does not list its tables."""
-        found, wanted = [], set(map(str.lower, tables))
-        for job, _ in list(self.store.jobs.values()):
-            names = [*job.guards, *job.lookups]
-            if job.table and not job.guards:
-                names.append((await self.entries.load(job.table, Table)).name)
-            if wanted.intersection(map(str.lower, names)):
-                found.append(job)
-        return found
+        jobs, wanted = [job for job, _ in self.store.jobs.values()], set(map(str.lower, tables))
+        await reach.learn(self.entries.blobs, jobs, must=True)
+        return [job for job in jobs if wanted.intersection(map(str.lower, reach.names_of(job)))]
 
     async def _afresh(self, old: Entry) -> Entry:
         table, places = await self.refresher.table(old), await self.refresher.places(old)

@@ -19,6 +19,7 @@ from foresum.coordinator.audit.recorder import Recorder
 from foresum.coordinator.catalog.columns import censored
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.reach import listed
 from foresum.coordinator.restoring import require_open
 from foresum.coordinator.tokens import Tokens
 from foresum.model.audit import AuditRecord
@@ -40,7 +41,6 @@ from foresum.model.service import (
 from foresum.model.tokens import CheckToken, RevokeToken
 from foresum.wire import Handlers, Link
 
-HIDDEN_IN_VIEW = "A view in this query reads a column that you have not been granted."
 TOKEN_SECONDS = 2.0
 """No token is trusted by a mirror that may be further behind than this."""
 WITHOUT_QUORUM = GetPool, CheckToken
@@ -70,7 +70,7 @@ class Door:
         self, name: str, store: JobStore, catalog: Catalog, tokens: Tokens, recorder: Recorder
     ) -> None:
         self._name, self._store = name, store
-        self._access, self._columns = catalog.access, catalog.columns
+        self._catalog, self._access = catalog, catalog.access
         self._tokens, self._recorder = tokens, recorder
         self.is_open = False
         """Whether the coordinator has recovered, and serves clients."""
@@ -89,11 +89,9 @@ class Door:
         except Denied as error:
             await self._record_refusal(ask, str(error))
             raise
-        except QueryError as error:
+        except QueryError:
             if isinstance(ask, Submit | DescribeQuery) and self._access.has_limits(ask.caller):
                 await self._record_refusal(ask, "it is not valid with the columns that are granted")
-                if await self._columns.tells_of_hidden(ask.caller, str(error), ask.request.sql):
-                    raise QueryError(HIDDEN_IN_VIEW) from None
             raise
         except (TableError, Unavailable) as error:
             if (text := censored(str(error))) != str(error) and self._may_be_of_hidden(ask):
@@ -138,6 +136,7 @@ class Door:
             with suppress(Denied, NotFound):
                 return self._require(ask)
         await self._store.mirror.sync(since=visit.arrived)
+        await self._catalog.learn_tables([self._store.status(ask.id)])
         return self._require(ask)
 
     async def _confirm(self, ask: UsersAsk[Any], visit: Visit) -> None:
@@ -165,7 +164,7 @@ class Door:
 
     def _record_of(self, ask: UsersAsk[Any]) -> AuditRecord:
         status = self._store.jobs.get(ask.id) if isinstance(ask, AboutJob) else None
-        return records.of_ask(ask, status.job if status else None)
+        return records.of_ask(ask, listed(status.job) if status else None)
 
     def _require(self, ask: AboutJob[Any]) -> None:
         self._access.require_job(ask.caller, self._store.status(ask.id).job, ask.action)

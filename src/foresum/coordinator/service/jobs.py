@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.columns import Columns, censored
 from foresum.coordinator.jobs.service import Jobs, Status
+from foresum.coordinator.reach import names_of
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.model import service
 from foresum.model.access import Caller
@@ -60,7 +61,11 @@ class JobAnswers:
                 is_older = ask.before_id is not None and job.id > ask.before_id
             else:
                 is_older = job.submitted < ask.before
-            text = f"{job.request.sql} {job.user} {job.id}".casefold() if words else ""
+            text = (
+                f"{(job.written or job.request).sql} {job.user} {job.id}".casefold()
+                if words
+                else ""
+            )
             return is_older and all(word in text for word in words)
 
         heap = [
@@ -89,7 +94,7 @@ class JobAnswers:
         if not self._access.is_limited(ask.caller, job := self._jobs.known(ask.id).job):
             return story
         hidden = set[str]()
-        for entry in filter(None, map(self._access.entry, job.guards)):
+        for entry in filter(None, map(self._access.entry, names_of(job))):
             hidden |= await self._columns.hidden(ask.caller, entry)
         events = [replace(event, text=censored(event.text, hidden)) for event in story.events]
         return replace(story, events=events)
@@ -116,7 +121,7 @@ class JobAnswers:
     def _info(self, caller: Caller, status: Status) -> JobInfo:
         job, progress = status.job, self._progress(caller, *status)
         request = job.written or job.request
-        return JobInfo(job.id, job.user, job.submitted, request, progress, tuple(job.guards))
+        return JobInfo(job.id, job.user, job.submitted, request, progress, names_of(job))
 
     def _progress(self, caller: Caller, job: Job, progress: Progress) -> Progress:
         """An error may quote the rows."""

@@ -48,9 +48,14 @@ class RecountAnswers:
         self.answers: Answers = {GetPlan: self._plan, RunRecount: self._recount}
 
     async def _plan(self, visit: Visit, ask: GetPlan) -> Compiled:
+        await self._store.mirror.sync(since=visit.arrived)
+        if not self._access.may_know_plan(caller := ask.caller, self._store.status(ask.id).job):
+            raise Denied(f"the plan of {ask.id} has the text of a view that is hidden from you")
         job, inputs = await self._load(visit, ask.id, ask.stage)
-        if self._access.is_limited(ask.caller, job):  # its user may see more than this one
+        if self._access.is_limited(caller, job):  # its user may see more than this one
             job = replace(job, visible={})
+        if not (caller.manages_all_jobs or caller.user == job.user):
+            job = replace(job, groups=(), visible={})
         return replace(inputs.compiled, job=replace(job, makes=None))
 
     async def _recount(self, visit: Visit, ask: RunRecount) -> bytes:

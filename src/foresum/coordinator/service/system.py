@@ -16,6 +16,7 @@ import pyarrow as pa
 from foresum.coordinator.catalog.health import Censuses, build_state, freshness
 from foresum.coordinator.catalog.service import ROSTER, Catalog
 from foresum.coordinator.jobs.store import Status
+from foresum.coordinator.reach import names_of
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.pool import PoolAnswers
 from foresum.model.access import NO_SOURCE, WITHHELD, Caller
@@ -65,6 +66,7 @@ class SystemTables:
     async def _jobs(self, caller: Caller) -> list[Row]:
         """The text of a job that a purge is about to delete must not be copied."""
         is_purging = not all(purge.is_cleared for purge in self.purges.values())
+        await self.catalog.learn_tables(self.pool.store.jobs.values())
         rows = []
         for number, status in enumerate(list(self.pool.store.jobs.values())):
             if self.catalog.access.may_read_job(caller, status.job):
@@ -122,7 +124,7 @@ def _job_row(caller: Caller, status: Status, has_sql: bool) -> Row:
     groups = job.groups if caller.manages_all_jobs or caller.user == job.user else None
     sql = (job.written or job.request).sql[:SQL_CHARACTERS] if has_sql else None
     state = progress.state, progress.first_ready is not None, progress.ended, progress.cost
-    return job.id, job.user, groups, job.submitted, *state, [*job.guards], progress.served_by, sql
+    return job.id, job.user, groups, job.submitted, *state, names_of(job), progress.served_by, sql
 
 
 def _uses(statuses: Iterable[Status]) -> tuple[Counter[str], dict[str, Counter[str]]]:

@@ -1,0 +1,35 @@
+"""What becomes of a table's guard when the table is written. `access` says what a guard allows."""
+
+import secrets
+
+from msgspec.structs import replace
+
+from foresum.model.access import Guard
+from foresum.model.codec import encode
+from foresum.model.entry import Entry, closed_key
+
+
+def guard_after(old: Entry | None, new: Entry, user: str, private: bool) -> Guard:
+    """The guard of a table that is added or uploaded in place of `old`, or that is `old`, altered.
+
+    It stays the same table, with its owner and grants, unless it replaces someone else's upload.
+    But new private rows do not close the jobs that read shared ones, and sharing new rows does not
+    open the jobs that read closed ones.
+    """
+    if old is None or (new is not old and old.uploader not in (None, user)):
+        return Guard(secrets.token_hex(8), user, private, never_shared=private)
+    was = old.guard
+    is_other = old.source != new.source or (old.is_lookup and old.lookup != new.lookup)
+    owner = was.owner if was.private else new.uploader or user
+    if is_other and (was.private or (private and old.is_lookup)):
+        return Guard(was.id, owner, private, was.era + 1, never_shared=private)
+    return replace(was, owner=owner, private=private, never_shared=was.never_shared and private)
+
+
+def left_behind(old: Entry | None, new: Entry | None) -> dict[str, bytes]:
+    """To be committed with the write: a private guard that has closed jobs, if it is going."""
+    if old is None or not old.guard.private or old.guard.never_shared:
+        return {}
+    if new and (new.guard.id, new.guard.era) == (old.guard.id, old.guard.era):
+        return {}
+    return {closed_key(old.name, old.guard): encode(old.guard)}

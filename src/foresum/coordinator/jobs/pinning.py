@@ -1,0 +1,38 @@
+"""From the entries of a query's tables to the job that pins their versions."""
+
+import time
+
+from msgspec.structs import replace
+
+from foresum.coordinator.jobs.moving import staleness
+from foresum.model.entry import Entry
+from foresum.model.job import EDITION, ColumnsByTable, Job, Pin, Request
+
+
+def large_of(entries: dict[str, Entry]) -> list[Entry]:
+    """Those read by the chunk: the largest table of files, and any other that is no lookup."""
+    tables = sorted(
+        (entry for entry in entries.values() if entry.table),
+        key=lambda entry: (bool(entry.lookup or entry.is_deferred), -entry.size),
+    )
+    return tables[:1] + [entry for entry in tables[1:] if entry.lookup is None]
+
+
+def pin(
+    id: str, user: str, request: Request, entries: dict[str, Entry], visible: ColumnsByTable
+) -> Job:
+    large = large_of(entries)
+    main, *others = large or [Entry(name="")]
+    stale = tuple(dict.fromkeys(line for e in entries.values() for line in staleness(e, visible)))
+    lookups = {name: e.lookup for name, e in entries.items() if e.lookup and e is not main}
+    guards = {entry.name: entry.guard for entry in entries.values()}
+    pinned = main.table or "", main.synopsis, lookups
+    times = [entry.checked or 0.0 for entry in entries.values() if entry.source]
+    return replace(
+        Job(id, user, time.time(), request, *pinned, EDITION, stale=stale, guards=guards),
+        lineage=main.lineage,
+        follows=not main.pinned,
+        checked=min(times, default=0.0) or None,
+        others={e.name: Pin(e.table or "", e.synopsis, e.lineage, not e.pinned) for e in others},
+        whole=None if others else main.lookup,
+    )

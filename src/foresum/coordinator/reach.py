@@ -1,0 +1,54 @@
+"""Every table that a job reads, names or makes. Access, the audit log and purges all go by this.
+
+Jobs of the first releases do not list their tables, and name their table of files only by its
+version. Their records are not rewritten, as purges and retention go by those records' revisions.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from foresum.blobs import Blobs
+from foresum.model.access import Guard
+from foresum.model.errors import Error
+from foresum.model.job import Job
+from foresum.model.table import Table
+
+UNKNOWN = "(unknown)", Guard(private=True)
+"""Stands for a table whose name has not been learnt. Only operators may read it."""
+_names: dict[str, str] = {}
+"""By version. That is a hash, so it has one name for good."""
+
+
+def tables_of(job: Job) -> list[tuple[str, Guard]]:
+    """Each with its guard at submit. A job that replaces a table that it reads lists that twice.
+
+    The answer of a CREATE TABLE AS is the table's rows, and so is private to its maker.
+    """
+    tables = list(job.guards.items())
+    if not tables:
+        tables = [(name, Guard()) for name in job.lookups]
+        if job.table:
+            tables.append((_names[job.table], Guard()) if job.table in _names else UNKNOWN)
+    if job.makes:
+        tables.append((job.makes.name, Guard(job.id, job.user, private=True)))
+    return tables
+
+
+def names_of(job: Job) -> tuple[str, ...]:
+    return tuple(dict(tables_of(job)))
+
+
+def listed(job: Job) -> Job:
+    """For the audit log, which goes by the names of its guards."""
+    return replace(job, guards=dict(tables_of(job)))
+
+
+async def learn(blobs: Blobs, jobs: Iterable[Job], must: bool = False) -> None:
+    """The names that these jobs lack. Unless it `must`, one that cannot be read stays unknown."""
+    for version in {job.table for job in jobs if job.table and not job.guards} - _names.keys():
+        try:
+            _names[version] = (await blobs.versions.load(version, Table)).name
+        except Error:
+            if must:
+                raise

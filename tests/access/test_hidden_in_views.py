@@ -1,0 +1,122 @@
+"""A view gives a reader with hidden columns its maker's rows, or is refused and stays unknown."""
+
+import duckdb
+import pyarrow as pa
+import pytest
+
+import foresum
+from foresum.engine import Engine
+from foresum.model.errors import Denied, QueryError
+from foresum.sql.hiding import HIDDEN_IN_VIEW, spell_out_granted
+from foresum.sql.reads import columns_read
+
+STAFF = pa.table({"team": ["a", "a", "b"], "id": [3, 1, 2], "pay": [1, 1, 2]})
+ORDERS = pa.table({"team": ["a", "b", "b"], "id": [1, 5, 2], "n": [10, 20, 40]})
+
+
+@pytest.fixture(scope="module")
+def engine():
+    return Engine()
+
+
+def spelled(engine, view, own=()):
+    views = {"v": view, "whole": "FROM staff"}
+    return spell_out_granted(engine, "FROM v", views, {"staff": ["id"]}, own)
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        "FROM orders WHERE id NOT IN (SELECT id FROM staff)",
+        "FROM orders WHERE EXISTS (FROM whole WHERE id = 5)",
+        "FROM orders AS staff WHERE 5 IN (SELECT staff.ID FROM staff)",
+        "FROM orders, LATERAL (SELECT max(id) AS m FROM (FROM staff))",
+        "SELECT pay AS id FROM staff WHERE id > 1",
+        "SELECT id.abs() FROM staff",
+        "SELECT n FROM orders NATURAL JOIN staff",
+        "SELECT n FROM orders JOIN whole USING (id)",
+        "SELECT * FROM (SELECT * FROM staff) AS q(who, what)",
+        "WITH c(who, what) AS (FROM staff) FROM c",
+        "SELECT b FROM staff AS s(a, b)",
+        "SELECT DISTINCT * FROM whole",
+        "SELECT *, count(*) FROM staff GROUP BY ALL",
+        "FROM staff UNION FROM staff",
+        "FROM staff ORDER BY 2 LIMIT 1",
+        "FROM staff ORDER BY ALL LIMIT 1",
+        "SELECT #2 FROM staff",
+        "SELECT hash(s) FROM staff AS s",
+        "SELECT team FROM staff WHERE COLUMNS('id|pay') > 1",
+        "SELECT * RENAME (id AS who) FROM staff",
+        "SELECT * REPLACE (id AS pay) FROM staff",
+        "FROM staff PIVOT (count(*) FOR team IN ('a'))",
+    ],
+)
+def test_a_view_that_depends_on_a_hidden_column_is_refused(engine, view):
+    with pytest.raises(QueryError, match=HIDDEN_IN_VIEW):
+        spelled(engine, view)
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        "FROM whole WHERE pay > 1",
+        "SELECT s.*, o.id AS of FROM staff AS s JOIN orders AS o USING (team)",
+        "SELECT * EXCLUDE (pay) FROM staff ORDER BY team LIMIT 2",
+        "SELECT DISTINCT team FROM whole ORDER BY ALL",
+        "SELECT team, count(*) FROM staff GROUP BY 1 UNION SELECT team, id FROM orders",
+        "FROM orders AS o WHERE EXISTS (FROM staff WHERE pay = o.id)",
+        "WITH staff AS (FROM orders) SELECT DISTINCT * FROM staff WHERE id > 1",
+        "FROM staff PIVOT (sum(pay) FOR team IN ('a') GROUP BY pay)",
+    ],
+)
+def test_any_other_view_gives_its_makers_rows(engine, view):
+    def rows(staff):
+        with duckdb.connect() as duck:
+            duck.register("staff", staff).register("orders", ORDERS)
+            return duck.sql(spelled(engine, view)).to_arrow_table()
+
+    given = rows(STAFF.drop_columns("id"))
+    expected = rows(STAFF).select(given.column_names)
+    assert sorted(map(str, given.to_pylist())) == sorted(map(str, expected.to_pylist()))
+
+
+def test_a_star_in_ones_own_view_is_as_in_ones_own_query(engine):
+    assert "DISTINCT" in spelled(engine, "SELECT DISTINCT * FROM staff", own=["v"])
+
+
+@pytest.mark.parametrize(
+    ("sql", "read"),
+    [
+        ("SELECT team FROM staff ORDER BY ALL", ("team",)),
+        ("SELECT team FROM staff ORDER BY COLUMNS(* EXCLUDE (team))", ("id", "team")),
+        ("SELECT first(team ORDER BY COLUMNS(*)) FROM staff", ("id", "team")),
+    ],
+)
+def test_to_order_by_columns_is_to_read_them(engine, sql, read):
+    assert columns_read(engine, sql, {"staff": ["team", "id"]}) == {"staff": read}
+
+
+def test_a_reader_with_hidden_columns_is_refused_and_is_not_shown_the_text(secured, name):
+    with secured.connect(secured.token("ann")) as ann, secured.connect(secured.token("bob")) as bob:
+        ann.upload(name, STAFF.append_column("name", STAFF["team"]))
+        ann.upload(f"{name}_orders", ORDERS, private=False)
+        ann.grant(name, "bob", without=["id", "name"])
+        for view, sql in {
+            "rest": f"FROM {name}_orders WHERE id NOT IN (SELECT id FROM {name}) -- secret",
+            "some": f"SELECT team FROM {name} WHERE team <> 'secret'",
+        }.items():
+            ann.submit(f"CREATE VIEW {name}_{view} AS {sql}").result(120)
+        for sql, said in {
+            f"SELECT sum(n) AS id FROM {name}_rest": "have not been granted",
+            f"SELECT nothing FROM {name}_some": "nothing",
+            f"SELECT sum(team) FROM {name}": "sum",
+        }.items():
+            with pytest.raises(foresum.Error, match=said) as caught:
+                bob.submit(sql)
+            assert "secret" not in str(caught.value)
+        job = bob.submit(f"FROM {name}_some")
+        assert len(job.result(120)) == 3
+        with pytest.raises(Denied):
+            job.plan()
+        assert ann.job(job.id).plan()
+        assert secured.http(secured.token("bob"), "GET", "/v1/jobs?search=secret").json() == []

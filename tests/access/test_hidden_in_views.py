@@ -117,6 +117,6 @@ def test_a_reader_with_hidden_columns_is_refused_and_is_not_shown_the_text(secur
         job = bob.submit(f"FROM {name}_some")
         assert len(job.result(120)) == 3
         with pytest.raises(Denied):
-            job.plan()
-        assert ann.job(job.id).plan()
+            job.compiled()
+        assert ann.job(job.id).compiled()
         assert secured.http(secured.token("bob"), "GET", "/v1/jobs?search=secret").json() == []

@@ -24,13 +24,13 @@ from foresum.coordinator.tokens import TOKENS
 from foresum.ledger import Change, View, revision_of
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.codec import decode, encode
-from foresum.model.entry import FENCE, GRANTS, TABLES, Entry
+from foresum.model.entry import FENCE, GRANTS, TABLES, TOMBSTONES, Entry
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.job import Job, Progress
 from foresum.model.purge import PURGES, Purge
 from foresum.wire import Handlers
 
-KEPT = (GRANTS, TABLES, INTENTS, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)
+KEPT = (TOMBSTONES, GRANTS, TABLES, INTENTS, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)
 """These are the backup's alone."""
 MERGED = (OPEN, SEALED, TOKENS, PURGES, ROSTER, rules.DELETED)
 """A cluster keeps its own beside the backup's."""

@@ -11,7 +11,7 @@ from foresum.model.table import ReaderOptions
 FENCE = "cluster/fence"
 """A key written before tables' blobs are removed. A commit that newly names one expects it."""
 TABLES, GRANTS = "catalog/tables/", "catalog/grants/"
-CLOSED = "catalog/closed/"
+TOMBSTONES = "catalog/closed/"
 
 
 def is_name(name: str) -> bool:
@@ -32,7 +32,7 @@ def grants_key(name: str) -> str:
 
 def closed_key(name: str, guard: Guard) -> str:
     """It holds the private guard that has closed the jobs which read the table under this one."""
-    return f"{CLOSED}{key_of(name).removeprefix(TABLES)}/{guard.id}.{guard.era}"
+    return f"{TOMBSTONES}{key_of(name).removeprefix(TABLES)}/{guard.id}.{guard.era}"
 
 
 class Places(Struct, frozen=True):

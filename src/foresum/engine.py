@@ -135,6 +135,16 @@ class Engine:
             self.execute(macros.IN_UTC if name == "UTC" else macros.IN_A_ZONE)
             self._time_zone = name
 
+    @contextmanager
+    def in_time_zone(self, name: str) -> Iterator[None]:
+        """For a question that comes up in the middle of other work, whose zone it puts back."""
+        before = self._time_zone or "UTC"
+        try:
+            self.use_time_zone(name)
+            yield
+        finally:
+            self.use_time_zone(before)
+
     def query(self, sql: str, /, **tables: pa.Table) -> pa.Table:
         """Run `sql`, in which each of `tables` goes by its keyword."""
         is_small = sum(table.get_total_buffer_size() for table in tables.values()) < SMALL_BYTES

@@ -24,7 +24,9 @@ class Aggregates:
 
     def range(self, i: int) -> Range:
         if i not in self._known:
-            self._known[i] = self._with_rounding(i, self._with_closed(i, self._bound(i)))
+            self._known[i] = self._flagged(
+                i, self._with_rounding(i, self._with_closed(i, self._bound(i)))
+            )
         return self._known[i]
 
     def column(self, i: int) -> pa.Array | pa.ChunkedArray:
@@ -53,6 +55,12 @@ class Aggregates:
         if centre := self._tally.plan.aggregates[i].centre:
             return self._covariance(i, *centre[:2])
         return self._mean(i) if function == "avg" else self._variance(i, self._mean(i))
+
+    def _flagged(self, i: int, x: Range) -> Range:
+        seen = self._tally.seen(i)
+        is_null = x.is_settled & np.isnan(x.value) & np.append(seen.is_null().to_numpy(), True)
+        is_wild = (x.high == np.inf) & pa.types.is_floating(seen.type)
+        return replace(x, is_null=is_null, is_wild=is_wild & ~is_null)
 
     def _with_closed(self, i: int, x: Range) -> Range:
         """A group that no unscanned chunk can hold has its exact value."""

@@ -105,15 +105,17 @@ def no_rows(plan: Plan, waiting_on: str) -> Verdict:
 
 def around(column: pa.ChunkedArray, bounds: Range, groups: Places) -> Range:
     """The bounds of these groups, about the values shown, which DuckDB may have rounded."""
-    is_settled = bounds.is_settled[groups]
+    is_settled, is_valid = bounds.is_settled[groups], column.is_valid().to_numpy()
+    may_vanish = np.broadcast_to(bounds.may_vanish, len(bounds.value))[groups] & is_valid
     if not is_number(column.type):
         blank = np.full(len(groups), np.nan)
         if pa.types.is_boolean(column.type):
-            is_settled |= (bounds.low == bounds.high)[groups] & column.is_valid().to_numpy()
+            is_settled |= (bounds.low == bounds.high)[groups] & is_valid & ~may_vanish
         return Range(blank, blank, blank, is_settled)
     value = floats(column, np.nan)[:-1]
-    low = np.where(is_settled, value, np.fmin(bounds.low[groups], value))
-    high = np.where(is_settled, value, np.fmax(bounds.high[groups], value))
+    low = np.where(may_vanish, -np.inf, np.fmin(bounds.low[groups], value))
+    high = np.where(may_vanish, np.inf, np.fmax(bounds.high[groups], value))
+    low, high = np.where(is_settled, value, [low, high])
     return Range(value, low, high, is_settled)
 
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from foresum import fold
 from foresum.engine import Engine
-from foresum.estimate import ranges
+from foresum.estimate import logic, ranges
 from foresum.estimate.domain import Domain
 from foresum.estimate.formulas import Evaluator
 from foresum.estimate.gamma import Flags, Floats, Places
@@ -103,7 +103,7 @@ def merit_of(evaluator: Evaluator) -> Range | None:
         return ranges.unknown(np.zeros(evaluator.tally.size, np.bool_))
     term = plan.order[0]
     merit = evaluator.of(term.sql) if term.descending else ranges.negative(evaluator.of(term.sql))
-    is_null, end = np.isnan(merit.value), np.inf if term.nulls_first else -np.inf
+    is_null, end = merit.may_be_null, np.inf if term.nulls_first else -np.inf
     low = np.where(is_null, np.minimum(merit.low, end), merit.low)
     high = np.where(is_null, np.maximum(merit.high, end), merit.high)
     return Range(merit.value, low, high, merit.is_settled)
@@ -115,7 +115,7 @@ def _passing(wide: Evaluator) -> tuple[Flags, Flags]:
     is_possible, is_certain = np.ones((2, tally.size), np.bool_)
     is_possible[-1], is_certain[-1] = wide.may_have_unseen, False
     for condition in filter(None, (tally.plan.having, tally.plan.qualify)):
-        truth = wide.of(condition)
+        truth = logic.truth_of(wide.of(condition))
         is_possible &= truth.high > 0
         is_certain &= truth.low > 0
     return is_possible, is_certain
@@ -126,7 +126,7 @@ def _arrange(engine: Engine, wide: Evaluator, groups: Places) -> pa.Table:
     plan = replace(wide.tally.plan, limit=None, offset=0)
     passes = "true"
     if plan.having and not plan.has_windows:
-        plan, passes = replace(plan, having=None), f"coalesce({plan.having}, false)"
+        plan, passes = replace(plan, having=None), f"coalesce(({plan.having})::BOOLEAN, false)"
     sql = fold.answer_sql(
         plan, fold.typed_groups(plan, "_groups"), ["_group", f"{passes} AS _passes"]
     )

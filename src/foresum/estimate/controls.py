@@ -114,12 +114,14 @@ class Controls:
         if not x.is_column():
             return None
         i = [column.name for column in self._layout.columns].index(x.text)
-        if f"mass{i}" not in self._summaries.column_names:
-            return None
-        least, most = (floats(self._summaries[f"{end}{i}"], 0)[:-1] for end in ("min", "max"))
-        if least.min() < 0:
+        if not {f"mass{i}", f"min{i}", f"max{i}"} <= set(self._summaries.column_names):
             return None
         total = summary(self._summaries, f"mass{i}")
+        least, most = (floats(self._summaries[f"{end}{i}"], np.nan)[:-1] for end in ("min", "max"))
+        is_blank = (total == 0) | np.isinf(total)  # it holds nothing, or has not been read
+        if np.any((least < 0) | np.isnan(least) & ~is_blank):
+            return None
+        most = np.where(total == 0, 0, np.fmin(most, np.inf))
         return Control(x.sql, total, np.minimum(most, self._scales.get(x.text, np.inf)))
 
 

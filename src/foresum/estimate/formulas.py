@@ -2,7 +2,7 @@
 
 A part that names no aggregate is exact, and DuckDB evaluates it. The rest follows `aggregates`,
 `rules` and `windows`. Whatever they do not know is open on both sides until everything in it is
-settled.
+settled, and DuckDB then evaluates that too.
 
 `greatest`, `least` and comparisons act on whichever limit is the most extreme, so each uncertain
 operand or comparison is one more chance of a lucky one. They share the allowed miss rate.
@@ -20,18 +20,20 @@ from foresum import fold
 from foresum.engine import Engine
 from foresum.estimate import gamma, ranges, windows
 from foresum.estimate.aggregates import Aggregates
-from foresum.estimate.gamma import Floats, Places
+from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.measure import key_names
 from foresum.estimate.ranges import Arithmetic, Range
 from foresum.estimate.reach import Design
 from foresum.estimate.rules import COMPARISONS, rule_for
-from foresum.estimate.tally import Tally, floats, is_number
+from foresum.estimate.tally import Tally, floats
 from foresum.estimate.terms import aggregates_in, terms_of
 from foresum.model.plan import Plan
 from foresum.sql import Expr, Limits, read_expressions
 
 _BARE = re.compile(r"[akv]\d+")
 _EXTREMES = ("greatest", "least")
+_SMOOTH = ("+", "-", "*", "/")
+"""The rules of these lose no more than a rounding on settled numbers."""
 
 
 class Formulas:
@@ -71,6 +73,8 @@ class Evaluator:
     may_have_unseen: bool
     arithmetic: Arithmetic
     _constants: dict[Expr, Range] = field(default_factory=dict)
+    _finals: dict[Expr, Range] = field(default_factory=dict)
+    """DuckDB's values over the estimates, which are right where those are settled."""
     _known: dict[Expr, Range] = field(default_factory=dict)
 
     @property
@@ -113,15 +117,32 @@ class Evaluator:
     def _bound(self, node: Expr) -> Range:
         if node.kind == "name":
             return self.aggregates.range(int(node.text[1:]))
-        if rule := rule_for(node):
-            found = rule(self.arithmetic, *map(self._walk, node.args))
-            return self._picked(node, found) if self.formulas.picks > 1 else found
         if node.kind == "window":
             return self._window(node)
         is_settled = np.full(self.tally.size, not node.find("window"))
         for i in aggregates_in(node.sql, len(self.tally.plan.aggregates)):
             is_settled &= self.aggregates.range(i).is_settled
-        return ranges.unknown(is_settled)
+        is_settled[-1] = False
+        if rule := rule_for(node):
+            found = rule(self.arithmetic, *map(self._walk, node.args))
+            found = self._picked(node, found) if self.formulas.picks > 1 else found
+        else:
+            found = ranges.opaque(is_settled)
+        if node.text in _SMOOTH:
+            is_settled &= found.may_vanish | found.is_wild
+        if is_settled.any() and not node.find("subquery"):
+            return self._with_finals(node, found, is_settled)
+        return found
+
+    def _with_finals(self, node: Expr, found: Range, is_settled: Flags) -> Range:
+        """A part that fails lies in a branch that is not taken, or else fails the whole query."""
+        if node not in self._finals:
+            groups = self.relation(np.arange(len(self.tally.exact)))
+            self._finals[node] = _with_unseen(self._select([f"try({node.sql})"], groups)[0])
+        final = self._finals[node].by_group
+        parts = {name: np.where(is_settled, final[name], x) for name, x in found.by_group.items()}
+        slopes = found.slopes and {t: np.where(is_settled, 0, x) for t, x in found.slopes.items()}
+        return replace(found, slopes=slopes, **parts)
 
     def _picked(self, node: Expr, plain: Range) -> Range:
         """The true greatest is one operand, so only the low end of `greatest` is picked."""
@@ -133,6 +154,7 @@ class Evaluator:
             plain,
             low=low,
             is_settled=strict.is_settled,
+            may_vanish=strict.may_vanish,
             high=plain.high if node.text == "greatest" else strict.high,
         )
 
@@ -141,19 +163,14 @@ class Evaluator:
         if node.number is not None:
             exact = ranges.exactly(np.full(self.tally.size, node.number))
             return ranges.outward(exact) if len(node.text) > 15 else exact
-        column = self._select([node.sql], self.tally.exact)[0]
-        if not (is_number(column.type) or pa.types.is_boolean(column.type)):
-            return ranges.unknown(np.zeros(self.tally.size, np.bool_))
-        exact = ranges.exactly(floats(column, np.nan))
-        exact.is_settled[-1] = False
-        return ranges.outward(exact, ranges.blurred_from(column.type))
+        return _with_unseen(self._select([node.sql], self.tally.exact)[0])
 
     def _window(self, node: Expr) -> Range:
         kind, run = _window_kind(self.tally.plan, node), partial(self._run_window, node)
         is_complete = not (self.may_have_unseen or self.tally.plan.grouping_sets)
         kind = "total" if kind == "counted total" and is_complete else kind
         if kind is None or (kind != "total" and self.may_have_unseen):
-            return ranges.unknown(np.zeros(self.tally.size, np.bool_))
+            return ranges.opaque(np.zeros(self.tally.size, np.bool_))
         x, is_probed = self._walk(node.args[0]), bool(self.design.stride.any())
         are_apart = not (is_probed or self.tally.plan.grouping_sets or self.tally.plan.fanout > 1)
         if kind == "total":
@@ -180,6 +197,13 @@ class Evaluator:
         return self.formulas.engine.query(
             f"SELECT {', '.join(select)} FROM {rows} {order}", g=groups
         )
+
+
+def _with_unseen(column: pa.ChunkedArray) -> Range:
+    """These final values, and anything at all in the last place."""
+    final = ranges.known(pa.chunked_array([*column.chunks, pa.nulls(1, column.type)]))
+    is_last = np.arange(len(final.value)) == len(column)
+    return replace(ranges.opened(final, is_last), slopes=final.slopes, remainder=final.remainder)
 
 
 def _is_exact(node: Expr) -> bool:

@@ -16,7 +16,7 @@ import pyarrow as pa
 
 from foresum.estimate import gamma
 from foresum.estimate.gamma import Flags, Floats
-from foresum.estimate.tally import Tally
+from foresum.estimate.tally import Tally, floats, is_number
 
 Slopes = dict[int, Floats]
 """By the number of a term, or by a negative one for an `Outside` error."""
@@ -30,22 +30,34 @@ ROUNDING, SINGLE_ROUNDING = 2.0**-49, 2.0**-21
 @dataclass(frozen=True)
 class Range:
     value: Floats
-    """NaN for null. The limits then hold if it turns out not to be null."""
+    """NaN where there is no number to give: it is null so far, of another type, or not known."""
     low: Floats
     high: Floats
+    """The limits hold if it turns out not to be null. A true NaN is above all numbers."""
     is_settled: Flags
     """No unscanned row can change it."""
     slopes: Slopes | None = None
     remainder: Floats | float = 0.0
+    is_null: Flags | np.bool_ = np.False_
+    """For good."""
+    may_vanish: Flags | np.bool_ = np.False_
+    """It may turn out to be null, even if it has a value now."""
+    is_wild: Flags | np.bool_ = np.False_
+    """It may turn out to be NaN or infinite, and so may anything that is computed from it."""
 
     @property
     def radius(self) -> Floats:
         return np.maximum(self.value - self.low, self.high - self.value)
 
     @property
-    def is_null(self) -> Flags:
-        """For good."""
-        return self.is_settled & np.isnan(self.value)
+    def may_be_null(self) -> Flags:
+        return np.isnan(self.value) | self.may_vanish
+
+    @property
+    def by_group(self) -> dict[str, np.ndarray]:
+        """The fields that can be moved from one group to another."""
+        names = "value", "low", "high", "is_settled", "is_null", "may_vanish", "is_wild"
+        return {name: np.broadcast_to(getattr(self, name), len(self.value)) for name in names}
 
     def within(self, low: Floats | float, high: Floats | float) -> "Range":
         """The same number, known also to lie between these limits."""
@@ -55,6 +67,15 @@ class Range:
 def exactly(value: Floats) -> Range:
     low, high = np.fmax(value, -np.inf), np.fmin(value, np.inf)
     return Range(value, low, high, np.ones(len(value), np.bool_), {})
+
+
+def known(column: pa.ChunkedArray) -> Range:
+    """Of values that are final, of any type."""
+    is_null = column.is_null().to_numpy()
+    if not (is_number(column.type) or pa.types.is_boolean(column.type)):
+        return replace(unknown(np.ones(len(column), np.bool_)), is_null=is_null)
+    exact = outward(exactly(floats(column, np.nan)[:-1]), blurred_from(column.type))
+    return replace(exact, is_null=is_null, is_wild=~(is_null | np.isfinite(exact.value)))
 
 
 def outward(x: Range, least: Floats | float = 0.0, error: float = ROUNDING) -> Range:
@@ -79,6 +100,18 @@ def unknown(is_settled: Flags) -> Range:
     return Range(infinite * np.nan, -infinite, infinite, is_settled)
 
 
+def opaque(is_settled: Flags) -> Range:
+    """What a function gives of which nothing is known."""
+    return replace(unknown(is_settled), may_vanish=np.True_, is_wild=np.True_)
+
+
+def opened(x: Range, is_open: Flags) -> Range:
+    """With nothing known of these groups but a guess at their values."""
+    low, high = np.where(is_open, -np.inf, x.low), np.where(is_open, np.inf, x.high)
+    flags = x.is_null & ~is_open, x.may_vanish | is_open, x.is_wild | is_open
+    return Range(x.value, low, high, x.is_settled & ~is_open, None, 0.0, *flags)
+
+
 def rising(x: Range, function: Callable[[Floats], Floats]) -> Range:
     """A function that never falls. A limit outside its domain is open."""
     low, high = np.fmax(function(x.low), -np.inf), np.fmin(function(x.high), np.inf)
@@ -87,7 +120,7 @@ def rising(x: Range, function: Callable[[Floats], Floats]) -> Range:
 
 def negative(x: Range) -> Range:
     slopes = None if x.slopes is None else {t: -slope for t, slope in x.slopes.items()}
-    return Range(-x.value, -x.high, -x.low, x.is_settled, slopes, x.remainder)
+    return replace(x, value=-x.value, low=-x.high, high=-x.low, slopes=slopes)
 
 
 def absolute(x: Range) -> Range:
@@ -254,7 +287,7 @@ class Arithmetic:
 
 
 def _both_settled(x: Range, y: Range) -> Flags:
-    return x.is_settled & y.is_settled | x.is_null | y.is_null
+    return x.is_settled & y.is_settled
 
 
 def _mix(x: Range, a: Floats | float, y: Range, b: Floats | float) -> Slopes | None:

@@ -23,10 +23,11 @@ from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.measure import key_names
 from foresum.estimate.ranking import Doubt, Outlook, Ranking, best_order, doubt_of
 from foresum.estimate.reach import Design, summary
-from foresum.estimate.readiness import FEW_CHUNKS, displacing_chunks, gap_chunks
+from foresum.estimate.readiness import displacing_chunks
 from foresum.estimate.reads import Reads
 from foresum.estimate.study import Study
 from foresum.estimate.tally import Scanned, Tally
+from foresum.fold.answer import MOST_POINTS
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.plan import Plan
@@ -36,6 +37,7 @@ from foresum.model.tasks import Read
 
 DUE = 1.0
 """The τ, in allowed widths, of a chunk that must be scanned before the answer can be ready."""
+GAP_SHARE = 0.1
 
 
 class Ranker:
@@ -180,7 +182,7 @@ class Ranker:
         groups = fold.headline(tally.sizes()[:-1], self._plan, study.request)
         # A row of a series that this sample missed is too small to be ready without a scan. It is
         # the smaller sample, and so misses more.
-        is_due = gap_chunks(tally, 5 * FEW_CHUNKS)
+        is_due = _gap_chunks(tally)
         if chosen := self._choose(tally, design, only is not None):
             wide, choice = chosen
             groups = choice.shown[choice.headline] if len(choice.headline) else groups
@@ -229,3 +231,13 @@ def _needed(doubt: Doubt, order: Places, z: Floats, shortfall: float) -> int:
     if 0 < scale < np.inf:
         doubt = Doubt(doubt.variance * scale**2, doubt.tau * scale)
     return max(doubt.needed(order, z), 1)
+
+
+def _gap_chunks(tally: Tally) -> Flags:
+    """Those that may hold a missing row of a series, if they are few enough to go first."""
+    domain = tally.domain
+    if tally.plan.is_series and not tally.plan.is_cut and len(tally.exact) < MOST_POINTS:
+        suspects = domain.suspects()
+        if suspects.sum() <= 2 + GAP_SHARE * len(suspects):
+            return suspects
+    return np.zeros_like(domain.live)

@@ -13,7 +13,6 @@ from foresum.estimate.choice import Choice, merit_of
 from foresum.estimate.formulas import Evaluator
 from foresum.estimate.gamma import Flags, Floats
 from foresum.estimate.ranges import Range
-from foresum.estimate.tally import Tally
 from foresum.estimate.terms import aggregates_in
 from foresum.fold.answer import MOST_POINTS
 from foresum.model.job import Request, Tolerance
@@ -21,8 +20,6 @@ from foresum.model.plan import Plan
 
 CUT_TOLERANCES = 3
 """A group left out by a LIMIT may beat one that is shown by this many times the asked error."""
-FEW_CHUNKS = 0.02
-"""A series waits for a row that it lacks, if only this share of the chunks could hold one."""
 
 
 class Obstacle(NamedTuple):
@@ -91,28 +88,17 @@ def _missing_groups(evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
     elif evaluator.may_have_unseen:
         reason = "a group not yet seen could be as large as a headline row"
         yield Obstacle(unseen_shortfall(choice), reason)
-        if gap_chunks(evaluator.tally, FEW_CHUNKS).any():
+        plan = evaluator.tally.plan
+        has_room = len(choice.shown) < min(plan.limit or MOST_POINTS, MOST_POINTS)
+        if plan.is_series and has_room and choice.rivals[-1]:
             yield Obstacle(np.inf, "a row of the series may not have been seen")
-
-
-def gap_chunks(tally: Tally, share: float) -> Flags:
-    """Those that may hold a missing row of a series, if they are at most this share of the table.
-
-    Where many could, it is likelier that the row does not exist, and proof would take a full scan.
-    """
-    domain = tally.domain
-    if tally.plan.is_series and not tally.plan.is_cut and len(tally.exact) < MOST_POINTS:
-        suspects = domain.suspects()
-        if suspects.sum() <= 2 + share * len(suspects):
-            return suspects
-    return np.zeros_like(domain.live)
 
 
 def _doubtful_cut(request: Request, evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
     """No row that is left out may belong well inside the LIMIT and OFFSET."""
     plan, merit = evaluator.tally.plan, merit_of(evaluator)
     if merit is None:
-        if displacing_chunks(evaluator, choice).any():
+        if _may_be_displaced(evaluator, choice):
             yield Obstacle(np.inf, "a group not yet seen could come before the rows that are shown")
         return
     if not len(choice.shown):
@@ -135,14 +121,20 @@ def _doubtful_cut(request: Request, evaluator: Evaluator, choice: Choice) -> Ite
             yield Obstacle(float(shortfall), reason, plan.order[0].sql)
 
 
-def displacing_chunks(evaluator: Evaluator, choice: Choice) -> Flags:
-    """Under an ORDER BY on keys, those whose summaries name a group that would push out a row.
-
-    The latest day is such a group, until a row of it is seen, however few it has so far.
-    """
-    plan, domain = evaluator.tally.plan, evaluator.tally.domain
+def _may_be_displaced(evaluator: Evaluator, choice: Choice) -> bool:
+    """Whether an unseen group could push out a row, under an ORDER BY on keys."""
+    plan = evaluator.tally.plan
     is_full = len(choice.shown) == plan.limit or plan.offset > 0
-    if not (plan.order and is_full and choice.rivals[-1]) or merit_of(evaluator) is not None:
+    return bool(plan.order and is_full and choice.rivals[-1])
+
+
+def displacing_chunks(evaluator: Evaluator, choice: Choice) -> Flags:
+    """Those whose summaries name such a group.
+
+    The latest day is one, until a row of it is seen, however few it has so far.
+    """
+    domain = evaluator.tally.domain
+    if not _may_be_displaced(evaluator, choice) or merit_of(evaluator) is not None:
         return np.zeros_like(domain.live)
     return domain.suspects(before=choice.shown)
 

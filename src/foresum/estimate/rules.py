@@ -1,17 +1,17 @@
 """How each SQL operator and function acts on ranges. One that is not listed gives open bounds.
 
-A truth is a range between 0 and 1: a low of 1 says that it must be true, and a high of 0 that it
-cannot be. A comparison whose operand may be null is never sure to be true.
+Those of arithmetic are written for finite numbers, and `_strict` adds what nulls and NaN do.
 """
 
 import re
 from collections.abc import Callable
-from functools import reduce
+from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
-from foresum.estimate import ranges
-from foresum.estimate.gamma import Flags, Floats
+from foresum.estimate import logic, ranges
+from foresum.estimate.gamma import Floats
 from foresum.estimate.ranges import Arithmetic, Range
 from foresum.sql import Expr
 
@@ -21,6 +21,7 @@ Rule = Callable[..., Range]
 COMPARISONS = ("<", "<=", ">", ">=", "=", "<>", "({} BETWEEN {} AND {})", "sign")
 """What they give turns on whether a limit crosses a line."""
 
+_BITS = {"TINYINT": 8, "SMALLINT": 16, "INT": 32, "INTEGER": 32, "BIGINT": 64, "HUGEINT": 128}
 _RISING: dict[str, Callable[[Floats], Floats]] = {
     "sqrt": lambda x: np.sqrt(np.maximum(x, 0)),
     "cbrt": np.cbrt,
@@ -33,36 +34,76 @@ _RISING: dict[str, Callable[[Floats], Floats]] = {
     "ceil": np.ceil,
     "ceiling": np.ceil,
     "trunc": np.trunc,
-    "sign": np.sign,
 }
 
 
 def rule_for(node: Expr) -> Rule | None:
+    if node.kind not in ("operator", "call", "form", "cast", "try_cast"):
+        return None
+    if choose := _LOGIC.get((node.text, len(node.args))) or _LOGIC.get((node.text, None)):
+        return lambda _, *operands: choose(*operands)
+    rule = _arithmetic_rule(node)
+    return rule and partial(_strict, rule)
+
+
+def _strict(rule: Rule, math: Arithmetic, *operands: Range) -> Range:
+    """It is null if any operand is."""
+    found, is_null = rule(math, *map(_blurred, operands)), logic.any_of(x.is_null for x in operands)
+    is_wild = logic.any_of(x.is_wild for x in (found, *operands))
+    return replace(
+        found,
+        high=np.where(is_wild, np.inf, found.high),
+        is_settled=found.is_settled | is_null,
+        is_null=is_null,
+        may_vanish=logic.any_of(x.may_be_null for x in (found, *operands)),
+        is_wild=is_wild,
+    )
+
+
+def _blurred(x: Range) -> Range:
+    """A fraction may stand for a decimal, whose arithmetic does not round as a double's does."""
+    is_whole = (x.low == np.floor(x.low)) & (x.high == np.floor(x.high))
+    return x if is_whole.all() else ranges.outward(x, np.where(is_whole, np.inf, 0))
+
+
+def _arithmetic_rule(node: Expr) -> Rule | None:
     name, count = node.text, len(node.args)
     constant = node.args[-1].number if count > 1 else 0.0
     if node.kind in ("cast", "try_cast"):
-        return _cast_rule(name)
-    if node.kind not in ("operator", "call", "form"):
-        return None
+        cast, low, high = _cast_rule(name)
+        return partial(_tried, cast, low, high) if cast and node.kind == "try_cast" else cast
+    if (name, count) == ("sign", 1):  # that of NaN is 0
+        return lambda _, x: ranges.rising(replace(x, low=np.where(x.is_wild, -1, x.low)), np.sign)
     if count == 1 and name in _RISING:
         return lambda _, x: ranges.rising(x, _RISING[name])
     if name == "round" and constant is not None:
         return lambda _, x, *digits: _rounded(x, constant)
     if name in ("pow", "power", "**", "^") and constant is not None and constant > 0:
         return lambda _, x, exponent: _power(x, constant)
-    return _RULES.get((name, count)) or _RULES.get((name, None))
+    return _ARITHMETIC.get((name, count))
 
 
-def _cast_rule(kind: str) -> Rule | None:
+def _cast_rule(kind: str) -> tuple[Rule | None, float, float]:
+    """With two numbers between which all fit the type."""
     if kind == "DOUBLE":
-        return lambda _, x: x
+        return lambda _, x: x, -np.inf, np.inf
     if kind in ("FLOAT", "REAL"):
-        return lambda _, x: ranges.outward(x, error=ranges.SINGLE_ROUNDING)
-    if re.fullmatch(r"U?(TINYINT|SMALLINT|INT|INTEGER|BIGINT|HUGEINT)", kind):
-        return lambda _, x: _rounded(x, 0)
-    if decimal := re.fullmatch(r"(?:DECIMAL|NUMERIC)(\(\d+(?:, (\d+))?\))?", kind):
-        return lambda _, x: _rounded(x, int(decimal[2] or 0) if decimal[1] else 3)
-    return None
+        return lambda _, x: ranges.outward(x, error=ranges.SINGLE_ROUNDING), -3e38, 3e38
+    if bits := _BITS.get(kind.removeprefix("U")):
+        ends = (
+            (0, 2.0**bits - 1) if kind[0] == "U" else (-(2.0 ** (bits - 1)), 2.0 ** (bits - 1) - 1)
+        )
+        return lambda _, x: _rounded(x, 0), ends[0], ends[1]
+    if decimal := re.fullmatch(r"(?:DECIMAL|NUMERIC)(?:\((\d+)(?:, ?(\d+))?\))?", kind):
+        width, scale = (int(decimal[1]), int(decimal[2] or 0)) if decimal[1] else (18, 3)
+        most = 10.0 ** (width - scale) - 10.0**-scale
+        return lambda _, x: _rounded(x, scale), -most, most
+    return None, 0, 0
+
+
+def _tried(cast: Rule, low: float, high: float, math: Arithmetic, x: Range) -> Range:
+    found = cast(math, x)
+    return replace(found, may_vanish=(found.low < low) | (found.high > high))
 
 
 def _rounded(x: Range, digits: float) -> Range:
@@ -77,119 +118,50 @@ def _power(x: Range, exponent: float) -> Range:
     if exponent % 2 == 1:
         return ranges.rising(x, lambda base: base**exponent)
     base = ranges.absolute(x) if exponent % 2 == 0 else x
-    return ranges.rising(base, lambda base: base**exponent)
+    return replace(ranges.rising(base, lambda base: base**exponent), is_wild=base.low < 0)
+
+
+def _division(math: Arithmetic, x: Range, y: Range) -> Range:
+    return replace(math.divide(x, y), is_wild=(y.low <= 0) & (y.high >= 0))
 
 
 def _whole_division(math: Arithmetic, x: Range, y: Range) -> Range:
-    """It truncates integers, and leaves other numbers alone."""
-    ratio = math.divide(x, y)
-    low, high = (
-        np.minimum(ratio.low, np.trunc(ratio.low)),
-        np.maximum(ratio.high, np.trunc(ratio.high)),
-    )
-    return Range(ratio.value, low, high, ratio.is_settled)
+    """It truncates integers, and leaves other numbers alone. By zero, it may give null."""
+    ratio = _division(math, x, y)
+    low = np.minimum(ratio.low, np.trunc(ratio.low))
+    high = np.maximum(ratio.high, np.trunc(ratio.high))
+    return replace(ratio, low=low, high=high, slopes=None, may_vanish=ratio.is_wild)
 
 
-def _truth(value: Flags, must: Flags, may: Flags, *operands: Range) -> Range:
-    is_null = np.any([np.isnan(x.value) for x in operands], axis=0)
-    is_settled = np.all([x.is_settled for x in operands], axis=0)
-    may = may & ~np.any([x.is_null for x in operands], axis=0)
-    return Range(np.where(is_null, np.nan, value), 1.0 * (must & ~is_null), 1.0 * may, is_settled)
-
-
-def _less(_: Arithmetic, x: Range, y: Range) -> Range:
-    return _truth(x.value < y.value, x.high < y.low, x.low < y.high, x, y)
-
-
-def _at_most(_: Arithmetic, x: Range, y: Range) -> Range:
-    return _truth(x.value <= y.value, x.high <= y.low, x.low <= y.high, x, y)
-
-
-def _equal(math: Arithmetic, x: Range, y: Range) -> Range:
-    return _logic(np.minimum, _at_most(math, x, y), _at_most(math, y, x))
-
-
-def _not(_: Arithmetic, x: Range) -> Range:
-    is_null = np.isnan(x.value)
-    return Range(1 - x.value, np.where(is_null, 0, 1 - x.high), 1 - x.low, x.is_settled)
-
-
-def _is_null(_: Arithmetic, x: Range) -> Range:
-    is_null = 1.0 * np.isnan(x.value)
-    is_sure = x.is_settled | np.isfinite(x.radius)
-    return Range(is_null, is_null * is_sure, np.where(is_sure, is_null, 1), is_sure)
-
-
-def _logic(pick: np.ufunc, *operands: Range) -> Range:
-    """Each end is the least, or the greatest, of the operands' ends."""
-    parts = zip(*((x.value, x.low, x.high) for x in operands), strict=True)
-    value, low, high = (reduce(pick, part) for part in parts)
-    return Range(value, low, high, np.all([x.is_settled for x in operands], axis=0))
-
-
-def _greatest(_: Arithmetic, *operands: Range) -> Range:
-    """It skips nulls, so an operand that may be one cannot raise the low end."""
-    lows = [np.where(np.isnan(x.value), -np.inf, x.low) for x in operands]
-    loose = _logic(np.fmax, *operands)
-    plain = Range(loose.value, reduce(np.maximum, lows), loose.high, loose.is_settled)
-    second = np.sort([x.high for x in operands], axis=0)[-2:][0]
-    return ranges.following(
-        plain, [(low > second, x) for low, x in zip(lows, operands, strict=True)]
-    )
-
-
-def _least(math: Arithmetic, *operands: Range) -> Range:
-    return ranges.negative(_greatest(math, *map(ranges.negative, operands)))
-
-
-def _either(condition: Range, x: Range, y: Range) -> Range:
-    must, cannot = condition.low > 0, condition.high <= 0
-    low = np.where(must, x.low, np.where(cannot, y.low, np.minimum(x.low, y.low)))
-    high = np.where(must, x.high, np.where(cannot, y.high, np.maximum(x.high, y.high)))
-    is_settled = condition.is_settled & np.where(condition.value > 0, x.is_settled, y.is_settled)
-    value = np.where(condition.value > 0, x.value, y.value)
-    return ranges.following(Range(value, low, high, is_settled), [(must, x), (cannot, y)])
-
-
-def _case(math: Arithmetic, condition: Range, result: Range, *rest: Range) -> Range:
-    return _either(condition, result, _case(math, *rest) if len(rest) > 1 else rest[0])
-
-
-def _coalesce(math: Arithmetic, x: Range, *rest: Range) -> Range:
-    return _either(_is_null(math, x), _coalesce(math, *rest), x) if rest else x
-
-
-def _null_if(math: Arithmetic, x: Range, y: Range) -> Range:
-    return _either(_equal(math, x, y), ranges.unknown(np.ones_like(x.is_settled)), x)
-
-
-_RULES: dict[tuple[str, int | None], Rule] = {
+_ARITHMETIC: dict[tuple[str, int], Rule] = {
     ("+", 1): lambda _, x: x,
     ("-", 1): lambda _, x: ranges.negative(x),
     ("abs", 1): lambda _, x: ranges.absolute(x),
     ("+", 2): Arithmetic.add,
     ("-", 2): Arithmetic.subtract,
     ("*", 2): Arithmetic.multiply,
-    ("/", 2): Arithmetic.divide,
+    ("/", 2): _division,
     ("//", 2): _whole_division,
-    ("<", 2): _less,
-    ("<=", 2): _at_most,
-    (">", 2): lambda math, x, y: _less(math, y, x),
-    (">=", 2): lambda math, x, y: _at_most(math, y, x),
-    ("=", 2): _equal,
-    ("<>", 2): lambda math, x, y: _not(math, _equal(math, x, y)),
-    ("({} BETWEEN {} AND {})", 3): lambda math, x, low, high: _logic(
-        np.minimum, _at_most(math, low, x), _at_most(math, x, high)
+}
+_LOGIC: dict[tuple[str, int | None], Callable[..., Range]] = {
+    ("<", 2): logic.less,
+    ("<=", 2): logic.at_most,
+    (">", 2): lambda x, y: logic.less(y, x),
+    (">=", 2): lambda x, y: logic.at_most(y, x),
+    ("=", 2): logic.equal,
+    ("<>", 2): lambda x, y: logic.negation(logic.equal(x, y)),
+    ("({} BETWEEN {} AND {})", 3): lambda x, low, high: logic.both(
+        logic.at_most(low, x), logic.at_most(x, high)
     ),
-    ("NOT", 1): _not,
-    ("IS NULL", 1): _is_null,
-    ("AND", None): lambda _, *operands: _logic(np.minimum, *operands),
-    ("OR", None): lambda _, *operands: _logic(np.maximum, *operands),
-    ("CASE", None): _case,
-    ("if", 3): _case,
-    ("coalesce", None): _coalesce,
-    ("ifnull", 2): _coalesce,
-    ("nullif", 2): _null_if,
-    ("greatest", None): _greatest,
-    ("least", None): _least,
+    ("NOT", 1): logic.negation,
+    ("IS NULL", 1): logic.is_null,
+    ("AND", None): logic.both,
+    ("OR", None): logic.either,
+    ("CASE", None): logic.case,
+    ("if", 3): logic.case,
+    ("coalesce", None): logic.coalesce,
+    ("ifnull", 2): logic.coalesce,
+    ("nullif", 2): logic.null_if,
+    ("greatest", None): logic.greatest,
+    ("least", None): logic.least,
 }

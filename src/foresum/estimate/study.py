@@ -16,6 +16,7 @@ from foresum.estimate.domain import Axis
 from foresum.estimate.evidence import Coverage
 from foresum.estimate.formulas import Evaluator, Formulas
 from foresum.estimate.gamma import Floats
+from foresum.estimate.listed import listed_values
 from foresum.estimate.prices import Prices
 from foresum.estimate.ranges import Arithmetic
 from foresum.estimate.reach import Design, Reach
@@ -136,6 +137,10 @@ class Study:
         ):
             return []
         keys = sql.key_values(engine, plan, self.table.layout, self.summaries, ~self.limits.pruned)
+        for i, known in enumerate(keys):
+            if known is None or known.is_unknown.any():
+                chunks = len(self.summaries)
+                keys[i] = listed_values(engine, plan, self.table.layout, i, chunks) or known
         return [Axis(engine, f"k{i}", known) for i, known in enumerate(keys) if known]
 
     def _may_be_controlled(self) -> list[int]:

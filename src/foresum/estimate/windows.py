@@ -63,7 +63,10 @@ def total(math: Arithmetic, t: int, x: Range, window: Window, is_probed: bool) -
     value, known, *sums = window([x.value, tally.known[t], *columns])
     moments = {name: column**p for (name, p), column in zip(powers.items(), sums, strict=True)}
     pooled = ranges.bound_total(known, moments, t, tally.tau[t], math.z, was_found=True)
-    return Range(value, pooled.low, pooled.high, pooled.is_settled & ~np.isnan(value))
+    is_settled, is_wild = pooled.is_settled & ~np.isnan(value), np.any(x.is_wild)
+    return Range(
+        value, pooled.low, pooled.high, is_settled, is_wild=is_wild & (pooled.high == np.inf)
+    )
 
 
 def with_own_part(math: Arithmetic, t: int, total: Range, window: Window) -> Range:
@@ -78,8 +81,9 @@ def shift(math: Arithmetic | None, x: Range, window: Window) -> Range:
     """`math` is given if the groups' errors are independent."""
     (source,) = window([np.arange(len(x.value), dtype=np.float64)])
     is_null, at = np.isnan(source), np.nan_to_num(source).astype(np.intp)
-    value, low, high = (np.where(is_null, np.nan, part[at]) for part in (x.value, x.low, x.high))
-    plain = Range(value, np.fmax(low, -np.inf), np.fmin(high, np.inf), is_null | x.is_settled[at])
+    null = replace(ranges.unknown(np.ones(len(at), np.bool_)), is_null=np.True_).by_group
+    parts = {name: np.where(is_null, null[name], part[at]) for name, part in x.by_group.items()}
+    plain = replace(x, slopes=None, remainder=0.0, **parts)
     if math is None or x.slopes is None or any(t < 0 for t in x.slopes):
         return plain
     variance, tau = math.spread(x.slopes)
@@ -92,7 +96,8 @@ def shift(math: Arithmetic | None, x: Range, window: Window) -> Range:
 
 def moving(x: Range, window: Window) -> Range:
     unsettled = np.zeros(len(x.value), np.bool_)
-    if np.isnan(x.value[:-1]).any():  # it is not known which groups an average would count
-        return ranges.unknown(unsettled)
+    if x.may_be_null[:-1].any():  # it is not known which groups an average would count
+        return ranges.opaque(unsettled)
     value, low, high = window([x.value, x.low, x.high])
-    return Range(value, np.fmax(low, -np.inf), np.fmin(high, np.inf), unsettled)
+    low, high = np.fmax(low, -np.inf), np.fmin(high, np.inf)
+    return Range(value, low, high, unsettled, is_wild=np.any(x.is_wild) & (high == np.inf))

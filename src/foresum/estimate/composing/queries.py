@@ -1,6 +1,7 @@
 """Walks a query down to its stages' estimates, and stacks the arms of a UNION ALL."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +17,6 @@ from foresum.estimate.composing.rows import (
     values_of,
 )
 from foresum.estimate.composing.selects import BoundedSelect
-from foresum.estimate.ranges import Range
 from foresum.sql.drafting import Drafter
 from foresum.sql.parse import Node, is_table
 
@@ -80,9 +80,9 @@ class Composer:
         found = {}
         for i in cells:
             each = [arm.ranges.get(i) or known(arm.rows[i]) for arm in arms]
-            ends = zip(*((x.value, x.low, x.high, x.is_settled) for x in each), strict=True)
-            value, low, high, is_settled = (np.concatenate(end)[order] for end in ends)
-            found[i] = Range(value, low, high, is_settled)
+            names, parts = each[0].by_group, [x.by_group for x in each]
+            ends = {name: np.concatenate([x[name] for x in parts])[order] for name in names}
+            found[i] = replace(each[0], slopes=None, remainder=0.0, **ends)
         return BoundedRows(
             rows,
             found,

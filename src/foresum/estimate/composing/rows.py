@@ -63,8 +63,8 @@ class Provenance:
         is_null, counts = np.isnan(x.value), np.bincount(self._owners, minlength=self._size)
         low, high = x.low, x.high
         if most > 1:  # a null adds nothing
-            low = np.where(x.is_null, 0, np.where(is_null, np.minimum(low, 0), low))
-            high = np.where(x.is_null, 0, np.where(is_null, np.maximum(high, 0), high))
+            low = np.where(x.is_null, 0, np.where(x.may_be_null, np.minimum(low, 0), low))
+            high = np.where(x.is_null, 0, np.where(x.may_be_null, np.maximum(high, 0), high))
         ends = (np.where(is_null, 0, x.value), low, high)
         value, low, high = map(self._add_up, ends)
         is_settled = ~self.any(~x.is_settled)
@@ -72,13 +72,17 @@ class Provenance:
             np.where(counts, np.fmax(low, -np.inf), -np.inf),
             np.where(counts, np.fmin(high, np.inf), np.inf),
         )
-        total = Range(np.where(self.any(~is_null), value, np.nan), low, high, is_settled)
-        return opened(total, (counts > most) & ~is_settled)
-
-
-def opened(x: Range, is_open: Flags) -> Range:
-    low, high = np.where(is_open, -np.inf, x.low), np.where(is_open, np.inf, x.high)
-    return Range(x.value, low, high, x.is_settled & ~is_open)
+        flags = x.by_group
+        total = Range(
+            np.where(self.any(~is_null), value, np.nan),
+            low,
+            high,
+            is_settled,
+            is_null=~self.any(~flags["is_null"]),
+            may_vanish=~self.any(~x.may_be_null),
+            is_wild=self.any(flags["is_wild"]),
+        )
+        return ranges.opened(total, (counts > most) & ~is_settled)
 
 
 def values_of(cells: pa.Table) -> pa.Table:
@@ -86,10 +90,7 @@ def values_of(cells: pa.Table) -> pa.Table:
 
 
 def known(column: pa.ChunkedArray) -> Range:
-    if not (is_number(column.type) or pa.types.is_boolean(column.type)):
-        return ranges.unknown(np.ones(len(column), np.bool_))
-    exact = ranges.exactly(floats(column, np.nan)[:-1])
-    return replace(ranges.outward(exact, ranges.blurred_from(column.type)), slopes=None)
+    return replace(ranges.known(column), slopes=None)
 
 
 def cell(cells: pa.Table, i: int) -> Range:
@@ -100,7 +101,12 @@ def cell(cells: pa.Table, i: int) -> Range:
     lows = np.fmax(floats(low, np.nan)[:-1], -np.inf)
     highs = np.fmin(floats(high, np.nan)[:-1], np.inf)
     return Range(
-        floats(value, np.nan)[:-1], lows, highs, (lows == highs) & value.is_valid().to_numpy()
+        floats(value, np.nan)[:-1],
+        lows,
+        highs,
+        (lows == highs) & value.is_valid().to_numpy(),
+        may_vanish=(lows == -np.inf) & (highs == np.inf),
+        is_wild=(highs == np.inf) & pa.types.is_floating(value.type),
     )
 
 

@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from foresum.engine import quote
 from foresum.estimate import ranges
-from foresum.estimate.composing.rows import BoundedRows, Provenance, Unbounded, known, opened
+from foresum.estimate.composing.rows import BoundedRows, Provenance, Unbounded, known
 from foresum.estimate.ranges import Arithmetic, Range
 from foresum.estimate.rules import rule_for
 from foresum.estimate.tally import Tally
@@ -99,7 +99,7 @@ class BoundedSelect:
         elif has_lost or (self._is_grouped and not is_whole):
             obstacle = "a row that is not yet seen in one stage could matter to the answer"
         bound = cache(self._bound)
-        found = {i: opened(bound(x), is_open) for i, x in enumerate(self._items) if x}
+        found = {i: ranges.opened(bound(x), is_open) for i, x in enumerate(self._items) if x}
         cells = {i: self._cells(x) for i, x in enumerate(self._items) if x}
         arms = 1 if self._is_grouped else max(leaf.relation.arms for leaf in leaves)
         flags = headline | ~is_met, in_doubt | is_open
@@ -254,7 +254,7 @@ class BoundedSelect:
         operands = list(map(self._bound, x.args))
         if rule := rule_for(x):
             return rule(_INTERVALS, *operands)
-        return ranges.unknown(np.all([each.is_settled for each in operands], axis=0))
+        return ranges.opaque(np.all([each.is_settled for each in operands], axis=0))
 
     def _cells(self, formula: Expr) -> int:
         fields = {tuple(map(int, x.text.split())) for x in formula.walk() if x.kind == "field"}

@@ -17,8 +17,8 @@ _types: dict[tuple[str, str], pa.DataType] = {}
 def arrow_type(engine: Engine, kind: str, time_zone: str = "UTC") -> pa.DataType:
     """The one in which DuckDB gives this type of its own."""
     if (kind, time_zone) not in _types:
-        engine.use_time_zone(time_zone)
-        _types[kind, time_zone] = engine.query(f"SELECT NULL::{kind} AS x").schema.types[0]
+        with engine.in_time_zone(time_zone):
+            _types[kind, time_zone] = engine.query(f"SELECT NULL::{kind} AS x").schema.types[0]
     return _types[kind, time_zone]
 
 

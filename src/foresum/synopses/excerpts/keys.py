@@ -32,11 +32,19 @@ Found = tuple[np.ndarray, np.ndarray]
 """The places of the ids that are in a sample, and their keys."""
 _PLACE = quote("_excerpt place")
 _UNUSED_BITS = 65 - KEYS.bit_length()
+_NARROW = tuple(
+    u + kind for u in ("", "U") for kind in ("TINYINT", "SMALLINT", "INTEGER", "BIGINT")
+)
+"""DuckDB's hash of these is one to one. Longer ids with a pattern often share all its bits."""
+
+
+def _hash_sql(id: str) -> str:
+    return f"if(typeof({id}) IN {_NARROW}, hash({id}), md5_number_lower({id}::VARCHAR))"
 
 
 def hash_check(engine: Engine) -> int:
-    values = "7::INTEGER, 7::BIGINT, 7::UBIGINT, 7::HUGEINT, 'id', repeat('id', 20)"
-    sql = f"SELECT hash({values}) >> 32"
+    values = "7::INTEGER", "7::BIGINT", "7::UBIGINT", "7::HUGEINT", "'id'", "repeat('id', 20)"
+    sql = f"SELECT hash({', '.join(map(_hash_sql, values))}) >> 32"
     check: int = engine.recall([sql], lambda _: [engine.query(sql)[0][0].as_py()])[0]
     return check
 
@@ -44,9 +52,9 @@ def hash_check(engine: Engine) -> int:
 def keyed_sql(engine: Engine, hashing: Hashing, relation: str, limit: int) -> str:
     """The rows of `relation` whose keys are below `limit`, with their keys."""
     if hashing.check != hash_check(engine):
-        raise QueryError("this key sample was drawn by a DuckDB that hashes differently")
+        raise QueryError("this key sample was drawn with another hash function")
     id = f"t.{quote(hashing.column)}"
-    hashed = f"hash(xor(hash({id}), {hashing.seed % 2**64}::UBIGINT))"
+    hashed = f"hash(xor({_hash_sql(id)}, {hashing.seed % 2**64}::UBIGINT))"
     is_kept = f"{id} IS NOT NULL AND {hashed} <= {(limit << _UNUSED_BITS) - 1}::UBIGINT"
     key = f"({hashed} >> {_UNUSED_BITS})::BIGINT AS {quote(KEY)}"
     return f"(SELECT *, {key} FROM {relation} AS t WHERE {is_kept})"

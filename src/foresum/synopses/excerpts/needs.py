@@ -17,6 +17,7 @@ from foresum.model.synopsis import Pack
 from foresum.sql import Expr, read_expressions
 from foresum.sql.expression import NULL
 from foresum.synopses.bids import Inquiry
+from foresum.synopses.excerpts.keys import hash_check
 from foresum.synopses.excerpts.rounding import is_only_compared
 
 FUNCTIONS = ("count_distinct", "min", "max")
@@ -39,12 +40,17 @@ class Excerpt(NamedTuple):
 def excerpts_for(kind: type[KeySample | Extremes], inquiry: Inquiry) -> list[Excerpt]:
     synopsis = inquiry.synopsis
     views = {name: view for name, view in synopsis.views.items() if isinstance(view, kind)}
+    views = {name: view for name, view in views.items() if _is_current(inquiry.engine, view)}
     needs = needs_of(inquiry.engine, inquiry.plan) if views else {}
     return [
         Excerpt(view, synopsis.packs_of(name), own)
         for name, view in views.items()
         if (own := tuple(i for i, need in needs.items() if serves(view, need.use)))
     ]
+
+
+def _is_current(engine: Engine, view: KeySample | Extremes) -> bool:
+    return isinstance(view, Extremes) or view.hashing.check == hash_check(engine)
 
 
 def serves(view: KeySample | Extremes, use: Use) -> bool:

@@ -51,9 +51,8 @@ def bid(inquiry: Inquiry, rivals: Sequence[Offer]) -> Bid:
         return Bid()
     if not LAYOUT.applies_to(plan):
         return Bid(limit="the layout is turned off, or not known to be safe for this query")
-    times = [
-        c.name for c in table.layout.columns if c.type in MINUTES and c.name in synopsis.ranged
-    ]
+    coarse = {*synopsis.ranged, *(name for tree in synopsis.layouts for name in tree.coarse)}
+    times = [c.name for c in table.layout.columns if c.type in MINUTES and c.name in coarse]
     times = [name for name in times if name in plan.columns]
     terms = terms_by_column(engine, plan, table.layout, times)
     conditions = conditions_of(engine, plan, table.layout)

@@ -1,0 +1,68 @@
+"""The values that a group key can have, proved from the filter alone.
+
+`WHERE shop IN ('a', 'b')` tells when a series by shop has all its rows, even if the summaries list
+no shops.
+"""
+
+import numpy as np
+
+from foresum.engine import Engine
+from foresum.model.plan import Plan
+from foresum.model.table import Layout
+from foresum.model.types import INTEGERS
+from foresum.sql import Expr, KeyValues, read_expressions
+from foresum.sql.ends import only_column
+from foresum.sql.expression import NULL, column
+
+_PLAIN = (*(kind for kind in INTEGERS if "HUGE" not in kind), "VARCHAR")
+
+
+def listed_values(
+    engine: Engine, plan: Plan, layout: Layout, i: int, chunks: int
+) -> KeyValues | None:
+    """Of key i. Every chunk may hold each."""
+    key, types = plan.keys[i], {each.name: each.type for each in layout.columns}
+    if key.type not in _PLAIN or not plan.filter:
+        return None
+    where, tree = read_expressions(engine, [plan.filter, key.sql])
+    terms = {tree: key.type}
+    if name := only_column(tree):
+        terms[column("t", name)] = types[name]
+    for term, kind in terms.items():
+        if (
+            kind in _PLAIN
+            and (items := _items(where, term))
+            and all(_is_of(x, kind) for x in items)
+        ):
+            rows = ", ".join(f"(TRY_CAST({item.sql} AS {kind}))" for item in items)
+            value = f"try(CAST({tree.replace(term, Expr('name', 'item')).sql} AS {key.type}))"
+            values = engine.query(f"SELECT {value} FROM (VALUES {rows}) AS items(item)")[0]
+            none = np.zeros(0, np.intp)
+            return KeyValues(values, none, none, np.ones(chunks, bool), np.zeros(chunks, bool))
+    return None
+
+
+def _items(condition: Expr, term: Expr) -> list[Expr]:
+    """What the term must be one of, for the condition to be true. Empty if that is not known."""
+    match condition.kind, condition.text, condition.args:
+        case "operator", "AND", parts:
+            return min(filter(None, (_items(part, term) for part in parts)), key=len, default=[])
+        case "operator", "OR", parts:
+            each = [_items(part, term) for part in parts]
+            return [item for items in each for item in items] if all(each) else []
+        case "operator", "=" | "IN", (first, *items) if first == term:
+            return items
+        case "operator", "=", (item, second) if second == term:
+            return [item]
+        case "operator", "IS NULL", (first,) if first == term:
+            return [NULL]
+        case "call", "contains" | "list_contains", (items, second) if second == term:
+            return list(items.args) if (items.kind, items.text) == ("call", "list_value") else []
+    return []
+
+
+def _is_of(x: Expr, kind: str) -> bool:
+    """Whether it is a literal that equals just one value of that type."""
+    if x.kind == "cast" and (x.text == kind or {x.text, kind} <= {*INTEGERS}):
+        return _is_of(x.args[0], kind)
+    return x == NULL or (x.string is not None if kind == "VARCHAR" else x.is_whole)

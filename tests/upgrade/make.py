@@ -1,6 +1,6 @@
 """Writes the fixture of a release: what its clusters leave on disk, and what they answered.
 
-    PYTHONPATH=RELEASE/src python tests/upgrade/make.py tests/upgrade/format-2.tar.xz
+    PYTHONPATH=RELEASE/src python tests/upgrade/make.py tests/upgrade/format-3.tar.xz
 
 It holds `shared/` (tables' files), `one/` and `three/` (cluster folders, by their number of
 coordinators), and for each a `.tar` (a backup) and a `.json` (`facts`, just before it stopped).
@@ -30,6 +30,7 @@ PORT = 9_300
 ROWS = 60_000
 """Enough to have samples."""
 TOTALS = "SELECT k, sum(x) AS x, count(*) AS n FROM {} GROUP BY k ORDER BY k"
+MADE = f"CREATE TABLE made AS {TOTALS.format('own')}"
 JOINED = "SELECT label, sum(x) AS x FROM events JOIN labels USING (k) GROUP BY 1 ORDER BY 1"
 MISREAD = {"hidden": "hidden.parquet", "headless": "headless.csv", "shadowed": "shadowed"}
 
@@ -67,11 +68,17 @@ def fill(cluster, db):
     for sql in (TOTALS.format("events"), TOTALS.format("notes"), JOINED):
         db.submit(sql).result()
     db.submit("SELECT sum(x) * ? AS x FROM events WHERE k = ?", params=[2, "a"]).result()
+    if has_statements := hasattr(db, "purge"):
+        db.submit("CREATE VIEW firsts AS FROM events WHERE k = 'a'").result()
+        db.upload("erased", pa.table({"x": [1]}))
+        db.purge("erased")
     cluster.nodes[-1].kill()  # the only holder of some chunks, so jobs over them cannot end
     running, cancelled = (db.submit(TOTALS.format("own"), reuse=False) for _ in range(2))
     for job in (running, cancelled):
         next(job.snapshots())
     cancelled.cancel()
+    if has_statements:
+        db.submit(MADE, reuse=False)
     time.sleep(3)
 
 

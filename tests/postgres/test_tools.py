@@ -10,6 +10,9 @@ import sqlalchemy
 
 SPEND = "SELECT country, count(*) AS n, sum(price_micros) AS spend FROM events"
 DRIVER = Path("/usr/share/java/postgresql.jar")
+needs_jdbc = pytest.mark.skipif(
+    not (shutil.which("javac") and DRIVER.exists()), reason="needs a JDK and pgJDBC"
+)
 
 
 @pytest.mark.skipif(not shutil.which("psql"), reason="needs psql")
@@ -54,9 +57,7 @@ def test_sqlalchemy_and_pandas(shared_cluster, db, true_answer):
     engine.dispose()
 
 
-@pytest.mark.skipif(
-    not (shutil.which("javac") and DRIVER.exists()), reason="needs a JDK and pgJDBC"
-)
+@needs_jdbc
 def test_jdbc(shared_cluster, true_answer):
     url = "jdbc:" + shared_cluster.postgres_url.replace("local@", "")
     words = "java", "-cp", DRIVER, Path(__file__).with_name("Client.java"), url
@@ -65,3 +66,23 @@ def test_jdbc(shared_cluster, true_answer):
     rows = true_answer(SPEND + " WHERE price_micros > 10 AND country <> 'US' GROUP BY 1 ORDER BY 1")
     answer = " ".join(str(value) for row in rows.to_pylist() for value in row.values())
     assert done.stdout.splitlines() == ["events", "price_micros int8", "", "public", *[answer] * 7]
+
+
+@needs_jdbc
+@pytest.mark.parametrize("binary", ["true", "false"])
+def test_jdbc_never_reads_rows_by_an_old_description(shared_cluster, binary):
+    url = f"jdbc:{shared_cluster.postgres_url.replace('local@', '')}?binaryTransfer={binary}"
+    source = Path(__file__).with_name("Reuse.java")
+    words = "java", "-Duser.timezone=Asia/Kolkata", "-cp", DRIVER, source, url
+    done = subprocess.run(words, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    assert done.stdout.split() == [
+        *["999000"] * 8,
+        "4995000000000",
+        *["999"] * 8,
+        "2.5",
+        *["856.143"] * 8,
+        "0.00999",
+        *["1"] * 16,
+        *["9.99"] * 8,
+    ]

@@ -14,7 +14,7 @@ from pathlib import Path
 from foresum.gateway.front import Front
 from foresum.gateway.http import server
 from foresum.gateway.identity import Identities
-from foresum.gateway.postgres.connection import Postgres
+from foresum.gateway.postgres.server import Postgres
 from foresum.model.config import Config, Member
 from foresum.system import Background
 from foresum.wire import tls

@@ -6,7 +6,8 @@ each step names the caller, and the coordinator checks every one.
 
 import asyncio
 import gzip
-from collections.abc import AsyncIterator, Callable, Collection
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 
 import pyarrow as pa
 from async_lru import alru_cache
@@ -26,6 +27,7 @@ from foresum.model.versions import pieces_of
 
 WRITE_BYTES, STALL_SECONDS = 1 << 20, 120.0
 """A client of any protocol must take that much in that time."""
+RECHECK_SECONDS = 0.25
 
 
 class QuerySession:
@@ -76,6 +78,21 @@ class QuerySession:
                 rows = table_from_bytes(await self.blob(manifest.job, page.blob))
                 yield rows[max(0, start - first) : end - first]
             first += page.rows
+
+    def keeping_access(self, id: str) -> Callable[[bool], Awaitable[None]]:
+        """For rows that are held here: a check that the caller may still read their job.
+
+        It asks when told that it is due, and else only if it has not asked lately.
+        """
+        asked = time.monotonic()
+
+        async def require(is_due: bool) -> None:
+            nonlocal asked
+            if is_due or time.monotonic() - asked > RECHECK_SECONDS:
+                await self.front.ask(service.GetJob(self.caller, id))
+                asked = time.monotonic()
+
+        return require
 
     async def cancel(self, id: str) -> JobInfo:
         with self.front.ticket(self._is_waiting) as ticket:

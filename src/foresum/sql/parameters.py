@@ -14,6 +14,7 @@ from foresum.sql.mistake import Mistake
 from foresum.sql.parse import Node, place, walk
 
 _PLAIN_NUMBER = re.compile(r"-?\d{1,18}(\.\d{1,18})?")
+_LONG = re.compile(r"-?[0-9]{1,18}")
 
 
 def has_marks(node: Node) -> bool:
@@ -79,7 +80,13 @@ def _sought(node: Node) -> Iterator[Node]:
 
 def _is_whole(value: Parameter) -> bool:
     items = value if isinstance(value, list) else [value]
-    return all(type(item) is int and abs(item) < 2**63 for item in items)
+    return all(_is_long(item) or (type(item) is int and abs(item) < 2**63) for item in items)
+
+
+def _is_long(value: Parameter) -> bool:
+    if not (isinstance(value, Typed) and value.type.upper() == "BIGINT"):
+        return False
+    return isinstance(value.value, str) and bool(_LONG.fullmatch(value.value))
 
 
 def _constant(value: Parameter, is_bare: bool = False) -> str:
@@ -121,6 +128,8 @@ def _typed(typed: Typed, is_bare: bool) -> str:
     match typed.type.upper(), typed.value:
         case kind, str(text) if kind.startswith("DECIMAL") and _PLAIN_NUMBER.fullmatch(text):
             return text if is_bare else f"CAST({text} AS {kind})"  # a number has a known range
+        case _, str(text) if _is_long(typed):
+            return text if is_bare else f"CAST({text} AS BIGINT)"
         case kind, str(text):
             return f"CAST({_text(text)} AS {kind})"
         case "LIST", list(items):

@@ -66,6 +66,8 @@ UNDEFINED = {
 """Functions about such things, with their numbers of arguments. They give null."""
 FILLED = "pg_namespace pg_class pg_attribute pg_type pg_tables pg_database pg_roles pg_settings"
 RELATIONS = {*EMPTY, *FILLED.split(), "pg_views", "information_schema"}
+BEFORE_TABLE = {"from", "table", "join", ",", "("}
+CLAUSES = "select", "values", "where", "group", "having", "window", "qualify", "order", "limit"
 USERS = {"current_user", "session_user", "current_role"}
 RENAMED = {"json_build_object": "json_object", "json_agg": "json_group_array"}
 FIRST_OID = 16_384
@@ -86,7 +88,21 @@ SETUP = "\n".join(_setup())
 
 
 def reads_catalog(tokens: list[Token]) -> bool:
-    return any(token.name in RELATIONS for token in tokens)
+    """Only a name in the place of a table counts. A column or an alias may have any name."""
+    names, is_from = [token.name for token in tokens], [False]
+    words = [token.name if token.kind != "quoted" else "" for token in tokens]
+    for at, word in enumerate(words):
+        if word == "(":
+            is_from.append(is_from[-1] and words[at - 1] in BEFORE_TABLE)
+        elif word == ")" and is_from[1:]:
+            is_from.pop()
+        elif word in ("from", "table", *CLAUSES) and words[at - 1] != ".":
+            is_operator = words[at - 1] == "distinct" or words[at - 3 : at - 2] == ["extract"]
+            is_from[-1] = is_from[-1] if word == "from" and is_operator else word not in CLAUSES
+        start = at - 2 * (names[max(at - 2, 0) : at] == ["pg_catalog", "."])
+        if names[at] in RELATIONS and is_from[-1] and words[start - 1] in BEFORE_TABLE:
+            return True
+    return False
 
 
 def relations(
@@ -143,9 +159,9 @@ def respell(tokens: list[Token], params: Sequence[Parameter], user: str) -> str:
         else token
         for token in unqualified(tokens)
     ]
-    spelled, at = [], 0
+    spelled, at, is_catalog = [], 0, reads_catalog(tokens)
     while at < len(tokens):
-        length, text = _respelled(tokens[at : at + 5], user)
+        length, text = _respelled(tokens[at : at + 5], user, is_catalog)
         is_own = at and tokens[at - 1].name in (".", "as") and tokens[at].kind == "word"
         length, text = (1, tokens[at].text) if is_own else (length, text)
         spelled.append(tokens[at]._replace(text=text))
@@ -171,7 +187,7 @@ def unqualified(tokens: list[Token]) -> list[Token]:
     return kept
 
 
-def _respelled(ahead: list[Token], user: str) -> tuple[int, str]:
+def _respelled(ahead: list[Token], user: str, is_catalog: bool) -> tuple[int, str]:
     """How many of these tokens to replace, and with what."""
     first = ahead[0]
     match [token.name for token in ahead]:
@@ -179,13 +195,13 @@ def _respelled(ahead: list[Token], user: str) -> tuple[int, str]:
             return 4, sign
         case ["operator", "(", "!", "~", ")"]:
             return 5, "!~"
-        case ["collate", _, *_]:
+        case ["collate", _, *_] if is_catalog and first.kind == "word":
             return 2, ""
         case ["information_schema", ".", view, *_] if view.isidentifier():
             return 3, f"information_schema_{view}"
         case [_, "::", "regclass" | "regtype" as kind, *_] if first.kind == "string":
             return 3, f"to_{kind}({first.text})"
-        case ["'{0}'", *_]:
+        case ["'{0}'", *_] if is_catalog:
             return 1, "[0]"
         case [word, *_] if first.kind == "word" and word in USERS:
             return 1, literal(user)

@@ -5,34 +5,30 @@ passed over until the next `Sync`. Most clients describe a portal just before th
 description is put off until the next message, so that the answer can give it, and the query is
 compiled only once.
 
-A cancel comes on a connection of its own, which any gateway of the coordinator may take. So a
-connection's key also names its jobs, and the front cancels those.
+A client may keep any description, and read later rows by it. So a statement remembers its last
+one, and fails rather than send rows that differ from it.
 """
 
 import asyncio
 import logging
 import secrets
-import ssl
 import struct
-import time
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import closing, suppress
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import pyarrow as pa
 
 from foresum.gateway.front import Front
-from foresum.gateway.http.arrivals import Arrivals
-from foresum.gateway.identity import Identities
 from foresum.gateway.postgres import types
-from foresum.gateway.postgres.handshake import Opening, open_connection
+from foresum.gateway.postgres.handshake import Opening
 from foresum.gateway.postgres.messages import (
+    CHANGED,
     VIOLATION,
     Fields,
     Heading,
+    Reader,
     SqlError,
     formats_for,
     message,
@@ -43,20 +39,18 @@ from foresum.gateway.postgres.messages import (
 )
 from foresum.gateway.postgres.rows import data_rows
 from foresum.gateway.postgres.settings import SessionSettings
-from foresum.gateway.postgres.statements import StatementRunner, is_query
+from foresum.gateway.postgres.statements import ResultSet, StatementRunner, change_in, is_query
+from foresum.gateway.postgres.transaction import Transaction
+from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import STALL_SECONDS, WRITE_BYTES, QuerySession
 from foresum.model.config import Limits
 from foresum.model.errors import Error
 from foresum.model.lexing import Token, statements
-from foresum.model.parameters import Parameter, portable
-from foresum.model.service import CancelByKey, label_of
+from foresum.model.service import label_of
 from foresum.system import Background
 
-HANDSHAKE_SECONDS = 30.0
 MOST_STATEMENTS, MOST_TOKENS, MOST_PORTALS = 1024, 200_000, 32
 PIECE_ROWS, THREADED_ROWS, AHEAD = 1 << 16, 2000, 4
-LONG_BYTES = 1 << 14
-"""So much may have filled the socket, so that its rest came late."""
 log = logging.getLogger(__name__)
 
 
@@ -65,113 +59,37 @@ class Statement(NamedTuple):
     oids: list[int]
     """Of its parameters."""
     promised: list[Heading]
-    """Its columns, once it has been described."""
+    """Its columns, as it or a portal of it was last described."""
 
 
 @dataclass
 class Portal:
     statement: Statement
-    params: list[Parameter]
+    params: list[Argument]
     formats: list[int]
     headings: list[Heading] | None = None
-    pieces: AsyncIterator[pa.Table] | None = None
+    result: ResultSet | None = None
     rest: pa.Table | None = None
-
-
-class Reader(asyncio.StreamReader):
-    """It knows when the oldest of the bytes that it holds reached this machine."""
-
-    _buffer: bytearray
-    _transport: asyncio.BaseTransport | None
-
-    def __init__(self, arrivals: Arrivals) -> None:
-        super().__init__()
-        self._arrivals, self.arrived = arrivals, time.monotonic()
-
-    def feed_data(self, data: Any) -> None:
-        if not self._buffer:
-            with suppress(OSError):  # it has been closed
-                self.arrived = self._arrivals.time_on(self._transport, len(data) >= LONG_BYTES)
-        super().feed_data(data)
-
-
-class Postgres:
-    """What a gateway's connections share."""
-
-    def __init__(
-        self, front: Front, limits: Limits, tls: ssl.SSLContext | None, identities: Identities
-    ) -> None:
-        self.front, self.limits, self.chores = front, limits, Background()
-        self._tls, self._identities, self._arrivals = tls, identities, Arrivals()
-
-    def protocol(self) -> asyncio.Protocol:
-        return _Watched(Reader(self._arrivals), self._serve, self.chores)
-
-    async def _serve(self, reader: Reader, writer: asyncio.StreamWriter) -> None:
-        with closing(writer), suppress(OSError, asyncio.IncompleteReadError):
-            try:
-                async with asyncio.timeout(HANDSHAKE_SECONDS):
-                    opening = await open_connection(reader, writer, self._tls, self._identities)
-                if isinstance(opening, bytes):
-                    await asyncio.shield(self.chores.start(self._cancel(opening)))
-                else:
-                    conversation = Conversation(self, reader, writer, opening)
-                    end = partial(self._cut_off, writer, conversation.key)
-                    with self._identities.watching(opening.identify(), end):
-                        await conversation.run()
-            except Error as error:
-                if not writer.is_closing():
-                    writer.write(report("FATAL", state_of(error), str(error)))
-
-    def _cut_off(self, writer: asyncio.StreamWriter, key: bytes) -> None:
-        """Its own token could no longer cancel its job."""
-        writer.transport.abort()
-        self.chores.start(self._cancel(key))
-
-    async def _cancel(self, key: bytes) -> None:
-        with suppress(Error):
-            await self.front.ask(CancelByKey(key))
-
-
-class _Watched(asyncio.StreamReaderProtocol):
-    """Its task is cancelled when the client goes, and with it the job that it waits for."""
-
-    def __init__(
-        self,
-        reader: Reader,
-        serve: Callable[[Reader, asyncio.StreamWriter], Awaitable[None]],
-        chores: Background,
-    ) -> None:
-        self._serving: asyncio.Task[None] | None = None
-
-        def begin(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            self._serving = self._serving or chores.start(serve(reader, writer))  # type: ignore[arg-type]
-
-        super().__init__(reader, begin)
-
-    def eof_received(self) -> bool:
-        super().eof_received()
-        return False
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        super().connection_lost(exc)
-        if self._serving:  # it first takes what has arrived, which may be a whole cancel
-            asyncio.get_running_loop().call_soon(self._serving.cancel)
+    tag: str | None = None
+    """Of a statement that is no query, once it has been carried out."""
 
 
 class Conversation:
     def __init__(
         self,
-        shared: Postgres,
+        front: Front,
+        limits: Limits,
+        chores: Background,
         reader: Reader,
         writer: asyncio.StreamWriter,
         opening: Opening,
     ) -> None:
         self._reader, self._writer, self._identify = reader, writer, opening.identify
-        self._most, self.key = shared.limits.query_bytes, secrets.token_bytes(8)
+        self._most, self.key = limits.query_bytes, secrets.token_bytes(8)
         self._settings = SessionSettings(opening.settings)
-        session = QuerySession(shared.front, self._identify(), lambda: not writer.is_closing())
-        self._runner = StatementRunner(session, self._settings, label_of(self.key), shared.chores)
+        session = QuerySession(front, self._identify(), lambda: not writer.is_closing())
+        self._transaction = Transaction(self._settings)
+        self._runner = StatementRunner(session, self._settings, label_of(self.key), chores)
         self._statements: dict[str, Statement] = {}
         self._portals: dict[str, Portal] = {}
         self._undescribed: Portal | None = None
@@ -217,19 +135,23 @@ class Conversation:
             if not isinstance(error, Error):
                 log.exception("a Postgres message %r failed", letter)
             self._undescribed = None
+            self._transaction.fail()
             self._unsent.append(report("ERROR", state_of(error), str(error)))
             return False
         return True
 
     async def _ready(self) -> None:
-        if not (is_in_transaction := self._runner.is_in_transaction):
+        if (status := self._transaction.sync()) == b"I":
             self._portals.clear()
         self._unsent += (message(b"S", *pair) for pair in self._settings.news().items())
-        self._unsent.append(message(b"Z", b"T" if is_in_transaction else b"I"))
+        self._unsent.append(message(b"Z", status))
         await self._flush()
 
-    async def _flush(self) -> None:
-        """A client that has stopped reading is dropped, or it would hold its rows here for ever."""
+    async def _flush(self, sending: ResultSet | None = None) -> None:
+        """A client that has stopped reading is dropped, or it would hold its rows here for ever.
+
+        So is one that loses its access, as an error cannot be put in the middle of a row.
+        """
         data, self._unsent = memoryview(b"".join(self._unsent)), []
         for start in range(0, len(data), WRITE_BYTES):
             if self._writer.is_closing():
@@ -238,9 +160,11 @@ class Conversation:
             try:
                 async with asyncio.timeout(STALL_SECONDS):
                     await self._writer.drain()
-            except TimeoutError:
+                if sending:
+                    await sending.require_access(False)
+            except (TimeoutError, Error) as error:
                 self._writer.transport.abort()
-                raise
+                raise ConnectionResetError(str(error)) from error
 
     async def _simple_query(self, fields: Fields) -> None:
         for tokens in statements(fields.text()) or [[]]:
@@ -256,6 +180,7 @@ class Conversation:
         )
         if others:
             raise SqlError("42601", "a prepared statement can have only one command")
+        self._transaction.admit(tokens)
         if name and name in self._statements:
             raise SqlError("42P05", f"there is already a prepared statement {name}")
         kept = [len(statement.tokens) for statement in self._statements.values()] if name else []
@@ -271,13 +196,14 @@ class Conversation:
 
     async def _bind(self, fields: Fields) -> None:
         name, statement, codes = fields.text(), self._statement(fields.text()), fields.numbers(2)
+        self._transaction.admit(statement.tokens)
         values = [fields.value() for _ in range(fields.number(2, signed=False))]
         if len(values) != (wanted := len(statement.oids)):
             raise SqlError(VIOLATION, f"the statement has {wanted} parameters, not {len(values)}")
         if name not in self._portals and len(self._portals) >= MOST_PORTALS:
             raise SqlError("54000", f"a connection may keep {MOST_PORTALS} portals at most")
-        params = map(types.parameter, statement.oids, values, formats_for(codes, wanted))
-        self._portals[name] = Portal(statement, list(portable(params) or []), fields.numbers(2))
+        params = map(types.argument, statement.oids, values, formats_for(codes, wanted))
+        self._portals[name] = Portal(statement, list(params), fields.numbers(2))
         self._unsent.append(message(b"2"))
 
     async def _describe(self, fields: Fields) -> None:
@@ -286,8 +212,8 @@ class Conversation:
             return
         tokens, oids, promised = self._statement(fields.text())
         if is_query(tokens):
-            self._identify()
-            examples = list(portable(map(types.example_of, oids)) or [])
+            self._admit(tokens)
+            examples = list(map(types.example_of, oids))
             promised[:] = await self._runner.describe(tokens, examples)
         known = [types.TEXT.oid if oid in types.UNKNOWN else oid for oid in oids]
         self._unsent.append(message(b"t", struct.pack(f"!H{len(known)}I", len(known), *known)))
@@ -297,16 +223,29 @@ class Conversation:
         if portal := self._undescribed:
             self._undescribed, tokens = None, portal.statement.tokens
             if is_query(tokens) and portal.headings is None:
-                self._identify()
+                self._admit(tokens)
                 portal.headings = await self._runner.describe(tokens, portal.params)
-            self._unsent.append(_description(tokens, portal.headings or [], portal.formats))
+            self._tell(portal)
+
+    def _tell(self, portal: Portal) -> None:
+        tokens, _, promised = portal.statement
+        promised[:] = portal.headings or []
+        self._unsent.append(_description(tokens, promised, portal.formats))
+
+    def _admit(self, tokens: list[Token]) -> None:
+        self._identify()
+        self._transaction.admit(tokens)
 
     async def _execute(self, fields: Fields) -> None:
-        portal, most = self._portal(fields.text()), fields.number(4)
+        portal, most = self._portal(name := fields.text()), fields.number(4)
         if portal is not self._undescribed:
             await self._describe_portal()
         is_described, self._undescribed = self._undescribed is not None, None
-        await self._run(portal, max(most, 0), is_described)
+        try:
+            await self._run(portal, max(most, 0), is_described)
+        except Exception:
+            self._portals.pop(name, None)  # or its next fetch would seem to be the end of its rows
+            raise
 
     async def _close(self, fields: Fields) -> None:
         (self._portals if fields.take(1) == b"P" else self._statements).pop(fields.text(), None)
@@ -314,24 +253,42 @@ class Conversation:
 
     async def _run(self, portal: Portal, most: int, is_described: bool) -> None:
         tokens = portal.statement.tokens
-        self._identify()
-        if is_query(tokens) and portal.pieces is None:
-            headings, pieces, warnings = await self._runner.query(tokens, portal.params)
+        self._admit(tokens)
+        if portal.result:
+            await portal.result.require_access(True)
+        elif is_query(tokens):
+            result = await self._runner.query(tokens, portal.params)
             told = portal.headings or ([] if is_described else portal.statement.promised)
-            if told and [h.oid for h in told] != [h.oid for h in headings]:
-                raise SqlError("0A000", "cached plan must not change result type")
-            portal.headings, portal.pieces = headings, pieces
-            self._unsent += (report("WARNING", "01000", warning) for warning in warnings)
+            is_same = len(told) == len(result.headings)
+            if told and not (is_same and all(map(Heading.fits, result.headings, told))):
+                raise SqlError("0A000", CHANGED)
+            portal.headings, portal.result = result.headings, result
+            self._warn(result.warnings)
         if is_described:
-            self._unsent.append(_description(tokens, portal.headings or [], portal.formats))
+            self._tell(portal)
         if is_query(tokens):
             count = await self._send_rows(portal, most)
             is_whole = not most or count < most
             self._unsent.append(message(b"C", f"SELECT {count}") if is_whole else message(b"s"))
-        elif tag := await self._runner.change(tokens, portal.params, self._arrived):
-            self._unsent.append(message(b"C", tag))
+        elif tokens:
+            portal.tag = portal.tag or await self._carry_out(tokens, portal.params)
+            self._unsent.append(message(b"C", portal.tag))
         else:
-            self._unsent.append(message(b"C", self._command(tokens)) if tokens else message(b"I"))
+            self._unsent.append(message(b"I"))
+
+    def _warn(self, warnings: Sequence[str]) -> None:
+        self._unsent += (report("WARNING", "01000", warning) for warning in warnings)
+
+    async def _carry_out(self, tokens: list[Token], params: list[Argument]) -> str:
+        transaction = self._transaction
+        if change := change_in(tokens):
+            transaction.require_writable(change)
+            tag, warnings = await self._runner.change(change, tokens, params, self._arrived)
+            transaction.wrote(change)
+        else:
+            tag, warnings = self._command(tokens), transaction.take_warnings()
+        self._warn(warnings)
+        return tag
 
     def _command(self, tokens: list[Token]) -> str:
         match [token.name for token in tokens]:
@@ -339,16 +296,16 @@ class Conversation:
                 self._statements.clear()
             case ["deallocate", *_, name]:
                 self._statements.pop(name, None)
-        return "DEALLOCATE" if tokens[0].name == "deallocate" else self._runner.command(tokens)
+        return "DEALLOCATE" if tokens[0].name == "deallocate" else self._transaction.command(tokens)
 
     async def _send_rows(self, portal: Portal, most: int) -> int:
         """Several pieces are encoded at once, on threads, while earlier ones are written."""
-        assert portal.pieces is not None and portal.headings is not None
+        assert portal.result is not None and portal.headings is not None
         form = portal.headings, formats_for(portal.formats, len(portal.headings))
         count, coming = 0, deque[asyncio.Future[memoryview]]()
         while not most or count < most:
             if not portal.rest:
-                portal.rest = await anext(portal.pieces, None)
+                portal.rest = await anext(portal.result.pieces, None)
             if portal.rest is None:
                 break
             piece = portal.rest[: min(PIECE_ROWS, most - count if most else PIECE_ROWS)]
@@ -360,8 +317,10 @@ class Conversation:
             if len(coming) > AHEAD:
                 self._unsent.append(await coming.popleft())
             if sum(map(len, self._unsent)) > WRITE_BYTES:
-                await self._flush()
+                await self._flush(portal.result)
         self._unsent += [await piece for piece in coming]
+        if coming:
+            await self._flush(portal.result)
         return count
 
     def _statement(self, name: str) -> Statement:

@@ -5,13 +5,19 @@ After its opening packet, a message is a letter, a length that counts itself, an
 
 import asyncio
 import struct
+import time
 from collections.abc import Sequence
-from typing import NamedTuple
+from contextlib import suppress
+from typing import Any, NamedTuple
 
+from foresum.gateway.http.arrivals import Arrivals
 from foresum.model import errors
 from foresum.model.statements import BY_SQL
 
 OPENING_BYTES = 10_000
+LONG_BYTES = 1 << 14
+"""So much may have filled the socket, so that its rest came late."""
+CHANGED = "cached plan must not change result type"
 STATES: dict[type, str] = {
     errors.OutOfMemory: "53200",
     errors.Crashed: "XX000",
@@ -88,6 +94,23 @@ def utf8(data: bytes) -> str:
         raise SqlError("22021", f"the text is not UTF-8: {error}") from error
 
 
+class Reader(asyncio.StreamReader):
+    """It knows when the oldest of the bytes that it holds reached this machine."""
+
+    _buffer: bytearray
+    _transport: asyncio.BaseTransport | None
+
+    def __init__(self, arrivals: Arrivals) -> None:
+        super().__init__()
+        self._arrivals, self.arrived = arrivals, time.monotonic()
+
+    def feed_data(self, data: Any) -> None:
+        if not self._buffer:
+            with suppress(OSError):  # it has been closed
+                self.arrived = self._arrivals.time_on(self._transport, len(data) >= LONG_BYTES)
+        super().feed_data(data)
+
+
 async def read_opening(reader: asyncio.StreamReader) -> Fields:
     return Fields(await _body(reader, OPENING_BYTES))
 
@@ -111,6 +134,10 @@ class Heading(NamedTuple):
     size: int
     modifier: int = -1
 
+    def fits(self, told: "Heading") -> bool:
+        """Whether a client that was told that can read this."""
+        return self[:2] == told[:2] and told.modifier in (-1, self.modifier)
+
 
 def message(letter: bytes, *parts: bytes | str) -> bytes:
     """Texts are ended for you."""
@@ -123,7 +150,8 @@ def message(letter: bytes, *parts: bytes | str) -> bytes:
 
 def report(severity: str, state: str, text: str) -> bytes:
     letter = b"N" if severity in ("WARNING", "NOTICE") else b"E"
-    return message(letter, f"S{severity}", f"V{severity}", f"C{state}", f"M{text}", "")
+    routine = ["RRevalidateCachedQuery"] * (text == CHANGED)  # JDBC then prepares it again
+    return message(letter, f"S{severity}", f"V{severity}", f"C{state}", f"M{text}", *routine, "")
 
 
 def row_description(headings: Sequence[Heading], binary: Sequence[bool]) -> bytes:

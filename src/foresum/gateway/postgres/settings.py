@@ -1,7 +1,7 @@
 """A connection's settings. Those that begin with `foresum.` are options of the jobs it submits.
 
 Clients set many others as they connect. Those are remembered and shown, and change nothing. But one
-that would change how values are written is refused, unless it asks for what is done anyway.
+that would change an answer or its spelling is refused, unless it asks for what is done anyway.
 """
 
 import re
@@ -12,6 +12,7 @@ import msgspec
 
 from foresum.gateway.postgres.messages import SqlError
 from foresum.model.job import Request
+from foresum.model.lexing import Token
 
 VERSION = "15.0"
 REPORTED = {
@@ -31,7 +32,8 @@ DEFAULTS = {name.lower(): value for name, value in REPORTED.items()} | {
     "server_version_num": "150000",
     "transaction_isolation": "read committed",
     "default_transaction_isolation": "read committed",
-    "transaction_read_only": "on",
+    "transaction_read_only": "off",
+    "default_transaction_read_only": "off",
     "default_table_access_method": "heap",
     "search_path": "public",
     "max_identifier_length": "512",
@@ -39,14 +41,30 @@ DEFAULTS = {name.lower(): value for name, value in REPORTED.items()} | {
     "statement_timeout": "0",
 }
 FIXED = {
-    "client_encoding": "utf-?8|unicode|sql_ascii",
+    "client_encoding": "'?(utf-?8|unicode|sql_ascii)'?",
     "datestyle": "iso.*",
     "intervalstyle": "postgres",
     "standard_conforming_strings": "on|true",
     "bytea_output": "hex",
     "server_version": "",
+    "array_nulls": "on|true",
+    "transform_null_equals": "off|false",
+    "role": "none",
+    "session_authorization": "",
+    "time_zone": "",
+    "calendar": "gregorian",
+    "default_collation": "",
+    "default_null_order": "nulls_?last",
+    "null_order": "nulls_?last",
+    "default_order": "asc(ending)?",
+    "ieee_floating_point_ops": "on|true",
+    "integer_division": "off|false",
 }
-"""What each may be set to."""
+"""What each may be set to. From `calendar` on they are DuckDB's."""
+ALIASES = {"time zone": "timezone", "transaction isolation level": "transaction_isolation"}
+TRUTHS = dict.fromkeys(("on", "true", "yes", "1"), True) | dict.fromkeys(
+    ("off", "false", "no", "0"), False
+)
 OPTIONS = "error", "confidence", "reuse", "seed", "headline", "simultaneous", "deadline", "max_cost"
 OURS = "foresum."
 DURATION = re.compile(r"([0-9]{1,9}) ?(ms|s|min|h|)")
@@ -71,10 +89,12 @@ class SessionSettings:
     def set(self, name: str, value: str | None) -> None:
         """None resets it. `values` is replaced and never changed, so a copy is free."""
         name = name.lower()
+        if value is None and name in FIXED:
+            return
         value = self._first.get(name, "") if value is None else value
         if name.startswith(OURS) and name not in self.values:
             raise SqlError("42704", f"there is no {name}, only {', '.join(OPTIONS)}")
-        if len(self.values) >= MOST or len(name) + len(value) > LONGEST:
+        if len(self.values.keys() | {name}) > MOST or len(name) + len(value) > LONGEST:
             raise SqlError("54000", "there are too many settings, or one is too long")
         if name in FIXED and not re.fullmatch(FIXED[name], value.lower()):
             raise SqlError("22023", f"{name} cannot be set to {value}")
@@ -82,6 +102,9 @@ class SessionSettings:
             values = self.values | {name: value}
             _check(values, name)
             self.values = values
+
+    def is_on(self, name: str) -> bool:
+        return TRUTHS[self.get(name).lower()]
 
     def reset(self) -> None:
         self.values = self._first
@@ -101,11 +124,18 @@ class SessionSettings:
         return _request(self.values, sql)
 
 
+def setting_named(tokens: list[Token]) -> str:
+    words = [token.name.lower() for token in tokens]
+    if (name := ALIASES.get(" ".join(words))) is None and set(words[1::2]) - {"."}:
+        raise SqlError("42704", f"there is no setting {' '.join(words)[:60]}")
+    return name or "".join(words)
+
+
 def _request(values: dict[str, str], sql: str) -> Request:
     words = {"on": "true", "off": "false"}
     given = ((option, values[OURS + option].lower()) for option in OPTIONS)
     options: dict[str, Any] = {name: words.get(word, word) for name, word in given if word}
-    if options.get("error") == "0":
+    if re.fullmatch(r"0+\.?0*|\.0+", options.get("error", "")):
         del options["error"]
     if options.get("headline", "").isdecimal():
         options["headline"] = int(options["headline"])
@@ -119,6 +149,9 @@ def _check(values: dict[str, str], name: str) -> None:
             ZoneInfo(values[name])
         elif name == "statement_timeout" and not DURATION.fullmatch(values[name]):
             raise ValueError("it is a number of ms, s, min or h")
-        _request(values, "")
+        elif name.endswith("_read_only") and values[name].lower() not in TRUTHS:
+            raise ValueError("it is on or off")
+        if name.startswith(OURS):
+            _request(values, "")
     except (ValueError, KeyError, OSError) as error:
         raise SqlError("22023", f"{name} cannot be set to {values[name]}: {error}") from error

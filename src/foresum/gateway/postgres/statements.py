@@ -1,34 +1,33 @@
-"""What a statement means: a job, a query of the catalog, or a change to the connection.
+"""What a statement means: a job, or a query of the catalog.
 
 A job gives its exact answer. With an error target it gives its first ready one instead, with each
 measure's bounds, whether or not that answer happened to be exact. They follow all the query's own
 columns, since tools such as Superset take those by their places.
-
-Every statement reads the tables as they are when it begins, and one that makes or drops a view or a
-table takes effect at once. So a transaction has nothing to do but scope `SET`, and its commands are
-taken for the sake of clients that send them.
 """
 
 import asyncio
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.gateway.postgres import catalog, templates, types
-from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
-from foresum.gateway.postgres.settings import SessionSettings
+from foresum.gateway.postgres import catalog, templates, types, untyped
+from foresum.gateway.postgres.messages import Heading, SqlError
+from foresum.gateway.postgres.settings import SessionSettings, setting_named
+from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import QuerySession
 from foresum.model.errors import Error, JobStopped, QueryError, Unavailable
+from foresum.model.export import distinct
 from foresum.model.job import Request
 from foresum.model.lexing import Token, spell, statements
 from foresum.model.parameters import Parameter
 from foresum.model.service import Evaluate, ListColumns, Sent
 from foresum.model.snapshot import Manifest
-from foresum.model.statements import SHOW_TABLES, read_statement
+from foresum.model.statements import SHOW_TABLES, Change, read_statement
 from foresum.system import Background
 
 T = TypeVar("T")
@@ -36,21 +35,31 @@ T = TypeVar("T")
 QUERIES = {"select", "with", "from", "values", "(", "show"}
 ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize"}
 """These read a table even if they have no FROM."""
-WRITES = {"insert", "update", "delete", "merge", "create", "drop", "alter", "truncate", "grant"}
-ONLY_WRITES = "the only writes are CREATE VIEW, CREATE TABLE AS, and DROP of either"
-ALIASES = {"time zone": "timezone", "transaction isolation level": "transaction_isolation"}
 PATIENCE = 10.0
 """For a coordinator that has lost its quorum. A Postgres client does not try another by itself."""
+
+
+async def _no_job(_: bool) -> None:
+    pass
 
 
 class ResultSet(NamedTuple):
     headings: list[Heading]
     pieces: AsyncIterator[pa.Table]
     warnings: Sequence[str] = ()
+    require_access: Callable[[bool], Awaitable[None]] = _no_job
+    """Raises once its job is closed to the caller. Unless told to ask now, it asks now and then."""
 
 
 def is_query(tokens: list[Token]) -> bool:
     return bool(tokens) and tokens[0].name in QUERIES | ALWAYS_JOBS
+
+
+def change_in(tokens: list[Token]) -> Change | None:
+    try:
+        return read_statement(spell(tokens)).change
+    except QueryError:
+        return None
 
 
 class StatementRunner:
@@ -60,42 +69,35 @@ class StatementRunner:
         """The ids of its jobs begin with `label`."""
         self._session, self._settings, self._chores = session, settings, chores
         self._label = label
-        self._at_begin: dict[str, str] | None = None
-        self._outside: dict[str, str] = {}
-        """What `SET LOCAL` has hidden."""
 
-    @property
-    def is_in_transaction(self) -> bool:
-        return self._at_begin is not None
+    async def describe(self, tokens: list[Token], arguments: list[Argument]) -> list[Heading]:
+        params = await self._settled(tokens, arguments)
+        return (await self._route(tokens, params, self._describe_job)).headings
 
-    async def describe(self, tokens: list[Token], params: list[Parameter]) -> list[Heading]:
-        async def describe_job(request: Request) -> ResultSet:
-            outline = await _patiently(lambda: self._session.describe(request))
-            bounded = outline.measures if request.stop_when_ready else []
-            return ResultSet(
-                _headings(outline.names, outline.types, bounded), _whole(outline.cells)
-            )
-
-        return (await self._route(tokens, params, describe_job)).headings
-
-    async def query(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:
+    async def query(self, tokens: list[Token], arguments: list[Argument]) -> ResultSet:
         async with self._within_timeout():
-            return await self._route(tokens, params, self._run_job)
+            return await self._route(tokens, await self._settled(tokens, arguments), self._run_job)
 
     async def change(
-        self, tokens: list[Token], params: list[Parameter], arrived: float
-    ) -> str | None:
-        """Make or drop a view or a table, if that is what the statement does. Gives its tag."""
-        try:
-            change = read_statement(spell(tokens)).change
-        except QueryError:
-            return None
-        if change is None:
-            return None
-        request = replace(self._request(tokens, params), stop_when_ready=False)
+        self, change: Change, tokens: list[Token], arguments: list[Argument], arrived: float
+    ) -> tuple[str, Sequence[str]]:
+        """Make or drop a view or a table. Gives its tag and its warnings."""
         async with self._within_timeout():
+            (query,) = statements(read_statement(spell(tokens)).query) or [tokens]
+            params = await self._settled(query, arguments)
+            request = replace(self._request(tokens, params), stop_when_ready=False)
             manifest = await self._outcome(request, arrived)
-        return f"SELECT {manifest.num_rows}" if change.tag == "CREATE TABLE" else change.tag
+        tag = f"SELECT {manifest.num_rows}" if change.tag == "CREATE TABLE" else change.tag
+        return tag, manifest.stale
+
+    async def _settled(self, tokens: list[Token], arguments: list[Argument]) -> list[Parameter]:
+        compile = partial(self._route, as_job=self._describe_job)
+        return await untyped.settled(tokens, arguments, compile)
+
+    async def _describe_job(self, request: Request) -> ResultSet:
+        outline = await _patiently(lambda: self._session.describe(request))
+        bounded = outline.measures if request.stop_when_ready else []
+        return ResultSet(_headings(outline.names, outline.types, bounded), _whole(outline.cells))
 
     @asynccontextmanager
     async def _within_timeout(self) -> AsyncIterator[None]:
@@ -104,57 +106,6 @@ class StatementRunner:
                 yield
         except TimeoutError:
             raise SqlError("57014", "canceling statement due to statement timeout") from None
-
-    def command(self, tokens: list[Token]) -> str:
-        """Carry out a statement that is no query. Gives its tag."""
-        words = [token.name for token in tokens]
-        match words:
-            case ["begin" | "start", *_]:
-                self._at_begin = self._at_begin or self._settings.values
-                return "BEGIN"
-            case ["savepoint" | "release", *_] | ["rollback", *_, "to", _] | ["rollback", "to", *_]:
-                return words[0].upper()
-            case ["commit" | "end", *_]:
-                self._end_transaction(self._settings.values | self._outside)
-                return "COMMIT"
-            case ["rollback" | "abort", *_]:
-                self._end_transaction(self._at_begin or self._settings.values)
-                return "ROLLBACK"
-            case ["set", "transaction", *_] | ["set", "session", "characteristics", *_]:
-                return "SET"
-            case ["set", _, _, *_]:
-                self._set(tokens[1:])
-                return "SET"
-            case ["reset" | "discard", "all"]:
-                self._settings.reset()
-                return "RESET" if words[0] == "reset" else "DISCARD ALL"
-            case ["reset", _, *_]:
-                self._settings.set(_setting(tokens[1:]), None)
-                return "RESET"
-        if words[0] in WRITES:
-            raise SqlError("25006", f"{spell(tokens[:2])[:60]} is refused: {ONLY_WRITES}")
-        raise SqlError(UNSUPPORTED, f"{spell(tokens[:2])[:60]} is not supported")
-
-    def _set(self, tokens: list[Token]) -> None:
-        scope = tokens[0].name if tokens[0].name in ("session", "local") else ""
-        tokens = tokens[bool(scope) :]
-        at = next((n for n, token in enumerate(tokens) if token.name in ("to", "=")), None)
-        name, rest = (tokens[:2], tokens[2:]) if at is None else (tokens[:at], tokens[at + 1 :])
-        if not (name and rest):
-            raise SqlError("42601", "write SET name = value")
-        key = _setting(name)
-        value = "".join(t.text if t.kind == "word" else t.value for t in rest)
-        if scope == "local" and not self.is_in_transaction:
-            return
-        before = self._settings.values.get(key, "")
-        self._settings.set(key, None if spell(rest).lower() == "default" else value)
-        if scope == "local":
-            self._outside.setdefault(key, before)
-        else:
-            self._outside.pop(key, None)
-
-    def _end_transaction(self, values: dict[str, str]) -> None:
-        self._settings.values, self._at_begin, self._outside = values, None, {}
 
     async def _route(
         self,
@@ -165,20 +116,25 @@ class StatementRunner:
         if [token.name for token in tokens] == ["show", "tables"]:
             (tokens,) = statements(SHOW_TABLES)
         elif tokens[0].name == "show":
-            value = pa.array([self._settings.get(name := _setting(tokens[1:]))])
+            value = pa.array([self._settings.get(name := setting_named(tokens[1:]))])
             return _small(pa.table([value], [name]))
         has_from = tokens[0].name in ALWAYS_JOBS or any(token.name == "from" for token in tokens)
         if catalog.reads_catalog(tokens) or not has_from:
-            return await self._evaluate(tokens, params)
-        return await as_job(self._request(tokens, params))
+            result = await self._evaluate(tokens, params)
+        else:
+            result = await as_job(self._request(tokens, params))
+        if params:  # a decimal's digits may turn on their values
+            return result._replace(headings=[h._replace(modifier=-1) for h in result.headings])
+        return result
 
     def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
-        sql = spell(templates.respelled(_plain_limits(catalog.unqualified(tokens))))
+        tokens = untyped.respelled(_plain_limits(catalog.unqualified(tokens)))
+        sql = spell(templates.respelled(tokens))
         return replace(self._settings.request(sql), params=params or None)
 
     async def _evaluate(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:
         front, caller, settings = self._session.front, self._session.caller, self._settings
-        sql = catalog.respell(templates.respelled(tokens), params, caller.user)
+        sql = catalog.respell(templates.respelled(untyped.respelled(tokens)), params, caller.user)
         needs_tables = catalog.reads_catalog(tokens) or "to_regclass" in sql
         tables = await _patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
         relations, zone = catalog.relations(sql, tables, settings), settings.get("timezone")
@@ -200,7 +156,13 @@ class StatementRunner:
         bounded = manifest.measures if request.stop_when_ready else []
         kinds = manifest.values(manifest.answer.cells).schema.types
         pieces = (_with_bounds(manifest, c, bounded) async for c in self._session.rows(manifest))
-        return ResultSet(_headings(manifest.names, kinds, bounded), pieces, manifest.stale)
+        require = self._session.keeping_access(manifest.job)
+
+        async def require_access(is_due: bool) -> None:
+            await _patiently(lambda: require(is_due))
+
+        headings = _headings(manifest.names, kinds, bounded)
+        return ResultSet(headings, pieces, manifest.stale, require_access)
 
     async def _answer(self, id: str, is_ready_enough: bool) -> Manifest:
         async for manifest, progress in self._session.follow(id):  # noqa: B007
@@ -234,17 +196,14 @@ def _plain_limits(tokens: list[Token]) -> list[Token]:
     """Drivers write `LIMIT $1::INTEGER`, where a job takes only the number."""
     kept: list[Token] = []
     for token in tokens:
-        match [each.name for each in (*kept[-3:], token)]:
-            case ["limit" | "offset", _, "::", "integer" | "bigint"]:
+        match [each.text.lower() for each in (*kept[-3:], token)]:
+            case ["limit" | "offset", count, "::", "integer" | "bigint"] if count.lstrip(
+                "$"
+            ).isdecimal():
                 kept.pop()
             case _:
                 kept.append(token)
     return kept
-
-
-def _setting(tokens: list[Token]) -> str:
-    words = [token.name.lower() for token in tokens]
-    return ALIASES.get(" ".join(words), "".join(words))
 
 
 def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) -> list[Heading]:
@@ -256,7 +215,12 @@ def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) ->
         elif pa.types.is_floating(kind):
             bound = types.heading(name, pa.float64())
         headings += (bound._replace(name=f"{name}_{side}") for side in ("low", "high"))
-    return headings
+    free = distinct([heading.name for heading in headings])[len(names) :]
+    bounds = (
+        heading._replace(name=name)
+        for heading, name in zip(headings[len(names) :], free, strict=True)
+    )
+    return [*headings[: len(names)], *bounds]
 
 
 def _with_bounds(manifest: Manifest, cells: pa.Table, bounded: list[int]) -> pa.Table:

@@ -11,7 +11,7 @@ from uuid import UUID
 import pyarrow as pa
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, Fields, Heading, SqlError, utf8
-from foresum.model.parameters import Typed
+from foresum.model.parameters import Parameter, Typed, portable
 
 EPOCH = dt.datetime(2000, 1, 1)
 NEGATIVE, SPECIAL = 0x4000, {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
@@ -62,6 +62,15 @@ BY_OID, BY_ARRAY = {t.oid: t for t in TYPES}, {t.array: t for t in TYPES}
 UNKNOWN = (0, 705)
 
 
+class Untyped(NamedTuple):
+    """A parameter whose type the client left open. Its place in the query says what it is."""
+
+    text: str
+
+
+Argument = Parameter | Untyped
+
+
 def type_named(ours: str) -> PgType:
     """Whatever has no type of its own is sent as text."""
     return next((each for each in TYPES if re.fullmatch(each.ours, ours.lower(), re.S)), TEXT)
@@ -89,39 +98,62 @@ def modifier_of(ours: str) -> int:
     return (int(digits[1]) << 16 | int(digits[2])) + 4 if digits else -1
 
 
+def argument(oid: int, data: bytes | None, is_binary: bool) -> Argument:
+    value = parameter(oid, data, is_binary)
+    return Untyped(value) if oid in UNKNOWN and value is not None else as_parameter(value)
+
+
+def as_parameter(value: Any) -> Parameter:
+    (made,) = portable([value]) or []
+    return made
+
+
 def parameter(oid: int, data: bytes | None, is_binary: bool) -> Any:
     """A value that `model.parameters.portable` takes. Text of no stated type stays text."""
     if data is None:
         return None
     try:
         if oid in BY_ARRAY:
-            return _binary_array(Fields(data)) if is_binary else _text_array(oid, utf8(data))
+            return (
+                _binary_array(Fields(data)) if is_binary else text_array(BY_ARRAY[oid], utf8(data))
+            )
         if is_binary and oid not in (*UNKNOWN, *BY_OID):
             raise SqlError(UNSUPPORTED, f"a binary parameter of type {oid} is not supported")
         kind = BY_OID.get(oid, TEXT)
-        return _BINARY.get(kind, utf8)(data) if is_binary else _from_text(kind, utf8(data))
+        return _BINARY.get(kind, utf8)(data) if is_binary else from_text(kind, utf8(data))
     except (ValueError, ArithmeticError, struct.error) as error:
         raise SqlError("22P02", f"a parameter is not valid for its type, {oid}: {error}") from error
 
 
-def example_of(oid: int) -> Any:
+def example_of(oid: int) -> Argument:
     """It stands in for a parameter while a statement is described."""
     if oid in BY_ARRAY:
-        return [example_of(BY_ARRAY[oid].oid)]
+        return as_parameter([example_of(BY_ARRAY[oid].oid)])
     kind = BY_OID.get(oid, TEXT)
-    return _from_text(kind, kind.example) if kind in _BINARY else None
+    return as_parameter(from_text(kind, kind.example)) if kind in _BINARY else None
 
 
-def _from_text(kind: PgType, text: str) -> Any:
-    if kind in (INT2, INT4, INT8, OID):
+def from_text(kind: PgType, text: str) -> Any:
+    if kind in (INT2, INT4, OID):
         return int(text)
+    if kind is INT8:
+        return _long(int(text))
     if kind in (FLOAT4, FLOAT8):
-        return float(text)
+        return float(text) if kind is FLOAT8 else _real(float(text))
     if kind is NUMERIC:
         return _bounded(Decimal(text))
     if kind is BYTEA:
         return bytes.fromhex(text[2:]) if text.startswith("\\x") else text.encode()
     return Typed(kind.name.upper(), text) if kind in _BINARY else text
+
+
+def _long(number: int) -> Typed:
+    """Left bare, its type would turn on its size."""
+    return Typed("BIGINT", str(number))
+
+
+def _real(number: float) -> Typed:
+    return Typed("FLOAT", repr(number))
 
 
 def _bounded(number: Decimal) -> Decimal:
@@ -156,9 +188,9 @@ _BINARY: dict[PgType, Callable[[bytes], Any]] = {
     BYTEA: bytes,
     INT2: _plain("!h"),
     INT4: _plain("!i"),
-    INT8: _plain("!q"),
+    INT8: _plain("!q", _long),
     OID: _plain("!I"),
-    FLOAT4: _plain("!f"),
+    FLOAT4: _plain("!f", _real),
     FLOAT8: _plain("!d"),
     NUMERIC: _numeric,
     DATE: _plain("!i", lambda days: EPOCH.date() + dt.timedelta(days)),
@@ -183,7 +215,7 @@ def _binary_array(fields: Fields) -> list[Any]:
 _ITEM = re.compile(r'\s*+(?:"((?:[^"\\]|\\.)*+)"\s*+|([^",{}]++))(?:,(?!\Z)|\Z)', re.S)
 
 
-def _text_array(oid: int, text: str) -> list[Any]:
+def text_array(kind: PgType, text: str) -> list[Any]:
     inner, items, at = text.strip()[1:-1].strip(), list[Any](), 0
     if text.strip()[:1] + text.strip()[-1:] != "{}":
         raise ValueError("an array is written in braces")
@@ -192,6 +224,6 @@ def _text_array(oid: int, text: str) -> list[Any]:
             raise ValueError("it is not an array of plain values")
         word = re.sub(r"\\(.)", r"\1", item[1], flags=re.S) if item[2] is None else item[2].strip()
         is_null = item[2] is not None and word.upper() == "NULL"
-        items.append(None if is_null else _from_text(BY_ARRAY[oid], word))
+        items.append(None if is_null else from_text(kind, word))
         at = item.end()
     return items

@@ -1,0 +1,105 @@
+"""Portals that are fetched a piece at a time, spoken to in the protocol's own messages."""
+
+import socket
+import struct
+import time
+from contextlib import suppress
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import foresum
+from foresum.gateway.postgres.messages import message
+from foresum.gateway.queries import RECHECK_SECONDS
+
+SYNC = message(b"S")
+
+
+class Wire:
+    def __init__(self, cluster, user):
+        self.socket = socket.socket()
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+        self.socket.connect(("127.0.0.1", cluster.config.coordinators[0].port))
+        self.file = self.socket.makefile("rb")
+        self.ask(message(b"", struct.pack("!I", 3 << 16), "user", user, ""))
+
+    def replies(self):
+        while head := self.file.read(5):
+            self.file.read(int.from_bytes(head[1:]) - 4)
+            yield (letter := head[:1].decode())
+            if letter == "Z":
+                return
+
+    def ask(self, *messages):
+        """The letters of the replies."""
+        self.socket.sendall(b"".join(messages))
+        return "".join(self.replies())
+
+    def open(self, sql):
+        self.ask(message(b"Q", "BEGIN; SAVEPOINT a"))
+        return self.ask(message(b"P", "", sql, bytes(2)), message(b"B", "p", "", bytes(6)), SYNC)
+
+
+def fetch(rows):
+    return message(b"E", "p", struct.pack("!i", rows)) + SYNC
+
+
+@pytest.fixture
+def owner(shared_cluster):
+    with foresum.connect(shared_cluster.url, "olga") as db:
+        table = db.upload("olgas", pa.table({"x": range(100_000)}))
+        db.grant("olgas", "bob")
+        yield db
+        table.drop()
+
+
+@pytest.fixture
+def wire(shared_cluster):
+    wire = Wire(shared_cluster, "bob")
+    with wire.socket, wire.file:
+        yield wire
+
+
+def test_a_revoke_ends_a_portal_and_it_never_seems_whole(owner, wire):
+    wire.open("FROM olgas")
+    assert wire.ask(fetch(2)) == "DDsZ"
+    owner.revoke("olgas", "bob")
+    assert [wire.ask(fetch(2)) for _ in range(2)] == ["EZ"] * 2
+    owner.grant("olgas", "bob")
+    assert wire.ask(message(b"Q", "ROLLBACK TO a")) == "CZ"
+    assert wire.ask(fetch(0)) == "EZ"
+
+
+def test_a_revoke_cuts_off_rows_that_are_being_sent(owner, wire):
+    wire.open("SELECT x, md5(x::TEXT) || repeat('-', 400) FROM olgas")
+    wire.socket.sendall(fetch(0))
+    replies = wire.replies()
+    letters = [next(replies)]
+    owner.revoke("olgas", "bob")
+    time.sleep(RECHECK_SECONDS)
+    with suppress(ConnectionError):
+        letters += replies
+    assert "C" not in letters and 0 < len(letters) < 25_000
+
+
+def test_a_portal_carries_out_its_statement_once(shared_cluster, wire):
+    with foresum.connect(shared_cluster.url, "bob") as db:
+        wire.open("DROP TABLE IF EXISTS bobs")
+        assert wire.ask(fetch(0)) == "CZ"
+        table = db.upload("bobs", pa.table({"x": [1]}))
+        assert wire.ask(fetch(0)) == "CZ"
+        assert db.submit("FROM bobs").result().num_rows == 1
+        table.drop()
+
+
+def test_a_table_made_from_a_stale_one_comes_with_its_warning(pg, db, tmp_path):
+    pq.write_table(pa.table({"x": [1]}), tmp_path / "0.parquet")
+    table, said = db.add_table("pg_stale", tmp_path, samples=False), []
+    (tmp_path / "torn.parquet").write_bytes(b"PAR1")
+    with suppress(foresum.TableError):
+        table.refresh()
+    pg.add_notice_handler(lambda notice: said.append(notice.message_primary))
+    pg.execute("CREATE TABLE pg_copy AS SELECT sum(x) FROM pg_stale; DROP TABLE pg_copy")
+    table.drop()
+    assert any("may differ" in each for each in said)

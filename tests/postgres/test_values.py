@@ -1,0 +1,134 @@
+"""A statement means what its client wrote and bound."""
+
+import datetime as dt
+from decimal import Decimal
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import foresum
+
+ROWS = {
+    "region": ["us", "us-east", "eu", "1.50"],
+    "price": pa.array([5, 6, 7, 1000], pa.int32()),
+    "ratio": pa.array([0.1, 0.2, 0.3, 0.4], pa.float32()),
+    "hash": [b"\1\2", b"\3\4", b"\1\2", b"\\x0102"],
+    "day": [dt.date(2026, 3, n) for n in (1, 2, 2, 3)],
+    "offset": [1.4, 1.4, 1.4, 1.5],
+    "pg_class": [1, 2, 3, 4],
+}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _table(shared_cluster, tmp_path_factory):
+    pq.write_table(pa.table(ROWS), path := tmp_path_factory.mktemp("pg") / "rows.parquet")
+    with foresum.connect(shared_cluster.url) as db:
+        table = db.add_table("sales", path, samples=False)
+        yield
+        table.drop()
+
+
+@pytest.mark.parametrize("cursor", [psycopg.Cursor, psycopg.ClientCursor])
+@pytest.mark.parametrize(
+    ("condition", "value", "count"),
+    [
+        ("region IN %s", ["us-east"], 1),
+        ("region NOT IN %s", ["us-east"], 3),
+        ("region = ANY(%s)", ["us-east", 'it\'s "a,b"\\', "eu"], 2),
+        ("region <> ALL(%s)", ["us-east"], 3),
+        ("region = ANY(%s::text[])", ["us"], 1),
+        ("region = ANY(%s)", [], 0),
+        ("price = ANY(%s)", [5, 7], 2),
+        ("price = ANY(%s)", [5, 2**40], 1),
+        ("hash = ANY(%s)", [b"\1\2"], 2),
+        ("hash = %s", b"\1\2", 2),
+        ("region <> %s", "{us}", 4),
+    ],
+)
+def test_lists_and_bytes_match_what_they_hold(pg, cursor, condition, value, count):
+    found = cursor(pg).execute(f"SELECT count(*) FROM sales WHERE {condition}", [value])
+    assert found.fetchone() == (count,)
+
+
+@pytest.mark.parametrize(
+    ("item", "text", "expected"),
+    [
+        ("sum(price) * %s", "0.85", Decimal("865.30")),
+        ("count(*) FILTER (price > %s)", "5.5", 3),
+        ("count(*) FILTER (price>=%s)", "54e-1", 3),
+        ("count(*) FILTER (price = %s)", "5.5", 0),
+        ("count(*) FILTER (%s<>price)", "5.5", 4),
+        ("count(*) FILTER (price IS DISTINCT FROM %s)", "5.5", 4),
+        ("count(*) FILTER (price NOT IN (7, %s))", "5.5", 3),
+        ("count(nullif(price, %s))", "5.5", 4),
+        ("count(*) FILTER (region = %s)", "1.50", 1),
+        ("count(*) FILTER (region IN ('eu', %s))", "1.5", 1),
+        ("count(*) FILTER (hash = %s)", "\\x0102", 2),
+        ("count(*) FILTER (hash = %s::bytea)", "\\x0102", 2),
+        ("count(*) FILTER (day = %s)", "2026-03-02 +05:30", 2),
+        ("count(*) FILTER (day::timestamp > %s)", "2026-03-02 -08", 1),
+        ("max(%s)", "2026-03-02 +00", "2026-03-02 +00"),
+    ],
+)
+def test_text_of_no_stated_type_is_what_its_place_calls_for(pg, item, text, expected):
+    assert pg.execute(f"SELECT {item} FROM sales", [text]).fetchone() == (expected,)
+
+
+def test_a_made_table_takes_such_text_too(pg):
+    pg.execute("CREATE TABLE pg_made AS SELECT sum(price) * %s AS x FROM sales", ["0.5"])
+    assert pg.execute("FROM pg_made").fetchall() == [(509,)]
+    pg.execute("DROP TABLE pg_made")
+
+
+def test_a_stated_type_is_kept(pg):
+    def ask(sql, text, oid):
+        return pg.pgconn.exec_params(sql, [text], [oid]).get_value(0, 0)
+
+    assert ask(b"SELECT max(price * $1) FROM sales", b"10000000", 20) == b"10000000000"
+    assert ask(b"SELECT count(*) FROM sales WHERE ratio = $1", b"0.1", 700) == b"1"
+    assert ask(b"SELECT price FROM sales ORDER BY 1 LIMIT 1 OFFSET $1", b"2", 20) == b"7"
+    assert ask(b"SELECT price FROM sales ORDER BY 1 DESC LIMIT $1::bigint", b"1", 20) == b"1000"
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ('SELECT avg("offset")::integer FROM sales', 1),
+        ("SELECT avg(s.offset)::integer FROM sales s", 1),
+        ("SELECT count(*) AS pg_class FROM sales", 4),
+        ("SELECT max(pg_class), min(pg_class) information_schema FROM sales GROUP BY ()", 4),
+        ("SELECT pg_class FROM sales ORDER BY price, pg_class LIMIT 1", 1),
+        ("SELECT '{0}'", "{0}"),
+    ],
+)
+def test_a_users_names_and_texts_are_left_alone(pg, sql, expected):
+    assert pg.execute(sql).fetchone()[0] == expected
+
+
+def test_a_collation_is_never_dropped_from_a_users_query(pg):
+    assert pg.execute("SELECT 'a' COLLATE nocase = 'A'").fetchone() == (True,)
+
+
+def test_bounds_yield_to_the_querys_own_names(pg):
+    pg.execute("SET foresum.error = 0.1")
+    answer = pg.execute("SELECT avg(price) AS p, min(price) AS p_low FROM sales")
+    names = [column.name for column in answer.description]
+    assert names[:3] == ["p", "p_low", "p_low_1"] and len(set(names)) == 6
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_a_reused_statement_follows_its_parameters(pg, binary):
+    values = [2, 2**40, 2.5, Decimal("0.857"), Decimal("1.5"), 3, 2**33, 0.25]
+    for value in values * 2:
+        answer = pg.execute(
+            "SELECT max(price) * %s FROM sales", [value], prepare=True, binary=binary
+        )
+        assert answer.fetchone() == (1000 * value,)
+
+
+@pytest.mark.xfail(reason="the types of open parameters are not inferred", strict=True)
+def test_an_open_parameter_is_described_as_its_place_calls_for(pg):
+    pg.pgconn.prepare(b"open", b"SELECT count(*) FROM sales WHERE price > $1")
+    assert pg.pgconn.describe_prepared(b"open").param_type(0) == 23

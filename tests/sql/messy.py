@@ -4,6 +4,7 @@ import math
 import random
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
+from itertools import repeat
 from pathlib import Path
 
 import duckdb
@@ -132,8 +133,8 @@ class Oracle:
         return self._db.sql(sql, params=params).to_arrow_table()
 
 
-def difference(found: pa.Table, truth: pa.Table, is_ordered: bool) -> str:
-    """How the names, types or rows differ. Empty if they do not."""
+def difference(found: pa.Table, truth: pa.Table, is_ordered: bool, least: float = 1e-9) -> str:
+    """How the names, types or rows differ. Floats may do so by `least`, or in their last digits."""
     if found.column_names != truth.column_names:
         return f"names {found.column_names}, not {truth.column_names}"
     if found.schema.types != truth.schema.types:
@@ -144,7 +145,7 @@ def difference(found: pa.Table, truth: pa.Table, is_ordered: bool) -> str:
     if not is_ordered:
         ours, theirs = sorted(ours, key=_sort_key), sorted(theirs, key=_sort_key)
     pairs = zip(ours, theirs, strict=True)
-    return next((f"row {a}, not {b}" for a, b in pairs if not _is_same(a, b)), "")
+    return next((f"row {a}, not {b}" for a, b in pairs if not _is_same(a, b, least)), "")
 
 
 def _rows(table: pa.Table) -> list[list]:
@@ -156,9 +157,9 @@ def _sort_key(row: list) -> list[str]:
     return exact + [f"{value + 0.0:.7g}" for value in row if isinstance(value, float)]
 
 
-def _is_same(a, b) -> bool:
+def _is_same(a, b, least) -> bool:
     if isinstance(a, list) and isinstance(b, list):
-        return len(a) == len(b) and all(map(_is_same, a, b))
+        return len(a) == len(b) and all(map(_is_same, a, b, repeat(least)))
     if isinstance(a, float) and isinstance(b, float):
-        return math.isclose(a, b, rel_tol=1e-9, abs_tol=1e-9) or (math.isnan(a) and math.isnan(b))
+        return math.isclose(a, b, rel_tol=1e-9, abs_tol=least) or (math.isnan(a) and math.isnan(b))
     return a == b

@@ -87,7 +87,8 @@ def _change(tokens: list[Token]) -> Statement:
 def _marked(tokens: list[Token]) -> list[Token]:
     marked = list(tokens)
     for at, token in enumerate(tokens):
-        if token.kind == "word" and token.name in ("pivot", "pivot_wider"):
+        is_name = at > 0 and tokens[at - 1].text.lower() in ("as", ".")
+        if token.kind == "word" and token.name in ("pivot", "pivot_wider") and not is_name:
             for first, last in _unlisted(tokens, at + 1):
                 marked[first] = marked[first]._replace(text=f"({marked[first].text}")
                 marked[last] = marked[last]._replace(text=f"{marked[last].text}) IN _unlisted")

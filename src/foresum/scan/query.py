@@ -7,6 +7,7 @@ DuckDB rounds as it adds doubles, so each is cut into whole numbers, which it ad
 squares would take too many, so a variance's values are listed, and added afterwards.
 """
 
+import re
 from collections.abc import Iterator
 
 import pyarrow as pa
@@ -30,6 +31,8 @@ from foresum.scan.columns import (
 )
 from foresum.scan.source import ChunkSource
 from foresum.sql.listing import cut_off
+
+_COLUMN = re.compile(r'\w+\."[^"]*"')
 
 
 def aggregate(
@@ -176,10 +179,13 @@ def _partials(aggregate: Aggregate, inputs: _Inputs) -> Iterator[tuple[str, str]
     """The stem of each column that the aggregate needs, with its SQL."""
 
     def call(function: str, cast: str = "", factor: str = "") -> str:
+        """A CASE spares the rows that the filter excludes. FILTER alone would evaluate them."""
         argument = aggregate.argument
-        value = inputs[f"CAST({argument} AS {cast})" if cast else argument]
+        value = f"CAST({argument} AS {cast})" if cast else argument
+        if not _COLUMN.fullmatch(argument):
+            value = filtered(value, aggregate.filter)
         only = f" FILTER (WHERE {inputs[aggregate.filter]})" if aggregate.filter else ""
-        return f"{function}({value}{factor}){only}"
+        return f"{function}({inputs[value]}{factor}){only}"
 
     function = aggregate.function
     if function == "max" and aggregate.type in FLOATS:

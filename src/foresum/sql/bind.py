@@ -12,9 +12,10 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.plan import Aggregate, Key
 from foresum.model.table import Column, Layout
-from foresum.model.types import is_moment, is_numeric
+from foresum.model.types import FLOATS, is_moment, is_numeric
 from foresum.sql.cut import Cut
-from foresum.sql.expression import BETWEEN, TRUE, Expr, cast
+from foresum.sql.expression import BETWEEN, TRUE, Expr, cast, conjuncts, operator
+from foresum.sql.fallible import partition
 from foresum.sql.fanout import most_matches_sql
 from foresum.sql.join import Join
 from foresum.sql.mistake import Mistake, unsupported
@@ -26,6 +27,7 @@ T = TypeVar("T")
 MOST_FANOUT = 2**62
 """It stands for no limit."""
 _CHUNK = Column("_chunk", "UINTEGER")
+_NARROW = ("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER")
 _ARITHMETIC = ("sum", "avg", "var_pop", "var_samp")
 _PREDICATES = {"=", "<>", "<", "<=", ">", ">=", "IN", BETWEEN, "IS NULL", "AND", "OR", "NOT", "~~"}
 
@@ -99,6 +101,17 @@ class Binder:
         if x.is_column():
             return Column(x.text, "BOOLEAN") in self._columns
         return x == TRUE or (x.kind in ("operator", "form") and x.text in _PREDICATES)
+
+    def may_fail(self, condition: Expr) -> bool:
+        """Unless it only equates values of like types that cannot fail themselves."""
+        parts, types = conjuncts(condition), {c.name: c.type for c in self._columns}
+        if any((part.kind, part.text) != ("operator", "=") for part in parts):
+            return True
+        sides = [side for part in parts for side in part.args]
+        kinds = ["INTEGER" if k in _NARROW else k for k in self.types([x.sql for x in sides])]
+        made = [x for x in sides if x.kind != "field" or x.args[0].kind != "name"]
+        _, fallible = partition([operator("IS NULL", x) for x in made], types)
+        return bool(fallible) or kinds[::2] != kinds[1::2]
 
     def fanout(self, where: list[Expr]) -> int:
         return min(
@@ -200,6 +213,8 @@ def _call(primitive: Primitive) -> str:
         return primitive.formula.format(argument, "1::BIGINT")
     if primitive.is_median:
         return f"median({argument})"
+    if primitive.is_approximate:
+        return f"approx_quantile({argument}, {primitive.quantile})"
     if primitive.quantile is not None:
         return f"{primitive.function}({argument}, {primitive.quantile})"
     return f"{primitive.function.removesuffix('_distinct')}({argument})"
@@ -214,6 +229,10 @@ def _aggregate(primitive: Primitive, argument_type: str, type: str) -> Aggregate
         raise unsupported(f"{function} of {argument_type}", argument.at, hint)
     is_continuous = is_numeric(argument_type) or is_moment(argument_type)
     is_continuous |= argument_type in ("TIME", "TIME WITH TIME ZONE", "INTERVAL")
+    if primitive.is_approximate and argument_type != type:  # DuckDB widens some types for it
+        argument, argument_type = cast(argument, type), type
+    if primitive.is_mirrored and type not in FLOATS:  # others are rounded towards the first value
+        raise unsupported(f"A descending quantile_cont of {argument_type}", argument.at)
     if primitive.is_median and not is_continuous:
         function = "quantile_disc"
     condition = None if primitive.filter == TRUE else primitive.filter.sql

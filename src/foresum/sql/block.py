@@ -5,14 +5,16 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from foresum.model.plan import PLACE_BITS, Listing, Order
+from foresum.model.table import Column
 from foresum.sql.cut import Cut, aggregate_number
 from foresum.sql.expression import Expr, as_column
 from foresum.sql.join import Join
+from foresum.sql.mistake import unsupported
 from foresum.sql.qualify import Binding
 
 PLACE = Expr("form", f"((t._chunk::BIGINT << {PLACE_BITS}) + row_number() OVER ())")
 """Of a matching row."""
-_MOST_ROWS = 2**61
+MOST_ROWS = 2**61
 """Tools write the largest BIGINT for no limit, and an offset would overflow that."""
 
 
@@ -54,6 +56,14 @@ class Block:
     def is_limited(self) -> bool:
         return self.limit is not None or self.offset > 0
 
+    def require_named(self, columns: list[Column]) -> None:
+        """These are DuckDB's for the same query. Values must never come under another's name."""
+        pairs = zip(self.columns, columns, strict=False)
+        if len(columns) != len(self.columns) or any(
+            b.name and not b.is_named(c.name) for b, c in pairs
+        ):
+            raise unsupported("This select list", hint="List its columns, each under its own name.")
+
     def listed(self) -> "Block":
         """The rows of a block that has no cut, as the groups of one."""
         sorts = [sort._replace(value=as_column(sort.value)) for sort in self.order]
@@ -61,7 +71,7 @@ class Block:
         cut = Cut(values, [list(range(len(values)))])
         order = [sort._replace(value=cut.above(sort.value)) for sort in sorts]
         terms = tuple(Order(s.value.sql, s.descending, s.nulls_first) for s in order)
-        most = None if self.limit is None else min(self.limit + self.offset, _MOST_ROWS)
+        most = None if self.limit is None else min(self.limit + self.offset, MOST_ROWS)
         cut.listing = Listing(terms, most, is_by_place=self.is_limited and not order)
         if cut.listing.is_by_place:
             order = [Sort(cut.above(PLACE), descending=False, nulls_first=False)]

@@ -1,4 +1,4 @@
-"""Refuse all syntax that is not listed, and stop the clock.
+"""Refuse all syntax that is not listed.
 
 This runs before DuckDB binds any of the query. What passes opens no file, and names no setting
 and nothing volatile, so it reads only the tables that it names and gives the same answer on
@@ -6,15 +6,12 @@ every machine.
 """
 
 import re
-from collections.abc import Container
-from datetime import UTC, datetime
 
-from foresum.engine import Engine
-from foresum.sql.functions import AGGREGATES, CLOCKS, SCALARS, WINDOWS
+from foresum.sql.functions import AGGREGATES, CLOCKS, OF_STAGES, SCALARS, WINDOWS
 from foresum.sql.mistake import Mistake, suggest, unsupported
-from foresum.sql.parse import Node, parse, place, walk
+from foresum.sql.parse import Node, place, walk
 
-_FUNCTIONS = SCALARS | AGGREGATES | WINDOWS | CLOCKS.keys() | {"unnest"}
+_FUNCTIONS = SCALARS | AGGREGATES | WINDOWS | OF_STAGES | CLOCKS.keys() | {"unnest"}
 _EXPRESSIONS = {
     *("BETWEEN", "CASE", "CAST", "COLUMN_REF", "COMPARISON", "CONJUNCTION", "CONSTANT", "FUNCTION"),
     *("LAMBDA", "OPERATOR", "PARAMETER", "STAR", "SUBQUERY", "TYPE", "WINDOW"),
@@ -70,24 +67,3 @@ def _check_call(node: Node) -> None:
 def may_read_clock(sql: str) -> bool:
     """Whether a name for the present appears anywhere in the text, even where it is not one."""
     return not CLOCKS.keys().isdisjoint(re.findall(r"[a-z_]+", sql.lower()))
-
-
-def stop_clock(engine: Engine, query: Node, now: float, columns: Container[str]) -> None:
-    """Put `now` in the place of each name for the present that is not one of `columns`."""
-    for node in walk(query):
-        if node.get("class") == "FUNCTION":
-            name = node["function_name"].lower()
-        elif node.get("class") == "COLUMN_REF":
-            name = ".".join(node["column_names"]).lower()
-            if name in columns or not name.startswith(("current_", "local")):
-                continue
-        else:
-            continue
-        if name in CLOCKS:
-            moment = f"TIMESTAMPTZ '{datetime.fromtimestamp(now, UTC)}'"
-            if CLOCKS[name] == "TIME":
-                moment = f"CAST({moment} AS TIMESTAMP)"
-            constant = parse(engine, f"SELECT CAST({moment} AS {CLOCKS[name]})")["select_list"][0]
-            constant["alias"] = node["alias"]
-            node.clear()
-            node.update(constant)

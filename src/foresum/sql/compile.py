@@ -18,13 +18,13 @@ from foresum.sql.arrange import arrange
 from foresum.sql.bind import Binder, output_columns
 from foresum.sql.block import Block, Tangled
 from foresum.sql.cut import aggregate_number
+from foresum.sql.drafting import Drafter
 from foresum.sql.enclose import enclose
 from foresum.sql.expression import Expr, conjoin, conjuncts
 from foresum.sql.fallible import partition
 from foresum.sql.flatten import Flattener
 from foresum.sql.intake import take_in
 from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
-from foresum.sql.nanoseconds import cut_nanoseconds
 from foresum.sql.parse import Node, place, walk
 from foresum.sql.relations import Lookups
 from foresum.sql.series import is_series
@@ -48,18 +48,21 @@ def compile_query(
         for node in walk(query) if _MAY_RESHAPE.search(sql) else ():
             if node.get("type") in ("PIVOT", "SHOW_REF"):
                 raise unsupported("PIVOT, UNPIVOT or SUMMARIZE in this place", place(node))
-        cut_nanoseconds(engine, query, layout, lookups)
         untangle(query)
         flattener = Flattener(table, layout, Lookups(engine, lookups, layout))
-        block, outer, steps = _flat(flattener, query), None, None
-        if block is None and (stacked := _stacked(engine, query, table, layout, lookups)):
-            (block, steps), outer = stacked, ""
-        if block is None:
-            block, outer = enclose(engine, query, table, flattener)
+        drafter = Drafter(engine, {table: layout}, lookups)
+        with drafter.judging(query):
+            block, outer, steps = _flat(flattener, query), None, None
+            if block is None and (stacked := _stacked(engine, query, table, layout, lookups)):
+                (block, steps), outer = stacked, ""
+            if block is None:
+                block, outer = enclose(drafter, query, table, flattener)
         columns = output_columns(engine, sql, table, layout, lookups)
+        if outer is None:
+            block.require_named(columns)
         if named:
             columns = output_columns(engine, named, table, layout, lookups)
-        plan = steps[0] if steps else _below(engine, block, table, layout, lookups)
+        plan = steps[0] if steps else below(engine, block, table, layout, lookups)
         if outer is None:
             steps = (_step(engine, plan, block),) if block.has_windows else ()
             plan = _above(plan, block, columns)
@@ -98,16 +101,16 @@ def _stacked(
             blocks.insert(0, inner if inner.is_limited else replace(inner, order=[]))
         for block in blocks:
             assert block.cut
-            below = [*block.filter, *block.cut.keys]
-            below += [x for each in block.cut.primitives for x in (each.argument, each.filter)]
-            texts = [*block.above(), *(below if steps else block.cut.keys)]
+            early = [*block.filter, *block.cut.keys]
+            early += [x for each in block.cut.primitives for x in (each.argument, each.filter)]
+            texts = [*block.above(), *(early if steps else block.cut.keys)]
             if any(x.find("subquery") or "COLLATE" in x.sql for x in texts):
                 return None
             if steps and any(each.formula for each in block.cut.primitives):
                 return None  # `list` and its like see the groups in their order
-            plan = _below(engine, block, table, layout, {} if steps else lookups)
+            plan = below(engine, block, table, layout, {} if steps else lookups)
             steps.append(_step(engine, plan, block))
-            kinds = _types(engine, plan, [binding.value for binding in block.columns])
+            kinds = types_over(engine, plan, [binding.value for binding in block.columns])
             layout = Layout("parquet", tuple(Column(f"v{i}", k) for i, k in enumerate(kinds)))
     except (Tangled, Mistake, QueryError):
         return None
@@ -116,13 +119,15 @@ def _stacked(
 
 def _step(engine: Engine, plan: Plan, block: Block) -> Plan:
     """`plan` has all up to the block's groups."""
-    settled = settle(block, lambda x: _types(engine, plan, [x])[0]) if block.has_windows else None
+    settled = (
+        settle(block, lambda x: types_over(engine, plan, [x])[0]) if block.has_windows else None
+    )
     block, keys = settled or (block, None)
     columns = [Column(binding.name, "") for binding in block.columns]
     return structs.replace(_above(plan, block, columns), window_keys=keys)
 
 
-def _types(engine: Engine, plan: Plan, values: list[Expr]) -> list[str]:
+def types_over(engine: Engine, plan: Plan, values: list[Expr]) -> list[str]:
     """Of expressions over the plan's groups."""
     kinds = {f"k{i}": key.type for i, key in enumerate(plan.keys)} | {"_set": "INTEGER"}
     kinds |= {f"a{i}": aggregate.type for i, aggregate in enumerate(plan.aggregates)}
@@ -131,7 +136,7 @@ def _types(engine: Engine, plan: Plan, values: list[Expr]) -> list[str]:
     return [column.type for column in engine.describe(sql)]
 
 
-def _below(
+def below(
     engine: Engine, block: Block, table: str, layout: Layout, lookups: dict[str, pa.Table]
 ) -> Plan:
     """A plan that has all up to the groups, and no outputs yet."""

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Set
 from foresum.engine import literal
 from foresum.model.types import INTEGERS
 from foresum.sql.drafting import Drafter, become, is_subquery, outermost
-from foresum.sql.parse import Node, children, walk
+from foresum.sql.parse import Node, children, table_key, walk
 
 LONGEST_LIST = 1000
 _WRITTEN_OUT = ("VARCHAR", "BOOLEAN", "FLOAT", "DOUBLE", "DECIMAL", "DATE", "TIME", "INTERVAL")
@@ -75,10 +75,13 @@ class Constants:
             return
         if len(drafter.run(drafter.query("FROM _0 LIMIT 2", source))) != 1:
             return
-        alias, names = source["alias"].lower(), {c.name.lower() for c in drafter.columns(alone)}
+        alias, names = (
+            table_key(source["alias"]),
+            {table_key(c.name) for c in drafter.columns(alone)},
+        )
 
         def is_ours(node: Node) -> bool:
-            *path, name = map(str.lower, node.get("column_names") or [""])
+            *path, name = map(table_key, node.get("column_names") or [""])
             return name in names and path in ([], [alias])
 
         where = {"where": select["where_clause"]}
@@ -86,7 +89,7 @@ class Constants:
             for use in list(outermost(where, is_ours)):
                 become(use, self._value(use, source) or use)
         is_used = any(
-            node.get("class") == "STAR" or {alias, *names} & set(map(str.lower, _names(node)))
+            node.get("class") == "STAR" or {alias, *names} & set(map(table_key, _names(node)))
             for node in _apart_from(select, source)
         )
         others = [join.get(side) for side in ("left", "right") if join.get(side) is not source]

@@ -6,6 +6,8 @@ columns that are still needed. For an aggregate, the conditions that stay must b
 it is computed for each value of their inner sides.
 """
 
+from collections.abc import Iterator
+
 from foresum.model.types import INTEGERS
 from foresum.sql.drafting import (
     Drafter,
@@ -20,9 +22,9 @@ from foresum.sql.drafting import (
     slots,
 )
 from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.parse import Node, aggregates, place, walk
+from foresum.sql.parse import Node, aggregates, place, table_key, walk
 
-_ZERO_IF_EMPTY = {"count", "count_star", "approx_count_distinct", "regr_count"}
+_ZERO_IF_EMPTY = {"count", "count_star", "approx_count_distinct", "regr_count", "entropy"}
 
 
 def decorrelate(drafter: Drafter, subquery: Node, host: Node) -> None:
@@ -56,14 +58,16 @@ def _distinct(drafter: Drafter, subquery: Node, rows: Node, ties: list[Node]) ->
         raise _refusal(subquery)
 
     def is_own(node: Node) -> bool:
-        is_value = "class" in node and any(outermost(node, _is_column))
+        is_value = "class" in node and any(outermost(node, _is_column)) and id(node) not in local
         return is_value and _binds(drafter, rows, node)
+
+    local = set(_with_parameters({"kept": [ties, select["select_list"]]}))
 
     values, name = dict[bytes, Node](), _name(subquery)
     for use in list(outermost({"kept": [ties, select["select_list"]]}, is_own)):
         values.setdefault(key := shape(use), dict(use))
-        become(use, drafter.value(f"{name}._k{list(values).index(key)}"))
-    items = slots(list(values.values()), 0, "_k") or ["true"]
+        become(use, drafter.value(f"{name}k{list(values).index(key)}"))
+    items = slots(list(values.values()), 0, f"{name}k") or ["true"]
     beneath = drafter.query(f"SELECT DISTINCT {', '.join(items)}", *values.values()) | rows
     select["from_table"] = drafter.source(f"_0 AS {name}", beneath)
     select["where_clause"] = _all(drafter, ties)
@@ -115,6 +119,18 @@ def _sides(
                 if len(kinds) == 1 or kinds <= set(INTEGERS):
                     return inner, outer
     raise _refusal(subquery)
+
+
+def _with_parameters(expressions: Node) -> Iterator[int]:
+    """The ids of the parts of lambdas that name a parameter, which may pass for a column."""
+    for function in walk(expressions):
+        if function.get("syntax_type") == "LAMBDA_KEYWORD":
+            names = _first_names(function["lhs"])
+            yield from (id(part) for part in walk(function) if names & _first_names(part))
+
+
+def _first_names(node: Node) -> set[str]:
+    return {table_key(part["column_names"][0]) for part in outermost(node, _is_column)}
 
 
 def _over(drafter: Drafter, select: Node, value: Node) -> Node:

@@ -2,7 +2,7 @@
 
 from foresum.model.plan import Listing
 from foresum.sql.expression import NULL, Expr, cast, operator
-from foresum.sql.mistake import Mistake
+from foresum.sql.mistake import Misnamed, Mistake
 from foresum.sql.reduce import Primitive, reduce
 
 
@@ -24,6 +24,11 @@ class Cut:
         """Whether it has one grouping set, of all the keys."""
         return len(self.sets) == 1
 
+    @property
+    def names(self) -> list[str]:
+        """Of the columns that tell its groups apart."""
+        return [f"k{i}" for i in range(len(self.keys))] + ["_set"] * (not self.is_plain)
+
     def above(self, value: Expr) -> Expr:
         """`value`, over the groups."""
         if value in self.keys:
@@ -36,7 +41,7 @@ class Cut:
             return self._grouping(value)
         if value.kind == "field" and value.args[0].kind == "name":
             message = f"The column {value.text} must be in GROUP BY or inside an aggregate."
-            raise Mistake(message, value.at)
+            raise Misnamed(message, value.at)
         return value.map(self.above)
 
     def below(self, value: Expr) -> Expr:
@@ -56,7 +61,7 @@ class Cut:
 
     def _grouping(self, call: Expr) -> Expr:
         if any(arg not in self.keys for arg in call.args):
-            raise Mistake("Each argument of GROUPING must be in GROUP BY.", call.at)
+            raise Misnamed("Each argument of GROUPING must be in GROUP BY.", call.at)
         masks = []
         for present in self.sets:
             bits = "".join("0" if self.keys[arg] in present else "1" for arg in call.args)

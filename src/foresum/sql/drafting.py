@@ -5,6 +5,7 @@ the query can be bound alone, which gives its types, and tells whether it is cor
 """
 
 import re
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 
@@ -16,6 +17,7 @@ from foresum.model.errors import QueryError
 from foresum.model.table import Column, Layout
 from foresum.sql.bind import no_rows
 from foresum.sql.functions import AGGREGATES
+from foresum.sql.mistake import Misnamed
 from foresum.sql.parse import (
     Node,
     aggregates,
@@ -23,6 +25,7 @@ from foresum.sql.parse import (
     is_table,
     modifier,
     parse,
+    place,
     table_key,
     unparse,
     walk,
@@ -37,14 +40,28 @@ class Drafter:
     ) -> None:
         self.engine, self.layouts, self.lookups = engine, layouts, dict(lookups)
         self._large = {table_key(name): name for name in layouts}
+        self._is_open = False
 
     @contextmanager
     def open(self) -> Iterator[None]:
+        """It may be open already."""
         with ExitStack() as views:
-            for name, layout in self.layouts.items():
+            views.callback(setattr, self, "_is_open", was_open := self._is_open)
+            self._is_open = True
+            for name, layout in () if was_open else self.layouts.items():
                 self.engine.execute(f"CREATE TEMP VIEW {quote(name)} AS {no_rows(layout.columns)}")
                 views.callback(self.engine.execute, f"DROP VIEW {quote(name)}")
             yield
+
+    @contextmanager
+    def judging(self, query: Node) -> Iterator[None]:
+        """What looks like a mistake in a query that DuckDB accepts is only beyond our reading."""
+        try:
+            yield
+        except Misnamed as mistake:
+            with self.open():
+                mistake.is_unsupported = self.binds(query)
+            raise
 
     def sql(self, query: Node) -> str:
         return unparse(self.engine, query)
@@ -67,9 +84,13 @@ class Drafter:
         return {name: rows for name, rows in self.lookups.items() if table_key(name) in named}
 
     def query(self, template: str, *parts: Node) -> Node:
-        """Each `_0`, `_1`, ... that stands for a table or a column gives way to that part."""
-        query = parse(self.engine, template)
-        slots = [(node, _SLOT.fullmatch(_name(node))) for node in walk(query)]
+        """Each `_0`, `_1`, ... that stands for a table or a column gives way to that part.
+
+        A name in quotes is never one of those, as it may be the analyst's.
+        """
+        query, text = parse(self.engine, template), template.encode()
+        named = (node for node in walk(query) if not text.startswith(b'"', _start(node)))
+        slots = [(node, _SLOT.fullmatch(_name(node))) for node in named]
         for node, part in [(node, parts[int(slot[1])]) for node, slot in slots if slot]:
             if "cte_map" in part:
                 become(node, as_subquery(node, part))
@@ -113,6 +134,10 @@ class Drafter:
         return [table for arm in arms for table in self.rows_of(arm)]
 
 
+def _start(node: Node) -> int:
+    return min(place(node) or 0, sys.maxsize)
+
+
 def _name(node: Node) -> str:
     return str(node["table_name"]) if is_table(node) else ".".join(node.get("column_names", ()))
 
@@ -128,6 +153,26 @@ def as_subquery(table: Node, query: Node) -> Node:
     """`query` in the place of `table`, under its aliases."""
     aliases = {"alias": table["alias"], "column_name_alias": table.get("column_name_alias", [])}
     return {"type": "SUBQUERY", "sample": None, "subquery": {"node": query}} | aliases
+
+
+def is_sorted(query: Node) -> bool:
+    """Whether an ORDER BY, its own or that of a subquery whose rows it passes on, orders it."""
+    if modifier(query, "ORDER"):
+        return True
+    if query["type"] != "SELECT_NODE":
+        return bool(query["setop_all"]) and any(map(is_sorted, query["children"]))
+    return not makes_groups(query) and any(map(is_sorted, subqueries_in(query["from_table"])))
+
+
+def leaves(source: Node) -> list[Node]:
+    """What a FROM clause joins."""
+    return (
+        leaves(source["left"]) + leaves(source["right"]) if source["type"] == "JOIN" else [source]
+    )
+
+
+def subqueries_in(source: Node) -> list[Node]:
+    return [leaf["subquery"]["node"] for leaf in leaves(source) if leaf["type"] == "SUBQUERY"]
 
 
 def makes_groups(select: Node) -> bool:

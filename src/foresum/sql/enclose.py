@@ -4,17 +4,21 @@ Its one aggregation of the table is found and planned. In the tree, that SELECT 
 one over `_all_groups`, and DuckDB prints the rest as it was written.
 """
 
-from foresum.engine import Engine, quote
+from foresum.engine import quote
 from foresum.model.plan import Order
+from foresum.model.table import Column
+from foresum.sql.bind import no_rows
 from foresum.sql.block import Block, Tangled
+from foresum.sql.choices import settle_finished
+from foresum.sql.drafting import Drafter, become
 from foresum.sql.expression import conjoin
 from foresum.sql.flatten import Flattener
 from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, aggregates, is_table, modifier, parse, place, unparse, walk
+from foresum.sql.parse import Node, aggregates, is_table, modifier, parse, place, walk
 from foresum.sql.read import sort_key
 
 
-def enclose(engine: Engine, query: Node, table: str, flattener: Flattener) -> tuple[Block, str]:
+def enclose(drafter: Drafter, query: Node, table: str, flattener: Flattener) -> tuple[Block, str]:
     """The aggregation, and the whole query as SQL over its groups."""
     cores = {id(n): n for n in walk(query) if _reads_rows(n, table) and _makes_groups(n)}
     if not cores:
@@ -29,12 +33,15 @@ def enclose(engine: Engine, query: Node, table: str, flattener: Flattener) -> tu
         block = flattener.select(core)
     except Tangled:
         raise unsupported(twice, place(core["from_table"]), hint) from None
-    core.clear()
-    for node in walk(query):
-        if is_table(node, table):
-            raise unsupported(twice, place(node), hint)
-    core.update(parse(engine, _over_groups(block)))
-    return block, unparse(engine, query)
+    with drafter.open():
+        block.require_named(columns := drafter.columns(core))
+        become(core, drafter.query(no_rows(columns)))
+        for node in walk(query):
+            if is_table(node, table):
+                raise unsupported(twice, place(node), hint)
+        settle_finished(drafter, query)
+    become(core, parse(drafter.engine, over_groups(block, columns, "_all_groups")))
+    return block, drafter.sql(query)
 
 
 def _makes_groups(select: Node) -> bool:
@@ -55,16 +62,21 @@ def _reads_rows(node: Node, table: str) -> bool:
     return node.get("type") == "SELECT_NODE" and gives_rows(node["from_table"])
 
 
-def _over_groups(block: Block) -> str:
+def over_groups(block: Block, columns: list[Column], groups: str) -> str:
+    """All that the block does to the relation `groups`. Rows that tie go by their keys."""
+    assert block.cut
     # Our names for the columns come first, as the analyst's could hide `k0` or `a0`.
     items = ", ".join(f"{b.value.sql} AS v{i}" for i, b in enumerate(block.columns))
-    sql = f"SELECT {'DISTINCT ' * block.is_distinct}{items} FROM _all_groups"
-    sql += f" WHERE {conjoin(block.having).sql}"
+    sql = f"SELECT {'DISTINCT ' * block.is_distinct}{items} FROM {groups}"
+    if block.having:
+        sql += f" WHERE {conjoin(block.having).sql}"
     if block.qualify:
         sql += f" QUALIFY {conjoin(block.qualify).sql}"
-    if block.order:
-        keys = (Order(s.value.sql, s.descending, s.nulls_first) for s in block.order)
-        sql += f" ORDER BY {', '.join(map(sort_key, keys))}"
-    sql += f" LIMIT {'ALL' if block.limit is None else block.limit} OFFSET {block.offset}"
-    names = (f"v{i} AS {quote(b.name or f'#{i}')}" for i, b in enumerate(block.columns))
+    ties = [f"v{i}" for i in range(len(columns))] if block.is_distinct else block.cut.names
+    keys = [sort_key(Order(s.value.sql, s.descending, s.nulls_first)) for s in block.order]
+    if (block.order or block.is_limited) and (keys or ties):
+        sql += f" ORDER BY {', '.join([*keys, *ties])}"
+    if block.is_limited:
+        sql += f" LIMIT {'ALL' if block.limit is None else block.limit} OFFSET {block.offset}"
+    names = (f"v{i} AS {quote(column.name)}" for i, column in enumerate(columns))
     return f"SELECT {', '.join(names)} FROM ({sql})"

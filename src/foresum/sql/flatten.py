@@ -7,7 +7,7 @@ Anything else above it raises `Tangled`, and is left to `enclose.py`. Rows under
 groups, each of one row.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container
 from dataclasses import replace
 
 from foresum.model.table import Column, Layout
@@ -18,7 +18,7 @@ from foresum.sql.cut import Cut, check_row_level
 from foresum.sql.expression import TRUE, Expr, as_column, column, conjoin
 from foresum.sql.join import Join, is_by_row, is_inner, join
 from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.parse import Node, aggregates, is_table, modifier, place, walk
+from foresum.sql.parse import Node, aggregates, is_table, modifier, place, table_key, walk
 from foresum.sql.qualify import Binding, Scope
 from foresum.sql.read import Reader, direction, sort_expression
 from foresum.sql.reduce import in_order
@@ -51,6 +51,8 @@ class Flattener:
             raise unsupported("DISTINCT ON", hint="Use GROUP BY, with first(x ORDER BY y).")
         offered = _set_apart(block.columns) if len(node["group_sets"]) > 1 else block.columns
         scope, columns = self._select_list(node, offered)
+        if len(node["group_sets"]) > 1 and (twins := self._twins(node, scope, columns)):
+            scope, columns = self._select_list(node, offered, twins)
         where = [scope.qualify(self._read(node["where_clause"]))] if node["where_clause"] else []
         if block.cut:
             return self._over_groups(node, block, scope, columns, where)
@@ -68,6 +70,12 @@ class Flattener:
         groups = [self._group(each, scope, columns) for each in node["group_expressions"]]
         if not aggregates(node):  # A plain DISTINCT.
             groups = [b.value for b in columns]
+            if window := next(filter(None, (value.find("window") for value in groups)), None):
+                raise unsupported(_EARLY_WINDOW, window.at, _WINDOW_HINT)
+        elif len(node["group_sets"]) > 1:
+            groups = [
+                _apart(g, f"key {i}") if g in groups[i + 1 :] else g for i, g in enumerate(groups)
+            ]
         elif node["aggregate_handling"] == "FORCE_AGGREGATES":
             plain = [b.value for b in columns if not b.value.find("aggregate", "window")]
             items = (self._read(item) for item in node["select_list"] if item["class"] != "STAR")
@@ -116,6 +124,9 @@ class Flattener:
                 for value in self._sort_keys(each["expression"], block.columns, resolve)
                 if value.find("name", "window")
             ]
+            if not (block.order or block.cut):  # all its rows tie, and so go by their values
+                values = (b.value for b in block.columns if b.value.find("name"))
+                block.order = [Sort(value, False, False) for value in values]
         if limit := modifier(node, "LIMIT"):
             if limit["limit_type"] != "ROW_COUNT":
                 raise unsupported("LIMIT by percentage", place(limit["limit"]))
@@ -123,55 +134,88 @@ class Flattener:
             block.offset = self._count(limit["offset"]) or 0
         return block
 
-    def _select_list(self, node: Node, offered: list[Binding]) -> tuple[Scope, list[Binding]]:
+    def _select_list(
+        self, node: Node, offered: list[Binding], twins: Container[int] = ()
+    ) -> tuple[Scope, list[Binding]]:
+        """`twins` are the places of columns that must not pass for an equal key."""
         aliases: dict[str, Expr] = {}
         scope = Scope(offered, aliases)
         columns: list[Binding] = []
         for item in node["select_list"]:
-            if item["class"] == "STAR":
-                columns += self._star(item, scope)
-                continue
-            written = self._read(item)
-            value = scope.qualify(written)
-            name = item["alias"] or (written.text if written.kind in ("name", "field") else "")
-            columns.append(Binding("", name, as_column(value), is_alias=bool(item["alias"])))
-            if item["alias"]:
-                aliases[name.lower()] = value
+            for shown in (
+                self._star(item, scope) if item["class"] == "STAR" else self._item(item, scope)
+            ):
+                is_twin = len(columns) in twins
+                value = _apart(shown.value, f"item {len(columns)}") if is_twin else shown.value
+                columns.append(shown._replace(value=as_column(value)))
+                if shown.is_alias:
+                    aliases[table_key(shown.name)] = value
         return scope, columns
 
-    def _star(self, star: Node, scope: Scope) -> Iterator[Binding]:
+    def _item(self, item: Node, scope: Scope) -> list[Binding]:
+        """Beneath the outermost SELECT, `intake` has given a name to every other kind."""
+        written, is_alias = self._read(item), bool(item["alias"])
+        name = item["alias"] or item.get("column_names", [""])[-1]
+        is_column = not is_alias and scope.is_column(written)
+        return [Binding("", name, scope.qualify(written), is_alias=is_alias, is_column=is_column)]
+
+    def _star(self, star: Node, scope: Scope) -> list[Binding]:
         if star["columns"] or star["rename_list"] or star["qualified_exclude_list"]:
             raise unsupported("COLUMNS, RENAME or a qualified EXCLUDE", place(star))
-        relation = star["relation_name"].lower()
+        relation = table_key(star["relation_name"])
         offered = [
             b for b in scope.bindings if (b.relation == relation if relation else not b.is_merged)
         ]
         if not offered:
             raise unsupported(f"{relation}.*, for anything but a table,", place(star))
-        excluded = {name.lower() for name in star["exclude_list"]}
-        replaced = {each["key"].lower(): each["value"] for each in star["replace_list"]}
+        excluded, columns = set(map(table_key, star["exclude_list"])), []
+        replaced = {table_key(each["key"]): each["value"] for each in star["replace_list"]}
         for binding in offered:
-            name, value = binding.name.lower(), replace(binding.value, at=place(star))
+            if (name := table_key(binding.name)) in excluded:
+                continue
             if name in replaced:
-                value = as_column(scope.qualify(self._read(replaced[name])))
-            if name not in excluded:
-                yield Binding("", binding.name, value)
+                value = scope.qualify(self._read(replaced[name]))
+                columns.append(Binding("", binding.name, value, is_alias=True))
+                excluded.add(name)  # DuckDB drops any other of that name
+            else:
+                value = replace(binding.value, at=place(star))
+                columns.append(Binding("", binding.name, value, is_column=True))
+        return columns
 
     def _group(self, node: Node, scope: Scope, columns: list[Binding]) -> Expr:
         written = self._read(node)
         return _by_position(written, columns) or as_column(scope.qualify(written))
 
+    def _twins(self, node: Node, scope: Scope, columns: list[Binding]) -> set[int]:
+        """The columns that GROUP BY names by alias or position, and whose value a later key has.
+
+        Grouping sets null each key by itself, and all else that has that value means the last.
+        """
+        groups = [self._group(each, scope, columns) for each in node["group_expressions"]]
+        aliased = {table_key(b.name): i for i, b in enumerate(columns) if b.is_alias}
+        places = []
+        for written in map(self._read, node["group_expressions"]):
+            is_alias = written.kind == "name" and not scope.column(written)
+            by_alias = aliased.get(table_key(written.text)) if is_alias else None
+            places.append(int(written.text) - 1 if _by_position(written, columns) else by_alias)
+        if len(named := [at for at in places if at is not None]) > len(set(named)):
+            raise unsupported("Naming one column twice in grouping sets, by alias and by position,")
+        return {
+            at for i, at in enumerate(places) if at is not None and groups[i] in groups[i + 1 :]
+        }
+
     def _sort_keys(
         self, node: Node, columns: list[Binding], resolve: Callable[[Expr], Expr]
     ) -> list[Expr]:
+        """A name is the last alias, or else the only column that is shown under it."""
         if node["class"] == "STAR" and node["columns"] and not node["expr"]:
             return [binding.value for binding in columns]
         written = self._read(node)
-        aliases_last = sorted(columns, key=lambda binding: binding.is_alias)
-        named = {b.name.lower(): b.value for b in aliases_last} if written.kind == "name" else {}
-        return [
-            named.get(written.text.lower()) or _by_position(written, columns) or resolve(written)
-        ]
+        named = [b for b in columns if written.kind == "name" and b.is_named(written.text)]
+        aliased, plain = [b for b in named if b.is_alias], [b for b in named if b.is_column]
+        if aliased or len(plain) == 1:
+            return [(aliased or plain)[-1].value]
+        return [_by_position(written, columns) or resolve(written)]
 
     def _count(self, node: Node | None) -> int | None:
         value = self._read(node) if node else None
@@ -192,7 +236,7 @@ class Flattener:
                 raise Tangled
         else:
             raise Tangled
-        return replace(block, columns=_rename(node, block.columns))
+        return replace(block, columns=self._rename(node, block.columns))
 
     def _join(self, node: Node) -> Block:
         is_mirrored = self._reads_table(node["right"])
@@ -214,6 +258,8 @@ class Flattener:
         joins, columns = self._tie(node, is_mirrored, block.columns, joins, offered)
         if block.cut:
             joins = [block.sink(joins[0])]
+            if block.having and self._binder([*block.joins, *joins]).may_fail(joins[0].condition):
+                raise Tangled  # it would meet the groups that HAVING drops
             if self._binder([*block.joins, *joins]).most_matches(joins[0]) > 1:
                 raise Tangled
         return replace(block, columns=columns, joins=[*block.joins, *joins])
@@ -241,7 +287,7 @@ class Flattener:
         columns = self._binder(block.joins if source.args else []).columns_of(source)
         columns = [Column(name, columns[0].type)] if call else columns
         lookup, offered = self._lookups.add(source, columns)
-        return [Join("INNER", lookup, TRUE)], _rename(node, offered)
+        return [Join("INNER", lookup, TRUE)], self._rename(node, offered)
 
     def _tie(
         self,
@@ -278,6 +324,13 @@ class Flattener:
 
         return put
 
+    def _rename(self, table: Node, columns: list[Binding]) -> list[Binding]:
+        """The columns under the aliases that `table` gives itself and them."""
+        relation = table_key(table["alias"] or table.get("table_name") or f"#{id(table)}")
+        given = table["column_name_alias"][: len(columns)]
+        names = self._lookups.unique([*given, *(b.name for b in columns[len(given) :])])
+        return [Binding(relation, name, b.value) for name, b in zip(names, columns, strict=True)]
+
     def _binder(self, joins: list[Join]) -> Binder:
         return Binder(self._lookups.engine, self._layout.columns, joins, self._lookups.tables)
 
@@ -300,17 +353,16 @@ def _by_position(written: Expr, columns: list[Binding]) -> Expr | None:
 
 def _set_apart(columns: list[Binding]) -> list[Binding]:
     """Grouping sets null each key by itself, so no column of a subquery may pass for another."""
-    values = [binding.value for binding in columns]
-    return [
-        b
-        if b.value.is_column() and values.index(b.value) == i
-        else b._replace(value=Expr("form", f"(/* {i} */ {{}})", (b.value,)))
-        for i, b in enumerate(columns)
-    ]
+    firsts = {b.value: b for b in reversed(columns)}
+    places = {(b.value, b.name): i for i, b in enumerate(columns)}
+
+    def mark(b: Binding) -> Binding:
+        """A USING's column is one of its sides' columns, under the same name."""
+        is_first = b.value.is_column() and firsts[b.value].is_named(b.name)
+        return b if is_first else b._replace(value=_apart(b.value, str(places[b.value, b.name])))
+
+    return list(map(mark, columns))
 
 
-def _rename(table: Node, columns: list[Binding]) -> list[Binding]:
-    """The columns under the aliases that `table` gives itself and them."""
-    relation = (table["alias"] or table.get("table_name") or f"#{id(table)}").lower()
-    names = dict(enumerate(table["column_name_alias"]))
-    return [Binding(relation, names.get(i, b.name), b.value) for i, b in enumerate(columns)]
+def _apart(value: Expr, label: str) -> Expr:
+    return Expr("form", f"(/* {label} */ {{}})", (as_column(value),))

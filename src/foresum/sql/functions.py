@@ -1,5 +1,7 @@
 """The functions that a query may call. Each depends on its arguments and the time zone alone."""
 
+from foresum.model.macros import WHOLE_MICROS
+
 
 def _names(text: str) -> frozenset[str]:
     return frozenset(text.split())
@@ -61,6 +63,9 @@ _JSON = """
     json_merge_patch json_object json_pretty json_quote json_structure json_transform
     json_transform_strict json_type json_valid json_value row_to_json to_json
 """
+
+OF_STAGES = _names(f"cast_to_type create_sort_key {WHOLE_MICROS}")
+"""Rewrites put these into the text of stages, which is checked as any query is."""
 
 SCALARS = (
     _names(f"{_NUMBERS} {_TEXT} {_TIME} {_NESTED} {_JSON} greatest least if nullif typeof")

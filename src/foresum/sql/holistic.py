@@ -19,6 +19,8 @@ _COUNTING = {
 }
 LISTS = ("list", "array_agg")
 JOINED = ("string_agg", "group_concat", "listagg")
+TURNED = ("quantile_cont", "quantile_disc")
+"""These count from the top, given one sort key that descends."""
 
 
 class Holistic(NamedTuple):
@@ -38,6 +40,8 @@ def holistic(name: str, args: list[Expr], sorts: list[Expr]) -> Holistic | None:
     value = Expr("form", f"struct_pack({text})", tuple(parts))
     x, *rest = [fields[arg] if arg in varying else verbatim(arg.sql) for arg in args]
     order = ", ".join([*(sort.text.format(fields[sort.args[0]]) for sort in sorts), "{0}"])
+    if name in TURNED and len(sorts) == 1:
+        order = sorts[0].text.format(x)
     if distinct or name in _SAME_WITH_REPEATS:
         return Holistic(value, f"{name}({', '.join([x, *rest])} ORDER BY {order})")
     if name in LISTS and not rest:

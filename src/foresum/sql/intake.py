@@ -1,5 +1,7 @@
 """From a request's text to a tree that may be bound: filled in, checked, its clock stopped.
 
+All that holds for a query however it is run is written into the tree here.
+
 A coordinator's front process may call `table_names` and `sql_types` from any thread.
 They evaluate nothing.
 """
@@ -15,11 +17,25 @@ from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.parameters import Parameters
 from foresum.model.table import Layout
-from foresum.sql.check import check, stop_clock
+from foresum.sql.check import check
+from foresum.sql.choices import settle_calls, settle_finished
+from foresum.sql.clock import stop_clock
+from foresum.sql.drafting import Drafter
 from foresum.sql.inline import inline
 from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
+from foresum.sql.nanoseconds import cut_nanoseconds
 from foresum.sql.parameters import fill, has_marks
-from foresum.sql.parse import Node, is_table, keep_names, parse, place, table_key, unparse, walk
+from foresum.sql.parse import (
+    Node,
+    is_table,
+    keep_names,
+    name_items,
+    parse,
+    place,
+    table_key,
+    unparse,
+    walk,
+)
 
 _parser = cache(Engine)
 _parser_lock = Lock()
@@ -67,11 +83,15 @@ def take_in(
             sql = fill(sql, query, request.params or [])
             named = _with_names(engine, query, request.params or [])
     with pointing_into(sql):
-        query = _checked(query if sql == request.sql else parse(engine, sql))
+        check(query := query if sql == request.sql else parse(engine, sql))
+        _name_columns(engine, query)
+        inline(query)
         lookups = _lookups_named(filter(is_table, walk(query)), layouts, lookups)
-        known = [column.name for layout in layouts.values() for column in layout.columns]
-        known += [name for rows in lookups.values() for name in rows.column_names]
-        stop_clock(engine, query, now, {name.lower() for name in known})
+        drafter = Drafter(engine, layouts, lookups)
+        stop_clock(drafter, query, now)
+        cut_nanoseconds(engine, query, [c for x in layouts.values() for c in x.columns], lookups)
+        settle_calls(drafter, query)
+        settle_finished(drafter, query)
     return Intake(sql, named, query, lookups)
 
 
@@ -80,6 +100,19 @@ def _with_names(engine: Engine, query: Node, params: Parameters) -> str | None:
         return None
     sql = unparse(engine, query)
     return fill(sql, parse(engine, sql), params)
+
+
+def _name_columns(engine: Engine, query: Node) -> None:
+    """Each subquery's columns get the names that DuckDB gives them, before any is rewritten.
+
+    The answer's own names come from the text as it was written, unless a PIVOT has to make them.
+    """
+    nodes = list(walk(query))
+    nameless = {id(node["subquery"]["node"]) for node in nodes if node.get("class") == "SUBQUERY"}
+    if not any(node.get("type") == "PIVOT" for node in nodes):
+        nameless.add(id(query))
+    selects = (node for node in nodes if id(node) not in nameless)
+    name_items(engine, [item for select in selects for item in select.get("select_list", ())])
 
 
 def _checked(query: Node) -> Node:

@@ -4,7 +4,7 @@ A chunk can be joined alone only if each joined row comes from exactly one of it
 allows inner, semi and anti joins, and outer joins that keep the table's side.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from foresum.engine import quote
@@ -12,7 +12,7 @@ from foresum.model.table import Column
 from foresum.sql.cut import check_row_level
 from foresum.sql.expression import TRUE, Expr, conjoin, operator
 from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, place
+from foresum.sql.parse import Node, place, table_key
 from foresum.sql.qualify import Binding, Scope
 
 
@@ -58,24 +58,40 @@ def join(
         written = node["ref_type" if node["join_type"] == "INNER" else "join_type"]
         hint = "Aggregate the table in a CTE, and join the lookup to that."
         raise unsupported(f"This {written} JOIN to the table's rows", place(node), hint)
-    shared = [name.lower() for name in node["using_columns"]]
-    if node["ref_type"] == "NATURAL":
-        shared = sorted({b.name.lower() for b in ours} & {b.name.lower() for b in theirs})
-    names = [Expr("name", name, at=place(node)) for name in shared]
-    pairs = [(Scope(ours, {}).qualify(n), Scope(theirs, {}).qualify(n)) for n in names]
-    condition = conjoin(operator("=", *pair) for pair in pairs)
-    left, right = (theirs, ours) if is_mirrored else (ours, theirs)
-    right = [b._replace(is_merged=b.is_merged or b.name.lower() in shared) for b in right]
-    if is_mirrored and kind == "LEFT":  # The merged column is the kept side's, in the left's place.
-        kept = {name: pair[0] for name, pair in zip(shared, pairs, strict=True)}
-        hidden = [b._replace(is_merged=True) for b in left if b.name.lower() in kept]
-        left = [
-            Binding("", b.name, kept[b.name.lower()]) if b.name.lower() in kept else b for b in left
-        ]
-        left += hidden
+    pairs, columns = merge(node, *((theirs, ours) if is_mirrored else (ours, theirs)))
+    condition = conjoin(operator("=", *(pair[::-1] if is_mirrored else pair)) for pair in pairs)
     if node["condition"]:
-        condition = check_row_level(Scope(left + right, {}).qualify(read(node["condition"])), "ON")
-    return Join(kind, lookup, condition), ours if kind in ("SEMI", "ANTI") else left + right
+        condition = check_row_level(Scope(columns, {}).qualify(read(node["condition"])), "ON")
+    return Join(kind, lookup, condition), ours if kind in ("SEMI", "ANTI") else columns
+
+
+def shared_names(node: Node, left: Iterable[str], right: Iterable[str]) -> list[str]:
+    """Those of its USING or, if it is NATURAL, those that both sides have."""
+    if node["ref_type"] == "NATURAL":
+        return sorted(set(map(table_key, left)) & set(map(table_key, right)))
+    return list(node["using_columns"])
+
+
+def merge(
+    node: Node, left: list[Binding], right: list[Binding]
+) -> tuple[list[tuple[Expr, Expr]], list[Binding]]:
+    """The values that a join's USING equates, and the columns of both sides after that."""
+    shared = shared_names(node, (b.name for b in left), (b.name for b in right))
+    names = [Expr("name", name, at=place(node)) for name in shared]
+    pairs = [(Scope(left, {}).qualify(n), Scope(right, {}).qualify(n)) for n in names]
+    for name, pair in zip(shared, pairs, strict=True):
+        values = {"RIGHT": pair[1], "FULL": Expr("call", "coalesce", pair)}
+        left = _merged(left, name, values.get(node["join_type"], pair[0]))
+        right = _merged(right, name, None)
+    return pairs, left + right
+
+
+def _merged(side: list[Binding], name: str, value: Expr | None) -> list[Binding]:
+    """The side's own column keeps only its full name. The USING's, if given, takes its place."""
+    own = Scope(side, {}).reached_by(name)[0]
+    at = next(i for i, binding in enumerate(side) if binding is own)
+    shown = [Binding("", own.name, value, is_using=True)] if value else []
+    return [*side[:at], *shown, own._replace(is_merged=True, is_using=False), *side[at + 1 :]]
 
 
 def is_inner(node: Node) -> bool:

@@ -6,6 +6,7 @@ Parsing binds nothing and opens no file. A node is a dict, whose `class` (for an
 """
 
 from collections.abc import Callable, Iterator
+from itertools import takewhile
 from string import ascii_lowercase, ascii_uppercase
 from typing import Any
 
@@ -49,11 +50,20 @@ def unparse(engine: Engine, query: Node) -> str:
 def keep_names(engine: Engine, query: Node, will_change: Callable[[Node], bool]) -> bool:
     """A column with no alias is named by its text, so give it that one. False if there is none."""
     items = (item for node in walk(query) for item in node.get("select_list", ()))
-    unnamed = [i for i in items if not i["alias"] and i["class"] != "STAR" and will_change(i)]
+    return name_items(engine, [item for item in items if not item["alias"] and will_change(item)])
+
+
+def name_items(engine: Engine, items: list[Node]) -> bool:
+    unnamed = [i for i in items if not (i["alias"] or "column_names" in i or _has_star(i))]
     texts = [unparse(engine, parse(engine, "SELECT 1") | {"select_list": [i]}) for i in unnamed]
     for item, text in zip(unnamed, texts, strict=True):
         item["alias"] = text.removeprefix("SELECT ")
     return bool(unnamed)
+
+
+def _has_star(node: Node) -> bool:
+    inner = (child for child in children(node) if "cte_map" not in child)
+    return node.get("class") == "STAR" or any(map(_has_star, inner))
 
 
 def children(node: Node) -> Iterator[Node]:
@@ -132,3 +142,14 @@ def unnested(node: Node) -> Node | None:
 
 def modifier(select: Node, kind: str) -> Node | None:
     return next((m for m in select["modifiers"] if m["type"] == f"{kind}_MODIFIER"), None)
+
+
+def placed(select: Node) -> list[Node]:
+    """Its items before any star, whose positions are plain to see."""
+    return list(takewhile(lambda item: not _has_star(item), select["select_list"]))
+
+
+def position(node: Node) -> int | None:
+    """The column that it names in GROUP BY or ORDER BY, from 1, if it is a whole number."""
+    is_whole = node["class"] == "CONSTANT" and node["literal"]["kind"] == "INTEGER"
+    return int(node["literal"]["text"]) if is_whole else None

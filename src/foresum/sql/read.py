@@ -9,7 +9,7 @@ from foresum.model.plan import Order
 from foresum.sql.expression import BETWEEN, TRUE, Expr, Kind, operator, verbatim
 from foresum.sql.functions import AGGREGATES, OPERATORS
 from foresum.sql.mistake import unsupported
-from foresum.sql.parse import Node, parse, place, unnested
+from foresum.sql.parse import Node, parse, place, table_key, unnested
 
 _SYMBOLS = {
     "COMPARE_EQUAL": "=",
@@ -113,7 +113,7 @@ class Reader:
         return Expr(kind, text, tuple(self.read(node[key]) for key in keys), place(node))
 
     def _path(self, names: list[str], at: int | None) -> Expr:
-        value = self.locals.get(names[0].lower()) or Expr("name", names[0], at=at)
+        value = self.locals.get(table_key(names[0])) or Expr("name", names[0], at=at)
         for name in names[1:]:
             value = Expr("field", name, (value,), at)
         return value
@@ -138,9 +138,9 @@ class Reader:
         orders = node["order_bys"]["orders"]
         keys = [self.read(order["expression"]) for order in orders]
         if len(orders) == 1 and len(args) == _WITHIN_GROUP.get(name):
-            if direction(orders[0])[0]:
-                raise unsupported(f"This ORDER BY inside {name}", at)
-            args, orders, keys = keys + args, [], []
+            args = keys + args
+            if not direction(orders[0])[0]:
+                orders, keys = [], []
         args += [sort_expression(k, *direction(o)) for k, o in zip(keys, orders, strict=True)]
         condition = self.read(node["filter"]) if node["filter"] else TRUE
         return Expr("aggregate", name + " distinct" * node["distinct"], (condition, *args), at)
@@ -172,7 +172,7 @@ class Reader:
             return self._node("operator", "->", node, "lhs", "expr")
         head = Reader(self.subquery).read(node["lhs"])
         names = {
-            name.text.lower(): Expr("form", f"_p{self.depth}_{i}")
+            table_key(name.text): Expr("form", f"_p{self.depth}_{i}")
             for i, name in enumerate(head.args or [head])
         }
         inner = replace(self, locals={**self.locals, **names}, depth=self.depth + 1)

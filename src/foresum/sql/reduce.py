@@ -9,7 +9,7 @@ from foresum.engine import Engine
 from foresum.model.macros import PRODUCT_ERROR
 from foresum.model.plan import Function
 from foresum.sql.expression import NULL, ONE, Expr, cast, conjoin, not_null, operator
-from foresum.sql.holistic import JOINED, LISTS, Holistic, holistic
+from foresum.sql.holistic import JOINED, LISTS, TURNED, Holistic, holistic
 from foresum.sql.mistake import unsupported
 from foresum.sql.read import read_expressions
 
@@ -25,6 +25,10 @@ class Primitive(NamedTuple):
     """A median is discrete instead where its argument cannot be interpolated."""
     formula: str | None = None
     centre: tuple[int, int, int] | None = None
+    is_approximate: bool = False
+    """It is exact all the same, but has the type of `approx_quantile`."""
+    is_mirrored: bool = False
+    """Whether its share was given from the top."""
 
 
 Use = Callable[[Primitive], Expr]
@@ -73,6 +77,7 @@ _EXTREMES: dict[str, Function] = {
     **dict.fromkeys(("arg_max", "argmax", "max_by", "arg_max_null"), "max"),
 }
 _ENDS: dict[str, Function] = {"first": "min", "arbitrary": "min", "any_value": "min", "last": "max"}
+_PICKS = ("first", "arbitrary", "last")
 _PAIRED = {
     "covar_pop": "c",
     "covar_samp": "CASE WHEN n > 1 THEN c * (n / (n - 1)) END",
@@ -88,6 +93,9 @@ _PAIRED = {
     "regr_r2": "CASE WHEN vx = 0 THEN NULL WHEN vy = 0 THEN 1 ELSE pow(c, 2) / (vx * vy) END",
 }
 """Over the count, the two means and variances, and the covariance."""
+UNMERGED = {"median", "var_pop", "var_samp", "variance", "sem", *_DEVIATIONS, *_QUANTILES}
+UNMERGED |= _PAIRED.keys() - {"regr_count", "regr_avgx", "regr_avgy"}
+"""These rest on a quantile or a variance, whose values over two tables do not give that of both."""
 _HINTS = {
     "first": "Rows have no order: give it an ORDER BY, or use any_value.",
     "last": "Rows have no order: give it an ORDER BY, or use any_value.",
@@ -100,7 +108,9 @@ def reduce(call: Expr, use: Use) -> Expr:
     args, sorts = [x for x in rest if x.kind != "sort"], [x for x in rest if x.kind == "sort"]
     if sorts and name in _EXTREMES:
         raise unsupported(f"ORDER BY inside {name}", call.at, "Use first(x ORDER BY ...).")
-    found = _by_order(name, condition, args, sorts, use) or _plain(name, condition, args, use)
+    found = _by_order(name, condition, args, sorts, use)
+    found = found or _quantiles(name, condition, args, sorts, use)
+    found = found or _plain(name, condition, args, use)
     if found := found or _paired(name, condition, args, use):
         return found
     if args and (listed := holistic(name, args, sorts)):
@@ -114,8 +124,16 @@ def in_order(value: Expr, sorts: list[Expr]) -> Expr:
     """Where the rows come from a sorted subquery, aggregates that mind their order take that."""
     if value.kind != "aggregate":
         return value.map(lambda arg: in_order(arg, sorts))
-    minds = value.text in (*LISTS, *JOINED, "first", "last") and not value.find("sort")
-    return replace(value, args=(*value.args, *sorts)) if minds else value
+    name, _, distinct = value.text.partition(" ")
+    if not sorts or value.find("sort") or name not in (*LISTS, *JOINED, *_PICKS):
+        return value
+    if distinct and name in ("first", "arbitrary"):
+        return replace(value, text=name, args=(*value.args, *sorts))
+    if not distinct or sorts[0].args == value.args[1:2]:
+        return replace(value, args=(*value.args, *(sorts[:1] if distinct else sorts)))
+    if name == "last":
+        raise unsupported("last(DISTINCT ...) of rows that are sorted by another value", value.at)
+    return value
 
 
 def _by_order(
@@ -123,15 +141,46 @@ def _by_order(
 ) -> Expr | None:
     if not (sorts and name in _ENDS and len(args) == 1):
         return None
-    ways = (f"{{}}, '{sort.text.removeprefix('{} ')}'" for sort in sorts)
-    key = Expr("form", f"create_sort_key({', '.join(ways)})", tuple(s.args[0] for s in sorts))
     present = conjoin([condition, not_null(args[0])]) if name == "any_value" else condition
-    return _at_extreme(_ENDS[name], args[0], key, present, use)
+    return _at_extreme(_ENDS[name], args[0], _sort_key(sorts), present, use)
+
+
+def _sort_key(sorts: list[Expr]) -> Expr:
+    ways = (f"{{}}, '{sort.text.removeprefix('{} ')}'" for sort in sorts)
+    return Expr("form", f"create_sort_key({', '.join(ways)})", tuple(s.args[0] for s in sorts))
+
+
+def _quantiles(
+    name: str, condition: Expr, args: list[Expr], sorts: list[Expr], use: Use
+) -> Expr | None:
+    """DuckDB counts from the top if there is one sort key and it descends, whatever it is."""
+    if name not in _QUANTILES or len(args) != 2:
+        return None
+    (x, shares), function = args, _QUANTILES[name]
+    is_descending = name in TURNED and len(sorts) == 1 and "DESC" in sorts[0].text
+
+    def quantile(written: Expr) -> Expr:
+        share = _share(written)
+        if not is_descending:
+            is_approximate = name == "approx_quantile"
+            return use(Primitive(function, x, condition, share, is_approximate=is_approximate))
+        if function == "quantile_cont":
+            return use(Primitive(function, x, condition, 1 - share, is_mirrored=True))
+        pair = _pair(_sort_key([replace(sorts[0], args=(x,))]), x)
+        found = use(Primitive(function, pair, conjoin([condition, not_null(x)]), share))
+        return Expr("field", "x", (found,))
+
+    if (shares.kind, shares.text) != ("call", "list_value") or not shares.args:
+        return quantile(shares)
+    return operator("CASE", not_null(quantile(shares.args[0])), shares.map(quantile), NULL)
 
 
 def _at_extreme(function: Function, x: Expr, by: Expr, condition: Expr, use: Use) -> Expr:
-    pair = Expr("form", "struct_pack(by := {}, x := {})", (by, x))
-    return Expr("field", "x", (use(Primitive(function, pair, condition)),))
+    return Expr("field", "x", (use(Primitive(function, _pair(by, x), condition)),))
+
+
+def _pair(by: Expr, x: Expr) -> Expr:
+    return Expr("form", "struct_pack(by := {}, x := {})", (by, x))
 
 
 def _plain(name: str, condition: Expr, args: list[Expr], use: Use) -> Expr | None:
@@ -147,14 +196,6 @@ def _plain(name: str, condition: Expr, args: list[Expr], use: Use) -> Expr | Non
             return _call("sqrt", use(Primitive(_DEVIATIONS[name], x, condition)))
         case [x] if name == "median":
             return use(Primitive("quantile_cont", x, condition, 0.5, is_median=True))
-        case [x, shares] if name in _QUANTILES:
-
-            def quantile(share: Expr) -> Expr:
-                return use(Primitive(_QUANTILES[name], x, condition, _share(share)))
-
-            if (shares.kind, shares.text) != ("call", "list_value") or not shares.args:
-                return quantile(shares)
-            return operator("CASE", not_null(quantile(shares.args[0])), shares.map(quantile), NULL)
         case [x, by] if name in _EXTREMES:
             needed = [by] if name.endswith("_null") else [x, by]
             present = conjoin([condition, *map(not_null, needed)])

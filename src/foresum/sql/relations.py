@@ -9,8 +9,9 @@ ones without which it does not bind. Their values are handed in through a relati
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
+from copy import deepcopy
 from itertools import chain
 
 import pyarrow as pa
@@ -19,9 +20,9 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.table import Column, Layout
 from foresum.sql.expression import NULL, Expr, cast, column, verbatim
-from foresum.sql.join import Lookup
+from foresum.sql.join import Lookup, merge
 from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.parse import Node, is_table, parse, place, unparse, walk
+from foresum.sql.parse import Node, is_table, parse, place, table_key, unparse, walk
 from foresum.sql.qualify import Binding
 
 Path = tuple[str, ...]
@@ -51,22 +52,42 @@ class Lookups:
         return self.subquery(node["subquery"]["node"])
 
     def whole(self, node: Node) -> tuple[Lookup, list[Binding]]:
-        """A join of lookups. Each one's own columns follow those of `*`, for their full names."""
+        """A join of lookups."""
+        query, offered = self.spread(node, lambda i, _: column(f"l{self._count}", f"c{i}"))
+        sql = unparse(self.engine, query)
+        return self.add(Expr("form", verbatim(f"({sql})")), self._bind(sql, node))[0], offered
 
-        def select(items: list[str]) -> str:
-            query = parse(self.engine, f"SELECT {', '.join(items)}") | {"from_table": node}
-            return unparse(self.engine, query)
+    def spread(self, join: Node, value: Callable[[int, str], Expr]) -> tuple[Node, list[Binding]]:
+        """A query of every column of every relation in a join, and what the join offers.
 
-        stars = {name.lower(): f"{quote(name)}.*" for name in _visible(node) if name}
-        sql = select(["*", *stars.values()])
-        lookup, offered = self.add(Expr("form", verbatim(f"({sql})")), self._bind(sql, node))
-        owners = [name for name, star in stars.items() for _ in self._bind(select([star]), node)]
-        merged = len(offered) - len(owners)
-        own = zip(offered[merged:], owners, strict=True)
-        return lookup, [
-            *(binding._replace(relation=lookup.alias + "#") for binding in offered[:merged]),
-            *(binding._replace(relation=name, is_merged=True) for binding, name in own),
-        ]
+        `value` gives what stands for one of the query's columns, by its place and its name.
+        """
+        join, own = deepcopy(join), list[tuple[str, str]]()
+
+        def select(items: str) -> Node:
+            return parse(self.engine, f"SELECT {items}") | {"from_table": join}
+
+        relations = list(_visible(join))
+        for number, relation in enumerate(relations):
+            relation["alias"] = relation["alias"] or relation.get("table_name") or f"#{number}"
+        if len({table_key(each["alias"]) for each in relations}) < len(relations):
+            raise unsupported("One name for two tables of this join", place(join))
+        for name in (relation["alias"] for relation in relations):
+            columns = self._bind(unparse(self.engine, select(f"{quote(name)}.*")), join)
+            own += [(name, each.name) for each in columns]
+        names = self.unique([name for _, name in own])
+        offered = [Binding(table_key(r), n, value(i, names[i])) for i, (r, n) in enumerate(own)]
+        items = (
+            f"{quote(r)}.{quote(n)} AS {quote(x)}" for (r, n), x in zip(own, names, strict=True)
+        )
+        return select(", ".join(items)), _offered_by(join, offered)
+
+    def unique(self, names: list[str]) -> list[str]:
+        """As a subquery offers them. DuckDB gives a number to each that repeats."""
+        if len(set(map(table_key, names))) == len(names):
+            return names
+        items = ", ".join(f"NULL AS {quote(name)}" for name in names)
+        return [column.name for column in self.engine.describe(f"FROM (SELECT {items})")]
 
     def subquery(self, query: Node) -> Expr:
         """In its parentheses. Its args are the names that it takes from outside."""
@@ -74,21 +95,31 @@ class Lookups:
         if self._binds(sql):
             return Expr("form", f"({verbatim(sql)})")
         uses = {_path(node): node for node in walk(query) if node.get("class") == "COLUMN_REF"}
+        schemas = {name: str(rows.schema) for name, rows in self.tables.items()}
+        question = f"free names of {sql}, given {schemas} and {self._layout.columns}"
+        (free,) = self.engine.recall([question], lambda _: [self._free(sql, query, uses)])
+        return _given(sql, free, {path: _written(path, place(uses[path])) for path in free})
+
+    def _free(self, sql: str, query: Node, uses: Collection[Path]) -> list[Path]:
         free = [path for path in uses if len(path) == 1 or path[:1] not in uses]
         stand_ins = self._stand_ins()
-        nulls = {path: stand_ins.get(path[-1], NULL) for path in free}
-        self._bind(f"FROM {_given(sql, free, nulls).sql}", query)
+        typed = {path: stand_ins.get(path[-1], NULL) for path in free}
+        bare = dict.fromkeys(free, NULL)  # an alias may have a stored column's name
+        tries = chain([typed, bare], (typed | {path: NULL} for path in free))
+        nulls = next((each for each in tries if self._binds(_given(sql, free, each).sql)), None)
+        if nulls is None:
+            self._bind(f"FROM {_given(sql, free, typed).sql}", query)
         for path in list(free):
             fewer = [other for other in free if other != path]
-            if self._binds(_given(sql, fewer, nulls).sql):
+            if self._binds(_given(sql, fewer, nulls or typed).sql):
                 free = fewer
-        return _given(sql, free, {path: _written(path, place(uses[path])) for path in free})
+        return free
 
     def _stand_ins(self) -> dict[str, Expr]:
         """To try a name with, by the stored columns' names. A bare NULL does for most others."""
         lookups = (self.engine.describe("FROM _rows", _rows=rows) for rows in self.tables.values())
         columns = chain(*lookups, self._layout.columns)
-        return {each.name.lower(): cast(NULL, each.type) for each in columns}
+        return {table_key(each.name): cast(NULL, each.type) for each in columns}
 
     def _binds(self, sql: str) -> bool:
         with suppress(QueryError):
@@ -108,7 +139,7 @@ class Lookups:
 
 def _path(node: Node) -> Path:
     """A column, or a relation and its column. Any further names are fields of that."""
-    return tuple(name.lower() for name in node["column_names"][:2])
+    return tuple(map(table_key, node["column_names"][:2]))
 
 
 def _written(path: Path, at: int | None) -> Expr:
@@ -130,11 +161,21 @@ def _given(sql: str, paths: list[Path], values: dict[Path, Expr]) -> Expr:
     return Expr("form", f"(SELECT _inner.* FROM {scope}, ({verbatim(sql)}) AS _inner)", args)
 
 
-def _visible(node: Node) -> Iterator[str]:
-    """The names of the relations whose columns a FROM clause offers."""
-    if node["type"] != "JOIN":
-        yield node["alias"] or node.get("table_name", "")
+def _visible(node: Node) -> Iterator[Node]:
+    """The relations whose columns a FROM clause offers."""
+    if node["type"] != "JOIN" or node["alias"]:
+        yield node
         return
     yield from _visible(node["left"])
     if node["join_type"] not in ("SEMI", "ANTI"):
         yield from _visible(node["right"])
+
+
+def _offered_by(node: Node, columns: list[Binding]) -> list[Binding]:
+    """`columns` are those of its relations."""
+    if node["type"] != "JOIN" or node["alias"]:
+        return [b for b in columns if b.relation == table_key(node["alias"])]
+    left = _offered_by(node["left"], columns)
+    if node["join_type"] in ("SEMI", "ANTI"):
+        return left
+    return merge(node, left, _offered_by(node["right"], columns))[1]

@@ -22,6 +22,7 @@ from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.table import Column, Layout
 from foresum.sql import pivot
+from foresum.sql.choices import RESULT_PREFIX, settle_calls, settle_finished
 from foresum.sql.compile import compile_query
 from foresum.sql.constants import Constants
 from foresum.sql.correlation import decorrelate
@@ -30,17 +31,17 @@ from foresum.sql.drafting import (
     as_subquery,
     become,
     clauses,
+    is_sorted,
     is_subquery,
     makes_groups,
     outermost,
 )
+from foresum.sql.forks import fork_in, limit_above, sort_by_position
 from foresum.sql.intake import take_in
 from foresum.sql.latest import seek_extreme
 from foresum.sql.mistake import Mistake, pointing_into, unsupported
-from foresum.sql.nanoseconds import cut_nanoseconds
-from foresum.sql.padding import pad
 from foresum.sql.parse import Node, children, modifier, place, table_key, walk
-from foresum.sql.regroup import lift_totals, listed_by_arm, over_union
+from foresum.sql.regroup import by_arm, has_totals, lift_totals
 from foresum.sql.untangle import untangle
 
 MOST_STAGES = 64
@@ -117,7 +118,7 @@ class _Cutter:
         """The CTEs that are used more than once."""
         self._last: Node = {}
         """The node that gave way to the last stage."""
-        self._prefix = "stage "
+        self._prefix = RESULT_PREFIX
         taken = [*drafter.layouts, *drafter.lookups]
         while any(table_key(name).startswith(self._prefix) for name in taken):
             self._prefix += "#"
@@ -132,15 +133,15 @@ class _Cutter:
         for node in walk(query):
             if node.get("show_type") == "DESCRIBE":
                 become(node, as_subquery(node, self._description(node["query"])))
+        if has_pivots:
+            settle_calls(drafter, query)
         untangle(query)
         self._shared = list(_shared(query))
         self._query(query, is_answer=True)
         stages = list(self._stages.values())
         if self._last is query:
             return Script(stages, None, columns)
-        own = tuple(column for layout in drafter.layouts.values() for column in layout.columns)
-        lookups = {n: rows for n, rows in drafter.lookups.items() if not n.startswith(self._prefix)}
-        cut_nanoseconds(drafter.engine, query, Layout("parquet", own), lookups)
+        settle_finished(drafter, query)
         drafter.columns(query)  # so that a fault in it is found at submit
         return Script(stages, drafter.sql(query), columns)
 
@@ -180,17 +181,17 @@ class _Cutter:
         drafter = self.drafter
         if not drafter.reads_large(query):
             return None
-        if query["type"] == "SELECT_NODE":
-            pad(drafter, query)
-        if query["type"] != "SELECT_NODE":
+        if query["type"] != "SELECT_NODE" and not limit_above(drafter, query):
             return self._arms(query, is_answer)
-        if makes_groups(query) and drafter.rows_in(query["from_table"]):
-            over_union(drafter, query)
-        elif is_answer or modifier(query, "LIMIT"):
-            for arm in listed_by_arm(drafter, query):
-                self._query(arm, is_answer=True)
-        if drafter.rows_in(query["from_table"]):
-            (lift_totals if is_answer else seek_extreme)(drafter, query)
+        is_few = makes_groups(query) or modifier(query, "LIMIT")
+        if (is_answer or is_few) and fork_in(drafter, query["from_table"]):
+            return self._forked(query)
+        if drafter.rows_in(query["from_table"]) and not is_answer:
+            seek_extreme(drafter, query)
+        elif drafter.rows_in(query["from_table"]) and has_totals(drafter, query):
+            self._within(query)
+            if groups := lift_totals(drafter, query):
+                return self._query(groups)
         if not (stack := self._stack(query)):
             return self._within(query)
         if not (is_answer or makes_groups(stack[-1]) or modifier(stack[-1], "LIMIT")):
@@ -199,12 +200,24 @@ class _Cutter:
         for select in stack[:-1]:
             self._subqueries(clauses(select), select)
         first, *others = drafter.rows_in(stack[-1]["from_table"])
-        if others:
+        if others or fork_in(drafter, stack[-1]["from_table"]):
             raise self._too_many_rows([first, *others])
-        is_ordered = any(modifier(select, "ORDER") for select in stack)
+        is_ordered = any(is_sorted(select) or modifier(select, "LIMIT") for select in stack)
         return self._take(query, drafter.large(first) or "", is_ordered)
 
+    def _forked(self, select: Node) -> None:
+        """Its rows come from several arms, so it is run in each."""
+        drafter = self.drafter
+        if not drafter.binds(select):
+            raise unsupported("This correlated subquery over a large table", _first_place(select))
+        self._within(select)
+        fork = fork_in(drafter, select["from_table"])
+        assert fork
+        for arm in by_arm(drafter, select, fork):
+            self._query(arm, is_answer=not makes_groups(arm))
+
     def _arms(self, query: Node, is_answer: bool) -> None:
+        sort_by_position(self.drafter, query)
         is_stacking = query["setop_all"] and query["setop_type"].startswith("UNION")
         for i, arm in enumerate(arms := query["children"]):
             if not query["setop_all"] and self.drafter.rows_of(arm):
@@ -225,9 +238,8 @@ class _Cutter:
             return []
         if drafter.reads_large({"items": select["select_list"]}) or not drafter.binds(select):
             return []
-        if makes_groups(inner):
-            pad(drafter, inner)
-            over_union(drafter, inner)
+        if fork_in(drafter, inner["from_table"]):
+            return []
         if drafter.rows_in(inner["from_table"]):
             seek_extreme(drafter, inner)
         beneath = self._stack(inner)
@@ -248,9 +260,8 @@ class _Cutter:
         elif inner is None:
             self._subqueries(source, host)
         elif source["type"] == "SUBQUERY" and self.drafter.rows_of(inner):
-            if inner["type"] != "SELECT_NODE":
-                raise self._too_many_rows(self.drafter.rows_of(inner))
-            self._within(inner)
+            if inner["type"] == "SELECT_NODE":  # a union's arms are cut up when they are run
+                self._within(inner)
         elif source["type"] == "SHOW_REF" and self.drafter.rows_of(inner):
             hint = "Summarize some of its rows, as in SUMMARIZE FROM t LIMIT 100000."
             raise unsupported("SUMMARIZE of a large table", hint=hint)
@@ -292,6 +303,7 @@ class _Cutter:
             name, columns = f"{self._prefix}{len(self._stages) + 1}", drafter.columns(query)
             needs = frozenset(self._stages_in(query))
             own = deepcopy(query)  # another stage may share a CTE with it
+            settle_finished(drafter, own)
             Constants(drafter, needs, self._awaited(query)).write_into(own)
             lookups = tuple(drafter.lookups_of(own))
             stage = Stage(name, table, drafter.sql(own), lookups, needs, columns, is_ordered)

@@ -6,7 +6,7 @@ one row for each group, and has early bounds.
 
 from collections.abc import Iterator
 
-from foresum.sql.parse import Node, aggregates, children, walk
+from foresum.sql.parse import Node, aggregates, children, modifier, walk
 
 _TOTALS = ("sum", "avg", "min", "max", "count")
 _WHOLE_FRAME: Node = {
@@ -28,7 +28,7 @@ _WHOLE_FRAME: Node = {
 def untangle(query: Node) -> None:
     for select in walk(query):
         source = _whole_source(select)
-        if source is None or aggregates(select):
+        if source is None or aggregates(select) or not _is_few(source):
             continue
         for item in select["select_list"]:
             for subquery in _subqueries(item):
@@ -40,6 +40,19 @@ def untangle(query: Node) -> None:
                     alias = subquery["alias"]
                     subquery.clear()
                     subquery.update(_WHOLE_FRAME | kept, alias=alias)
+
+
+def _is_few(query: Node) -> bool:
+    """Whether it is made of groups or of limited rows. Others may be too many for a window."""
+    if query["type"] != "SELECT_NODE":
+        return False
+    return aggregates(query) or bool(modifier(query, "LIMIT")) or _has_few(query["from_table"])
+
+
+def _has_few(source: Node) -> bool:
+    if source["type"] == "JOIN":
+        return _has_few(source["left"]) or _has_few(source["right"])
+    return source["type"] == "SUBQUERY" and _is_few(source["subquery"]["node"])
 
 
 def _whole_source(select: Node) -> Node | None:

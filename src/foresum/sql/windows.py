@@ -34,8 +34,7 @@ def settle(block: Block, type_of: Callable[[Expr], str]) -> tuple[Block, tuple[i
     """The block with all its windows made so, and the keys that they share. None if they cannot."""
     assert block.cut
     shared = list(range(len(block.cut.keys)))
-    keys = [Expr("name", f"k{i}") for i in shared]
-    keys += [] if block.cut.is_plain else [Expr("name", "_set")]
+    keys = [Expr("name", name) for name in block.cut.names]
 
     def settled(x: Expr) -> Expr:
         if x.kind != "window":
@@ -66,6 +65,8 @@ def _settled(
     is_of_set = name in _OF_SETS or (name in _OF_NUMBERS and _is_exact(type_of(x.args[0])))
     if name in _BY_PEERS or (is_of_set and (frame == _WHOLE_FRAME or "ROWS" not in frame)):
         return x, x.args[first:middle]
+    if name == "first_value" and "IGNORE NULLS" in parts["call"] and not is_by_rows:
+        raise _Unsettled  # more sort keys would take a row's peers out of its frame
     is_in_frame = is_by_rows and (is_of_set or name in _IN_FRAME)
     if not (is_in_frame or (name in _BY_PLACE and (is_by_rows or not frame))):
         raise _Unsettled

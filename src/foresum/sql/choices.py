@@ -1,0 +1,103 @@
+"""The manual's rules, written into the parts of a query that DuckDB runs as they stand.
+
+Over a large table's rows, `reduce.py` and the fold make `approx_*` exact, and settle what SQL
+leaves open. Lookups, small tables and stages' results must give the same answers, so their SELECTs
+are rewritten to ask for just that. A second pass over a rewritten SELECT keeps its meaning.
+"""
+
+from copy import deepcopy
+
+from foresum.sql.drafting import (
+    Drafter,
+    become,
+    clauses,
+    is_aggregate,
+    is_sorted,
+    outermost,
+    subqueries_in,
+)
+from foresum.sql.holistic import JOINED, LISTS
+from foresum.sql.parse import Node, is_table, walk
+from foresum.sql.ties import break_ties
+
+RESULT_PREFIX = "stage "
+"""Of the names of stages' results."""
+
+_TOP_K = """list_transform(
+    list_slice(list_sort(list_transform(map_entries(_0), lambda _e: {
+        'rank': -_e.value::BIGINT, 'x': _e.key})), 1, _1),
+    lambda _e: _e.x)"""
+_PICKS = ("first", "arbitrary", "last", "any_value")
+
+
+def settle_calls(drafter: Drafter, query: Node) -> None:
+    """Every window, and the aggregates of all but the large tables' rows."""
+    for select in _selects(query):
+        calls = [node for node in _own_nodes(select) if node.get("class") == "WINDOW"]
+        if not drafter.rows_in(select["from_table"]):
+            calls += filter(is_aggregate, _own_nodes(select))
+        for call in calls:
+            _settle(drafter, call, select)
+
+
+def settle_finished(drafter: Drafter, query: Node) -> None:
+    """What only holds for a query that reads no large table, or no longer does."""
+    for each in {id(node): node for node in walk(query) if "cte_map" in node}.values():
+        if not drafter.reads_large(each):
+            break_ties(drafter, each)
+
+
+def _selects(query: Node) -> list[Node]:
+    return list({id(n): n for n in walk(query) if n.get("type") == "SELECT_NODE"}.values())
+
+
+def _own_nodes(select: Node) -> list[Node]:
+    """The calls in its own clauses, each before those in its arguments."""
+    found = list(outermost(clauses(select), lambda node: "function_name" in node))
+    for call in found:
+        found += outermost({"parts": [*call.values()]}, lambda node: "function_name" in node)
+    return found
+
+
+def _settle(drafter: Drafter, call: Node, select: Node) -> None:
+    name, is_window = call["function_name"].lower(), call["class"] == "WINDOW"
+    args = [argument["expression"] for argument in call["arguments"]]
+    sorts = call["arg_orders"] if is_window else call["order_bys"]["orders"]
+    if not args or call["qualified_name"]["path"][1:]:
+        return
+    if name == "approx_count_distinct":
+        become(call, _renamed(call, "count") | {"distinct": True})
+    elif name == "approx_quantile":
+        _wrap(drafter, call, "cast_to_type(_0, _1)", _renamed(call, "quantile"), deepcopy(call))
+    elif name == "approx_top_k" and len(args) == 2:
+        counts = _renamed(call, "histogram") | {"arguments": call["arguments"][:1]}
+        _wrap(drafter, call, _TOP_K, counts, args[1])
+    elif name == "any_value" and not (sorts or call.get("orders")):
+        become(call, _renamed(call, "min"))
+    elif (
+        name == "mode"
+        or (name in _PICKS and sorts)
+        or (name in (*LISTS, *JOINED) and not is_window and (sorts or not _has_order(select)))
+    ):
+        _sort_by(drafter, sorts, args[0])
+
+
+def _renamed(call: Node, name: str) -> Node:
+    return call | {"function_name": name, "qualified_name": {"path": [name]}}
+
+
+def _wrap(drafter: Drafter, call: Node, template: str, *parts: Node) -> None:
+    become(call, drafter.value(template, *parts) | {"alias": call["alias"]})
+
+
+def _sort_by(drafter: Drafter, sorts: list[Node], value: Node) -> None:
+    if any(outermost(value, lambda node: "column_names" in node)):
+        sorts += drafter.value("list(1 ORDER BY _0)", deepcopy(value))["order_bys"]["orders"]
+
+
+def _has_order(select: Node) -> bool:
+    """A stage's result may stand for a sorted subquery. If not, an earlier pass has been here."""
+    source = select["from_table"]
+    names = (node["table_name"] for node in walk(source) if is_table(node))
+    is_result = any(name.startswith(RESULT_PREFIX) for name in names)
+    return is_result or any(map(is_sorted, subqueries_in(source)))

@@ -1,0 +1,79 @@
+"""Each name for the present becomes the moment of the submit, unless it is the analyst's own."""
+
+from collections.abc import Iterator
+from datetime import UTC, datetime
+
+from foresum.sql.drafting import Drafter, become, leaves
+from foresum.sql.functions import CLOCKS
+from foresum.sql.parse import Node, children, is_table, table_key, walk
+
+
+def stop_clock(drafter: Drafter, query: Node, now: float) -> None:
+    uses = [(node, name) for node in walk(query) if (name := _clock_named(node))]
+    words = {name for node, name in uses if "column_names" in node}
+    own = {id(node) for word in words for node in _own_uses(drafter, query, word, False)}
+    items = {id(item) for node in walk(query) for item in node.get("select_list", ())}
+    for node, name in {id(node): (node, name) for node, name in uses}.values():
+        if id(node) not in own:
+            moment = f"TIMESTAMPTZ '{datetime.fromtimestamp(now, UTC)}'"
+            if CLOCKS[name] == "TIME":
+                moment = f"CAST({moment} AS TIMESTAMP)"
+            written = node.get("column_names", [""])[0] * (id(node) in items)
+            constant = drafter.value(f"CAST({moment} AS {CLOCKS[name]})")
+            become(node, constant | {"alias": node["alias"] or written})
+
+
+def _clock_named(node: Node) -> str | None:
+    if node.get("class") == "FUNCTION":
+        name = node["function_name"].lower()
+    elif not (name := _word(node)).startswith(("current_", "local")):
+        return None
+    return name if name in CLOCKS else None
+
+
+def _word(node: Node) -> str:
+    return table_key(".".join(node.get("column_names", ())))
+
+
+def _own_uses(drafter: Drafter, node: Node, word: str, is_known: bool) -> Iterator[Node]:
+    """Those in whose scope a column, an alias or a lambda's parameter has this name."""
+    if is_known and _word(node) == word:
+        yield node
+    inner = list(children(node))
+    if node.get("type") == "SELECT_NODE":
+        is_known = any(_offers(drafter, s, word) for s in leaves(node["from_table"]))
+        yield from _own_uses(drafter, node["from_table"], word, is_known)
+        for item in node["select_list"]:
+            yield from _own_uses(drafter, item, word, is_known)
+            is_known = is_known or table_key(item["alias"]) == word
+        inner = list(children(node | {"from_table": None, "select_list": None}))
+    elif node.get("type") == "SET_OPERATION_NODE" and _shows(drafter, node, word):
+        yield from _own_uses(drafter, {"modifiers": node["modifiers"]}, word, True)
+    elif node.get("syntax_type") == "LAMBDA_KEYWORD":
+        is_known = is_known or any(_word(part) == word for part in walk(node["lhs"]))
+    for child in inner:
+        yield from _own_uses(drafter, child, word, is_known)
+
+
+def _offers(drafter: Drafter, source: Node, word: str) -> bool:
+    names = list(source.get("column_name_alias", ()))
+    if source["type"] == "PIVOT":
+        return any(_offers(drafter, leaf, word) for leaf in leaves(source["source"]))
+    if is_table(source):
+        large = drafter.large(source)
+        names += [column.name for column in drafter.layouts[large].columns] if large else []
+        names += [
+            name for rows in drafter.lookups_of(source).values() for name in rows.column_names
+        ]
+    is_shown = source["type"] == "SUBQUERY" and _shows(drafter, source["subquery"]["node"], word)
+    return is_shown or word in map(table_key, names)
+
+
+def _shows(drafter: Drafter, query: Node, word: str) -> bool:
+    if query["type"] != "SELECT_NODE":
+        return any(_shows(drafter, arm, word) for arm in query["children"])
+    items = query["select_list"]
+    if word in (table_key(i["alias"] or i.get("column_names", [""])[-1]) for i in items):
+        return True
+    has_star = any(item["class"] == "STAR" for item in items)
+    return has_star and any(_offers(drafter, s, word) for s in leaves(query["from_table"]))

@@ -1,0 +1,89 @@
+"""Rows that tie under ORDER BY go by their keys, or else by their values.
+
+DuckDB puts them in an order that changes with the LIMIT, so pages by OFFSET would overlap.
+"""
+
+from copy import deepcopy
+
+from foresum.model.errors import QueryError
+from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, shape
+from foresum.sql.parse import Node, aggregates, modifier, placed, position
+
+_BY_PLACE = ("row_number", "ntile", "lag", "lead")
+"""The windows that tell peers apart, and have no frame for more sort keys to change."""
+
+
+def break_ties(drafter: Drafter, query: Node) -> None:
+    """Of its own ORDER BY, and of its windows'."""
+    is_select = query["type"] == "SELECT_NODE"
+    if is_select:
+        _in_windows(drafter, query)
+    order = modifier(query, "ORDER")
+    if order and not any(sort["expression"]["class"] == "STAR" for sort in order["orders"]):
+        is_grouped = is_select and aggregates(query) and not modifier(query, "DISTINCT")
+        places = (str(i + 1) for i in range(_width(drafter, query)))
+        values = drafter.query(f"SELECT {', '.join(places)}")["select_list"]
+        keys = (
+            [_as_sort(drafter, query, key) for key in _keys(drafter, query)] if is_grouped else []
+        )
+        _extend(drafter, order["orders"], keys + values)
+
+
+def _in_windows(drafter: Drafter, select: Node) -> None:
+    windows = outermost(clauses(select), lambda node: node.get("class") == "WINDOW")
+    for window in [w for w in windows if w["orders"] and w["function_name"].lower() in _BY_PLACE]:
+        before = deepcopy(window)
+        if aggregates(select):
+            _extend(drafter, window["orders"], _keys(drafter, select))
+        elif not any(outermost(window, lambda node: node.get("class") == "STAR")):
+            _extend(drafter, window["orders"], [drafter.value("row(*COLUMNS(*))")])
+        if not drafter.binds(select):  # it is correlated, or has no FROM
+            become(window, before)
+
+
+def _keys(drafter: Drafter, select: Node) -> list[Node]:
+    """As expressions over its FROM."""
+    items, keys = select["select_list"], []
+    if select["aggregate_handling"] == "FORCE_AGGREGATES":
+        keys = list(items)
+    for key in select["group_expressions"]:
+        if (at := position(key)) is not None:
+            keys += placed(select)[at - 1 : at]
+        elif drafter.binds(drafter.query("SELECT _0 FROM _1", key, select["from_table"])):
+            keys.append(key)
+        else:
+            keys += [item for item in items if [item["alias"]] == key.get("column_names")]
+    values = (key for key in keys if any(outermost(key, lambda node: "column_names" in node)))
+    return [deepcopy(key) | {"alias": ""} for key in values if not any(outermost(key, _is_no_key))]
+
+
+def _as_sort(drafter: Drafter, select: Node, key: Node) -> Node:
+    """In ORDER BY, an alias would hide a bare column."""
+    if shape(key) in (shown := list(map(shape, placed(select)))):
+        return drafter.value(str(shown.index(shape(key)) + 1))
+    is_free = select["aggregate_handling"] != "FORCE_AGGREGATES"
+    return drafter.value("coalesce(_0)", key) if is_free else key
+
+
+def _is_no_key(node: Node) -> bool:
+    is_unnest = node.get("function_name", "").lower() == "unnest"
+    return is_unnest or is_aggregate(node) or node.get("class") in ("WINDOW", "STAR", "SUBQUERY")
+
+
+def _width(drafter: Drafter, query: Node) -> int:
+    """How many columns it has. Of a correlated query with a star, how many it has at least."""
+    first = query
+    while first["type"] != "SELECT_NODE":
+        first = first["children"][0]
+    if first is query and all(item["class"] != "STAR" for item in query["select_list"]):
+        return len(query["select_list"])
+    try:
+        return len(drafter.columns(query))
+    except QueryError:
+        return len(first["select_list"])
+
+
+def _extend(drafter: Drafter, sorts: list[Node], values: list[Node]) -> None:
+    (rising,) = drafter.query("SELECT 1 ORDER BY 1")["modifiers"][0]["orders"]
+    known = {shape(sort["expression"]) for sort in sorts}
+    sorts += [rising | {"expression": value} for value in values if shape(value) not in known]

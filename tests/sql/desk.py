@@ -1,0 +1,68 @@
+"""Answers to queries over several large tables, by a planner's steps in one process."""
+
+from pathlib import Path
+
+import pyarrow as pa
+
+from foresum import fold, scan, tables
+from foresum.engine import Engine
+from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
+from foresum.model.job import Request
+from foresum.planner import scripts
+from foresum.scan.source import ChunkSource
+from foresum.sql import compile_query, table_names
+from tests.sql.messy import NOW
+
+
+class Desk:
+    """Each folder is a table that is too large to be a lookup, however few its rows."""
+
+    def __init__(self, folders: dict[str, Path], lookups: dict[str, pa.Table]) -> None:
+        self.engine, self.lookups = Engine(), lookups
+        self.tables = {n: tables.survey_here(self.engine, n, str(at)) for n, at in folders.items()}
+        self.source = ChunkSource(next(iter(folders.values())))
+        self.stages = 0
+        """Of the last query."""
+
+    def answer(self, sql: str) -> pa.Table:
+        layouts = {n: self.tables[n].layout for n in table_names(sql) if n in self.tables}
+        self.stages = 0
+        if len(layouts) == 1:
+            try:
+                plan = self._plan(sql, *layouts, self.lookups)
+            except QueryError:
+                pass
+            else:
+                cells = self._run(plan, self.lookups)
+                return cells.rename_columns([output.name for output in plan.outputs])
+        return self._in_stages(
+            scripts.Question(Request(sql), NOW.timestamp(), layouts, self.lookups)
+        )
+
+    def _in_stages(self, question: scripts.Question) -> pa.Table:
+        engine, results = self.engine, {}
+        course = scripts.course_of(engine, question, results)
+        while due := [s for s in course.script.stages if s.name not in results]:
+            lookups = self.lookups | results
+            cells = self._run(self._plan(due[0].sql, due[0].table, lookups), lookups)
+            self.stages += 1
+            if course.script.rest is None and len(due) == 1:
+                return cells.rename_columns(course.names)
+            results[due[0].name] = scripts.result_of(engine, due[0], cells)
+            if not course.names or any(stage.needs for stage in due[1:]):
+                course = scripts.course_of(engine, question, results)
+        cells = scripts.exact_answer(engine, question, course, results).cells
+        return cells.rename_columns(course.names)
+
+    def _plan(self, sql, table, lookups):
+        layout = self.tables[table].layout
+        return compile_query(self.engine, Request(sql), table, layout, lookups, NOW.timestamp())
+
+    def _run(self, plan, lookups) -> pa.Table:
+        engine, table = self.engine, self.tables[plan.table]
+        lookups, runs = {name: lookups[name] for name in plan.lookups}, []
+        for batch in filter(None, (table.chunks[1:], table.chunks[:1])):
+            raw = scan.scan(engine, plan, table.layout, list(batch), lookups, self.source)
+            runs.append(fold.run_of(engine, plan, ChunkSet(c.id for c in batch), raw))
+        return fold.finish(engine, plan, fold.merge(engine, plan, runs), Request(""), lookups).cells

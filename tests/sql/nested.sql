@@ -1,0 +1,248 @@
+-- a union joined to its own aggregate
+WITH t AS (SELECT k, avg(price) AS m FROM u GROUP BY 1) SELECT count(*) FROM u JOIN t USING (k)
+  WHERE price > m;
+
+-- a union joined to its own top keys
+WITH top AS (SELECT zip FROM u GROUP BY 1 ORDER BY sum(id) DESC LIMIT 1) SELECT zip, count(*) FROM u
+  JOIN top USING (zip) GROUP BY 1;
+
+-- a union filtered by its own maximum in a CTE
+WITH late AS (FROM u WHERE id > (SELECT max(id) FROM u) - 30) SELECT count(*) FROM late;
+
+-- rows of a union beside its own maximum
+SELECT id FROM u, (SELECT max(id) AS m FROM u) WHERE id = m;
+
+-- a correlated aggregate over a union
+SELECT count(*) FROM u WHERE price > (SELECT avg(price) FROM archive a WHERE a.k = u.k);
+
+-- filtered distinct lists over a union
+SELECT list(DISTINCT k«¦ ORDER BY k») FILTER (k > 1) AS a, first(DISTINCT k«¦ ORDER BY k») FILTER (k
+  > 1) AS b FROM u;
+
+-- filtered distinct lists over a padded join
+SELECT l.id, array_agg(DISTINCT zip«¦ ORDER BY zip») FILTER (zip > 1) AS a FROM labels l LEFT JOIN
+  events USING (k) GROUP BY 1;
+
+-- ordered distinct aggregates over a union
+SELECT list(DISTINCT k ORDER BY k DESC) AS a, string_agg(DISTINCT name, ', '«¦ ORDER BY name») AS b
+  FROM u;
+
+-- any_value in an order over a union
+SELECT any_value(id ORDER BY id DESC) FROM u;
+
+-- distinct rows of a union
+SELECT DISTINCT * FROM u;
+
+-- a constant of an empty union
+SELECT DISTINCT 'x' FROM u WHERE id < 0;
+
+-- a constant key of an empty union
+SELECT 'x', one FROM (SELECT 1 AS one FROM u WHERE id < 0) GROUP BY ALL;
+
+-- an empty union that a lookup is tied to
+SELECT id FROM labels l WHERE EXISTS (SELECT 1 FROM u WHERE u.id < 0 AND l.name = 'a');
+
+-- ordered: a sorted view of a union
+SELECT id FROM (FROM u ORDER BY id DESC) LIMIT 5;
+
+-- ordered: a union's own order
+SELECT * FROM (SELECT id FROM events UNION ALL SELECT id FROM archive ORDER BY id DESC) LIMIT 5;
+
+-- ordered: a union sorted by an arm's item
+SELECT k, sum(id) FROM events GROUP BY 1 UNION ALL SELECT k, -sum(id) FROM archive GROUP BY 1 ORDER
+  BY sum(id);
+
+-- ordered: a page of a union's rows
+SELECT zip, id FROM u LIMIT 10 OFFSET 30;
+
+-- ordered: a page of two arms
+SELECT zip, id FROM events UNION ALL SELECT zip, id FROM archive LIMIT 5 OFFSET 5;
+
+-- ordered: an order beneath a stage's top
+WITH s AS (FROM events ORDER BY id DESC), t AS (SELECT id FROM s LIMIT 9) SELECT *, (SELECT count(*)
+  FROM archive) FROM t LIMIT 3;
+
+-- ordered: tied groups of a union
+SELECT id, count(*) AS n FROM u GROUP BY 1 ORDER BY n«¦, id» LIMIT 9 OFFSET 20;
+
+-- ordered: tied rows of a union
+SELECT -id, zip FROM u ORDER BY zip«¦, 1» LIMIT 9 OFFSET 9;
+
+-- ordered: tied rows of an upload
+SELECT -id, zip FROM upload ORDER BY zip«¦, 1» LIMIT 9 OFFSET 3;
+
+-- ordered: tied groups of an upload
+SELECT count(*) AS n, -id AS i FROM upload GROUP BY i ORDER BY n«¦, i» LIMIT 5;
+
+-- tied groups in a window over a union
+SELECT -id AS i, row_number() OVER (ORDER BY count(*)«¦, -id») AS r FROM u GROUP BY 1;
+
+-- tied groups in a window over an upload
+SELECT -id AS i, row_number() OVER (ORDER BY count(*)«¦, -id») AS r FROM upload GROUP BY 1;
+
+-- ordered: a position beside a constant over a padded join
+SELECT -e.id, 1 FROM labels LEFT JOIN events e USING (k) ORDER BY 1 LIMIT 4;
+
+-- ordered: swapped aliases over a padded join
+SELECT e.id AS price, price AS id FROM tiers LEFT JOIN events e USING (k) ORDER BY price;
+
+-- ordered: a page of a padded join to a union
+SELECT l.k FROM labels l LEFT JOIN u USING (k) ORDER BY u.id NULLS FIRST, 1 LIMIT 30 OFFSET 1;
+
+-- a padded join in a CTE
+WITH j AS (SELECT l.id, e.id AS seen FROM labels l LEFT JOIN events e USING (k)) SELECT id,
+  count(seen) FROM j GROUP BY 1;
+
+-- a padded join under a PIVOT
+PIVOT (SELECT _m0, zip FROM tiers LEFT JOIN events USING (k)) ON zip IN (1, 2) USING count(*);
+
+-- a padded join whose large side is a join
+SELECT t.k, count(e.id) FROM events e JOIN labels USING (k) RIGHT JOIN tiers t ON t.k = e.zip GROUP
+  BY 1;
+
+-- a natural padded join
+SELECT k, count(id) FROM tiers NATURAL LEFT JOIN events GROUP BY 1;
+
+-- a padded join by names like ours
+SELECT _k0, _0, "user", count(id) FROM (SELECT k AS _k0, k AS _0, k AS "user" FROM tiers) LEFT JOIN
+  (SELECT k AS _k0, k AS _0, k AS "user", id FROM u) USING (_k0, _0, "user") GROUP BY ALL;
+
+-- a lambda's parameter with a column's name
+SELECT t.k, count(id) FROM tiers t LEFT JOIN events e ON list_transform([t.k], lambda zip: zip +
+  1)[1] = e.k GROUP BY 1;
+
+-- a key that is qualified in one place
+SELECT t._m0, count(id) FROM tiers t LEFT JOIN events USING (k) GROUP BY _m0;
+
+-- keys that are spelled in two ways
+SELECT ts::DATE, geo.zip, count(*) FROM u GROUP BY ts::date, geo;
+
+-- ordered: a constant key beside a LIMIT
+SELECT 1 AS one, k, count(*) FROM u GROUP BY 1, 2 ORDER BY 2 LIMIT 1;
+
+-- a key whose name is an alias too
+SELECT upper(e.name) AS name, count(*) FROM u e JOIN tiers USING (k) GROUP BY e.name HAVING name =
+  'b';
+
+-- an alias in the HAVING of a union
+SELECT k // 3 AS k, count(*) FROM u GROUP BY 1 HAVING k // 3 = 0;
+
+-- ordered: a key's name beside a share of a total
+SELECT coalesce(e.name, 'none') AS name, count(*) / (SELECT count(*) FROM archive) AS share FROM
+  events e JOIN tiers USING (k) GROUP BY e.name ORDER BY name IS NULL DESC, e.name;
+
+-- a share of a total of rows
+WITH c AS (SELECT id AS p FROM events) SELECT p / (SELECT sum(p) FROM c) FROM c LIMIT 5;
+
+-- a lookup's star after a right join
+SELECT l.*, count(*) FROM labels l RIGHT JOIN events USING (k) GROUP BY ALL;
+
+-- a star over joined lookups
+SELECT * FROM labels JOIN tiers USING (k) RIGHT JOIN events USING (id);
+
+-- a replaced column that two tables have
+SELECT * REPLACE (5 AS k) FROM tiers t JOIN events e ON t.k = e.k;
+
+-- the column of a USING beside another of its name
+SELECT count(*) FROM events e JOIN labels USING (k) JOIN tiers t ON t.k = e.zip WHERE k > 1;
+
+-- an unaliased aggregate in a union by name
+SELECT k, count(*) FROM events GROUP BY 1 UNION ALL BY NAME SELECT count(*), k FROM upload GROUP BY
+  2;
+
+-- unaliased columns in a natural join
+SELECT count(*) FROM (SELECT upper(name) FROM events) NATURAL JOIN (SELECT upper(name) FROM labels);
+
+-- an unaliased column by its name
+SELECT "count_star()" + 1 AS n, * REPLACE (0 AS "sum(id)") FROM (SELECT k, count(*), sum(id) FROM
+  events GROUP BY 1);
+
+-- a field in parentheses has another name
+SELECT max(zip) FROM (SELECT (geo).zip, id AS zip FROM events);
+
+-- ordered: a name that a CTE repeats
+WITH j AS (SELECT *, -id AS id FROM events) SELECT * EXCLUDE (k) FROM j WHERE id_1 < 0 ORDER BY id
+  LIMIT 4;
+
+-- ordered: a column beside a field of its name
+SELECT geo.zip, id FROM events ORDER BY zip, id;
+
+-- ordered: a USING's column beside both sides' own
+SELECT e.k, e.id, t.k FROM events e LEFT JOIN tiers t USING (k) ORDER BY k, 2;
+
+-- ordered: names that differ in the case of a letter past ASCII
+SELECT "δ", "Δ", id AS "É", -id AS "é" FROM (SELECT id, k AS "Δ", zip AS "δ" FROM events) ORDER BY
+  "É";
+
+-- a dotted capital in a correlated subquery
+SELECT count(*) FROM (SELECT k AS "İ" FROM events) WHERE EXISTS (FROM tiers WHERE k = "İ");
+
+-- ordered: an alias that is a name of the clock
+SELECT id AS localtime, "current_date" FROM (SELECT id, k AS current_date FROM events) ORDER BY
+  localtime DESC LIMIT 2;
+
+-- the clock beside an alias of its name
+SELECT max(d) AS d, max(«current_date¦DATE '2026-11-03'») AS today FROM (SELECT current_date AS d
+  FROM (SELECT ts::DATE AS current_date FROM events));
+
+-- ordered: rows that are sorted by a constant
+SELECT -id, 1 FROM events ORDER BY 2«¦, 1» LIMIT 3;
+
+-- two aliases of one column in grouping sets
+SELECT zip AS a, zip AS b, count(*), grouping(a) FROM events GROUP BY GROUPING SETS ((a), (b));
+
+-- one column twice in a rollup
+SELECT zip, count(*) FROM events GROUP BY ROLLUP (zip, events.zip);
+
+-- quantiles from the top
+SELECT quantile_disc(id, 0.25 ORDER BY id DESC) AS a, quantile_cont(id, 0.1 ORDER BY id DESC) AS b,
+  percentile_disc(0.5) WITHIN GROUP (ORDER BY id DESC) AS c, quantile_disc(DISTINCT k, 0.1 ORDER BY
+  k DESC) AS d FROM events;
+
+-- the first distinct value of sorted rows
+SELECT first(DISTINCT price) AS a, arbitrary(price) AS b, list(DISTINCT price«¦ ORDER BY price
+  DESC») AS c FROM (FROM events ORDER BY price DESC);
+
+-- the first value that is not null among peers
+SELECT id, first_value(CASE WHEN id = 45 THEN id END IGNORE NULLS) OVER () FROM events GROUP BY id;
+
+-- the entropy of no rows
+SELECT k, (SELECT entropy(zip) FROM events e WHERE e.k = t.k) FROM tiers t;
+
+-- a join that would fail on groups that HAVING drops
+SELECT t.k, n FROM (SELECT if(k = 1, '1', 'n/a') AS code, count(*) AS n FROM events GROUP BY 1
+  HAVING code <> 'n/a') JOIN tiers t ON code::INT = t.k;
+
+-- an approximate count over a lookup
+SELECT «approx_count_distinct(¦count(DISTINCT »i) AS n, «approx_quantile¦quantile_disc»(i * i, 0.37)
+  AS q FROM range(5000) r(i);
+
+-- an approximate count over groups
+SELECT «approx_count_distinct(¦count(DISTINCT »x) AS n FROM (SELECT id * 1000 + i AS x FROM u,
+  range(70) r(i) GROUP BY 1);
+
+-- an approximate count in a window
+SELECT id, «approx_count_distinct(¦count(DISTINCT »id) OVER () AS n FROM events GROUP BY 1;
+
+-- the type of an approximate quantile
+SELECT «approx_quantile(id::FLOAT¦quantile_disc(id::DOUBLE», 0.5) AS q FROM events;
+
+-- open choices over an upload
+SELECT «any_value¦min»(-id) AS a, list(-id«¦ ORDER BY -id») AS b, mode(-id«¦ ORDER BY -id») AS c,
+  «approx_top_k(-id, 2)¦[-929, -928]» AS d FROM upload;
+
+-- a sorted subquery's order in a later stage
+SELECT count(*) FROM events WHERE id = (SELECT list(id)[1] - 320 FROM (SELECT id FROM archive ORDER
+  BY id DESC LIMIT 5));
+
+-- nanoseconds in an earlier stage's result
+SELECT count(*) FROM events WHERE «make_timestamp_ns(id * 1000 + 999)::TIMESTAMP = (SELECT
+  max(make_timestamp_ns(id * 1000 + 999)) FROM events)::TIMESTAMP¦id = 51»;
+
+-- nanoseconds under an alias that is another column's name
+SELECT DISTINCT ts::DATE AS d FROM (SELECT «TIMESTAMP_NS '2026-11-01 23:59:59.999999999'¦DATE
+  '2026-11-01'» AS ts FROM events);
+
+-- an argument that fails outside its FILTER
+SELECT sum(«if(k = 1, '1', 'x')::INT¦k») FILTER (k = 1) AS a, max(«if(k = 1, '1', 'x')::INT¦k»)
+  FILTER (k = 1) AS b FROM events;

@@ -152,9 +152,10 @@ def test_a_system_tables_job_closes_with_what_it_shows(secured, users, name):
     ann.upload(name, rows(1))
     ann.grant(name, "bob")
     run(ann, f"FROM {name}")
-    job = run(bob, "SELECT sql FROM system.jobs")
+    run(ann, f"CREATE VIEW {name}_view AS FROM {name}")
+    jobs = [run(bob, f"FROM {table}") for table in ("system.jobs", "information_schema.views")]
     ann.revoke(name, "bob")
-    assert not can(bob.job, job.id)
+    assert not any(can(bob.job, job.id) for job in jobs)
     with secured.connect(secured.token(name, operator=True)) as operator:
         jobs = [run(operator, f"FROM system.{table} LIMIT 1") for table in ("audit", "tables")]
     with secured.connect(secured.token(name)) as former:

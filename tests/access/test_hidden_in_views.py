@@ -33,6 +33,8 @@ def spelled(engine, view, own=()):
         "FROM orders, LATERAL (SELECT max(id) AS m FROM (FROM staff))",
         "SELECT pay AS id FROM staff WHERE id > 1",
         "SELECT id.abs() FROM staff",
+        "FROM (FROM staff JOIN orders USING (team))",
+        "WITH c AS (SELECT *, pay AS id FROM staff) FROM c",
         "SELECT n FROM orders NATURAL JOIN staff",
         "SELECT n FROM orders JOIN whole USING (id)",
         "SELECT * FROM (SELECT * FROM staff) AS q(who, what)",
@@ -60,6 +62,8 @@ def test_a_view_that_depends_on_a_hidden_column_is_refused(engine, view):
     "view",
     [
         "FROM whole WHERE pay > 1",
+        "FROM (SELECT *, 2 * pay AS twice FROM staff)",
+        "SELECT n FROM (FROM staff JOIN orders USING (team))",
         "SELECT s.*, o.id AS of FROM staff AS s JOIN orders AS o USING (team)",
         "SELECT * EXCLUDE (pay) FROM staff ORDER BY team LIMIT 2",
         "SELECT DISTINCT team FROM whole ORDER BY ALL",

@@ -100,7 +100,7 @@ class Access:
             raise Denied(f"only an operator may {action}")
 
     def may_read_job(self, caller: Caller, job: Job) -> bool:
-        return all(self._may_see(caller, seen) for seen in _seen_in(job))
+        return all(self._may_see(caller, seen) for seen in seen_in(job))
 
     def is_limited(self, caller: Caller, job: Job) -> bool:
         """Whether any of its tables has columns that the caller may not read."""
@@ -128,7 +128,7 @@ class Access:
 
     def private_sources(self, job: Job) -> list[Seen]:
         """The tables that it reads which were private at submit, or have been since."""
-        sources = _seen_in(replace(job, makes=None))
+        sources = seen_in(replace(job, makes=None))
         return [seen for seen in sources if self._in_force(seen.table, seen.guard).private]
 
     def has_limits(self, caller: Caller) -> bool:
@@ -205,12 +205,12 @@ def is_given(name: str) -> bool:
     return bool(dot) and schema in GIVEN_SCHEMAS
 
 
-def given_guard(name: str, caller: Caller, shown: Iterable[Job]) -> Guard:
-    """Its rows are read only by one who could be given them now. They tell of the `shown` jobs."""
+def given_guard(name: str, caller: Caller, shown: Iterable[Seen]) -> Guard:
+    """Its rows are read only by one who could be given them now. They tell of what is `shown`."""
     if caller.manages_all_jobs:
         return Guard(name, private=True)
     columns: dict[tuple[str, Guard], set[str] | None] = {}
-    for seen in (seen for job in shown for seen in _seen_in(job)):
+    for seen in shown:
         if not (seen.guard.private and seen.guard.owner == caller.user):
             known = columns.get(key := (seen.table, seen.guard), set())
             columns[key] = (
@@ -237,7 +237,7 @@ def _holder(grant: Grant) -> Caller:
     return Caller(grant.user or "\0", False, False, groups=frozenset(filter(None, [grant.group])))
 
 
-def _seen_in(job: Job) -> Iterator[Seen]:
+def seen_in(job: Job) -> Iterator[Seen]:
     for name, guard in tables_of(job):
         yield Seen(name, guard, _columns_read(job, name.lower()))
         yield from guard.shows

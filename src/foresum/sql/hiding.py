@@ -22,6 +22,8 @@ Lacks = frozenset[str]
 Scope = list[tuple[str, Lacks]]
 """The relations that a name may belong to, by their aliases."""
 NONE = Lacks()
+CLASH = "\0"
+"""Among what a subquery lacks, if another of its columns may have taken a hidden one's name."""
 STAR_LISTS = "exclude_list", "qualified_exclude_list", "rename_list", "replace_list"
 
 
@@ -59,7 +61,8 @@ class _Views:
 
     def lacked_by(self, name: str) -> Lacks:
         if (text := self.texts.pop(name, None)) is not None:
-            self.lacks[name] = _Text(self, name in self.own).query(parse(self.engine, text), [])
+            view = _Text(self, name in self.own)
+            self.lacks[name] = view.query(parse(self.engine, text), [], is_view=True)
         return self.lacks.get(name, NONE)
 
 
@@ -70,7 +73,8 @@ class _Text:
     """Then a `*` means what it would in the reader's own query."""
     ctes: dict[str, Lacks] = field(default_factory=dict)
 
-    def query(self, node: Node, outer: Scope) -> Lacks:
+    def query(self, node: Node, outer: Scope, is_view: bool = False) -> Lacks:
+        """A view's own columns are known to have different names."""
         text = _Text(self.views, self.is_own, dict(self.ctes))
         for entry in node["cte_map"]["map"]:
             lacks = text.ctes[table_key(entry["key"])] = text.query(
@@ -90,7 +94,13 @@ class _Text:
             rest["select_list"] += (item["value"] for item in star["replace_list"])
         self._whole(lacks if _goes_by_all_columns(node) else NONE)
         text._within(rest, outer + own)
-        return lacks
+        if is_view:
+            self._whole(lacks & {CLASH})
+            return lacks
+        is_mixed = len(stars) > 1 or (len(own) > 1 and not all(s["relation_name"] for s in stars))
+        items = (item for item in node["select_list"] if item["class"] != "STAR")
+        names = _lower(item["alias"] or item.get("column_names", [""])[-1] for item in items)
+        return lacks | {CLASH} if lacks and (is_mixed or lacks & names) else lacks
 
     def _source(self, node: Node, outer: Scope) -> Scope:
         if node["type"] == "JOIN":

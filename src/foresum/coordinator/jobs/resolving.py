@@ -14,13 +14,13 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator.access import given_guard, is_given
+from foresum.coordinator.access import given_guard, is_given, seen_in
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.service import Catalog
-from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model import information
-from foresum.model.access import Caller
+from foresum.model.access import Caller, Seen
 from foresum.model.codec import table_to_bytes
 from foresum.model.control import SpellOut
 from foresum.model.entry import Entry, is_name
@@ -30,7 +30,7 @@ from foresum.sql.parse import table_key
 
 Provider = Callable[[Caller], Awaitable[pa.Table]]
 """Gives the rows that the caller may see."""
-JOBS = "system.jobs"
+JOBS, VIEWS = "system.jobs", "information_schema.views"
 
 
 class Resolver:
@@ -72,12 +72,12 @@ class Resolver:
         names = await self._planners.tables_mentioned(caller.user, sql)
         return [name for name in names if table_key(name) not in keys and is_name(name)]
 
-    def beneath(self, caller: Caller, names: list[str]) -> list[Entry]:
-        """Those that are stored, and what their views read. The caller must be able to read all."""
+    def beneath(self, names: list[str]) -> list[Entry]:
+        """Those that are stored, and what their views read."""
         entries, due = list[Entry](), list(names)
         for name in due:
             if entry := self._access.entry(name):
-                entries.append(self._access.table(caller, name))
+                entries.append(entry)
                 due += set(entry.view.reads if entry.view else ()).difference(due)
         return entries
 
@@ -93,11 +93,9 @@ class Resolver:
 
     async def _entry(self, caller: Caller, name: str) -> Entry:
         if provider := self.providers.get(name):
-            jobs = dict(self._store.jobs) if name == JOBS else {}
+            jobs = dict(self._store.jobs) if name == JOBS else {}  # one may be deleted meanwhile
             rows = await provider(caller)
-            jobs |= self._store.jobs if name == JOBS else {}
-            ids = rows[0].to_pylist() if jobs else []
-            guard = given_guard(name, caller, (jobs[id].job for id in ids if id in jobs))
+            guard = given_guard(name, caller, self._shown(caller, name, rows, jobs))
             blob = await self._blobs.put(table_to_bytes(rows), OWNER)
             return Entry(name=name, lookup=blob, guard=guard)
         if is_given(name):
@@ -105,6 +103,19 @@ class Resolver:
             known = ", ".join(each for each in self.providers if each.startswith(schema))
             raise NotFound(f"there is no table {name}, only {known}")
         return self._catalog.access.table(caller, name)
+
+    def _shown(
+        self, caller: Caller, name: str, rows: pa.Table, jobs: dict[str, Status]
+    ) -> Iterator[Seen]:
+        """What one must be able to read, to be told the SQL that is in these rows."""
+        if name == JOBS:
+            jobs = jobs | self._store.jobs
+            for id in rows["id"].to_pylist():
+                yield from seen_in(jobs[id].job) if id in jobs else ()
+        elif name == VIEWS:
+            views = map(self._access.entry, rows["table_name"].to_pylist())
+            others = [view.name for view in views if view and view.uploader != caller.user]
+            yield from (Seen(entry.name, entry.guard, None) for entry in self.beneath(others))
 
     async def _information(self, name: str, caller: Caller) -> pa.Table:
         return information.relation(name, await self._catalog.columns.listing(caller))

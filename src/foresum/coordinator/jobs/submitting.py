@@ -334,7 +334,9 @@ class Submits:
         if change and not makes:
             guards = dict.fromkeys((change.name, *unread), Guard(id, caller.user, private=True))
             job = replace(job, guards=guards, visible={name.lower(): () for name in unread})
-        elif named := self._resolver.beneath(caller, list(unread)):
+        elif named := self._resolver.beneath(list(unread)):
+            for entry in named:
+                self._catalog.access.require_table(caller, entry, "read")
             guards = {entry.name: entry.guard for entry in named} | job.guards
             job = replace(job, guards=guards, visible=self._visible(caller, named) | job.visible)
         return job if written == request else replace(job, written=written, makes=makes)

@@ -13,4 +13,4 @@ release left is removed at the start, with any half-loaded jobs.
 **Cost:** A restore reads its file twice.
 
 **Test:** `test_a_damaged_backup_is_refused_before_the_cluster_is_touched` and
-`test_a_restore_that_an_earlier_release_gave_up_holds_up_no_purge`, in `tests/durability/test_restoring.py`.
+`test_a_restore_that_an_earlier_release_gave_up_holds_up_no_purge`, in `tests/durability/test_restoring.py` and `test_restored.py`.

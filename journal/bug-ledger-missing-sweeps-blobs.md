@@ -12,4 +12,4 @@ restore: nothing is swept or served until the ledger is put back or a backup is 
 too.
 
 **Test:** `test_a_folder_without_its_ledger_is_not_swept_and_is_purged_after_a_restore`, in
-`tests/durability/test_restoring.py`.
+`tests/durability/test_restored.py`.

@@ -11,4 +11,4 @@
 **Cost:** A cluster that has ever purged cleans each coordinator's disk once more after the upgrade.
 
 **Test:** `test_a_folder_without_its_ledger_is_not_swept_and_is_purged_after_a_restore`, in
-`tests/durability/test_restoring.py`.
+`tests/durability/test_restored.py`.

@@ -16,4 +16,4 @@ the purges, the deletions and the roster of workers.
 
 **Test:** `test_an_unfinished_restore_serves_nobody_and_gives_way_to_another`,
 `test_a_backup_waits_until_a_purge_has_deleted_its_jobs` and
-`test_a_restored_cluster_knows_which_workers_are_absent`, in `tests/durability/test_restoring.py`.
+`test_a_restored_cluster_knows_which_workers_are_absent`, in `tests/durability/test_restoring.py` and `test_restored.py`.

@@ -9,4 +9,4 @@
 **Fix:** They are loaded in the order in which they ended, which also breaks ties within a commit.
 
 **Test:** `test_the_oldest_jobs_are_the_first_to_expire_after_a_restore`, in
-`tests/durability/test_restoring.py`.
+`tests/durability/test_restored.py`.

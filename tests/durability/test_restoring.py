@@ -1,6 +1,5 @@
 """A restore begins one new history: whole or not at all, and closed to clients until it ends."""
 
-import asyncio
 import io
 import tarfile
 from contextlib import contextmanager
@@ -13,14 +12,9 @@ from msgspec.structs import replace
 import foresum
 from foresum.cluster import operate
 from foresum.coordinator import backup as backups
-from foresum.ledger import SqliteLedger
-from foresum.model.backup import Dump, Dumped, EndRestore
+from foresum.model.backup import Dumped, EndRestore
 from foresum.model.codec import decode, encode
-from foresum.model.config import Limits
 from foresum.model.job import Job
-from foresum.model.purge import Purge, Removed, purge_key
-from tests.durability.rig import Node, until
-from tests.waiting import eventually
 
 MAKE = "CREATE OR REPLACE TABLE {} AS SELECT sum(x) AS x FROM logs"
 ONE = pa.table({"x": [1]})
@@ -139,84 +133,3 @@ def test_an_unfinished_restore_serves_nobody_and_gives_way_to_another(saved, tmp
         operate.restore(cluster.config, saved / "earlier.tar")
         db = patient(cluster)
         assert ([table.name for table in db.tables()], db.jobs()) == (["monday"], [])
-
-
-def test_the_oldest_jobs_are_the_first_to_expire_after_a_restore(tmp_path):
-    with started(workers=1) as (cluster, _), patient(cluster) as db:
-        ids = []
-        for number in range(12):
-            (job := db.submit(f"SELECT {number}")).result()
-            ids.append(job.id)
-        operate.backup(cluster.config, tmp_path / "backup.tar")
-    with started(tmp_path / "new") as (cluster, _):
-        operate.restore(cluster.config, tmp_path / "backup.tar")
-    with started(tmp_path / "new", limits=Limits(kept_jobs=6, kept_seconds=0)) as (cluster, _):
-        db = patient(cluster)
-        eventually(lambda: len(db.jobs()) == 6)
-        assert {job.id for job in db.jobs()} == set(ids[6:])
-
-
-def test_a_folder_without_its_ledger_is_not_swept_and_is_purged_after_a_restore(tmp_path):
-    folder, secret = tmp_path / "cluster/coordinator-0", "erase-me@example.com"
-    with started(folder.parent, workers=1) as (cluster, _), patient(cluster) as db:
-        for _ in range(60):
-            db.upload("scratch", ONE, replace=True)
-        db.purge("scratch")
-        operate.backup(cluster.config, tmp_path / "backup.tar")
-    for path in folder.glob("ledger.sqlite*"):
-        path.unlink()
-    with started(folder.parent, workers=1) as (cluster, db):
-        with pytest.raises(foresum.Error, match="their ledger is missing"):
-            db.tables()
-        operate.restore(cluster.config, tmp_path / "backup.tar")
-        (db := patient(cluster)).upload("people", pa.table({"email": [secret]}))
-        db.submit(f"SELECT count(*) FROM people WHERE email = '{secret}'").result()
-        db.table("people").drop()
-        db.purge("people")
-        files = list(folder.glob("ledger.sqlite*"))
-        assert files and not any(secret.encode() in path.read_bytes() for path in files)
-
-
-def test_a_restore_that_an_earlier_release_gave_up_holds_up_no_purge(tmp_path):
-    async def abandon():
-        ledger = SqliteLedger(tmp_path / "coordinator-0/ledger.sqlite")
-        (job,) = (await ledger.list("job/")).values()
-        await ledger.commit({}, {"cluster/restoring": b"x", "job/half": job.value})
-        await ledger.close()
-
-    with started(tmp_path, workers=1) as (cluster, _), patient(cluster) as db:
-        db.upload("people", ONE)
-        db.submit("FROM people").result()
-    asyncio.run(abandon())
-    with started(tmp_path, workers=1) as (cluster, _), patient(cluster) as db:
-        db.table("people").drop()
-        db.purge("people")
-        assert list(tmp_path.glob("coordinator-0/blobs/*/catalog*")) == []
-
-
-def test_a_restored_cluster_knows_which_workers_are_absent(tmp_path):
-    for worker in "old/worker-0", "old/worker-1", "new/worker-0":
-        (folder := tmp_path / worker / "chunks/logs").mkdir(parents=True)
-        pq.write_table(ONE, folder / f"{worker[-1]}.parquet")
-    with started(tmp_path / "old", workers=2) as (cluster, _), patient(cluster) as db:
-        db.add_table("logs", "workers:logs", samples=False)
-        operate.backup(cluster.config, tmp_path / "backup.tar")
-    with started(tmp_path / "new", workers=1) as (cluster, _), patient(cluster) as db:
-        operate.restore(cluster.config, tmp_path / "backup.tar")
-        with pytest.raises(foresum.TableError, match=r"absent workers hold \(worker-1\)"):
-            db.add_table("again", "workers:logs")
-
-
-async def test_a_backup_waits_until_a_purge_has_deleted_its_jobs(ledger, tmp_path, monkeypatch):
-    node, syncs = Node(ledger, tmp_path, Limits()), []
-    purge = Purge("people", "ann", 0.0, Removed(), frozenset(), frozenset({"away"}))
-    await ledger.commit({}, {"cluster/ledger": b"id", purge_key("people"): encode(purge)})
-    revision = ledger.revision
-    monkeypatch.setattr(ledger, "revision", lambda: syncs.append(1) or revision())
-    dump = backups.Backups(node.store, node.blobs, node.retention).handlers[Dump]
-    dumping = node.spawn(dump(None, Dump()))
-    await until(lambda: dumping.done() or len(syncs) > 2)
-    assert not dumping.done()
-    await ledger.commit({}, {purge_key("people"): encode(replace(purge, is_cleared=True))})
-    assert decode((await dumping).records[purge_key("people")], Purge).workers == {"away"}
-    node.crash()

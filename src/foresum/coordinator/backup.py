@@ -6,6 +6,7 @@ begins by removing what the first has loaded.
 """
 
 import asyncio
+import hashlib
 from functools import partial
 
 from msgspec.structs import replace
@@ -18,7 +19,14 @@ from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.clearing import purge_of
-from foresum.coordinator.restoring import CLOSED, LEDGER_ID, Closure, closure_of, why_closed
+from foresum.coordinator.restoring import (
+    CLOSED,
+    LEDGER_ID,
+    RESTORED,
+    Closure,
+    closure_of,
+    why_closed,
+)
 from foresum.coordinator.retention import Retention, blobs_named
 from foresum.coordinator.tokens import TOKENS
 from foresum.ledger import Change, View, revision_of
@@ -36,8 +44,6 @@ MERGED = (OPEN, SEALED, TOKENS, PURGES, ROSTER, rules.DELETED)
 """A cluster keeps its own beside the backup's."""
 ABANDONED = "cluster/restoring"
 """An earlier release served with it for ever, if a restore was given up."""
-RESTORED = "cluster/restored"
-"""The attempt that ended last."""
 PURGE_SECONDS, POLL_SECONDS = 30.0, 0.1
 
 
@@ -141,7 +147,7 @@ class Backups:
 
     async def _load(self, order: LoadRecords) -> None:
         await self._store.mirror.sync()
-        rebased = partial(_rebased, revision=self._store.mirror.revision)
+        rebased = partial(_rebased, attempt=order.attempt, revision=self._store.mirror.revision)
         records = {key: rebased(key, value) for key, value in order.records.items()}
 
         def rule(view: View) -> Change | None:
@@ -184,12 +190,26 @@ def _advance(view: View, closure: Closure, put: dict[str, bytes]) -> Change:
     return Change(expect, put | {CLOSED: encode(closure)})
 
 
-def _rebased(key: str, value: bytes, revision: int) -> bytes:
-    """A record as the new cluster must have it."""
+def _rebased(key: str, value: bytes, attempt: str, revision: int) -> bytes:
+    """A record as the new cluster must have it.
+
+    Within a lineage, a chunk's id stands for one file. A table that goes back to an earlier version
+    deals ids out again, and nodes may remember them. So each lineage becomes a new one.
+    """
+
+    def anew(lineage: str) -> str:
+        return lineage and hashlib.sha256(f"{attempt} {lineage}".encode()).hexdigest()[:16]
+
     if key.startswith(TABLES):  # a backup holds no packs
-        return encode(replace(decode(value, Entry), sampled=False, built=0))
-    if key.startswith(rules.JOB) and (job := decode(value, Job)).makes and job.makes.since:
-        return encode(replace(job, makes=job.makes._replace(since=revision)))
+        entry = decode(value, Entry)
+        return encode(replace(entry, sampled=False, built=0, lineage=anew(entry.lineage)))
+    if key.startswith(rules.JOB):
+        job = decode(value, Job)
+        if job.makes and job.makes.since:
+            job = replace(job, makes=job.makes._replace(since=revision))
+        others = {name: replace(pin, lineage=anew(pin.lineage)) for name, pin in job.others.items()}
+        return encode(replace(job, lineage=anew(job.lineage), others=others))
     if key.startswith(PURGES):  # only workers keep their disks
-        return encode(replace(decode(value, Purge), coordinators=frozenset()))
+        purge = decode(value, Purge)
+        return encode(replace(purge, coordinators=frozenset(), lineage=anew(purge.lineage)))
     return value

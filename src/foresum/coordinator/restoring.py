@@ -4,6 +4,7 @@ While a cluster is closed its clients are refused, and no blob is swept: blobs a
 records. A new ledger beside old blobs begins closed, as all of them would look like orphans.
 """
 
+import zlib
 from typing import Literal
 
 from msgspec import Struct
@@ -13,6 +14,10 @@ from foresum.model.codec import decode, encode
 from foresum.model.errors import Unavailable
 
 CLOSED, LEDGER_ID = "cluster/closed", "cluster/ledger"
+RESTORED = "cluster/restored"
+"""The attempt at a restore that ended last."""
+ERA_BITS, ERAS = 40, 8191
+"""Together they stay within the integers that JavaScript holds."""
 USED = "catalog/", "job/", "deleted/", "audit/"
 """An earlier release's ledger has no id, but one of these if it has ever had a blob."""
 
@@ -44,6 +49,18 @@ def why_closed(view: View) -> str:
 def require_open(view: View) -> None:
     if why := why_closed(view):
         raise Unavailable(why)
+
+
+def era(view: View) -> int:
+    """Clients' revisions have it added, so that one from before a restore is known for that."""
+    return (zlib.crc32(view[RESTORED].value) % ERAS + 1) << ERA_BITS if RESTORED in view else 0
+
+
+def own_revision(view: View, given: int | None) -> int | None:
+    """Of a client's. One of another era is older than any."""
+    if given is None:
+        return None
+    return given - era(view) if given >> ERA_BITS == era(view) >> ERA_BITS else -1
 
 
 def christen(view: View, id: str, has_blobs: bool) -> Change | None:

@@ -31,6 +31,7 @@ from foresum.coordinator.audit.archive import SEALED, Segment
 from foresum.coordinator.catalog import entries
 from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.manifests import owner_for
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.restoring import CLOSED, require_open
 from foresum.ledger import Record, revision_of
@@ -211,13 +212,16 @@ class Retention:
             self._forgot_at = now
 
     def _excess(self, sizes: dict[str, int], horizon: int) -> list[str]:
-        """`sizes` are of blobs and records. A blob that jobs share is charged to the newest."""
+        """`sizes` are of blobs and records. A blob that jobs share is charged to the newest.
+
+        One that a table still has is charged to none, as deleting them would not free it.
+        """
         by_job: dict[str, list[str]] = {}
         for key in self._view:
             if key.startswith((rules.JOB, rules.SNAPSHOT)):
-                by_job.setdefault(key.split("/")[1], []).append(key)
-                for name in self._by_key.get(key, ()):
-                    by_job[key.split("/")[1]] += name, *self._parts.get(name, ())
+                by_job.setdefault(key.split("/")[1], []).extend([key, *self._blobs_of(key)])
+            elif key.startswith(entries.TABLES):
+                sizes |= dict.fromkeys(self._blobs_of(key), 0)
         ended = {  # a restore loads many in one commit
             id: (self._view[rules.PROGRESS + id].revision, progress.ended or 0.0)
             for id, (_, progress) in self._store.jobs.items()
@@ -230,6 +234,10 @@ class Retention:
             if is_excess and ended[id][0] <= horizon:
                 excess.append(id)
         return excess
+
+    def _blobs_of(self, key: str) -> list[str]:
+        names = self._by_key.get(key, [])
+        return [*names, *(part for name in names for part in self._parts.get(name, ()))]
 
     def _horizon(self) -> int:
         """A revision that this process saw at least `kept_seconds` ago."""
@@ -245,7 +253,8 @@ class Retention:
     def _garbage(self, ids: set[str]) -> set[str]:
         if CLOSED in self._view:
             return set()
-        unnamed = {id for id in ids - self.named.keys() if owner_of(id) not in self._store.running}
+        running = set(map(owner_for, self._store.running))
+        unnamed = {id for id in ids - self.named.keys() if owner_of(id) not in running}
         return {id for id in unnamed if not (self._unread and _is_a_tables(id))}
 
     async def _raise_fence(self) -> None:

@@ -10,18 +10,25 @@ import zlib
 from collections.abc import Mapping
 
 from foresum.blobs import Blobs, blob_id
+from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.store import JobStore
 from foresum.ledger import Record
 from foresum.model.codec import encode
 from foresum.model.service import Stowed
 from foresum.model.snapshot import Manifest
+from foresum.model.versions import ROOT
 
 INLINE_BYTES = 12 << 10
 """Once compressed. Past about this, a blob is the quicker."""
 WORTH_TRYING = 64 << 10
 BUDGET = 64 << 20
 THREADED_BYTES = 1 << 20
+
+
+def owner_for(job: str) -> str:
+    """Of its blobs. A client may choose an id that is the owner of tables' blobs."""
+    return f"{job}-job" if job in (OWNER, ROOT) else job
 
 
 class Manifests:
@@ -42,8 +49,8 @@ class Manifests:
         if len(data) <= WORTH_TRYING and room > 0:
             inline = zlib.compress(data, 1)
             if len(inline) <= min(INLINE_BYTES, room):
-                return blob_id(data, manifest.job), inline
-        return await self._blobs.put(data, manifest.job), b""
+                return blob_id(data, owner_for(manifest.job)), inline
+        return await self._blobs.put(data, owner_for(manifest.job)), b""
 
     def stowed(self, job: str, version: int) -> Stowed:
         stored = self._store.stored(job, version)

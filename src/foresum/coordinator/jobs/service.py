@@ -16,7 +16,7 @@ from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.changing import Changes, Check, assume_waiting, has_taken_effect
-from foresum.coordinator.jobs.manifests import Manifests
+from foresum.coordinator.jobs.manifests import Manifests, owner_for
 from foresum.coordinator.jobs.moving import Moves
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.resolving import Resolver
@@ -24,6 +24,7 @@ from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.submitting import Submits
+from foresum.coordinator.restoring import own_revision
 from foresum.ledger import Change, View
 from foresum.model.access import Caller
 from foresum.model.api import Outline
@@ -79,7 +80,9 @@ class Jobs:
         sent: Sent | None = None,
     ) -> Status:
         """Returns once the job is durable. If the id is taken, that job is returned."""
-        return await self._submits.submit(id, caller, request, require_caller, sent or Sent())
+        sent = sent or Sent()
+        sent = sent._replace(since=own_revision(self._store.mirror.records, sent.since))
+        return await self._submits.submit(id, caller, request, require_caller, sent)
 
     async def describe(self, caller: Caller, request: Request) -> Outline:
         return await self._submits.describe(caller, request)
@@ -176,7 +179,7 @@ class Jobs:
         sizes = self._pages.setdefault(page.job, {})
         if sum(sizes.values()) + len(page.data) > self._limits.result_mb << 20:
             raise QueryError(f"the answer is larger than the limit of {self._limits.result_mb} MB")
-        blob = await self._blobs.put(page.data, page.job)
+        blob = await self._blobs.put(page.data, owner_for(page.job))
         sizes[blob] = len(page.data)
         return blob
 

@@ -11,6 +11,7 @@ from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.restoring import era, own_revision
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.ledger import Mirror
 from foresum.model import service
@@ -64,7 +65,7 @@ class TableAnswers:
 
     async def _revision(self, _: Visit, __: service.GetRevision) -> int:
         await self._mirror.sync()
-        return self._mirror.revision
+        return era(self._mirror.records) + self._mirror.revision
 
     async def _add(self, visit: Visit, ask: service.AddTable) -> TableInfo | None:
         entry = await self._catalog.add(self.attempt(visit, ask), ask.name, ask.table, ask.caller)
@@ -99,7 +100,8 @@ class TableAnswers:
     def attempt(self, visit: Visit, ask: service.TableWrite[Any]) -> Attempt:
         is_ordering = not isinstance(ask, service.RefreshTable)
         record = tuple(records.as_put(records.of_ask(ask)).items())
-        call = Call(ask.call, ask.name, ask.since, is_ordering, ask.arrived, record, "", ask.caller)
+        since = own_revision(self._mirror.records, ask.since)
+        call = Call(ask.call, ask.name, since, is_ordering, ask.arrived, record, "", ask.caller)
         return self._catalog.attempt(call, partial(visit.require_caller, ask.ticket))
 
     def _info(self, caller: Caller, entry: Entry) -> TableInfo:

@@ -1,4 +1,4 @@
-# Open: with one coordinator dead, restarting another stops the cluster
+# Open in part: with one coordinator dead, restarting another stopped the cluster
 
 **Found by:** A reading of the manual, and then an independent test of the operator's tools.
 
@@ -10,11 +10,16 @@ off, c1 and c3 acknowledged a write, and c1 came back with a copy of its disk fr
 same files on c1 and the same memory on c2. The second has one bad disk, which must lose nothing, and only c3
 has the write. So any rule that serves in the first loses it in the second.
 
-**Fix:** None is safe. Three were weighed. A mark of a clean stop is on the disk, and is rolled back with it.
-c2 cannot vouch for c1, as it does not know what it missed, and a killed c1 tells it nothing. Having every
-write acknowledged by all three would close the gap, but then any one fault stops writes. What has changed:
-`/health` now names the absent member and `foresum write-off`, which is the operator's word that the disks are
-whole.
+**Fix:** One of three that is stopped by SIGTERM or SIGINT tells another where its log ends, after etcd has
+stopped. That parts the two histories: if it returns with that log, and the other has served throughout, it
+starts. The word is kept in memory, and taken back at the next start. `/health` otherwise names the absent
+member and `foresum write-off`.
 
-**Test:** `test_a_member_restarts_while_another_is_dead`, in `tests/ledger/test_identity.py`, is expected to
+**Still open:** After a crash there is no such word, and the argument above stands. A mark on the disk is
+rolled back with it. A refused connection does not prove that c3 was dead, as a firewall gives the same.
+Having all three acknowledge each write would close the gap, but then any one fault stops writes. Five
+coordinators do without the word, as every start would have to reach all the others.
+
+**Test:** `test_a_member_that_stopped_in_good_order_restarts_while_another_is_dead` and the next, in
+`tests/ledger/test_identity.py`. `test_a_member_that_crashed_restarts_while_another_is_dead` is expected to
 fail.

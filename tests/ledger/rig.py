@@ -31,13 +31,14 @@ class Replica:
     def is_serving(self) -> bool:
         return self._life is not None and self.etcd.recovered.is_set()
 
-    def start(self) -> None:
+    def start(self, is_orderly: bool = False) -> None:
+        """With `is_orderly`, `kill` is as SIGTERM."""
         self.folder.mkdir(exist_ok=True)
         peers = [other.address for other in self.config.coordinators if other != self.member]
         tls = node_context(self.config.certificates, server=False)
         self.blobs = Blobs(LocalBlobStore(self.folder / "blobs"), peers, tls)
         self.etcd = EtcdMember(self.config, self.member, self.folder / "etcd", self.blobs.catch_up)
-        self._life = asyncio.create_task(self._live())
+        self._life = asyncio.create_task(self._live(is_orderly))
 
     async def kill(self) -> None:
         if self._life:
@@ -54,7 +55,7 @@ class Replica:
         if old:
             old.rename(self.folder)
 
-    async def _live(self) -> None:
+    async def _live(self, is_orderly: bool) -> None:
         links: list[Link] = []
 
         def accept() -> Link:
@@ -65,7 +66,7 @@ class Replica:
         loop, member = asyncio.get_running_loop(), self.member
         server = await loop.create_server(accept, member.host, member.port + 1, ssl=tls)
         try:
-            await self.etcd.run()
+            await self.etcd.run(is_orderly)
         finally:
             server.close()
             for link in links:

@@ -10,6 +10,7 @@ import pytest
 from foresum.ledger import SqliteLedger
 from foresum.ledger.standing import Standing, starters
 from foresum.model.errors import Error, Unavailable
+from tests.durability.rig import until
 from tests.ledger.rig import insist, kill, replicas, revive
 
 TRUTH = {"rates/sealed": b"price >= 100", "rates/plain": b"tax >= 200"}
@@ -121,6 +122,19 @@ async def test_a_lone_ledger_that_is_damaged_is_refused(path, damage):
         db.execute(damage)
     with pytest.raises(Error, match="is damaged"):
         SqliteLedger(path)
+
+
+async def test_a_lone_ledger_says_when_it_takes_no_writes_and_finds_when_it_does_again(path):
+    ledger = SqliteLedger(path)
+    probing = asyncio.create_task(ledger.probe())
+    ledger._db.execute("PRAGMA query_only = ON")
+    with pytest.raises(Unavailable):
+        await ledger.commit({}, {"refused": b""})
+    assert "readonly" in ledger.failure
+    ledger._db.execute("PRAGMA query_only = OFF")
+    await until(lambda: not ledger.failure)
+    probing.cancel()
+    await ledger.close()
 
 
 async def test_a_lone_ledger_whose_log_is_damaged_does_not_step_back(path, tmp_path):

@@ -3,9 +3,12 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from foresum.cluster import certificates
 from foresum.model.errors import Error
-from tests.ledger.rig import insist, kill, recovered, replicas, revive
+from tests.durability.rig import until
+from tests.ledger.rig import Replica, insist, kill, recovered, replicas, revive
 
 
 async def keys(replica):
@@ -44,12 +47,74 @@ async def test_a_folder_of_an_earlier_cluster_refuses_to_start_and_harms_neither
         assert await keys(third) == ["of/new"]
 
 
+async def stop_in_good_order(replica):
+    await kill(replica)
+    replica.start(is_orderly=True)
+    await recovered(replica)
+    await kill(replica)
+
+
+async def test_a_member_that_stopped_in_good_order_restarts_while_another_is_dead(tmp_path):
+    async with replicas(tmp_path, 3) as (restarted, _, dead):
+        await kill(restarted)
+        restarted.start(is_orderly=True)
+        await recovered(restarted)
+        await kill(dead)
+        await insist(lambda: restarted.ledger.commit({}, {"of/two": b""}))
+        await kill(restarted)
+        await revive(restarted)
+        assert await keys(restarted) == ["of/two"]
+
+
+async def test_but_not_on_the_disk_that_it_stopped_with_the_time_before(tmp_path):
+    async with replicas(tmp_path, 3) as (restarted, _, dead):
+        await stop_in_good_order(restarted)
+        old = restarted.copy_disk()
+        await revive(restarted)
+        await insist(lambda: restarted.ledger.commit({}, {"of/later": b""}))
+        await kill(restarted, dead)
+        restarted.swap_disk(old)
+        restarted.start()
+        await until(lambda: restarted.etcd.complaint or restarted.is_serving)
+        assert "waiting for c2" in restarted.etcd.complaint
+
+
+async def test_the_old_host_of_a_member_that_has_moved_does_not_evict_it(tmp_path):
+    async with replicas(tmp_path, 3) as (first, second, old):
+        await kill(old)
+        member = replace(old.member, port=old.member.port + 10)
+        config = replace(old.config, coordinators=(first.member, second.member, member))
+        try:
+            await revive(new := Replica(config, member, tmp_path / "new"))
+            old.start()
+            with pytest.raises(Error, match=f"c2 is now the coordinator .* {member.etcd_peer}"):
+                await asyncio.wait_for(old._life, 60)
+            old._life = None
+            await kill(first)
+            await insist(lambda: new.ledger.commit({}, {"of/new": b""}))
+        finally:
+            await kill(new)
+
+
+async def test_a_cluster_can_be_given_certificates(tmp_path):
+    certificates.make(tmp_path / "secrets", ["127.0.0.1"], days=1)
+    async with replicas(tmp_path, 3) as everyone:
+        await insist(lambda: everyone[0].ledger.commit({}, {"of/plain": b""}))
+        await kill(*everyone)
+        for replica in everyone:
+            replica.config = replace(replica.config, certificates=f"{tmp_path}/secrets/127.0.0.1")
+        await revive(*everyone)
+        assert [await keys(replica) for replica in everyone] == [["of/plain"]] * 3
+        listed = await insist(lambda: everyone[0].ledger.request("cluster/member/list", {}))
+        assert all(each["peerURLs"][0].startswith("https:") for each in listed["members"])
+
+
 @pytest.mark.xfail(
     reason="a restarted disk cannot be told from an old one: journal/bug-live-majority-waits.md",
     raises=TimeoutError,
     strict=True,
 )
-async def test_a_member_restarts_while_another_is_dead(tmp_path):
+async def test_a_member_that_crashed_restarts_while_another_is_dead(tmp_path):
     async with replicas(tmp_path, 3) as (restarted, _, dead):
         await kill(restarted, dead)
         restarted.start()

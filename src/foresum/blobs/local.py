@@ -72,6 +72,8 @@ class LocalBlobStore(BlobReader):
             sync(made)
         for torn in self._folder.glob("*.part"):
             torn.unlink()
+        self.vital: set[str] = set()
+        """Those that the coordinator cannot start without. They may use the reserve."""
         self._condemned: set[str] = set()
         self._verdict = threading.Lock()
 
@@ -94,7 +96,8 @@ class LocalBlobStore(BlobReader):
     def write(self, id: str, data: bytes | memoryview) -> None:
         """Returns once the blob would survive a power cut."""
         path = self._path(id)
-        if len(data) > SMALL and shutil.disk_usage(self._folder).free - len(data) < RESERVE:
+        is_optional = len(data) > SMALL and id not in self.vital
+        if is_optional and shutil.disk_usage(self._folder).free - len(data) < RESERVE:
             raise OSError(errno.ENOSPC, f"under {RESERVE >> 20} MB is free", str(self._folder))
         descriptor, part = tempfile.mkstemp(".part", dir=self._folder)
         try:

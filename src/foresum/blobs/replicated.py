@@ -173,12 +173,17 @@ class Blobs:
             raise Unavailable("too few coordinators listed their blobs")
         held = await self.ids()
         holders = Counter(chain.from_iterable(ids - held for ids in lists))
-        missing = list(holders)
+        needed = [id for id in holders if holders[id] < self._majority]
         if len(holders) > FEW_BLOBS:
-            missing = [id for id in holders if holders[id] < self._majority]
-            log.info("lacks %d blobs, and copies %d before it serves", len(holders), len(missing))
-        if failed := await self.restore(missing):
-            raise Unavailable(f"cannot copy every blob: {min(failed.values())}")
+            log.info("lacks %d blobs, and copies %d before it serves", len(holders), len(needed))
+        self.local.vital = set(needed)
+        try:
+            if failed := await self.restore(needed):
+                raise Unavailable(f"cannot copy every blob: {min(failed.values())}")
+        finally:
+            self.local.vital = set()
+        if len(holders) <= FEW_BLOBS:  # what a disk with little room refuses has a majority
+            await self.restore(holders.keys() - needed)
 
     async def remove(self, ids: set[str]) -> None:
         """Remove this coordinator's copies of blobs that `local.condemn` listed."""

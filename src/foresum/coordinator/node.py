@@ -88,13 +88,14 @@ class Coordinator:
         tls = node_context(config.certificates, server=False)
         self.blobs = Blobs(LocalBlobStore(folder / "blobs"), peers, tls)
         self._etcd: EtcdMember | None = None
+        self._lone: SqliteLedger | None = None
         self.ledger: Ledger
         if peers:
             self._etcd = EtcdMember(config, self.member, folder / "etcd", self.blobs.catch_up)
             self.ledger, scrub = self._etcd.ledger, self._etcd.scrub
         else:
-            self.ledger = lone = SqliteLedger(folder / "ledger.sqlite")
-            scrub = lone.scrub
+            self.ledger = self._lone = SqliteLedger(folder / "ledger.sqlite")
+            scrub = self._lone.scrub
         self._largest = 0
         """The bytes of the largest table."""
         self.mirror = Mirror(self.ledger)
@@ -151,6 +152,8 @@ class Coordinator:
     def _trouble(self) -> str:
         if alarms := self._etcd.alarms if self._etcd else ():
             return f"the ledger takes no writes: etcd has the alarm {', '.join(alarms)}"
+        if self._lone and self._lone.failure:
+            return f"the ledger takes no writes: {self._lone.failure}"
         if why := self._etcd and (self._etcd.complaint or self._etcd.ledger.doubt):
             return f"its ledger is not served: {why}"
         return "" if self._door.is_open else "it is starting"
@@ -172,8 +175,10 @@ class Coordinator:
                 parts.create_task(self.workers.run())
                 parts.create_task(asyncio.to_thread(table_names, "FROM t"))  # to warm it
                 if self._etcd:
-                    parts.create_task(self._etcd.run())
+                    parts.create_task(self._etcd.run(is_orderly=True))
                     await self._etcd.recovered.wait()
+                if self._lone:
+                    parts.create_task(self._lone.probe())
                 parts.create_task(self.mirror.run())
                 await self.mirror.reach(0)
                 await self._adopt_ledger()

@@ -6,7 +6,8 @@ vote could elect a leader that lacks acknowledged writes. So before every start:
 1. If the others have a quorum, commit a barrier through them. A majority without this member
    then holds all that it ever acknowledged. If it has no log, or etcd found the one it has
    damaged, it leaves the cluster, comes back as a learner, and votes once it has caught up.
-2. If they have none, wait to hear from every supervisor, and follow `standing.starters`.
+2. If they have none, wait to hear from every supervisor, and follow `standing.starters`. One that
+   was stopped in good order may not have to: see `vouching`.
 3. If no disk has ever seen the cluster work, found it together, under a new id.
 
 A disk of another cluster counts as empty, and its own coordinator refuses to start. Nothing is
@@ -27,10 +28,11 @@ from msgspec.structs import replace
 
 from foresum.ledger.comparing import Comparer
 from foresum.ledger.etcd import EtcdLedger, etcd_url
-from foresum.ledger.process import Ending, run_etcd
+from foresum.ledger.process import Ending, former_url, run_etcd
 from foresum.ledger.scrubbing import scrub
 from foresum.ledger.sealing import Damaged
 from foresum.ledger.standing import AskStanding, Standing, WriteOff, starters
+from foresum.ledger.vouching import Vouching
 from foresum.ledger.wal import log_position
 from foresum.model.config import Config, Member
 from foresum.model.errors import Error, Unavailable
@@ -53,7 +55,7 @@ class EtcdMember:
         """`catch_up(number of members written off)` must succeed before each start."""
         if shutil.which("etcd") is None:
             raise Error("several coordinators need `etcd` (3.4 or newer) on the PATH")
-        self._config, self._me, self._catch_up = config, me, catch_up
+        self._config, self._me, self._copy_blobs = config, me, catch_up
         folder.mkdir(exist_ok=True)
         sync(folder.parent)
         self._data, self._founded, self._joining, self._private, self._cluster = (
@@ -64,6 +66,7 @@ class EtcdMember:
         self._supervisors = {m.name: Channel(m.address, self._tls) for m in others}
         self._ledgers = {m.name: EtcdLedger(m.etcd_client, self._tls) for m in others}
         self._written_off: set[str] = set()
+        self._vouching, self._old_url = Vouching(me.name, self._supervisors), ""
         self._standing = self._look()
         self.ledger, self._own = (EtcdLedger(me.etcd_client, self._tls) for _ in range(2))
         self.ledger.doubt = UNVETTED
@@ -74,11 +77,15 @@ class EtcdMember:
         self.alarms: Sequence[str] = ()
         """While etcd has any, it takes no writes."""
         self.handlers: Handlers = {
-            AskStanding: lambda _, __: self._standing,
+            **self._vouching.handlers,
+            AskStanding: lambda _, __: replace(
+                self._standing, ticket="" if self.ledger.doubt else self._vouching.ticket
+            ),
             WriteOff: lambda _, message: self._written_off.add(message.name),
         }
 
-    async def run(self) -> None:
+    async def run(self, is_orderly: bool = False) -> None:
+        """With `is_orderly` it takes its leave when it is cancelled. Otherwise that is a crash."""
         try:
             wait = SHORTEST_WAIT
             while True:
@@ -92,6 +99,11 @@ class EtcdMember:
                     self.complaint = str(error)
                 await asyncio.sleep(wait)
         finally:
+            if is_orderly and not self.ledger.doubt:
+                self.ledger.doubt = "it has stopped"
+                with suppress(OSError):
+                    if position := await asyncio.to_thread(log_position, self._data):
+                        await self._vouching.leave(position, await self._ask_everyone())
             for channel in self._supervisors.values():
                 channel.close()
             for ledger in (self._own, *self._ledgers.values()):
@@ -118,6 +130,10 @@ class EtcdMember:
                 await self._rejoin(everyone[next(iter(self._ledgers))].cluster)
             else:
                 await self._run_etcd(None, self._resume)
+        elif absent and await self._is_vouched_for():
+            await self._catch_up(len(absent))
+            if await self._is_vouched_for():  # catching up may have taken long
+                await self._run_etcd(None, self._resume)
         elif awaited := absent - self._written_off:
             raise Unavailable(
                 f"there is no quorum, so waiting for {', '.join(sorted(awaited))}, which may have "
@@ -133,6 +149,23 @@ class EtcdMember:
         else:
             raise Unavailable("waiting for the members with the longest logs to form a quorum")
         return None
+
+    async def _catch_up(self, lost: int) -> None:
+        if unheard := await self._vouching.announce() - self._written_off:
+            raise Unavailable(f"cannot tell {' and '.join(sorted(unheard))} that it is starting")
+        try:
+            await self._copy_blobs(lost)
+        except Unavailable:
+            self._standing = replace(self._standing, failing=True)  # others may start in its place
+            raise
+
+    async def _is_vouched_for(self) -> bool:
+        """Whether its log is as it left it, and another member is known to be sound too."""
+        await self._vouching.announce()
+        mine = self._standing
+        if mine.damaged or mine.log is None or mine.log != self._vouching.log:
+            return False
+        return any(each.ticket for each in self._ours(await self._ask_everyone()).values())
 
     def _agree_on_cluster(self, everyone: dict[str, Standing]) -> None:
         """The first by name draws the id, unless a founding that was cut short has left one."""
@@ -179,8 +212,8 @@ class EtcdMember:
     async def _resume(self) -> None:
         await self._await_quorum()
         self._mark_founded()
-        if self._has_old_port:
-            await self._leave_old_port()
+        if self._old_url:
+            await self._leave_old_url()
         await self._serve()
 
     async def _serve(self) -> None:
@@ -191,21 +224,25 @@ class EtcdMember:
     async def _await_damage(self) -> None:
         raise await self.ledger.damage.get()
 
-    @property
-    def _has_old_port(self) -> bool:
-        """Whether the log is from the first release, whose members met on plain ports."""
-        return self._tls is None and not self._private.exists()
-
-    async def _leave_old_port(self) -> None:
-        """Have the others call its socket. Until this is marked it listens on both."""
+    async def _leave_old_url(self) -> None:
+        """Have the others call it where they should. Until then it listens at both."""
         id = (await self._own.request("maintenance/status", {}))["header"]["member_id"]
-        urls = [etcd_url(self._me.etcd_peer, None)]
+        urls = [etcd_url(self._me.etcd_peer, self._tls)]
         await self._own.request("cluster/member/update", {"ID": id, "peerURLs": urls})
-        _mark(self._private)
-        raise Unavailable("it has moved to a private socket, and must close its port")
+        if self._tls is None:
+            _mark(self._private)
+            raise Unavailable("it has moved to a private socket, and must close its port")
 
     async def _rejoin(self, id: str) -> None:
         """The barrier has made this member's log needless, and each step can be done again."""
+        for member in (await self._administer("list", {}))["members"]:
+            address = member["peerURLs"][0].partition("://")[2]
+            has_moved = member.get("name") == self._me.name and address != self._me.etcd_peer
+            if has_moved and self._standing.founded:
+                raise Error(
+                    f"{self._me.name} is now the coordinator whose etcd is at {address}. "
+                    "To move it here, start it on an empty folder"
+                )
         self._standing = replace(self._standing, log=None, damaged=False)
         _mark(self._joining)
         self._enter(id)
@@ -254,11 +291,14 @@ class EtcdMember:
         if self._standing.log is None:
             _mark(self._private)
         self._standing = replace(self._standing, state="joining" if joining else "running")
+        self._vouching.log = None
         self.complaint = self._own.doubt = ""
         while not self.ledger.damage.empty():
             self.ledger.damage.get_nowait()
         ending: Ending = "killed"
         try:
+            facts = self._me, self._data, bool(self._tls), self._private.exists()
+            self._old_url = await asyncio.to_thread(former_url, *facts)
             async with asyncio.TaskGroup() as group:
                 steps = beside, self._follow_alarms, self._await_damage
                 tasks = [group.create_task(step()) for step in steps]
@@ -267,7 +307,7 @@ class EtcdMember:
                     self._me,
                     self._data,
                     joining,
-                    old_port=self._has_old_port,
+                    old_url=self._old_url,
                     cluster=self._standing.cluster,
                 )
                 for task in tasks:

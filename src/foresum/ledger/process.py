@@ -7,10 +7,12 @@ log too, and the one that it has may be the best of all.
 
 import asyncio
 import logging
+import mmap
 import os
 import re
 import socket
 from collections import deque
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -57,18 +59,18 @@ async def run_etcd(
     data: Path,
     joining: dict[str, str] | None,
     *,
-    old_port: bool,
+    old_url: str,
     cluster: str,
 ) -> Ending:
     """`joining` is the peer URL of each member of the cluster that it has just been added to.
 
-    With `old_port` it also listens on the plain port by which the first release's peers know it.
+    It also listens at `old_url`, if that is how its peers still know it.
     etcd makes its ids from `cluster` as it is founded, and then talks to no member of another.
     """
-    flags = await asyncio.to_thread(_flags, config, me, data, joining, old_port)
+    flags = await asyncio.to_thread(_flags, config, me, data, joining, old_url)
     if cluster:
         flags["initial-cluster-token"] = cluster
-    sockets = socket_folder() if config.certificates is None else None
+    sockets = socket_folder() if config.certificates is None or old_url else None
     if sockets:  # those of a killed etcd are in the way. No other can be live: we hold the ports
         for address in (me.etcd_client, me.etcd_peer):
             (sockets / address).unlink(missing_ok=True)
@@ -90,6 +92,23 @@ async def run_etcd(
     return ending(code, words)
 
 
+def former_url(me: Member, data: Path, has_tls: bool, is_private: bool) -> str:
+    """Where its peers may still call it, if that is not where they should.
+
+    The first release's members met on plain ports, and a cluster may have gained certificates.
+    """
+    if not has_tls:
+        return "" if is_private else f"http://{_by_address(me).etcd_peer}"
+    url = etcd_url(me.etcd_peer, None)
+    with (
+        suppress(FileNotFoundError, ValueError),
+        (data / "member/snap/db").open("rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database,
+    ):
+        return url if database.find(f'"{url}"'.encode()) >= 0 else ""
+    return ""
+
+
 def ending(code: int, words: str) -> Ending:
     if code < 0:
         return "killed"
@@ -99,14 +118,18 @@ def ending(code: int, words: str) -> Ending:
     return "damaged" if DAMAGE.search(fatal) and not NOT_DAMAGE.search(fatal) else "refused"
 
 
+def _by_address(me: Member) -> Member:
+    """etcd binds only to addresses."""
+    return Member(me.name, socket.gethostbyname(me.host), me.port)
+
+
 def _flags(
-    config: Config, me: Member, data: Path, joining: dict[str, str] | None, old_port: bool
+    config: Config, me: Member, data: Path, joining: dict[str, str] | None, old_url: str
 ) -> dict[str, object]:
     context = tls.node_context(config.certificates, server=False)
     cluster = joining or {m.name: etcd_url(m.etcd_peer, context) for m in config.coordinators}
-    local = Member(me.name, socket.gethostbyname(me.host), me.port)  # it binds only to addresses
-    listener = local if context else me
-    plain = f",http://{local.etcd_peer}" if old_port else ""
+    listener = _by_address(me) if context else me
+    plain = f",{old_url}" if old_url else ""
     flags: dict[str, object] = {
         **TUNING,
         "name": me.name,

@@ -44,6 +44,7 @@ ADD_CHECKSUM = f"""
     PRAGMA user_version = {FORMAT};
     COMMIT;
 """
+PROBE, PROBE_SECONDS = "cluster/probe", 1.0
 NO_ROOM = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE
 
 
@@ -74,6 +75,8 @@ class SqliteLedger(MemoryLedger):
             if getattr(error, "sqlite_errorcode", None) in NO_ROOM:
                 raise OSError(errno.ENOSPC, str(error), str(path)) from error
             raise Error(f"cannot read {path}, which may be damaged: {error}") from error
+        self.failure = ""
+        """Why the last commit could not be written."""
         self._turn = asyncio.Lock()
         self._thread = ThreadPoolExecutor(1, "ledger")
 
@@ -82,6 +85,14 @@ class SqliteLedger(MemoryLedger):
     ) -> int | None:
         # Shielded, so that memory follows the disk even if the caller stops waiting.
         return await asyncio.shield(self._commit(expect, put, delete))
+
+    async def probe(self) -> None:
+        """Find out when a failure is over, as no client may be sent here until it is."""
+        while True:
+            await asyncio.sleep(PROBE_SECONDS)
+            if self.failure:
+                with suppress(Unavailable):
+                    await self.commit({}, {PROBE: b""})
 
     async def scrub(self) -> None:
         """Remove from its files every value that has been deleted or overwritten."""
@@ -123,7 +134,12 @@ class SqliteLedger(MemoryLedger):
         async with self._turn:
             if (update := self.propose(expect, put, delete)) is None:
                 return None
-            await self._on_thread(self._write, update)
+            try:
+                await self._on_thread(self._write, update)
+            except Unavailable as error:
+                self.failure = str(error.__cause__)
+                raise
+            self.failure = ""
             return self.apply(update)
 
     async def _on_thread(self, write: Callable[[T], object], what: T) -> None:

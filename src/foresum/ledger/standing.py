@@ -31,11 +31,13 @@ class Standing(Struct, frozen=True):
     founded: bool = False
     """Whether this disk has seen the cluster work."""
     failing: bool = False
-    """Whether etcd last stopped of its own accord."""
+    """Whether etcd last stopped of its own accord, or blobs could not be copied for it."""
     damaged: bool = False
     """Whether its files were blamed, by etcd or by a check of its records."""
     cluster: str = ""
     """The id drawn as its cluster was founded. Empty if an earlier release founded it."""
+    ticket: str = ""
+    """For `vouching`. Empty unless it has caught up, and been vetted, since etcd started."""
 
     def is_stranger_to(self, other: "Standing") -> bool:
         """An empty disk is of no cluster."""

@@ -118,11 +118,11 @@ numbers that share a double, and such a sum is not called settled.
 | ae8a35d, with the layout and held state too, from seed 6000 | 25,000 | Three jobs failed, as the kernel declined a listing from blocks twice. No wrong answer. |
 | e7192ce, with that mended, from the same seed | 16,000 | Nothing |
 | 6520a99, with stages, rows and large joins too, from seed 8000 | 50,000, of which DuckDB answered 45,725 | Nothing |
-| 56b0d57, from seed 9000 | 50,000, of which DuckDB answered 45,864 | One answer where DuckDB and the default fail. It is not mended. |
+| 56b0d57, from seed 9000 | 50,000, of which DuckDB answered 45,864 | One answer where DuckDB and the default fail. See bug-filter-evaluated-excluded-rows.md. |
 
 The first batch on a cluster that holds all state found an older fault. DuckDB gives a short sort key as
 an integer, which the planner could not decode, so it dropped the worker's link again and again.
 
 Seed 9018 asked for `sum(x // 0) FILTER (WHERE …)`, and the cluster that holds all state answered. A scan that lists its rows writes
 the filter as a `CASE`, which spares the rows that it excludes. One that groups them writes `FILTER`, which does not. That is from
-reading the two, and from trying both forms in DuckDB. Using `CASE` in both should settle it, but its cost has not been measured.
+reading the two, and from trying both forms in DuckDB. Both now use `CASE`.

@@ -22,7 +22,8 @@ import duckdb
 import pyarrow as pa
 
 from foresum.model import macros
-from foresum.model.errors import OutOfMemory, QueryError
+from foresum.model.crossing import Crossing, stored_types
+from foresum.model.errors import OutOfMemory, QueryError, Unavailable
 from foresum.model.table import Column
 
 T = TypeVar("T")
@@ -32,6 +33,9 @@ BATCH_ROWS, SMALL_BYTES = 131_072, 1 << 20
 WILDCARDS = re.compile(r"[*?\[].*", re.DOTALL)
 MOST_FOLDERS = 8
 """Past this, neighbours give way to their parent, so a table of many folders reconnects seldom."""
+_CHECK_SPILLS = "SET force_mbedtls_unsafe = true; SET temp_file_encryption = true"
+"""DuckDB checks what it has spilled only by the tag of its cipher, which need keep no secret."""
+_DAMAGED_SPILL = "Computed AES tag differs"
 _ERRORS = {
     name.lower(): getattr(duckdb, name) for name in dir(duckdb) if name.endswith("Exception")
 }
@@ -116,13 +120,15 @@ class Engine:
         # Several writers have made page indexes that hide rows, and a footer does not tell which.
         self._db.execute("SET GLOBAL parquet_use_page_index = false")
         self._db.execute(macros.ALWAYS)
+        if self._spill:
+            self._db.execute(_CHECK_SPILLS)
         self._binds_once = _can_submit(self._db)
         self._time_zone = "UTC"
 
     def _lock(self) -> None:
         folders = ", ".join(map(literal, [*self.readable, str(self._spill)]))
         self._db.execute(
-            f"SET temp_directory = {literal(str(self._spill))};"
+            f"{_CHECK_SPILLS}; SET temp_directory = {literal(str(self._spill))};"
             f"SET allowed_directories = [{folders}]; SET enable_external_access = false;"
             "SET allowed_configs = ['TimeZone']; SET lock_configuration = true"
         )
@@ -146,16 +152,34 @@ class Engine:
             self.use_time_zone(before)
 
     def query(self, sql: str, /, **tables: pa.Table) -> pa.Table:
-        """Run `sql`, in which each of `tables` goes by its keyword."""
+        """Run `sql`, in which each of `tables` goes by its keyword. See `model.crossing`."""
+        return self._query(sql, tables, may_be_text=False)
+
+    def query_whole(self, sql: str, /, **tables: pa.Table) -> pa.Table:
+        """For rows that will be cast back. A column that is too large for Arrow comes as text."""
+        return self._query(sql, tables, may_be_text=True)
+
+    def _query(self, sql: str, tables: dict[str, pa.Table], may_be_text: bool) -> pa.Table:
+        rows, names, kinds = self._run(sql, tables)
+        crossing = Crossing(names, kinds)
+        if changed := crossing.sql(sql):
+            rows = self._run(changed, tables)[0]
+            if may_be_text and (too_large := crossing.too_large(rows)):
+                crossing = Crossing(names, kinds, too_large)
+                rows = self._run(crossing.sql(sql) or sql, tables)[0]
+        return _crossed(crossing, rows)
+
+    def _run(self, sql: str, tables: dict[str, pa.Table]) -> "_Result":
         is_small = sum(table.get_total_buffer_size() for table in tables.values()) < SMALL_BYTES
         if tables and is_small and self._binds_once and sql.startswith("SELECT "):
             with self._session({}):
-                if (rows := _submit_over(self._db, sql, tables)) is not None:
-                    return rows
+                if (result := _submit_over(self._db, sql, tables)) is not None:
+                    return result
         with self._session(tables):
             if self._binds_once:
                 return _submit(self._db, sql)
-            return self._db.sql(sql).to_arrow_table()
+            relation = self._db.sql(sql)
+            return relation.to_arrow_table(), relation.columns, relation.types
 
     def text(self, expression: str) -> str:
         """The value of a constant."""
@@ -167,11 +191,15 @@ class Engine:
         with self._session({}), self._db.cursor() as cursor:
             cursor.execute(f"SET TimeZone = {literal(self._time_zone)}")
             for name, table in tables.items():
-                cursor.register(name, table)
-            reader = cursor.sql(sql).to_arrow_reader(rows)
-            pieces = (pa.Table.from_batches([batch]) for batch in reader)
+                _register(cursor, name, table)
+            relation = cursor.sql(sql)
+            crossing = Crossing(relation.columns, relation.types)
+            changed = crossing.sql(sql)
+            reader = (cursor.sql(changed) if changed else relation).to_arrow_reader(rows)
+            pieces = (_crossed(crossing, pa.Table.from_batches([batch])) for batch in reader)
             try:
-                yield next(pieces, reader.schema.empty_table())
+                first = next(pieces, None)
+                yield crossing.finish(reader.schema.empty_table()) if first is None else first
                 yield from pieces
             except OSError as error:  # Arrow keeps only the text of DuckDB's error
                 title = str(error).partition(" Error:")[0].replace(" ", "").lower()
@@ -213,43 +241,83 @@ class Engine:
 
     @contextmanager
     def _session(self, tables: dict[str, pa.Table]) -> Iterator[None]:
+        typed = []
         try:
             if self._is_confined and not self._is_locked:
                 self._lock()
             for name, table in tables.items():
-                self._db.register(name, table)
+                typed += [name] if stored_types(table.schema) else []
+                _register(self._db, name, table)
             yield
         except duckdb.OutOfMemoryException as error:
             raise OutOfMemory(str(error)) from error
         except duckdb.Error as error:
+            if _DAMAGED_SPILL in str(error):
+                raise Unavailable("a file that a query has spilled fails its checksum") from error
             raise QueryError(str(error)) from error
         finally:
             for name in tables:
-                self._unregister(name)
+                self._unregister(name, name in typed)
 
-    def _unregister(self, name: str) -> None:
+    def _unregister(self, name: str, is_typed: bool) -> None:
         """An interrupt that came too late for the query must not leave its tables behind."""
         try:
-            self._db.unregister(name)
+            if is_typed:
+                self._db.execute(f"DROP VIEW IF EXISTS temp.{quote(name)}")
+            self._db.unregister(_UNTYPED + name if is_typed else name)
         except duckdb.InterruptException:
-            self._unregister(name)
+            self._unregister(name, is_typed)
 
 
-def _submit(db: Any, sql: str) -> pa.Table:
+_Result = tuple[pa.Table, list[str], list[Any]]
+"""With the columns' names, and DuckDB's types."""
+_UNTYPED = "untyped rows of "
+
+
+def _crossed(crossing: Crossing, rows: pa.Table) -> pa.Table:
+    for what in crossing.too_large(rows).values():
+        raise QueryError(f"A result cannot hold {what}.")
+    return crossing.finish(rows)
+
+
+def _typed_sql(db: Any, source: str, table: pa.Table) -> str:
+    """Its rows, with the types that they were stored with."""
+    types = stored_types(table.schema).items()
+    casts = [f"CAST({quote(n)} AS {db.sqltype(text)}) AS {quote(n)}" for n, text in types]
+    replaced = f"SELECT * REPLACE ({', '.join(casts)}) " if casts else ""
+    return f"{replaced}FROM {quote(source)}"
+
+
+def _register(db: Any, name: str, table: pa.Table) -> None:
+    if stored_types(table.schema):
+        db.register(_UNTYPED + name, table)
+        db.execute(
+            f"CREATE OR REPLACE TEMP VIEW {quote(name)} AS {_typed_sql(db, _UNTYPED + name, table)}"
+        )
+    else:
+        db.register(name, table)
+
+
+def _submit(db: Any, sql: str) -> _Result:
     """What `db.sql(sql).to_arrow_table()` ends in, without first parsing and binding the text.
 
     That halves the cost of a small query, and most of a job's queries are small.
     """
-    return db._submit(sql, None, "arrow", BATCH_ROWS).arrow_table()
+    result = db._submit(sql, None, "arrow", BATCH_ROWS)
+    columns = result.description
+    return result.arrow_table(), [each[0] for each in columns], [each[1] for each in columns]
 
 
-def _submit_over(db: Any, sql: str, tables: dict[str, pa.Table]) -> pa.Table | None:
+def _submit_over(db: Any, sql: str, tables: dict[str, pa.Table]) -> _Result | None:
     """Names the tables in a WITH, as to make and drop a view costs as much as a small query.
 
     None if it fails, so that the error comes from the text as it was written.
     """
     sources = {name: db._register_source(table) for name, table in tables.items()}
-    named = (f"{quote(n)} AS NOT MATERIALIZED (FROM {quote(s.name)})" for n, s in sources.items())
+    named = (
+        f"{quote(name)} AS NOT MATERIALIZED ({_typed_sql(db, source.name, tables[name])})"
+        for name, source in sources.items()
+    )
     try:
         return _submit(db, f"WITH {', '.join(named)} {sql}")
     except duckdb.InterruptException:
@@ -267,7 +335,8 @@ def _can_submit(db: Any) -> bool:
     """Whether this release of DuckDB has the private calls that these three use."""
     with suppress(Exception):
         rows, columns = pa.table({"one": [1]}), [Column("one", "INTEGER")]
-        is_same = _submit_over(db, "SELECT one FROM rows", {"rows": rows}) == rows
+        result = _submit_over(db, "SELECT one FROM rows", {"rows": rows})
+        is_same = result and result[:2] == (rows, ["one"]) and result[2][0].id == "bigint"
         return bool(is_same and _bind(db, "SELECT 1 AS one") == columns)
     return False
 

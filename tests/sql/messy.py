@@ -130,7 +130,13 @@ class Oracle:
 
     def answer(self, sql: str, time_zone: str = "UTC", params=None) -> pa.Table:
         self._db.execute(f"SET TimeZone = {literal(time_zone)}; {TRUE_HOURS}")
-        return self._db.sql(sql, params=params).to_arrow_table()
+        found = self._db.sql(sql, params=params)
+        rows = found.to_arrow_table()
+        for i, kind in enumerate(found.types):
+            if str(kind) in ("TIME WITH TIME ZONE", "BIT", "BIGNUM"):  # which Arrow would spoil
+                texts = found.project(f"#{i + 1}::VARCHAR").to_arrow_table()
+                rows = rows.set_column(i, rows.column_names[i], texts[0])
+        return rows
 
 
 def difference(found: pa.Table, truth: pa.Table, is_ordered: bool, least: float = 1e-9) -> str:

@@ -56,7 +56,8 @@ def answer_of(
         state = state_of(later[0], engine.query(onward_sql(plan, later[0]), _groups=groups))
         groups = groups_of(later[0], roll_up(engine, later[0], state))
         return answer_of(engine, later, groups, request, lookups)
-    rows = engine.query(rows_sql(plan), _groups=groups, **(lookups or {}))
+    query = engine.query_whole if plan.is_part else engine.query
+    rows = query(rows_sql(plan), _groups=groups, **(lookups or {}))
     cells = rows.select(range(len(plan.outputs)))
     if rows.num_columns == cells.num_columns:
         chosen = first_rows(len(rows), plan, request)

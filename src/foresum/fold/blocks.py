@@ -4,12 +4,15 @@ A file is a series of blocks. A block is some rows of one section:
 
     header    the section's name, the number of ends, and the length of the rows
     ends      uint32: where each partition's rows begin, and where the last one's end
+    sums      uint32: the checksum of each page of the rows, and last that of all before it
     rows      one Arrow record batch, as a stream
 
 So any neighbouring partitions are one slice of each block, found without reading the rest, and how
 many go together can be chosen after the runs are written. A block with no ends is in every
 partition: it is what a reducer has fetched, or groups that wait to be sorted. The latter may be in
 order of an `ORDER` column, and are then sliced by its values.
+
+Whatever is read is checked. A damaged file is deleted, and so is made again as any lost one is.
 """
 
 import os
@@ -25,8 +28,9 @@ import numpy.typing as npt
 import pyarrow as pa
 from msgspec import Struct
 
+from foresum.fold.checking import PAGE_BYTES, MappedRows, page_checksums
 from foresum.fold.packing import unpack
-from foresum.model.codec import table_from_bytes
+from foresum.model.sealing import damaged, seal
 
 ORDER = "_order"
 _HEADER, _END = struct.Struct("<16sQQ"), struct.Struct("<I")
@@ -48,11 +52,13 @@ class Block(Struct, frozen=True, array_like=True):
 
     def encode(self) -> list[memoryview]:
         """Its columns are not copied, if each is in one piece."""
-        stream, ends = _Pieces(), np.array(self.ends, np.uint32)
+        stream = _Pieces()
         with pa.ipc.new_stream(pa.PythonFile(stream, "w"), self.rows.schema) as writer:
             writer.write_table(self.rows.combine_chunks())
-        header = _HEADER.pack(self.section.encode(), len(ends), sum(map(len, stream)))
-        return [memoryview(header + ends.tobytes() + bytes(_END.size * (len(ends) % 2))), *stream]
+        header = _HEADER.pack(self.section.encode(), len(self.ends), sum(map(len, stream)))
+        numbers = [*self.ends, *page_checksums(stream)]
+        header += np.array(numbers + [0] * (1 - len(numbers) % 2), np.uint32).tobytes()
+        return [memoryview(header + seal(header)), *stream]
 
 
 class Extent(Struct, frozen=True, array_like=True):
@@ -76,48 +82,48 @@ class Extent(Struct, frozen=True, array_like=True):
             last = min(self.end, len(ends) - 1)
             start, end = (int(ends[self.first]), int(ends[last])) if len(ends) else (0, None)
             is_wanted = section in (None, name) and start != end
-            if is_wanted and len(rows := self._between(load()[start:end])):
+            if is_wanted and len(rows := self._between(load(), start, end)):
                 yield Block(name, unpack(rows))
 
-    def _between(self, rows: pa.Table) -> pa.Table:
+    def _between(self, block: MappedRows, start: int, end: int | None) -> pa.Table:
+        rows = block.unchecked[start:end]
         if ORDER not in rows.column_names:
-            return rows
-        keys = rows[ORDER]
-        start, end = (
+            return block.checked(rows)
+        keys = block.checked(rows.select([ORDER]))[0]
+        low, high = (
             None if bound is None else bisect_left(keys, bound, key=lambda key: key.as_py())
             for bound in (self.low, self.high)
         )
-        return rows.drop_columns(ORDER)[start:end]
+        return block.checked(rows.drop_columns(ORDER)[low:high])
 
 
 class StoredBlock(NamedTuple):
     section: str
     ends: npt.NDArray[np.uint32]
-    load: Callable[[], pa.Table]
+    load: Callable[[], MappedRows]
     """It maps the block by itself, so that the pages that were read go when its rows do."""
 
 
 def blocks_in(path: str) -> Iterator[StoredBlock]:
     with Path(path).open("rb", buffering=0) as file:
-        at = 0
-        while header := os.pread(file.fileno(), _HEADER.size, at):
+        at, size = 0, os.fstat(file.fileno()).st_size
+        while at < size:
+            header = os.pread(file.fileno(), _HEADER.size, at).ljust(_HEADER.size)
             label, count, length = _HEADER.unpack(header)
-            name, listed = label.rstrip(b"\0").decode(), at + _HEADER.size
-            ends = np.frombuffer(os.pread(file.fileno(), _END.size * count, listed), np.uint32)
-            start = listed + _END.size * (count + count % 2)
-            yield StoredBlock(name, ends, partial(_map, path, start, length))
+            pages = -(-length // PAGE_BYTES)
+            start = at + _HEADER.size + _END.size * (((count + pages) | 1) + 1)
+            head = os.pread(file.fileno(), start - at, at) if start + length <= size else b""
+            if head[-_END.size :] != seal(head[: -_END.size]):
+                raise damaged(path)
+            numbers = np.frombuffer(head, np.uint32, count + pages, _HEADER.size)
+            load = partial(MappedRows, path, start, length, numbers[count:])
+            yield StoredBlock(label.rstrip(b"\0").decode(), numbers[:count], load)
             at = start + length
 
 
 def mapped_blocks(path: str) -> list[StoredBlock]:
     """For many reads: each block is mapped once."""
     return [block._replace(load=cache(block.load)) for block in blocks_in(path)]
-
-
-def _map(path: str, start: int, length: int) -> pa.Table:
-    with pa.memory_map(path) as mapped:
-        mapped.seek(start)
-        return table_from_bytes(mapped.read_buffer(length))
 
 
 def select(blocks: list[Block], first: int, end: int) -> dict[str, pa.Table]:

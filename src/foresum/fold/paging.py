@@ -16,6 +16,7 @@ from foresum.fold.spill import Spill
 from foresum.model.codec import table_to_bytes
 from foresum.model.job import Request
 from foresum.model.plan import Plan
+from foresum.model.sealing import seal
 from foresum.model.snapshot import Answer
 from foresum.model.tasks import Reduced
 
@@ -59,7 +60,7 @@ class Pager:
             self._write()
 
     def close(self) -> tuple[pa.Table, list[tuple[Path, int]]]:
-        """The digest, and each page's file and number of rows. `add` must have been called."""
+        """The digest, and each page's sealed file and number of rows. `add` must come first."""
         self._write()
         return pa.concat_tables(self._digests), self._pages
 
@@ -68,7 +69,7 @@ class Pager:
         length = ceil(len(rows) / ceil((rows.nbytes + 1) / PAGE_BYTES))
         for start in range(0, len(rows), length or 1):
             page, path = rows.slice(start, length), self._spill.create()
-            self._spill.append(path, [table_to_bytes(page)])
+            self._spill.append(path, [data := table_to_bytes(page), seal(data)])
             self._pages.append((path, len(page)))
 
 

@@ -27,7 +27,7 @@ WEIGHTED = (*QUANTILES, "holistic")
 """These need each value of a group, and how often it occurs."""
 VARIANCES = ("var_pop", "var_samp")
 
-_LOST_IN_ARROW = re.compile(r"\b(ENUM|BIT|UHUGEINT|TIME WITH TIME ZONE)\b")
+_LOST_IN_ARROW = re.compile(r"\b(ENUM|BIT|BIGNUM|UHUGEINT|TIME WITH TIME ZONE)\b")
 
 
 def to_state(sql: str, kind: str) -> str:

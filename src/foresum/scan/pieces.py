@@ -30,7 +30,7 @@ MOST_CELLS, MOST_BYTES = 24_000_000, 128 << 20
 """The decoder takes a row group whole. One with more values or stored bytes is left to DuckDB."""
 STREAMED_ROWS, STREAMED_CELLS = 122_880, 4_000_000
 _CODE = pa.uint32()
-_AS_TEXT = re.compile(r"\b(INTERVAL|TIME WITH TIME ZONE|U?HUGEINT|BIT)\b")
+_AS_TEXT = re.compile(r"\b(INTERVAL|TIME WITH TIME ZONE|U?HUGEINT|BIT|BIGNUM)\b")
 """These types do not come back the same from Arrow and Parquet, so they are given as text."""
 
 

@@ -98,7 +98,7 @@ class HeldRuns:
                     rest = replace(request, ids=request.ids[number:], skip=done + len(rows))
                     break
         except OSError:
-            return Fetched([], missing=request.ids)
+            return Fetched([], missing=self.extents(request)[1] or request.ids)
         blocks = [
             Block(name, pack(stack(parts) if parts[1:] else parts[0]))
             for name, parts in sections.items()

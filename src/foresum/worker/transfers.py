@@ -18,6 +18,7 @@ from msgspec.structs import astuple
 
 from foresum.fold import Extent, Spill
 from foresum.model.control import PutPage
+from foresum.model.sealing import read_sealed
 from foresum.model.snapshot import Page
 from foresum.model.tasks import Gather, Held, Reduce
 from foresum.wire import Link
@@ -105,7 +106,7 @@ class Transfers:
 
         async def put(path: Path, rows: int) -> Page:
             async with self._uploads:
-                data = memoryview(await asyncio.to_thread(path.read_bytes))
+                data = await asyncio.to_thread(read_sealed, path)
                 path.unlink()
                 link = await self._host.coordinator()
                 blob = await link.call_while_alive(PutPage(job, data), str, BLOB_TIMEOUT)

@@ -15,6 +15,7 @@ from foresum.coordinator.catalog import surveying
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import table_to_bytes
+from foresum.model.crossing import as_stored
 from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.table import Table
@@ -50,10 +51,19 @@ class Lookups:
         self._rows_of.cache_invalidate(entry.table)  # until an entry names it, it may be swept
         while True:
             now, revision = await self._entries.require(entry.name)
+            if now.table != entry.table and not now.lookup and await self._has_grown(entry, now):
+                return replace(entry, lookup=rows)  # to read again could be overtaken for ever
             if now.table != entry.table or now.lookup:
                 return await self.complete(now)
             if await self._entries.write(whole := replace(now, lookup=rows), revision):
                 return whole
+
+    async def _has_grown(self, then: Entry, now: Entry) -> bool:
+        """Whether it still has every file that it had, so that no row of those has been erased."""
+        if now.lineage != then.lineage or now.table is None:
+            return False
+        old, new = [await self._entries.load(each.table, Table) for each in (then, now)]
+        return old.everything.issubset(new.everything)
 
     async def _read_version(self, version: str | None) -> str | None:
         return await self._read(await self._entries.load(version, Table), self._limit)
@@ -66,7 +76,7 @@ class Lookups:
             raise Unavailable(f"cannot read {table.name}: no worker that has {path} is connected")
         if (rows := await surveying.read_whole(self._workers, table, most_bytes)) is None:
             return None
-        data = await asyncio.to_thread(table_to_bytes, rows)
+        data = await asyncio.to_thread(table_to_bytes, as_stored(rows))
         return await self._entries.put(data) if len(data) <= most_bytes else None
 
 

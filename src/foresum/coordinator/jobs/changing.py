@@ -31,9 +31,9 @@ from foresum.model.access import Caller
 from foresum.model.api import Outline
 from foresum.model.codec import encode, table_from_bytes
 from foresum.model.config import Limits
+from foresum.model.crossing import as_stored
 from foresum.model.entry import View, key_of
 from foresum.model.errors import Fenced, QueryError, Refused, TableError, Unavailable, rebuild
-from foresum.model.export import narrowed
 from foresum.model.job import Job, Request
 from foresum.model.service import Sent
 from foresum.model.snapshot import Manifest
@@ -155,7 +155,7 @@ class Changes:
         intent = self._records.get(receipts.intent_key(name, job.user, job.id))
         call = Call(job.id, name, beside=record, series=intent.value.decode() if intent else "")
         attempt = self._catalog.attempt(call, assume_waiting, partial(_both, rule, beside))
-        rows = _as_stored(manifest.values(cells))
+        rows = as_stored(manifest.values(cells))
         await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None, job)
         return None
 
@@ -186,9 +186,3 @@ async def assume_waiting() -> None:
 def _both(rule: Rule, beside: Callable[[Records], Commit], records: Records) -> Commit | None:
     own = rule(records)
     return own and receipts.together(own, beside(records))
-
-
-def _as_stored(rows: pa.Table) -> pa.Table:
-    """Arrow holds a sum of integers as a decimal, which `//` would divide without rounding."""
-    columns = [narrowed(c) if c.type == pa.decimal128(38, 0) else c for c in rows.columns]
-    return pa.table(columns, rows.column_names)

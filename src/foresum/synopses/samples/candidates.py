@@ -8,6 +8,7 @@ are the same either way, so a poor guess costs time and nothing else.
 
 import math
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from uuid import uuid4
 
@@ -16,6 +17,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from foresum.model.sealing import Sealer, check_sealed
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Layout
 from foresum.synopses.samples.draw import SAMPLES
@@ -84,7 +86,7 @@ class Writer:
             return
         try:
             if self._stream is None:
-                self._file = pa.OSFile(str(self._draft), "w")
+                self._file = Sealer(self._draft.open("wb"))
                 self._stream = pa.ipc.new_stream(self._file, rows.schema, options=OPTIONS)
             self._stream.write_table(rows)
             if self._file.tell() > self._room:
@@ -94,6 +96,9 @@ class Writer:
 
     def close(self) -> None:
         """Give them up, unless they are finished."""
+        if self._stream is not None:
+            with suppress(OSError):
+                self._file.close()
         self._is_given_up, self._stream = True, None
         self._draft.unlink(missing_ok=True)
 
@@ -110,7 +115,8 @@ class Writer:
 
 
 def read(path: Path) -> Iterator[pa.Table]:
-    """In at least one piece. Raises `OSError` or `ArrowInvalid` if the file is gone or torn."""
+    """In at least one piece. Raises `OSError` or `ArrowInvalid` if the file is gone or damaged."""
+    check_sealed(path)
     with pa.OSFile(str(path)) as file, pa.ipc.open_stream(file, options=READING) as stream:
         pieces = (pa.Table.from_batches([batch]) for batch in stream)
         yield next(pieces, stream.schema.empty_table())

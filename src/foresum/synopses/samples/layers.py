@@ -81,8 +81,14 @@ def order(table: Table, recipe: Recipe, sample: str, layer: int, chunks: ChunkSe
 
 def order_of(table: Table, part: str, layer: int, chunks: ChunkSet, how: object = None) -> Pack:
     """A pack yet to be written. Its id follows from all that decides its rows."""
-    files = [(c.id, c.path, c.fingerprint, c.stamps) for c in map(table.by_id.__getitem__, chunks)]
-    what = EDITION, table.name, table.layout.columns, table.reader, part, layer, how, files
+    own, shapes = [table.by_id[id] for id in chunks], table.layout.shapes
+    files = [(c.id, c.path, c.fingerprint, c.stamps, c.shape, c.logged) for c in own]
+    reading = (
+        table.layout.columns,
+        table.reader,
+        [shapes[n] for n in sorted({c.shape for c in own})],
+    )
+    what = EDITION, table.name, reading, part, layer, how, files
     return Pack(blake2b(encode(what), digest_size=12).hexdigest(), part, layer, chunks, 0, 0, ())
 
 

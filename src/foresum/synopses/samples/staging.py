@@ -1,13 +1,14 @@
 """Drawn and derived rows, waiting on the disk of the worker that made them until packed.
 
 A chunk's or a bundle's file is compressed, in one batch for each sample and band of priorities,
-so that taking a shallow layer decodes few rows.
+so that taking a shallow layer decodes few rows. Every file is sealed with a checksum.
 """
 
 import json
 import shutil
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from contextlib import closing
 from functools import partial
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -18,6 +19,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.model.errors import NotFound
+from foresum.model.sealing import Sealer, read_sealed, seal
 from foresum.model.synopsis import Recipe
 from foresum.synopses.samples.calls import TakeRows
 from foresum.synopses.samples.draw import SAMPLES, between, is_between
@@ -82,7 +84,7 @@ class Staging:
         schema = rows.schema.with_metadata({BANDS: json.dumps(bands)})
         with (
             drafted(self._path(build) / str(chunk)) as draft,
-            pa.OSFile(str(draft), "w") as file,
+            closing(Sealer(draft.open("wb"))) as file,
             pa.ipc.new_file(file, schema, options=OPTIONS) as writer,
         ):
             for start, end in pairwise(accumulate(map(len, members), initial=0)):
@@ -92,7 +94,7 @@ class Staging:
         """Raises as `put` does."""
         for layer, rows in enumerate(layers):
             with drafted(self._view_path(build, chunk, name, layer)) as draft:
-                draft.write_bytes(_packed(rows))
+                draft.write_bytes((data := _packed(rows)) + seal(data))
 
     def take(self, take: TakeRows, bundles: Mapping[int, str] = {}) -> list[bytes]:
         """For `unpack`. `bundles` names that of each chunk which was staged in one."""
@@ -106,7 +108,7 @@ class Staging:
             return rows.filter(pc.is_in(rows["_chunk"], pa.array(files[file], pa.uint32())))
 
         def of_view(file: int | str) -> bytes:
-            data = self._view_path(take.build, file, take.part, take.layer).read_bytes()
+            data = bytes(read_sealed(self._view_path(take.build, file, take.part, take.layer)))
             if isinstance(file, int):
                 return data
             wanted = own(file, rows := unpack(data))
@@ -126,7 +128,7 @@ class Staging:
         return self._path(build) / f"{chunk}-{name}-{layer}"
 
     def _take(self, take: TakeRows, chunk: int | str, rates: tuple[float, float]) -> pa.Table:
-        with pa.OSFile(str(self._path(take.build) / str(chunk))) as file:
+        with pa.BufferReader(read_sealed(self._path(take.build) / str(chunk))) as file:
             reader = pa.ipc.open_file(file, options=READING)
             batches = [
                 reader.get_batch(number)

@@ -1,0 +1,133 @@
+"""The types of DuckDB's that Arrow does not hold, and how their values cross whole all the same.
+
+| Type | In Arrow |
+| --- | --- |
+| `TIMETZ`, `BIT`, `BIGNUM` | Text, as Arrow would lose the zone, or give inner bytes |
+| `INTERVAL`, `UHUGEINT` | Arrow's own, which is smaller. A value that is too large is an error |
+| `UUID`, `JSON`, `ENUM`, `HUGEINT` | Text or a decimal, which hold every value but not the type |
+
+A column with any of them, at any depth, notes its type in its field. Rows that are `as_stored` get
+those types back whenever a query reads them.
+"""
+
+import re
+from collections.abc import Collection, Sequence
+from typing import Any
+
+import pyarrow as pa
+
+Kind = Any
+"""One of DuckDB's type objects."""
+
+_EXPORTED, _STORED = b"foresum.exported", b"foresum.stored"
+_AS_TEXT = ("TIME WITH TIME ZONE", "BIT", "BIGNUM")
+_LIMITS = {
+    "INTERVAL": (
+        f"abs(hour({{0}})) >= {2**63 // (3600 * 10**9)}",
+        "an INTERVAL whose hours come to over 292 years. Count it in days, or cast it to VARCHAR",
+    ),
+    "UHUGEINT": (f"{{0}} >= {2**127}::UHUGEINT", "a UHUGEINT of 2^127 or more. Cast it to VARCHAR"),
+}
+_NOTED = re.compile(rf"\b({'|'.join([*_AS_TEXT, *_LIMITS])}|UUID|JSON|ENUM|HUGEINT|TUPLE)\b")
+_CHANGED = re.compile(rf"\b({'|'.join([*_AS_TEXT, *_LIMITS])})\b")
+
+
+class Crossing:
+    """The way of one query's rows into Arrow."""
+
+    def __init__(
+        self, names: Sequence[str], kinds: Sequence[Kind], as_text: Collection[int] = ()
+    ) -> None:
+        """The columns in `as_text` are given as text, however large their values are."""
+        self._names, self._kinds, self._as_text = names, kinds, as_text
+        self._noted = {i: text for i, text in enumerate(map(str, kinds)) if _NOTED.search(text)}
+        self._changed = [i for i, text in self._noted.items() if _CHANGED.search(text)]
+        self._tests = [
+            (i, leaf, test)
+            for i in self._changed
+            for leaf in _LIMITS
+            if i not in as_text and (test := _any_sql(f"#{i + 1}", kinds[i], leaf))
+        ]
+
+    def sql(self, sql: str) -> str | None:
+        """What to run in place of the query, unless that will do."""
+        if not self._changed:
+            return None
+        items = [f"#{i + 1}" for i in range(len(self._kinds))]
+        for i in self._changed:
+            leaves = (*_AS_TEXT, *(_LIMITS if i in self._as_text else ()))
+            items[i] = f"CAST({items[i]} AS {_with_text(self._kinds[i], leaves)})"
+        items += [test for _, _, test in self._tests]
+        select = ", ".join(f"{item} AS c{i}" for i, item in enumerate(items))
+        return f"SELECT {select} FROM (\n{sql.rstrip().rstrip(';')}\n)"
+
+    def too_large(self, rows: pa.Table) -> dict[int, str]:
+        """By column of what `sql` gave, what it holds that has not crossed."""
+        found = zip(self._tests, rows.columns[len(self._kinds) :], strict=True)
+        return {i: _LIMITS[leaf][1] for (i, leaf, _), flags in found if len(flags.filter(flags))}
+
+    def finish(self, rows: pa.Table) -> pa.Table:
+        if self._changed:
+            rows = rows.select(range(len(self._kinds))).rename_columns(self._names)
+        for i, text in self._noted.items():
+            rows = _with_note(rows, i, _EXPORTED, text)
+        return rows
+
+
+def as_stored(rows: pa.Table) -> pa.Table:
+    """Rows that a query gave, as a table that has the types that the query had."""
+    for i, field in enumerate(rows.schema):
+        if text := (field.metadata or {}).get(_EXPORTED):
+            rows = _with_note(rows, i, _STORED, text)
+    return rows
+
+
+def stored_types(schema: pa.Schema) -> dict[str, str]:
+    """By column, where Arrow's own type is not the one. An upload may note anything at all."""
+    notes = ((field.name, (field.metadata or {}).get(_STORED)) for field in schema)
+    return {name: text.decode() for name, text in notes if text}
+
+
+def _with_note(rows: pa.Table, i: int, key: bytes, text: str | bytes) -> pa.Table:
+    field = rows.field(i)
+    return rows.set_column(i, field.with_metadata((field.metadata or {}) | {key: text}), rows[i])
+
+
+def _members(kind: Kind) -> list[tuple[str, Kind]]:
+    """Each with its name, quoted. A union's tag is none."""
+    members = kind.children[kind.id == "union" :]
+    return [('"' + name.replace('"', '""') + '"' if name else "", each) for name, each in members]
+
+
+def _with_text(kind: Kind, leaves: Collection[str]) -> str:
+    """The same type, but with text in place of these."""
+    if kind.id in ("list", "array"):
+        size = kind.children[1][1] if kind.id == "array" else ""
+        return f"{_with_text(kind.children[0][1], leaves)}[{size}]"
+    if kind.id in ("struct", "tuple", "union", "map"):
+        named = ((name * (kind.id != "map"), each) for name, each in _members(kind))
+        members = (f"{name} {_with_text(each, leaves)}" for name, each in named)
+        return f"{kind.id.upper()}({', '.join(members)})"
+    return "VARCHAR" if str(kind) in leaves else str(kind)
+
+
+def _any_sql(value: str, kind: Kind, leaf: str) -> str | None:
+    """Whether the value holds one of type `leaf` that is too large. None if it cannot."""
+
+    def any_item(items: str, each: Kind) -> str | None:
+        item = f"item{len(items)}{len(str(each))}"
+        test = _any_sql(item, each, leaf)
+        return test and f"list_bool_or(list_transform({items}, lambda {item}: {test}))"
+
+    if kind.id in ("list", "array"):
+        return any_item(value, kind.children[0][1])
+    if kind.id == "map":
+        tests = [any_item(f"map_{name}s({value})", each) for name, each in kind.children]
+    elif kind.id == "union":
+        tests = [_any_sql(f"({value}).{name}", each, leaf) for name, each in _members(kind)]
+    elif kind.id in ("struct", "tuple"):
+        members = enumerate(kind.children, 1)
+        tests = [_any_sql(f"struct_extract_at({value}, {n})", k, leaf) for n, (_, k) in members]
+    else:
+        return _LIMITS[leaf][0].format(value) if str(kind) == leaf else None
+    return " OR ".join(filter(None, tests)) or None

@@ -78,7 +78,6 @@ async def test_an_outage_is_waited_out_and_a_new_key_is_found(tmp_path):
     with pytest.raises(foresum.Unavailable):
         await oidc.Provider(Oidc(first.issuer, "foresum")).identify(old)
     with Provider(tmp_path, first.port) as second:
-        (await checker._keys()).cooldown_duration = 0
         assert (await checker.identify(second.log_in("cy"))).user == "cy"
 
 

@@ -191,3 +191,14 @@ def test_a_listing_is_followed_to_its_end_or_refused(store):
         store.pages[1] = last
         with pytest.raises(TableError, match="cannot list"):
             s3.walk("s3://logs/t")
+
+
+@pytest.mark.parametrize("kept", [17, 30, 37, -2])
+def test_a_reply_that_is_cut_inside_its_headers_is_asked_for_again(store, monkeypatch, kept):
+    def cut_once(self):
+        monkeypatch.setattr(Store, "do_HEAD", Store.do_GET)
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 12\r\nETag: x\r\n\r\n"[:kept])
+
+    whole = s3.describe(URL)
+    monkeypatch.setattr(Store, "do_HEAD", cut_once)
+    assert s3.describe(URL) == whole

@@ -1,11 +1,13 @@
 """Tokens from an OpenID Connect provider: an ID token, or an access token in JWT form.
 
-The provider is found from its issuer's URL when a token first needs it. PyJWT fetches its keys,
-follows their rotation and checks the token. Nothing in a token chooses where keys come from.
+The provider is found from its issuer's URL when a token first needs it. PyJWT fetches its keys
+and checks the token. Nothing in a token chooses where keys come from.
 """
 
 import asyncio
+import math
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -26,6 +28,8 @@ ALGORITHMS = [f"{kind}{bits}" for kind in ("RS", "PS", "ES") for bits in (256, 3
 SECONDS = 5.0
 CHECKED_SECONDS = 300.0
 """After so long a token is checked again, in case its key has been withdrawn."""
+FETCH_GAP_SECONDS = 1.0
+"""So that tokens of unknown keys cannot flood the provider."""
 LEEWAY_SECONDS = 60.0
 """For a provider whose clock is ahead. A token's end gets none."""
 
@@ -42,16 +46,18 @@ class Provider:
             self._tls = ssl.create_default_context(cafile=settings.ca)
         except OSError as error:
             raise Error(f"cannot use {settings.ca}: {error}") from error
-        self._keys = alru_cache(1)(self._discover)
+        self._client = alru_cache(1)(self._discover)
+        self._keys: list[jwt.PyJWK] = []
+        self._fetched = self._tried = -math.inf
+        self._fetching: asyncio.Task[None] | None = None
         self.identify = alru_cache(4096, ttl=CHECKED_SECONDS)(self._identify)
 
     async def _identify(self, token: str) -> Caller:
-        settings, loop = self._settings, asyncio.get_running_loop()
+        settings = self._settings
         try:
             if jwt.decode(token, options={"verify_signature": False}).get("iss") != settings.issuer:
                 raise jwt.InvalidIssuerError("it is not from this cluster's provider")
-            keys = await self._keys()
-            key = await loop.run_in_executor(self._thread, keys.get_signing_key_from_jwt, token)
+            key = await self._key(jwt.get_unverified_header(token).get("kid", ""))
             claims = jwt.decode(
                 token,
                 key,
@@ -61,11 +67,32 @@ class Provider:
                 leeway=LEEWAY_SECONDS,
                 options={"require": ["exp", "sub"]},
             )
-        except (jwt.PyJWKClientConnectionError, OSError) as error:
-            raise Unavailable(f"cannot get the keys of {settings.issuer}: {error}") from error
         except (jwt.PyJWTError, TypeError, ValueError) as error:
             raise Denied(f"the token is not valid: {error}") from error
         return self._caller(token, claims)
+
+    async def _key(self, name: str) -> jwt.PyJWK:
+        """A key is unknown only if a fetch that began after this call lacks it."""
+        asked = time.monotonic()
+        while True:
+            key = jwt.PyJWKClient.match_kid(self._keys, name)
+            if key and self._fetched > asked - CHECKED_SECONDS:
+                return key
+            if self._fetched >= asked:
+                raise jwt.InvalidTokenError("the provider does not publish its signing key")
+            if self._fetching is None or self._fetching.done():
+                self._fetching = asyncio.create_task(self._fetch())
+            await asyncio.shield(self._fetching)
+
+    async def _fetch(self) -> None:
+        client, loop = await self._client(), asyncio.get_running_loop()
+        await asyncio.sleep(max(0, self._tried + FETCH_GAP_SECONDS - time.monotonic()))
+        self._tried = time.monotonic()
+        try:
+            self._keys = await loop.run_in_executor(self._thread, client.get_signing_keys, True)
+        except (jwt.PyJWTError, OSError, ValueError) as error:
+            raise Unavailable(f"cannot get the keys of {self._settings.issuer}: {error}") from error
+        self._fetched = self._tried
 
     def _caller(self, token: str, claims: dict[str, Any]) -> Caller:
         settings = self._settings

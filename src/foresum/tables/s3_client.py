@@ -7,6 +7,7 @@ used only to find and renew keys that are not in the environment.
 
 import hashlib
 import hmac
+import io
 import os
 import re
 import ssl
@@ -15,7 +16,7 @@ import time
 from collections import deque
 from collections.abc import Mapping
 from functools import lru_cache, partial
-from http.client import HTTPConnection, HTTPException, HTTPSConnection, IncompleteRead
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlsplit
 
@@ -54,6 +55,21 @@ class Reply(NamedTuple):
     body: bytes
 
 
+class _WholeLines(io.BufferedReader):
+    def readline(self, size: int | None = -1, /) -> bytes:
+        if not (line := super().readline(size)).endswith(b"\n"):
+            raise ConnectionResetError("the connection was closed")
+        return line
+
+
+class _Response(HTTPResponse):
+    """`http.client` takes the end of a connection for the end of the headers."""
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        super().__init__(*args, **options)
+        self.fp = _WholeLines(self.fp.detach())
+
+
 class Client:
     """Safe to share between threads. With no `keys`, it looks for some until it has found them."""
 
@@ -85,6 +101,7 @@ class Client:
                 connection, is_new = self._open(host, timeout=CONNECT_SECONDS), True
             try:
                 if is_new:
+                    connection.response_class = _Response
                     connection.connect()
                     connection.sock.settimeout(stall_seconds)
                 connection.request(request.method, path + (query and f"?{query}"), None, headers)

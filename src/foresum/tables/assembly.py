@@ -43,9 +43,10 @@ from foresum.model.table import (
 from foresum.tables import ambiguity, partitions, summaries
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
-from foresum.tables.lakes.evolution import declared_columns
+from foresum.tables.lakes.evolution import declared_columns, uncovered
 from foresum.tables.lakes.finding import Source
 from foresum.tables.listing import Listed, kind_of, list_files, settle
+from foresum.tables.misreading import was_misread
 from foresum.tables.schema import stated_types, unify
 from foresum.tables.storage import is_conclusive
 
@@ -166,7 +167,8 @@ class Survey:
         if old is None or old.shape not in self._outdated or old.fingerprint != copy.fingerprint:
             return copy
         then = self._outdated[old.shape]
-        if shape != replace(then, quirks=then.quirks or (), edition=shape.edition):
+        is_wrong = self._previous and was_misread(self._previous.layout, then, bool(old.logged))
+        if is_wrong or shape != replace(then, quirks=then.quirks or (), edition=shape.edition):
             del self._old[path]
             return copy
         was = self._copies[path].get(holder)
@@ -175,11 +177,11 @@ class Survey:
     def _logged_anew(self, old: Chunk, copy: _Copy, shape: Shape) -> _Copy:
         """Under another schema, it keeps them unless it shows values that it did not before."""
         assert self._previous and self._declared and copy.logged
-        then = {column.name.lower() for column in self._previous.layout.columns}
-        added = {name.lower() for name in self._declared.columns.column_names} - then
+        layout = self._previous.layout
         is_alike = old.logged and old.logged.values == copy.logged.values
         is_alike = is_alike and (old.fingerprint, *old.stamps) == (copy.fingerprint, copy.stamp)
-        if is_alike and added.isdisjoint(column.name.lower() for column in shape.columns):
+        is_alike = is_alike and not was_misread(layout, layout.shapes[old.shape], is_logged=True)
+        if is_alike and not uncovered(self._declared, layout.columns, shape.columns):
             return copy._replace(row=None)
         del self._old[old.path]
         return copy
@@ -304,6 +306,8 @@ class Survey:
         if same and (others := ", ".join(sorted(copies.keys() - {*same, *awaited}))):
             self.unsure.append(f"{path} on {others} is not proved the same as the table's copy")
         holders = sorted(same or copies)
+        if path in self._uncompared and digests:  # the others join once they are proved the same
+            holders = [h for h in holders if self._digest(h, path, copies[h])] or holders
         first = min((copies[h] for h in holders), key=lambda copy: copy.shape in self._outdated)
         inodes = tuple(copies[holder].inode for holder in holders)
         chunk = Chunk(
@@ -336,6 +340,7 @@ class Survey:
             columns = declared_columns(engine, self._declared, used, stated)
         else:
             partitions.refuse_half_stored(used, self._source)
+            partitions.refuse_misfits(engine, by_folder, stated)
             columns = unify(engine, used, is_text, list(by_folder), stated)
 
         pieces, places = [], []

@@ -5,18 +5,20 @@ column and the remedy. For a plain file that has the table's types, the SQL is t
 """
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 from foresum.engine import literal, quote
 from foresum.model.table import Column, Quirk
 from foresum.model.types import INTEGERS, is_numeric
-from foresum.tables.schema import is_instant
+from foresum.tables.schema import is_instant, is_temporal
 
 GREGORIAN_DAY, STANDARD_TIME_DAY = -141_427, -25_567
 """15 October 1582 and 1 January 1900, in days from 1970."""
 JULIAN_MARCH = -719_470
 """1 March of the Julian year 0."""
 INSTANT = "TIMESTAMP WITH TIME ZONE"
+IN_MICROSECONDS = {"TIMESTAMP_NS": "TIMESTAMP", "TIMESTAMPTZ_NS": INSTANT}
+FINER_TIMES = {"TIMESTAMP_MS": ("TIMESTAMP",), "TIMESTAMP_S": ("TIMESTAMP", "TIMESTAMP_MS")}
 NAME = re.compile(r'"(?:[^"]|"")*"|\w+')
 LONG_NUMBER = re.compile(r"BIGINT|HUGEINT|DECIMAL\((1[6-9]|[23]\d),\d\)")
 """The types that have values that a DOUBLE lacks."""
@@ -38,9 +40,10 @@ def converted(column: Column, quirks: Collection[Quirk], kind: str, is_stated: b
             "writer's time zone. Rewrite the file with Spark's CORRECTED rebase mode",
             value,
         )
-    if column.type != kind and is_instant(column.type) != is_instant(kind):
+    value, stored = fitted(value, column.type, kind), _cut_type(column.type, kind)
+    if stored != kind and is_instant(stored) != is_instant(kind):
         # A cast would take the zone from the query.
-        value = _in_utc(value, column.type, kind)
+        value = _in_utc(value, stored, kind)
     is_widened = LONG_NUMBER.search(column.type) and "DOUBLE" in kind and column.type != kind
     is_narrowed = is_numeric(column.type) and column.type not in INTEGERS and kind in INTEGERS
     if is_narrowed if is_stated else is_widened:
@@ -49,6 +52,65 @@ def converted(column: Column, quirks: Collection[Quirk], kind: str, is_stated: b
     if "wide" in quirks and not is_stated and column.type == "DOUBLE":
         return _unless(f"abs({value}) >= {DOUBLE_WHOLE}", would_round(name, kind), value)
     return value
+
+
+def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
+    """Does, at any depth, what a cast to `kind` would get wrong. If nothing, it is `value`.
+
+    A cast escapes bytes, rounds times (even into the next day), and fails on a struct that has
+    none of the fields.
+    """
+    if stored == kind:
+        return value
+    if stored.endswith("[]") and kind.endswith("[]"):
+        inner = fitted(item := f"item{depth}", stored[:-2], kind[:-2], depth + 1)
+        return value if inner == item else f"list_transform({value}, lambda {item}: {inner})"
+    if stored.endswith("]") or kind.endswith("]"):
+        return value
+    if stored.startswith("MAP(") and kind.startswith("MAP("):
+        entries = f"map_entries({value})"
+        inner = fitted(entries, _entries(stored), _entries(kind), depth)
+        return value if inner == entries else f"map_from_entries({inner})"
+    if stored.startswith("STRUCT(") and kind.startswith("STRUCT("):
+        return _fitted_struct(value, stored, kind, depth)
+    if (stored, kind) in (("BLOB", "VARCHAR"), ("VARCHAR", "BLOB")):
+        return f"{'decode' if stored == 'BLOB' else 'encode'}({value})"
+    if (cut := _cut_type(stored, kind)) != stored:
+        make = "make_timestamptz" if cut == INSTANT else "make_timestamp"
+        micros = f"epoch_ns({value}) // 1000 - (epoch_ns({value}) % 1000 < 0)::INTEGER"
+        value = f"coalesce({make}({micros}), {value}::{cut})"  # infinity has no epoch
+    if cut in FINER_TIMES.get(kind, ()):
+        return f"date_trunc('{'second' if kind == 'TIMESTAMP_S' else 'millisecond'}', {value})"
+    return value
+
+
+def field_paths(path: str, kind: str) -> Iterator[str]:
+    """The path and those of all that is nested in it, in lower case, as Iceberg names them."""
+    yield path.lower()
+    if kind.endswith("[]"):
+        yield from field_paths(f"{path}.element", kind[:-2])
+    elif kind.startswith(("MAP(", "STRUCT(")):
+        for name, inner in _fields(_entries(kind)[:-2] if kind.startswith("MAP(") else kind):
+            yield from field_paths(f"{path}.{_unquoted(name)}", inner)
+
+
+def _fitted_struct(value: str, stored: str, kind: str, depth: int) -> str:
+    had = {_unquoted(name).lower(): (f"({value}).{name}", inner) for name, inner in _fields(stored)}
+    fields, plain = {}, set()
+    for name, inner in _fields(kind):
+        if found := had.get(_unquoted(name).lower()):
+            fields[name] = fitted(*found, inner, depth)
+            plain.add(found[0])
+    if fields and plain.issuperset(fields.values()):
+        return value
+    packed = [f"{name} := {fields.get(name, 'NULL')}" for name, _ in _fields(kind)]
+    return f"(CASE WHEN {value} IS NOT NULL THEN struct_pack({', '.join(packed)}) END)"
+
+
+def _cut_type(stored: str, kind: str) -> str:
+    """The type of a time, once it has lost the nanoseconds that `kind` has no room for."""
+    is_coarser = is_temporal(kind) and "_NS" not in kind
+    return IN_MICROSECONDS.get(stored, stored) if is_coarser else stored
 
 
 def would_round(name: str, kind: str) -> str:
@@ -79,13 +141,24 @@ def _as_instants(value: str, kind: str, depth: int = 0) -> str:
     if kind.endswith("[]"):
         return f"list_transform({value}, lambda {item}: {_as_instants(item, kind[:-2], depth + 1)})"
     if kind.startswith("MAP("):
-        entries = "STRUCT(key {}, value {})[]".format(*_members(kind))
-        return f"map_from_entries({_as_instants(f'map_entries({value})', entries, depth)})"
-    fields = []
-    for member in _members(kind):
-        name, inner = NAME.findall(member)[0], NAME.sub("", member, count=1).lstrip()
-        fields.append(f"{name} := {_as_instants(f'({value}).{name}', inner, depth)}")
+        return f"map_from_entries({_as_instants(f'map_entries({value})', _entries(kind), depth)})"
+    fields = [
+        f"{n} := {_as_instants(f'({value}).{n}', inner, depth)}" for n, inner in _fields(kind)
+    ]
     return f"(CASE WHEN {value} IS NOT NULL THEN struct_pack({', '.join(fields)}) END)"
+
+
+def _entries(kind: str) -> str:
+    return "STRUCT(key {}, value {})[]".format(*_members(kind))
+
+
+def _fields(kind: str) -> list[tuple[str, str]]:
+    """A struct's names, as SQL spells them, and types."""
+    return [(NAME.findall(m)[0], NAME.sub("", m, count=1).lstrip()) for m in _members(kind)]
+
+
+def _unquoted(name: str) -> str:
+    return name[1:-1].replace('""', '"') if name.startswith('"') else name
 
 
 def _members(kind: str) -> list[str]:

@@ -4,12 +4,14 @@ A source is a file, a folder or a glob: on a shared path, under `s3://`, or, aft
 inside each worker's own folder. Below the part of the source that was spelt out, names that begin
 with `_` or `.` are writers' markers and work in progress, and are left out, as are notes and
 scripts. Every other file must be of a known format: one that was skipped in silence would make
-every answer wrong. A table that has a log is refused here, and is listed by `lakes`.
+every answer wrong. A folder such as `_day=1` is a partition, unless it looks like a copy of one.
+A table that has a log is refused here, and is listed by `lakes`.
 """
 
 import os
 import re
 import stat
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from fnmatch import fnmatchcase
@@ -28,6 +30,7 @@ NOTES = re.compile(r"(?i)(readme|licen[cs]e)(\.txt)?|.*\.(md|rst|sql|py|ipynb|sh
 """Files that people keep beside their data, and that hold no rows."""
 CODEC_NAMED = re.compile(r".*\.parquet\.(snappy|gz|gzip|zst|zstd|lz4|brotli)")
 """The ending names the compression of the pages, as in pandas' manual."""
+SCRATCH = re.compile(r"(?i)_+(te?mp|temporary|old|new|prev|bak|backup|copy|stag(e|ing)|trash)[-_.]")
 COMPRESSIONS = {".gz": "gzip", ".zst": "zstd"}
 FORMATS: dict[str, FileFormat] = {
     ".parquet": "parquet",
@@ -68,6 +71,10 @@ def as_listed(chunk: Chunk) -> dict[str, Listed]:
 
 def of_status(path: str, real: str, status: os.stat_result) -> Listed:
     return Listed(path, status.st_size, status.st_ctime_ns, inode=storage.inode(real, status))
+
+
+class _Aside(str):
+    """The name of a folder that begins with `_`, beside partitions whose names do not."""
 
 
 def settle(source: str) -> str:
@@ -119,9 +126,8 @@ def list_files(source: str, folder: Path) -> list[Listed]:
     if s3.is_url(source):
         root, pattern = _split(source)
         entries = [Listed(url, size, stamp) for url, size, stamp in s3.walk(root)]
-        found = [
-            e for e in entries if _is_wanted(e.path.removeprefix(root).split("/")[1:], pattern)
-        ]
+        below = _with_asides([e.path.removeprefix(root).split("/")[1:] for e in entries])
+        found = [e for e, names in zip(entries, below, strict=True) if _is_wanted(names, pattern)]
         managed.refuse_s3(root, [file.path for file in found], [entry.path for entry in entries])
     else:
         found = Walk(source, folder).run()
@@ -169,7 +175,7 @@ class Walk:
                         enter(self._real(path), path, status.st_dev)
                     names = _names(self._real(path))
                     self.bare += [path] * all(name.startswith(".") for name in names)
-                    inside = ((join(path, n), [*below, n]) for n in names)
+                    inside = ((join(path, n), [*below, n]) for n in _set_aside(names))
                     pending += [e for e in inside if _is_wanted(e[1], self._pattern, so_far=True)]
                 elif status and is_wanted:
                     found.append(self._describe(path, status))
@@ -272,13 +278,35 @@ def _split(source: str) -> tuple[str, list[str]]:
     return "/".join(parts[:first]) or ("/" if source.startswith("/") else "."), parts[first:]
 
 
+def _set_aside(names: list[str]) -> list[str]:
+    """Of the names in one folder."""
+    odd = {name for name in names if name.startswith("_") and "=" in name}
+    if odd and any("=" in name and not name.startswith(("_", ".")) for name in names):
+        return [_Aside(name) if name in odd else name for name in names]
+    return names
+
+
+def _with_asides(paths: list[list[str]]) -> list[list[str]]:
+    """The same for whole paths, each as its names."""
+    if not any(name.startswith("_") and "=" in name for names in paths for name in names[:-1]):
+        return paths
+    folders: dict[tuple[str, ...], set[str]] = defaultdict(set)
+    for names in paths:
+        for depth, name in enumerate(names[:-1]):
+            folders[tuple(names[:depth])].add(name)
+    marked = {(*above, n): n for above, own in folders.items() for n in _set_aside(list(own))}
+    return [[marked.get(tuple(p[: i + 1]), name) for i, name in enumerate(p)] for p in paths]
+
+
 def _is_wanted(names: list[str], pattern: list[str], so_far: bool = False) -> bool:
     """Whether the path matches, or lies in a folder that does; `so_far`, whether it yet may."""
     if not names:
         return so_far or not pattern
     name, rest = names[0], names[1:]
-    is_marker = name.startswith(".") or (name.startswith("_") and "=" not in name)
-    is_marker |= name.endswith("_$folder$")
+    is_marker = name.startswith(".") or name.endswith("_$folder$")
+    if name.startswith("_"):
+        is_partition = "=" in name and (rest or so_far) and not SCRATCH.match(name)
+        is_marker |= not is_partition or isinstance(name, _Aside)
     if not (rest or so_far) and NOTES.fullmatch(name):
         return False
     if not pattern:

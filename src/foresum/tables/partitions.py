@@ -13,11 +13,12 @@ from urllib.parse import unquote
 
 import pyarrow as pa
 
-from foresum.engine import Engine
+from foresum.engine import Engine, literal
 from foresum.model.errors import TableError
 from foresum.model.table import Chunk, Column, Shape
+from foresum.model.types import INTEGERS, is_moment
 from foresum.tables.listing import root_of
-from foresum.tables.schema import UNTYPED
+from foresum.tables.schema import UNTYPED, is_instant
 
 HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 FOLDER_TYPES = {
@@ -25,6 +26,8 @@ FOLDER_TYPES = {
     "DATE": re.compile(r"\d{4}-\d\d-\d\d"),
     "TIMESTAMP": re.compile(r"\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?"),
 }
+YEAR_FIRST = r"^\d{4}\D"
+WITH_OFFSET = rf"{YEAR_FIRST}.*:\d\d(\.\d*)? ?(Z|[-+]\d[\d:]*| [A-Za-z].*)$"
 
 
 def partition_keys(path: str, stored: Sequence[Column]) -> tuple[str, ...]:
@@ -65,6 +68,31 @@ def folder_values(
         )
         found[Column(key, _folder_type(engine, column, set(texts) - {None, ""}))] = column
     return found
+
+
+def refuse_misfits(
+    engine: Engine, by_folder: Mapping[Column, pa.Table], stated: Mapping[str, str]
+) -> None:
+    """A folder's text must be a value of its column's stated type, in only one way."""
+    for key, values in by_folder.items():
+        if (kind := stated.get(key.name.lower())) is None:
+            continue
+        cast, advice = f"TRY_CAST(value AS {kind})", ""
+        fits = f"{cast} IS NOT NULL"
+        if kind in INTEGERS:
+            fits += f" AND coalesce(TRY_CAST(value AS DOUBLE) = {cast}::DOUBLE, true)"
+        elif is_instant(kind):
+            fits += f" AND regexp_matches(value, {literal(WITH_OFFSET)})"
+            advice = " with the year first and an offset"
+        elif is_moment(kind):
+            fits += f" AND regexp_matches(value, {literal(YEAR_FIRST)})"
+            advice = " with the year first"
+        sql = f"SELECT min(value) FROM folders WHERE NOT ({fits})"
+        if (text := engine.query(sql, folders=values)[0][0].as_py()) is not None:
+            raise TableError(
+                f"the folder {key.name}={text} does not hold a {kind}{advice}. "
+                f"State another type for {key.name}, such as VARCHAR, and convert it in the query"
+            )
 
 
 def refuse_half_stored(examples: Mapping[Shape, str], source: str) -> None:

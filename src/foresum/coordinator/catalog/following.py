@@ -49,7 +49,7 @@ class Following:
         """`seat` is this coordinator's number, and how many there are."""
         self._parts, self._seat = (entries, looker, refresher), seat
         self._looker, self._refresher, self._lookups = looker, refresher, lookups
-        self._upgrades = Upgrades(entries, looker.workers, refresher.refresh)
+        self._upgrades = Upgrades(entries, looker.workers, refresher)
         self._followers: dict[str, Follower] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         """These two are by lineage."""

@@ -25,6 +25,7 @@ from foresum.model.entry import Entry, Places, key_of
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
+from foresum.tables import misreading
 
 MOST_WARNINGS = 10
 TURN_SECONDS = 1.0
@@ -106,6 +107,19 @@ class Refresher:
         if _is_same(before, found.table) and not is_news:
             return entry
         return await self._commit(entry, found, None)
+
+    async def mend(self, name: str) -> None:
+        """Make a new version of the same files, if an older release misread some of them."""
+        while True:
+            entry, _ = await self._entries.require(name)
+            if entry.table is None:
+                return
+            before = await self.table(entry)
+            await asyncio.to_thread(misreading.refuse_misread_folders, before)
+            if (table := await asyncio.to_thread(misreading.mended, before)) is None:
+                return
+            problems = list(filter(None, [entry.refresh_problem]))
+            await self._commit(entry, Surveyed(table, await self.places(entry), [], problems), None)
 
     async def first_version(self, blank: Entry) -> Entry:
         found = await surveying.survey(self._looker, blank.name, blank.source, blank.reader)

@@ -3,18 +3,19 @@
 An older inspection may have missed something that decides how a file is read. Each `Shape` names
 the edition that found it, and a survey inspects the files of outdated shapes again. Such a survey
 takes all those files or fails, so a table that would now be refused answers no query. Whatever an
-older build derived that gives exact answers is set aside, and built again.
+older build derived that gives exact answers is set aside, and built again. So are the samples and
+stored rows of files that it misread.
 """
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from cachetools import LRUCache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import ChunkSet
 from foresum.model.entry import Entry
@@ -28,10 +29,8 @@ RETRY_SECONDS = 30.0
 
 
 class Upgrades:
-    def __init__(
-        self, entries: Entries, workers: Workers, refresh: Callable[[str], Awaitable[object]]
-    ) -> None:
-        self._entries, self._workers, self._refresh = entries, workers, refresh
+    def __init__(self, entries: Entries, workers: Workers, refresher: Refresher) -> None:
+        self._entries, self._workers, self._refresher = entries, workers, refresher
         self._current = LRUCache[str, bool](1 << 16)
         """Lineages. One that is up to date stays so."""
         self._tried: dict[str, float] = {}
@@ -71,10 +70,11 @@ class Upgrades:
             old = {n for n, shape in enumerate(table.layout.shapes) if shape.edition < INSPECTED}
             outdated = ChunkSet(chunk.id for chunk in table.chunks if chunk.shape in old)
             await self._set_aside(entry.name)
+            await self._refresher.mend(entry.name)
             if not outdated:
                 self._current[entry.lineage] = True
             elif not self._workers.live or outdated - table.beyond(self._workers.live):
-                await self._refresh(entry.name)
+                await self._refresher.refresh(entry.name)
         except TableError as error:
             raise TableError(
                 f"{entry.name} was added by an older release, which may have misread it: {error}. "

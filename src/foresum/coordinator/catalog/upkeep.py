@@ -36,7 +36,7 @@ from foresum.coordinator.catalog.sampling import build_synopsis
 from foresum.coordinator.catalog.traffic import Traffic, settled_until
 from foresum.coordinator.workers import Workers
 from foresum.model.entry import Entry
-from foresum.model.errors import Error, Fenced, TableError, Unavailable
+from foresum.model.errors import ChunkError, Error, Fenced, TableError, Unavailable
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.synopses.lifecycle import Wanted
@@ -109,8 +109,9 @@ def _unsampled(synopsis: Synopsis) -> list[int]:
     return np.flatnonzero(synopsis.summaries["id"].is_null().to_numpy()).tolist()
 
 
-def _why_unsampled(table: Table, synopsis: Synopsis, troubles: Troubles) -> str | None:
-    if not (unread := _unsampled(synopsis)):
+def _why_unsampled(table: Table, synopsis: Synopsis, troubles: Troubles, now: Table) -> str | None:
+    """The chunks that the table has lost since are no problem."""
+    if not (unread := [n for n in _unsampled(synopsis) if table.chunks[n].id in now.by_id]):
         return None
     first = table.chunks[unread[0]]
     why = f": {troubles.unread[first.id]}" if first.id in troubles.unread else ""
@@ -259,11 +260,10 @@ class Upkeep:
         built = replace(entry, reviewed=newest) if wanted.review else entry
 
         async def commit(synopsis: Synopsis, is_final: bool = False) -> None:
-            problem = _why_unsampled(table, synopsis, troubles) if is_final else None
             done = built
             if is_final and wanted.review and demands and entry.built:
                 done = replace(built, settled_until=settled_until(time.monotonic() - began))
-            await self._commit(done, table, fence, synopsis, is_final, problem)
+            await self._commit(done, table, fence, synopsis, is_final, troubles)
             watch.failing_since = None
 
         conclude = partial(commit, is_final=True)
@@ -298,10 +298,18 @@ class Upkeep:
             is_bug = not isinstance(error, Error)
             log.error("cannot sample %s: %s", due.name, error, exc_info=is_bug)
             watch.retry = due.table, time.monotonic() + RETRY_SECONDS
-            await self._note(due, fence, problem=str(error))
+            if not (isinstance(error, ChunkError) and await self._has_lost_chunks(due)):
+                await self._note(due, fence, problem=str(error))
         else:
             return True
         return False
+
+    async def _has_lost_chunks(self, due: Entry) -> bool:
+        entry, _ = await self._entries.read(due.name)
+        if entry is None or entry.lineage != due.lineage:
+            return True
+        then, now = [await self._entries.load(each.table, Table) for each in (due, entry)]
+        return bool(then.everything - now.everything)
 
     async def _note(self, due: Entry, fence: dict[str, int], **words: str | None) -> None:
         for _ in range(TRIES):
@@ -319,16 +327,17 @@ class Upkeep:
         fence: dict[str, int],
         synopsis: Synopsis,
         is_final: bool,
-        problem: str | None,
+        troubles: Troubles,
     ) -> None:
         for _ in range(TRIES):
             entry, revision = await self._entries.read(built.name)
             if entry is None or not entry.chunks or entry.lineage != built.lineage:
                 break
+            newer = await self._entries.load(entry.table, Table)
+            problem = _why_unsampled(table, synopsis, troubles, newer) if is_final else None
             if is_current := entry.table == built.table:
                 blob = await self._entries.store_synopsis(synopsis, table, entry.synopsis)
             else:
-                newer = await self._entries.load(entry.table, Table)
                 blob = await self._entries.store_carried(synopsis, table, newer, entry.synopsis)
             new = replace(entry, synopsis=blob, problem=problem, delay=None)
             if is_final:

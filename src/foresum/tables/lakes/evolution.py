@@ -13,6 +13,7 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import Column, Logged, Shape
+from foresum.tables.conversion import field_paths
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.schema import RESERVED, UNTYPED_PART, is_temporal
 
@@ -50,6 +51,14 @@ def given_keys(declared: Declared, logged: Logged, stored: Iterable[Column]) -> 
     """The columns whose values a file takes from the log."""
     own = {column.name.lower() for column in stored if declared.has_ids}
     return tuple(key for key, _ in logged.values if key.lower() not in own)
+
+
+def uncovered(declared: Declared, before: Iterable[Column], stored: Iterable[Column]) -> set[str]:
+    """The fields of a file, at any depth, that the schema has and the table did not have before."""
+    shown, own = (
+        {p for c in each for p in field_paths(c.name, c.type)} for each in (before, stored)
+    )
+    return own.intersection(dict(_fields(declared.columns.schema, ""))) - shown
 
 
 def check_fields(declared: Declared, stored: pa.Schema) -> None:

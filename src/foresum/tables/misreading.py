@@ -1,0 +1,66 @@
+"""Which files an earlier edition read as other values than they have.
+
+Their chunks get new ids, so that nothing which was derived from those values is used again.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from foresum.model.table import EDITION, INSPECTED, Layout, Shape, Table
+from foresum.tables import partitions
+from foresum.tables.conversion import fitted
+
+FITTING = 2
+"""The first edition that did not leave bytes, fine times and structs to DuckDB's cast."""
+
+
+def was_misread(layout: Layout, shape: Shape, is_logged: bool) -> bool:
+    """In a table with a log, the samples of any struct may lack a field that has come back."""
+    if shape.edition >= FITTING or layout.format != "parquet":
+        return False
+    types = {column.name.lower(): column.type for column in layout.columns}
+    return any(
+        fitted("x", column.type, kind) != "x" or (is_logged and "STRUCT(" in kind)
+        for column in shape.columns
+        if (kind := types.get(column.name.lower()))
+    )
+
+
+def refuse_misread_folders(table: Table) -> None:
+    """Raises `TableError` if a folder's text was taken for a value that it is not."""
+    layout = table.layout
+    stated = {c.name.lower(): c.type for c in layout.columns if c.name in layout.stated}
+    is_plain = not any(chunk.logged for chunk in table.chunks[:1])
+    if stated and is_plain and any(s.partitions and s.edition < FITTING for s in layout.shapes):
+        engine, as_text = Engine(), [key for key, kind in stated.items() if kind == "VARCHAR"]
+        by_folder = partitions.folder_values(engine, table.chunks, layout.shapes, as_text)
+        partitions.refuse_misfits(engine, by_folder, stated)
+
+
+def mended(table: Table) -> Table | None:
+    """None if nothing was misread. No file is looked at, so a pinned table keeps its files."""
+    layout, is_logged = table.layout, any(chunk.logged for chunk in table.chunks[:1])
+    wrong = {
+        number
+        for number, shape in enumerate(layout.shapes)
+        if shape.edition >= INSPECTED and was_misread(layout, shape, is_logged)
+    }
+    if not wrong:
+        return None
+    shapes = [replace(s, edition=EDITION) if n in wrong else s for n, s in enumerate(layout.shapes)]
+    numbers = {shape: number for number, shape in enumerate(dict.fromkeys(shapes))}
+    step = max(table.next_id, int(table.ids[-1]) + 1)
+    ids = table.ids + step * np.isin([c.shape for c in table.chunks], list(wrong))
+    order = np.argsort(ids)
+    chunks = [
+        replace(chunk, id=int(id), shape=numbers[shapes[chunk.shape]])
+        for chunk, id in zip(table.chunks, ids, strict=True)
+    ]
+    return replace(
+        table,
+        layout=replace(layout, shapes=tuple(numbers)),
+        chunks=[chunks[place] for place in order],
+        summaries=table.summaries.take(order),
+        next_id=2 * step,
+    )

@@ -1,0 +1,10 @@
+"""On a node's PYTHONPATH, this has files read as edition 1 read them."""
+
+from foresum.model import table
+
+table.EDITION = 1
+
+from foresum.tables import conversion, misreading  # noqa: E402
+
+conversion.fitted = lambda value, *_: value
+misreading.FITTING = 1

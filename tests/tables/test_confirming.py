@@ -1,0 +1,103 @@
+"""No listing that a move has torn is told of, and one that only grows or shrinks always is."""
+
+import random
+from itertools import count
+
+import pytest
+
+from foresum.tables import Listed, listing, storage
+from foresum.tables.confirming import Listings, apply
+from foresum.tables.watching import TORN
+from tests.tables.test_watching import Caller, put
+
+
+def slow_listings(change, files):
+    """Each looks at three folders in turn, and the files may change after each."""
+    while True:
+        found = {}
+        for folder in "abc":
+            found |= {path: Listed(path, 1, 1) for path in files if path[0] == folder}
+            change()
+        yield found
+
+
+def sound_ones(change, files, turns=300):
+    listings, told = Listings(), {}
+    for _, found in zip(range(turns), slow_listings(change, files), strict=False):
+        if (sound := listings.add(found.keys() | listings.latest.keys(), found)) is not None:
+            apply(sound, told)
+            yield from [told] * bool(told)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_files_that_move_once_are_each_listed_once(seed):
+    dice = random.Random(seed)
+    waiting = [f"{dice.choice('abc')}/{number}" for number in range(200)]
+    files = set(waiting)
+
+    def move():
+        if waiting and dice.random() < 0.3:
+            files.remove(path := waiting.pop())
+            files.add(dice.choice("abc") + path[1:])
+
+    counted = [sorted(int(path[2:]) for path in told) for told in sound_ones(move, files)]
+    assert len(counted) > 100 and all(each == list(range(200)) for each in counted)
+
+
+@pytest.mark.parametrize("is_growing", [True, False])
+def test_files_that_only_come_or_only_go_are_never_in_doubt(is_growing):
+    dice, numbers = random.Random(0), count(1000)
+    files = {f"{dice.choice('abc')}/{number}" for number in range(1000)}
+
+    def change():
+        files.add(f"{dice.choice('abc')}/{next(numbers)}") if is_growing else files.pop()
+
+    assert len(list(sound_ones(change, files))) >= 298
+
+
+@pytest.mark.parametrize("is_watched", [True, False])
+@pytest.mark.parametrize("way", ["ab", "ba"])
+async def test_a_file_that_moves_during_a_listing(tmp_path, monkeypatch, way, is_watched):
+    def names(folder):
+        if folder == f"{tmp_path}/a" and moves:  # b has been listed
+            old, new = (tmp_path / each / moves[-1] for each in way)
+            old.rename(new), moves.pop()
+        return sorted(real(folder))
+
+    moves, real = [], listing._names
+    for name in "a/0.csv", "b/1.csv", *(f"{way[0]}/{n}.csv" for n in range(2, 5)):
+        put(tmp_path / name)
+    monkeypatch.setattr(storage, "is_remote", lambda _: not is_watched)
+    monkeypatch.setattr(listing, "_names", names)
+    await (caller := Caller(tmp_path)).look()
+    moves += ["2.csv", "3.csv", "4.csv"]
+    (tmp_path / "new").mkdir()
+    assert not (await caller.look()).doubt and len(moves) < 3
+    assert sorted(path[-5] for path in caller.files) == list("01234")
+
+
+async def test_files_that_never_hold_still_are_told_of_with_a_doubt(tmp_path, monkeypatch):
+    def names(folder):
+        (tmp_path / f"{(number := next(numbers))}.csv").rename(tmp_path / f"{number + 1}.csv")
+        return real(folder)
+
+    put(tmp_path / "0.csv")
+    caller, numbers, real = Caller(tmp_path), count(), listing._names
+    monkeypatch.setattr(storage, "is_remote", lambda _: True)
+    with monkeypatch.context() as patch:
+        patch.setattr(listing, "_names", names)
+        assert (await caller.look()).doubt == TORN
+    assert not (await caller.look()).doubt and len(caller.files) == 1
+
+
+async def test_a_link_that_is_switched_beyond_a_linked_folder_is_seen_at_once(tmp_path):
+    for version in "12":
+        put(tmp_path / f"v{version}/{version}.csv")
+    put(tmp_path / "logs/0.csv")
+    (tmp_path / "current").symlink_to("v1")
+    (tmp_path / "logs/eu").symlink_to(tmp_path / "current")
+    await (caller := Caller(tmp_path / "logs")).look()
+    (tmp_path / "next").symlink_to("v2")
+    (tmp_path / "next").rename(tmp_path / "current")
+    await caller.look()
+    assert sorted(path[-5] for path in caller.files) == ["0", "2"]

@@ -39,6 +39,10 @@ class ChunkError(TableError):
         """The chunk's id. It does not cross a link."""
 
 
+class HasDeletes(TableError):
+    """A table's log says that rows of its files are deleted, which Foresum does not apply."""
+
+
 class NotFound(Error):
     """There is no such table, job, snapshot or stored object."""
 

@@ -21,26 +21,28 @@ _BYTE, _I16, _I64, _DOUBLE, _BINARY, _LIST, _SET, _STRUCT = 3, 4, 6, 7, 8, 9, 10
 """Types in Thrift's compact protocol."""
 
 
-def verify_pages(path: Path, wanted: Wanted, is_sparse: bool = False) -> None:
-    """Raises `ValueError` unless each wanted page matches its checksum, if it has one.
+def verify_pages(path: Path, wanted: Wanted, is_sparse: bool = False) -> set[int]:
+    """Gives the wanted columns that have checksums. Raises `ValueError` if a page fails its own.
 
     A sparse copy has only the bytes that the footer gives to a column, so its pages must end there.
     """
     with path.open("rb", buffering=0) as file:
         footer = read_footer(path)
-        places = leaves(footer)
+        places, checked = leaves(footer), set()
         for group in map(footer.row_group, wanted.groups(footer.num_row_groups)):
-            for leaf in (leaf for column in wanted.columns for leaf in places[column]):
+            for column, leaf in ((c, leaf) for c in wanted.columns for leaf in places[c]):
                 part = group.column(leaf)
                 start = part.dictionary_page_offset or part.data_page_offset
-                end = _verify_part(file.fileno(), start, part)
+                end, has_checksum = _verify_part(file.fileno(), start, part)
+                checked.update([column] * has_checksum)
                 if is_sparse and end > start + part.total_compressed_size:
                     raise ValueError(f"{part.path_in_schema} is longer than its footer says")
+    return checked
 
 
-def _verify_part(file: int, at: int, part: pq.ColumnChunkMetaData) -> int:
-    """Gives where its pages end."""
-    left = part.num_values
+def _verify_part(file: int, at: int, part: pq.ColumnChunkMetaData) -> tuple[int, bool]:
+    """Gives where its pages end, and whether any has a checksum."""
+    left, has_checksum = part.num_values, False
     while left > 0:
         try:
             header, start = _read_header(file, at)
@@ -51,8 +53,8 @@ def _verify_part(file: int, at: int, part: pq.ColumnChunkMetaData) -> int:
             raise ValueError(f"{part.path_in_schema} has a damaged page header at {at}") from None
         if checksum is not None and checksum != _crc(file, start, end):
             raise ValueError(f"a page of {part.path_in_schema} at {at} fails its checksum")
-        at = end
-    return at
+        at, has_checksum = end, has_checksum or checksum is not None
+    return at, has_checksum
 
 
 def _whole(value: int) -> int:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, QueryError
 from foresum.model.table import Chunk, Column, FileFormat, Layout, Logged, ReaderOptions, Shape
-from foresum.tables import delimited, jsonl, parquet, s3, storage, unfinished
+from foresum.tables import delimited, jsonl, parquet, proving, s3, storage, unfinished
 from foresum.tables.dialect import verify_archive
 from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
@@ -97,7 +97,10 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
             form, compression = kind_of(path, order.reader.format)
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
                 if form == "parquet":
-                    shape, row = _read_footer(engine, local, described, old_fields, order.declared)
+                    is_local = not s3.is_url(path)
+                    shape, row = _read_footer(
+                        engine, local, described, old_fields, order.declared, is_local
+                    )
                 else:
                     verify_archive(local, compression)
                     if (form, compression) == ("csv", "none") and not s3.is_url(path):
@@ -196,6 +199,7 @@ def _read_footer(
     described: dict[str, tuple[Column, ...]],
     old_fields: OldFields,
     declared: Declared | None,
+    is_whole: bool,
 ) -> tuple[Shape, dict[str, Any]]:
     footer = parquet.read_footer(path)
     if declared:
@@ -210,7 +214,11 @@ def _read_footer(
             described[schema] = with_instants(engine, path, described[schema])
     columns = described[schema]
     stored = parquet.stored_columns(footer)
-    shape = Shape(columns, quirks=find_quirks(old_fields, path, footer, stored, columns))
+    quirks = find_quirks(old_fields, path, footer, stored, columns)
+    if is_whole:  # of an object, only the footer has been fetched
+        is_small = path.stat().st_size <= storage.HASHED_WHOLE
+        quirks += tuple(proving.disproved(path, footer, stored, columns, is_small))
+    shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)))
     row = parquet.summarise(footer, stored, shape)
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}

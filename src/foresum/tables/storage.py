@@ -5,8 +5,9 @@ Small files are hashed whole. A rewrite in the middle of a large file would slip
 past size and modification time, which programs can set. So each copy also has a stamp, its change
 time, which they cannot. A large file must keep its stamp; a small one may be copied or restored.
 
-Hashes and page checksums are verified once for each stamp, so a read costs one `stat` before and
-one after. For objects in S3, see `downloads`.
+Hashes are verified once for each stamp, so a read costs one `stat` before and one after. Page
+checksums are verified at every read, as a disk may damage a file without changing its stamp. For
+objects in S3, see `downloads`.
 """
 
 import csv
@@ -128,7 +129,8 @@ def is_conclusive(path: str, size: int) -> bool:
 @dataclass(slots=True)
 class _Examined:
     fingerprint: str
-    verified: set[int] = field(default_factory=set)
+    unchecked: set[int] = field(default_factory=set)
+    """The columns that have no checksums."""
 
 
 @lru_cache(maxsize=2**16)
@@ -145,8 +147,8 @@ def check(path: str, chunk: Chunk, wanted: Wanted | None) -> int:
     examined = _examine(path, stamp, status.st_ino)
     if examined.fingerprint != chunk.fingerprint:
         raise ValueError(CHANGED)
-    if wanted and (fresh := set(wanted.columns) - examined.verified):
-        verify_pages(Path(path), Wanted(fresh, wanted.choose))
+    if wanted and (fresh := set(wanted.columns) - examined.unchecked):
+        checked = verify_pages(Path(path), Wanted(fresh, wanted.choose))
         if wanted.choose is None:
-            examined.verified |= fresh
+            examined.unchecked |= fresh - checked
     return stamp

@@ -25,7 +25,7 @@ from foresum.coordinator.catalog.looking import LOOK_SECONDS, Looker, Looks, dif
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.coordinator.catalog.surveying import await_workers, expected, in_brief
 from foresum.model.entry import Entry, Places
-from foresum.model.errors import Error, NotFound, TableError, Unavailable
+from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.tables import ON_WORKERS, SHARED
 from foresum.wire import Link
 
@@ -59,6 +59,10 @@ class Follower:
         """Whether the last round met a fault that may pass."""
         self.doubts: dict[str, str] = {}
         """By holder, how its files are known to differ."""
+        self.deletes = ""
+        """Why its rows must not be counted at all, as its log has deleted some."""
+        self.drifted: set[str] = set()
+        """Of a pinned table, the holders that have lost some of its files."""
         self.stirred_at = self.lost_at = -inf
         """When a worker last told of a possible loss, and when one was last seen or told of."""
         self.loss_round = -inf
@@ -90,9 +94,14 @@ class Follower:
         return [name for name, w in live.items() if asked.get(name, (0, None))[1] is not w.link]
 
     def learn(self, entry: Entry) -> None:
+        is_noted = entry.refresh_problem not in (None, self.entry.refresh_problem)
+        if is_noted and entry.survey == self.entry.survey:  # a refresh has failed
+            self.stir(self._looker.holders(entry.source), is_loss=True)
         if entry.surveys > self.entry.surveys and (self.doubts or self.unchecked):
             self.stir(list(self.doubts))
             self.doubts, self.unchecked, self.relearnt = {}, "", time.monotonic()
+        if entry.surveys > self.entry.surveys:
+            self.deletes, self.drifted = "", set()
         if entry.surveys >= self.entry.surveys:
             self.entry = entry
 
@@ -175,6 +184,8 @@ class Follower:
         self._as_of |= {h: max(looks.as_of[h], self._as_of.get(h, -inf)) for h in looks.seen}
         failed = {h: str(e) for h, e in looks.failed.items() if isinstance(e, TableError)}
         self.doubts |= failed
+        if isinstance(error := looks.failed.get(SHARED), HasDeletes) or looks.seen:
+            self.deletes = str(error or "")
         self.is_failing = len(failed) < len(looks.failed)
         if looks.seen:
             is_told = all(seen.is_watched for seen in looks.seen.values())
@@ -325,13 +336,14 @@ class Follower:
 
     async def _compare(self, entry: Entry, looks: Looks) -> None:
         """Of a pinned table."""
-        doubts = {}
+        doubts, drifted = {}, self.drifted - looks.seen.keys()
         for holder, seen in looks.seen.items():
             if seen.doubt:
                 doubts[holder] = seen.doubt
             if seen.files or seen.gone or seen.is_whole:
                 found = differences(await self._refresher.table(entry), holder, seen)
                 if found.lost:
+                    drifted.add(holder)
                     doubts[holder] = (
                         f"{in_brief(found.lost)} has changed or gone since it was pinned"
                     )
@@ -341,7 +353,7 @@ class Follower:
         if bool(known) != bool(self.doubts):
             await self._record_drift(entry, in_brief(set(known.values()), "; "))
         if entry.survey == self.entry.survey:
-            self.doubts = known
+            self.doubts, self.drifted = known, drifted
             for holder in doubts:
                 del looks.seen[holder]
         else:

@@ -24,7 +24,7 @@ from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.catalog.upgrading import Upgrades
 from foresum.model.entry import Entry
-from foresum.model.errors import ChunkError, Fenced, Unavailable
+from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
 from foresum.system import Background
 from foresum.tables import ON_WORKERS, SHARED, s3
 from foresum.tables.watching import Stirred
@@ -52,7 +52,8 @@ class Following:
         self._upgrades = Upgrades(entries, looker.workers, refresher)
         self._followers: dict[str, Follower] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
-        """These two are by lineage."""
+        self._proved: dict[str, int] = {}
+        """The version whose samples its footers were last held to. These three are by lineage."""
         self._background = Background()
 
     def look_after(self, entries: list[Entry]) -> None:
@@ -60,6 +61,7 @@ class Following:
         self._upgrades.look_after(entries)
         for lineage in self._followers.keys() - followed.keys():
             del self._followers[lineage]
+            self._proved.pop(lineage, None)
             self._tasks.pop(lineage).cancel()
         for entry in followed.values():
             if (follower := self._follower(entry)).newcomers():
@@ -100,6 +102,9 @@ class Following:
         if not entry.source:
             return entry
         entry = await self._upgrades.for_job(entry)
+        if self._proved.get(entry.lineage) != (built := entry.built):
+            entry = await self._refresher.correct(entry)
+            self._proved[entry.lineage] = built
         follower, now = self._follower(entry), time.monotonic()
         follower.use()
         if follower.checked < now - FRESH_SECONDS + 1 and not follower.doubts:
@@ -108,9 +113,13 @@ class Following:
         elif await self._unlisted(follower):
             await follower.await_round(now, ROUND_SECONDS)
         await follower.await_round(follower.loss_round, LOSS_SECONDS)
+        if follower.deletes and not follower.entry.pinned:
+            raise TableError(f"{entry.name} would count rows that are deleted: {follower.deletes}")
         if is_joined and (entry.lookup or self._lookups.may_lack_rows(entry)):
             entry = await self._joinable(follower)
         entry = self._pin(follower, entry)
+        if self._has_drifted(entry):  # so that a job reads each file that it needs, or fails by it
+            entry = replace(entry, synopsis=None)
         if not entry.refresh_problem and (late := await self._unlisted(follower)):
             problem = f"the files on {in_brief(late)} are not yet counted"
             return replace(entry, refresh_problem=problem)
@@ -119,7 +128,7 @@ class Following:
     async def may_reuse(self, entry: Entry) -> bool:
         """Whether no file is lost, where that is cheap to prove. If not, it is looked into."""
         if not entry.source or entry.source.startswith(ON_WORKERS) or s3.is_url(entry.source):
-            return True
+            return not self._has_drifted(entry)
         found = await self._look(entry, [SHARED])
         if found and found.lost and not entry.refresh_problem:
             self.suspect(entry.lineage)
@@ -151,6 +160,10 @@ class Following:
         if is_needed and follower.is_failing:
             raise Unavailable(f"cannot check {follower.entry.name}: {follower.unchecked}")
         return follower.entry
+
+    def _has_drifted(self, entry: Entry) -> bool:
+        follower = self._followers.get(entry.lineage)
+        return bool(entry.pinned and follower and follower.drifted)
 
     def _follower(self, entry: Entry) -> Follower:
         if (follower := self._followers.get(entry.lineage)) is None:

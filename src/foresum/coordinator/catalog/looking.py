@@ -16,7 +16,7 @@ from cachetools import TTLCache
 
 from foresum.coordinator.workers import Workers
 from foresum.model.entry import Places
-from foresum.model.errors import Error, TableError, Unavailable
+from foresum.model.errors import Error, HasDeletes, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, SHARED, Listed
 from foresum.tables.listing import as_listed
@@ -167,4 +167,5 @@ class Looker:
                 if not call.cancel():
                     call.exception()
         firm = [error for error in errors if isinstance(error, TableError)]
+        firm.sort(key=lambda error: not isinstance(error, HasDeletes))
         raise (firm or errors or [Unavailable("no worker is connected")])[0]

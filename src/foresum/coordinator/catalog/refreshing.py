@@ -25,7 +25,7 @@ from foresum.model.entry import Entry, Places, key_of
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.tables import misreading
+from foresum.tables import misreading, proving
 
 MOST_WARNINGS = 10
 TURN_SECONDS = 1.0
@@ -80,7 +80,7 @@ class Refresher:
                 found = await self._resurvey(entry, forget_absent)
             except TableError as error:
                 await self._note(entry, str(error))
-                raise
+                raise TableError(str(error)) from error
             if await self._commit(entry, found, attempt):
                 return None
 
@@ -118,8 +118,22 @@ class Refresher:
             await asyncio.to_thread(misreading.refuse_misread_folders, before)
             if (table := await asyncio.to_thread(misreading.mended, before)) is None:
                 return
-            problems = list(filter(None, [entry.refresh_problem]))
-            await self._commit(entry, Surveyed(table, await self.places(entry), [], problems), None)
+            await self._amend(entry, table)
+
+    async def correct(self, entry: Entry) -> Entry:
+        """Without the footers that its synopsis has disproved. It may be a newer entry."""
+        while entry.synopsis:
+            counted = (await self._entries.load(entry.synopsis, Synopsis)).summaries
+            table = await asyncio.to_thread(proving.corrected, await self.table(entry), counted)
+            if table is None:
+                break
+            await self._amend(entry, table)
+            entry, _ = await self._entries.require(entry.name)
+        return entry
+
+    async def _amend(self, entry: Entry, table: Table) -> None:
+        problems = list(filter(None, [entry.refresh_problem]))
+        await self._commit(entry, Surveyed(table, await self.places(entry), [], problems), None)
 
     async def first_version(self, blank: Entry) -> Entry:
         found = await surveying.survey(self._looker, blank.name, blank.source, blank.reader)

@@ -1,7 +1,7 @@
 """One Parquet file's columns as vectors, a few row groups at a time.
 
 A read takes just the bytes of one column, decompresses its pages, and decodes them in one pass.
-If one of them has a checksum, the source is asked to verify the column, which it does only once.
+If one of them has a checksum, the source is asked to verify the column, once for each opening.
 """
 
 import os

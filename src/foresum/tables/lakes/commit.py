@@ -9,7 +9,7 @@ import pyarrow as pa
 from msgspec import Struct
 
 from foresum.model.codec import encode
-from foresum.model.errors import TableError
+from foresum.model.errors import HasDeletes, TableError
 from foresum.model.table import PartitionValues
 
 SCHEMES = {"file": "", "s3": "s3:/", "s3a": "s3:/", "s3n": "s3:/"}
@@ -44,8 +44,12 @@ class Commit(NamedTuple):
     """Why it may not be the newest."""
 
 
-def unsupported(what: str, remedy: str = "") -> TableError:
-    return TableError(f"it has {what}, which Foresum does not apply{remedy and '. '}{remedy}")
+def unsupported(what: str, remedy: str = "", kind: type[TableError] = TableError) -> TableError:
+    return kind(f"it has {what}, which Foresum does not apply{remedy and '. '}{remedy}")
+
+
+def deletes(what: str, remedy: str) -> TableError:
+    return unsupported(what, remedy, HasDeletes)
 
 
 def located(location: str) -> str:

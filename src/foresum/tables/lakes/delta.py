@@ -7,7 +7,14 @@ import pyarrow as pa
 from deltalake import DeltaTable
 
 from foresum.tables import s3
-from foresum.tables.lakes.commit import Commit, Declared, located, partition_texts, unsupported
+from foresum.tables.lakes.commit import (
+    Commit,
+    Declared,
+    deletes,
+    located,
+    partition_texts,
+    unsupported,
+)
 
 FEATURES = {
     *("timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck"),
@@ -19,14 +26,14 @@ FEATURES = {
 def read(root: str) -> Commit:
     table = DeltaTable(root, storage_options=_options() if s3.is_url(root) else None)
     metadata, features = table.metadata(), set(table.protocol().reader_features or ())
+    adds = pa.table(table.get_add_actions())
+    if "deletionVectors" in features and adds["deletion_vector"].null_count < len(adds):
+        raise deletes("deletion vectors", "Remove them with REORG TABLE ... APPLY (PURGE)")
     if unknown := sorted(features - FEATURES):
         raise unsupported(f"the reader feature {unknown[0]}")
     if metadata.configuration.get("delta.columnMapping.mode", "none").lower() != "none":
         raise unsupported("column mapping")
     columns = pa.schema(table.schema().to_arrow()).empty_table()
-    declared, adds = Declared(columns), pa.table(table.get_add_actions())
-    if "deletionVectors" in features and adds["deletion_vector"].null_count < len(adds):
-        raise unsupported("deletion vectors", "Remove them with REORG TABLE ... APPLY (PURGE)")
     paths = [
         located(unquote(path)) if re.match(r"/|\w+:/", path) else f"{root}/{unquote(path)}"
         for path in adds["path"].to_pylist()
@@ -36,7 +43,7 @@ def read(root: str) -> Commit:
         for name in (metadata.partition_columns if paths else ())
     ]
     files = [(path, tuple(values)) for path, *values in zip(paths, *keys, strict=True)]
-    return Commit(declared, files, root)
+    return Commit(Declared(columns), files, root)
 
 
 def _options() -> dict[str, str]:

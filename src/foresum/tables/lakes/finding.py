@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from foresum.model.errors import Error, TableError, Unavailable
+from foresum.model.errors import Error, HasDeletes, TableError, Unavailable
 from foresum.model.table import Logged
 from foresum.tables import managed, s3, storage
 from foresum.tables.lakes.commit import Commit, Declared
@@ -29,6 +29,8 @@ OUT_OF_REACH = re.compile(
     r"|response body|timed out|ServiceUnavailableError|Max retries exceeded"
 )
 """The libraries tell only in words that a store or a catalog is away, slow or overloaded."""
+NEXT_CAUSE = re.compile(r"\s*(\x1b\[\d+m)?↳(\x1b\[\d+m)? *")
+"""deltalake draws this for a terminal, in place of each colon."""
 FORMATS = {"delta": "Delta Lake", "iceberg": "Iceberg"}
 """By the name of a format's module, which is also that of its extra."""
 
@@ -112,10 +114,12 @@ class Source:
             yield
         except Exception as error:  # each library has errors of its own, and lets others through
             cause = str(error) if isinstance(error, Error | OSError) else repr(error)
+            cause = NEXT_CAUSE.sub(": ", cause)
             may_pass = isinstance(error, Unavailable) or storage.is_passing(error)
             may_pass |= not isinstance(error, Error) and bool(OUT_OF_REACH.search(cause))
             message = f"cannot read the {FORMATS[format]} table {self._source}: {cause[:1000]}"
-            raise (Unavailable if may_pass else TableError)(message) from error
+            kind = HasDeletes if isinstance(error, HasDeletes) else TableError
+            raise (Unavailable if may_pass else kind)(message) from error
 
 
 def _module(format: str) -> Any:

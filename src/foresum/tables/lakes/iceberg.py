@@ -25,7 +25,14 @@ from pyiceberg.transforms import IdentityTransform
 from foresum.model.errors import TableError
 from foresum.model.table import PartitionValues
 from foresum.tables import s3
-from foresum.tables.lakes.commit import Commit, Declared, located, partition_texts, unsupported
+from foresum.tables.lakes.commit import (
+    Commit,
+    Declared,
+    deletes,
+    located,
+    partition_texts,
+    unsupported,
+)
 
 KEPT_ENTRIES = 200_000
 COMPACT = "Apply them with rewrite_data_files, and then rewrite_position_delete_files"
@@ -78,14 +85,15 @@ def read_folder(files: list[str]) -> Commit:
 def read(path: str) -> Commit:
     metadata = _metadata(path)
     schema, snapshot = metadata.schema(), metadata.current_snapshot()
+    manifests = [(m, _entries(m)) for m in snapshot.manifests(_Files())] if snapshot else []
     for field in index_by_id(schema).values():
         if field.initial_default is not None:
             raise unsupported(f"a default value for the old rows of {field.name}")
     columns = schema_to_pyarrow(schema).empty_table()
     by_id = dict(zip((field.field_id for field in schema.fields), columns.schema, strict=True))
     files: list[tuple[str, PartitionValues]] = []
-    for manifest in snapshot.manifests(_Files()) if snapshot else ():
-        entries, spec = _entries(manifest), metadata.specs()[manifest.partition_spec_id]
+    for manifest, entries in manifests:
+        spec = metadata.specs()[manifest.partition_spec_id]
         keys = [
             partition_texts(by_id[field.source_id], [values[n] for _, values in entries])
             for n, field in enumerate(spec.fields)
@@ -110,10 +118,10 @@ def _entries(manifest: ManifestFile) -> list[Entry]:
     entries = []
     for file in (entry.data_file for entry in manifest.fetch_manifest_entry(_Files())):
         if file.content == DataFileContent.EQUALITY_DELETES:
-            raise unsupported("equality delete files", COMPACT)
+            raise deletes("equality delete files", COMPACT)
         if file.content != DataFileContent.DATA:
             is_vector = file.file_format == FileFormat.PUFFIN
-            raise unsupported("deletion vectors" if is_vector else "position delete files", COMPACT)
+            raise deletes("deletion vectors" if is_vector else "position delete files", COMPACT)
         if file.file_format != FileFormat.PARQUET:
             raise TableError(f"it has {file.file_format.name} files, and only Parquet is read")
         values = tuple(file.partition[n] for n in range(len(file.partition)))

@@ -1,0 +1,141 @@
+"""Holds a Parquet file's statistics to its rows.
+
+A footer is only its writer's word, and only reading a column disproves it. A small file is read
+whole when it is inspected, so its footer is checked then. A large one is checked by the summaries
+that come with its samples. A column that fails gets the quirk `statistics`.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from msgspec.structs import replace
+
+from foresum.model.table import Column, Quirk, Shape, Table
+from foresum.tables.parquet import Stored, leaves
+
+BATCH_ROWS = 65_536
+
+
+def disproved(
+    path: Path,
+    footer: pq.FileMetaData,
+    stored: list[list[Stored]],
+    columns: Sequence[Column],
+    is_small: bool,
+) -> list[tuple[str, Quirk]]:
+    """Raises `ValueError` if a column that is said to be all null has values, as DuckDB would not
+    read them. Of a large file, only a column that also has a range is read for that."""
+    names = Counter(footer.schema.column(leaf).path for leaf in range(footer.num_columns))
+    flat = {
+        numbers[0]: column.name
+        for column, numbers in zip(columns, leaves(footer), strict=True)
+        if len(numbers) == 1 and footer.schema.column(numbers[0]).path == column.name
+        if names[column.name] == 1
+    }
+    groups = [n for n in range(footer.num_row_groups) if footer.row_group(n).num_rows]
+    found, unread = dict[str, None](), ""
+    # What cannot be decoded here is left to the scans, which name the file.
+    with suppress(OSError, pa.ArrowException), pq.ParquetFile(path, metadata=footer) as file:
+        for place, group in enumerate(groups):
+            claims = {name: stored[leaf][place] for leaf, name in flat.items()}
+            claims = {name: one for name, one in claims.items() if _is_tried(one, is_small)}
+            nulls = dict.fromkeys(claims, 0)
+            batches = file.iter_batches(BATCH_ROWS, [group], list(claims), use_threads=False)
+            for batch in batches if claims else ():
+                for name, one in claims.items():
+                    nulls[name] += batch[name].null_count
+                    if _exceeds(batch[name], one.statistics):
+                        found[name] = None
+            for name, (rows, _, stated) in claims.items():
+                if stated and stated.has_null_count and stated.null_count != nulls[name]:
+                    found[name], unread = None, name if stated.null_count == rows else unread
+    if unread:
+        raise ValueError(f"its footer's statistics say that {unread} is all null, yet has values")
+    return [(name, "statistics") for name in found]
+
+
+def corrected(table: Table, counted: pa.Table) -> Table | None:
+    """Without the footers that these summaries of its rows disprove. None if there are none.
+
+    Their files become new chunks, as answers that skipped them may have been kept.
+    """
+    wrong: dict[int, list[int]] = {}
+    for i in range(len(table.layout.columns) if table.layout.format == "parquet" else 0):
+        for fact, differs in ("min", pc.less), ("max", pc.greater), ("nulls", pc.not_equal):
+            if (
+                name := f"{fact}{i}"
+            ) in counted.schema.names and name in table.summaries.schema.names:
+                real, stated = counted[name], table.summaries[name]
+                if real.type == stated.type:
+                    for place in np.flatnonzero(differs(real, stated).fill_null(False)).tolist():
+                        wrong.setdefault(place, []).append(i)
+    if not wrong:
+        return None
+    shapes = {shape: number for number, shape in enumerate(table.layout.shapes)}
+    chunks = [chunk for place, chunk in enumerate(table.chunks) if place not in wrong]
+    summaries, places = table.summaries, np.arange(len(table.chunks))
+    for offset, (place, numbers) in enumerate(wrong.items()):
+        chunk, names = table.chunks[place], {table.layout.columns[i].name.lower() for i in numbers}
+        shape = _distrusting(table.layout.shapes[chunk.shape], names)
+        id = table.next_id + offset
+        chunks.append(replace(chunk, id=id, shape=shapes.setdefault(shape, len(shapes))))
+    for i in {i for numbers in wrong.values() for i in numbers}:
+        is_wrong = np.isin(places, [place for place, numbers in wrong.items() if i in numbers])
+        for name in {f"min{i}", f"max{i}", f"nulls{i}"}.intersection(summaries.schema.names):
+            unknown = pc.if_else(is_wrong, None, summaries[name])
+            summaries = summaries.set_column(summaries.schema.names.index(name), name, unknown)
+    order = [*np.delete(places, list(wrong)), *wrong]
+    return replace(
+        table,
+        layout=replace(table.layout, shapes=tuple(shapes)),
+        chunks=chunks,
+        summaries=summaries.take(order),
+        next_id=table.next_id + len(wrong),
+    )
+
+
+def _distrusting(shape: Shape, names: set[str]) -> Shape:
+    more: list[tuple[str, Quirk]] = [
+        (column.name, "statistics") for column in shape.columns if column.name.lower() in names
+    ]
+    return replace(shape, quirks=tuple(dict.fromkeys([*(shape.quirks or ()), *more])))
+
+
+def _is_tried(one: Stored, is_small: bool) -> bool:
+    stated = one.statistics
+    return stated is not None and (
+        is_small or (stated.has_min_max and stated.null_count == one.rows)
+    )
+
+
+def _exceeds(values: pa.Array, stated: pq.Statistics) -> bool:
+    """False also where the two cannot be compared."""
+    if not stated.has_min_max or values.null_count == len(values):
+        return False
+    with suppress(pa.ArrowException, TypeError, ValueError, OverflowError):
+        if pa.types.is_dictionary(values.type):
+            values = values.dictionary_decode()
+        low, high = stated.min, stated.max
+        if pa.types.is_temporal(values.type):
+            if not _is_as_stored(values.type, stated):
+                return False
+            values, low, high = (
+                values.view(f"int{values.type.bit_width}"),
+                stated.min_raw,
+                stated.max_raw,
+            )
+        least, most = pc.min_max(values).as_py().values()
+        return bool(least < low or most > high)
+    return False
+
+
+def _is_as_stored(kind: pa.DataType, stated: pq.Statistics) -> bool:
+    """Arrow gives some times in the unit that they had before they were written."""
+    unit = {"ms": "milli", "us": "micro", "ns": "nano"}.get(getattr(kind, "unit", ""), "none")
+    return bool(kind == pa.date32() or f"{unit}seconds" in str(stated.logical_type))

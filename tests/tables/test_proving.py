@@ -1,0 +1,118 @@
+"""Footers, checksums, pins and logs that say an answer would be wrong are acted on."""
+
+import mmap
+import struct
+
+import numpy as np
+import pytest
+from deltalake import write_deltalake
+
+import foresum
+from foresum.model.errors import ChunkError, JobStopped, TableError
+from tests.tables.rig import PLAIN, add, ask, summary, write
+from tests.tables.test_freshness import answer
+from tests.tables.test_lakes import action, commit, rows
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*may differ from its files")
+
+
+def falsify(path, true, false):
+    data = path.read_bytes()
+    start = len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
+    assert true in data[start:]
+    path.write_bytes(data[:start] + data[start:].replace(true, false))
+
+
+@pytest.mark.parametrize(
+    ("values", "true", "false", "above"),
+    [
+        (np.arange(5000), struct.pack("<q", 4999), struct.pack("<q", 10), "10"),
+        (np.arange(5000.0), struct.pack("<d", 4999), struct.pack("<d", 10), "10"),
+        (np.arange(5000).astype("M8[us]"), struct.pack("<q", 4999), bytes(8), "make_timestamp(10)"),
+        ([f"{n:04}" for n in range(5000)], b"4999", b"0010", "'0010'"),
+    ],
+)
+def test_a_small_files_range_is_held_to_its_rows(engine, tmp_path, values, true, false, above):
+    path = write(tmp_path / "a.parquet", {"x": values})
+    assert summary(add(engine, path), "max", "x") != [None]
+    falsify(path, true, false)
+    table = add(engine, path)
+    assert summary(table, "max", "x") == [None]
+    assert ask(engine, table, f"SELECT count(*) FROM t WHERE x > {above}") == [(4989,)]
+
+
+def test_a_column_of_one_value_that_is_called_all_null_is_refused(engine, tmp_path):
+    null_count = b"\x16%c\x28\x08"
+    falsify(write(tmp_path / "a.parquet", {"x": [7] * 20}), null_count % 0, null_count % 40)
+    with pytest.raises(TableError, match="x is all null, yet has values"):
+        add(engine, tmp_path)
+
+
+def test_a_large_files_range_is_dropped_once_its_samples_disprove_it(db, tmp_path):
+    write(tmp_path / "b.parquet", {"x": [0]})
+    path = write(tmp_path / "a.parquet", {"x": np.arange(1_200_000)}, row_group_size=2**21, **PLAIN)
+    falsify(path, struct.pack("<q", 1_199_999), struct.pack("<q", 1000))
+    table = db.add_table("disproved", tmp_path, rollups=False).wait()
+    for _ in range(2):
+        assert answer(db, "SELECT count(*) FROM disproved WHERE x > 5000") == (1_194_999, "")
+        assert table.wait().info.chunks == 2
+    table.drop()
+
+
+def test_checksums_are_verified_at_every_read(engine, tmp_path):
+    """A write to a mapped page that is dirty already leaves the change time, as a bad disk does."""
+    path = write(tmp_path / "a.parquet", {"x": range(1000)}, write_page_checksum=True, **PLAIN)
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        data[2000] = data[2000]
+        table = add(engine, path)
+        assert ask(engine, table, "SELECT sum(x) FROM t") == [(499_500,)]
+        data[2000] ^= 1
+        with pytest.raises(ChunkError, match=r"fails its checksum|has changed"):
+            ask(engine, table, "SELECT sum(x) FROM t")
+
+
+@pytest.mark.parametrize("is_refreshed", [False, True])
+def test_a_lake_that_gains_deletes_takes_no_job(db, tmp_path, is_refreshed):
+    def outcome(name="deleting"):
+        try:
+            return answer(db, f"SELECT count(*) FROM {name}")[0]
+        except TableError as error:
+            return str(error)
+
+    write_deltalake(tmp_path, rows(1, 2), configuration={"delta.enableDeletionVectors": "true"})
+    table = db.add_table("deleting", tmp_path, samples=False)
+    pinned = db.add_table("undeleted", tmp_path, samples=False, pinned=True)
+    file = action(tmp_path, "add")
+    vector = {"storageType": "u", "pathOrInlineDv": "ab^-aqEH.-t@S}K{vb[*k^", "offset": 1}
+    deleted = file | {"deletionVector": vector | {"sizeInBytes": 34, "cardinality": 1}}
+    commit(tmp_path, {"remove": {"path": file["path"], "dataChange": True}}, {"add": deleted})
+    if is_refreshed:
+        with pytest.raises(TableError, match="deletion vectors"):
+            table.refresh()
+    eventually(lambda: "would count rows that are deleted" in str(outcome()))
+    assert "deletion vectors" in outcome() and outcome("undeleted") == 2
+    (tmp_path / f"_delta_log/{1:020}.json").unlink()
+    table.refresh()
+    assert outcome() == 2
+    table.drop(), pinned.drop()
+
+
+def test_rollups_do_not_stand_in_for_a_pinned_file_that_was_rewritten():
+    def put(number, value):
+        columns = {"k": np.arange(50_000) % 2, "v": [value] * 50_000, "w": np.random.random(50_000)}
+        write(cluster.nodes[1].folder / f"chunks/{number}.parquet", columns)
+
+    sql = "SELECT k, sum(v) FROM t GROUP BY k"
+    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
+        for number in range(12):
+            put(number, 1)
+        db.add_table("t", "workers:", pinned=True).wait()
+        put(12, 1)
+        eventually(lambda: db.table("t").info.stale)
+        (job := db.submit(sql)).result()
+        assert set(job.story()["access"].to_pylist()) == {"rollup"}
+        put(0, 1000)
+        eventually(lambda: "has changed" in db.table("t").info.stale)
+        with pytest.raises(JobStopped, match=r"0\.parquet"):
+            db.submit(sql).result()

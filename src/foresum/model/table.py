@@ -16,8 +16,9 @@ FileFormat = Literal["parquet", "csv", "jsonl"]
 Quoting = Literal["double", "backslash", "none"]
 """How a quote is written inside a quoted field of CSV, or that quotes are only text."""
 Quirk = Literal[
-    "statistics", "int96", "instant", "julian", "local_julian", "wide", "twin", "renamed"
-]
+    "statistics", "int96", "instant", "julian", "local_julian", "wide", "twin", "renamed",
+    "in s", "in ms", "in us", "in ns",
+]  # fmt: skip
 """Why a Parquet column cannot be taken as its footer describes it.
 
 | Quirk | The column |
@@ -30,13 +31,14 @@ Quirk = Literal[
 | wide | has decimals of over 38 digits, which are read as DOUBLE |
 | twin | or a field of it has the name of another, but for case |
 | renamed | is stored under another name, which is empty or was taken |
+| in s, and so on | has durations, which are read as whole numbers of that unit |
 """
 
 EDITION = 2
 """Raised by a release that reads files, or derives synopses, differently. The summaries and views
 of stored tables are then built again."""
-INSPECTED = 1
-"""Files that an earlier edition than this inspected are inspected again."""
+INSPECTED = {"parquet": 1, "csv": 2, "jsonl": 2}
+"""By format. Files that an earlier edition than this inspected are inspected again."""
 OPENING_BYTES = 2_000_000
 """Opening a chunk takes about as long as scanning this many of its bytes."""
 BYTE_SECONDS = 4e-10
@@ -135,7 +137,7 @@ class Dialect(Struct, frozen=True, array_like=True):
     separator: str = ","
     encoding: str = "utf-8"
     skip: int = 0
-    """The lines above the header."""
+    """The lines above the header, as DuckDB counts them."""
     is_spaced: bool = False
     """Whether a space follows each separator."""
     is_loose: bool = False
@@ -152,6 +154,8 @@ class Dialect(Struct, frozen=True, array_like=True):
     """The columns that are not written as in ISO 8601, each with its format for `strptime`."""
     long_numbers: tuple[tuple[str | None, ...], ...] = ()
     """For JSON: the keys that lead to nested integers past 2**53, with None for a list's items."""
+    line_end: str = ""
+    """What DuckDB is told ends a line, where its own guess gives other rows."""
 
 
 class Shape(Struct, frozen=True, array_like=True):
@@ -201,6 +205,11 @@ class Layout(Struct, frozen=True):
             for c in self.columns
             if c.name in columns
         )
+
+    @property
+    def outdated(self) -> set[int]:
+        """The shapes whose files must be inspected again."""
+        return {n for n, shape in enumerate(self.shapes) if shape.edition < INSPECTED[self.format]}
 
     def share(self, columns: Collection[str]) -> float:
         """About how much of a file must be read for these columns."""

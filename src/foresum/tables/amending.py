@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.model.table import INSPECTED, Chunk, Table
+from foresum.model.table import Chunk, Table
 from foresum.tables import summaries
 
 DRIFT = 0.02
@@ -23,7 +23,7 @@ scan only if their tables' layouts are equal."""
 def extract(table: Table, paths: Collection[str]) -> Table:
     """The chunks at these paths, and the witnesses. Or all, if that is no more."""
     shapes = table.layout.shapes
-    if any(shape.edition < INSPECTED for shape in shapes):
+    if table.layout.outdated:
         return table
     touched = {table.by_path[path].id for path in paths if path in table.by_path}
     others = (

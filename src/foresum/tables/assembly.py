@@ -31,7 +31,6 @@ from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import (
     EDITION,
-    INSPECTED,
     Chunk,
     FileFormat,
     Layout,
@@ -84,9 +83,8 @@ class Survey:
         self._reader = previous.reader if previous else reader
         self._old = {chunk.path: chunk for chunk in previous.chunks} if previous else {}
         self._shapes = {s: i for i, s in enumerate(previous.layout.shapes if previous else ())}
-        self._outdated = {
-            i: shape for shape, i in self._shapes.items() if shape.edition < INSPECTED
-        }
+        outdated = previous.layout.outdated if previous else ()
+        self._outdated = {i: shape for shape, i in self._shapes.items() if i in outdated}
         """The shapes that older releases found. Their files are inspected again, once."""
         self._doubted = {path for path, c in self._old.items() if c.shape in self._outdated}
         self._uncompared = {

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterator
 from foresum.engine import literal, quote
 from foresum.model.table import Column, Quirk
 from foresum.model.types import INTEGERS, is_numeric
-from foresum.tables.schema import is_instant, is_temporal
+from foresum.tables.schema import UNTYPED, is_instant, is_temporal
 
 GREGORIAN_DAY, STANDARD_TIME_DAY = -141_427, -25_567
 """15 October 1582 and 1 January 1900, in days from 1970."""
@@ -20,8 +20,11 @@ INSTANT = "TIMESTAMP WITH TIME ZONE"
 IN_MICROSECONDS = {"TIMESTAMP_NS": "TIMESTAMP", "TIMESTAMPTZ_NS": INSTANT}
 FINER_TIMES = {"TIMESTAMP_MS": ("TIMESTAMP",), "TIMESTAMP_S": ("TIMESTAMP", "TIMESTAMP_MS")}
 NAME = re.compile(r'"(?:[^"]|"")*"|\w+')
-LONG_NUMBER = re.compile(r"BIGINT|HUGEINT|DECIMAL\((1[6-9]|[23]\d),\d\)")
+LONG_NUMBER = re.compile(r"BIGINT|HUGEINT|DECIMAL\((1[6-9]|[23]\d),\d+\)")
 """The types that have values that a DOUBLE lacks."""
+FINE_DECIMAL = re.compile(r"DECIMAL\(\d+,\d\d\)")
+WHOLE_TYPE = re.compile(r"\bU?(?:(?:TINY|SMALL|BIG|HUGE)INT|INTEGER)(?=[,)\[]|$)")
+WITH_OFFSET = r"^ *\d{4}\D.*:\d\d(\.\d*)? ?(Z|[-+]\d[\d:]*| [A-Za-z].*) *$"
 DOUBLE_WHOLE = 2**53
 """Every whole number up to this is a DOUBLE."""
 
@@ -41,17 +44,34 @@ def converted(column: Column, quirks: Collection[Quirk], kind: str, is_stated: b
             value,
         )
     value, stored = fitted(value, column.type, kind), _cut_type(column.type, kind)
-    if stored != kind and is_instant(stored) != is_instant(kind):
-        # A cast would take the zone from the query.
-        value = _in_utc(value, stored, kind)
+    value = _in_utc(value, stored, kind)
     is_widened = LONG_NUMBER.search(column.type) and "DOUBLE" in kind and column.type != kind
     is_narrowed = is_numeric(column.type) and column.type not in INTEGERS and kind in INTEGERS
     if is_narrowed if is_stated else is_widened:
-        changes = f"TRY_CAST({value}::{kind} AS {column.type}) IS DISTINCT FROM {value}"
+        # No DOUBLE is any of the tenths to the eighteenth place.
+        back = column.type if is_stated else FINE_DECIMAL.sub("DECIMAL(38,9)", column.type)
+        changes = f"TRY_CAST({value}::{kind} AS {back}) IS DISTINCT FROM {value}::{back}"
         return _unless(changes, would_round(name, kind), value)
+    if is_stated and may_lose_fractions(column.type, kind):
+        return _unless(has_fractions(value, kind), would_round(name, kind), value)
     if "wide" in quirks and not is_stated and column.type == "DOUBLE":
         return _unless(f"abs({value}) >= {DOUBLE_WHOLE}", would_round(name, kind), value)
     return value
+
+
+def may_lose_fractions(stored: str, kind: str) -> bool:
+    has_room = re.search("VARCHAR|JSON|DOUBLE|FLOAT|DECIMAL", stored)
+    return stored != kind and bool(has_room and WHOLE_TYPE.search(kind))
+
+
+def has_fractions(value: str, kind: str) -> str:
+    """Whether a cast to `kind` would round a fraction to a whole number, at any depth."""
+    fine = WHOLE_TYPE.sub("DOUBLE", kind)
+    whole, exact = (
+        f"TRY_CAST(TRY_CAST({value} AS {kind}) AS {fine})",
+        f"TRY_CAST({value} AS {fine})",
+    )
+    return f"({whole} <> {exact}) IS true"
 
 
 def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
@@ -63,7 +83,7 @@ def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
     if stored == kind:
         return value
     if stored.endswith("[]") and kind.endswith("[]"):
-        inner = fitted(item := f"item{depth}", stored[:-2], kind[:-2], depth + 1)
+        inner = _nested(item := f"item{depth}", stored[:-2], kind[:-2], depth + 1)
         return value if inner == item else f"list_transform({value}, lambda {item}: {inner})"
     if stored.endswith("]") or kind.endswith("]"):
         return value
@@ -75,6 +95,9 @@ def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
         return _fitted_struct(value, stored, kind, depth)
     if (stored, kind) in (("BLOB", "VARCHAR"), ("VARCHAR", "BLOB")):
         return f"{'decode' if stored == 'BLOB' else 'encode'}({value})"
+    if stored == "VARCHAR" and is_instant(kind):
+        lacks = f"NOT regexp_matches({value}, {literal(WITH_OFFSET)})"
+        return _unless(lacks, "text that is stated to be TIMESTAMPTZ must have an offset", value)
     if (cut := _cut_type(stored, kind)) != stored:
         make = "make_timestamptz" if cut == INSTANT else "make_timestamp"
         micros = f"epoch_ns({value}) // 1000 - (epoch_ns({value}) % 1000 < 0)::INTEGER"
@@ -94,12 +117,16 @@ def field_paths(path: str, kind: str) -> Iterator[str]:
             yield from field_paths(f"{path}.{_unquoted(name)}", inner)
 
 
+def _nested(value: str, stored: str, kind: str, depth: int) -> str:
+    return _in_utc(fitted(value, stored, kind, depth), _cut_type(stored, kind), kind)
+
+
 def _fitted_struct(value: str, stored: str, kind: str, depth: int) -> str:
     had = {_unquoted(name).lower(): (f"({value}).{name}", inner) for name, inner in _fields(stored)}
     fields, plain = {}, set()
     for name, inner in _fields(kind):
         if found := had.get(_unquoted(name).lower()):
-            fields[name] = fitted(*found, inner, depth)
+            fields[name] = _nested(*found, inner, depth)
             plain.add(found[0])
     if fields and plain.issuperset(fields.values()):
         return value
@@ -122,6 +149,9 @@ def _unless(condition: str, message: str, value: str) -> str:
 
 
 def _in_utc(value: str, stored: str, kind: str) -> str:
+    """Where a time gains or loses a zone, a cast would take that of the query."""
+    if is_instant(stored) == is_instant(kind) or stored in ("VARCHAR", UNTYPED):
+        return value
     if "_NS" in stored and is_instant(stored):
         return f"make_timestamp_ns(epoch_ns({value}))"
     if is_instant(stored):

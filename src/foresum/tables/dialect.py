@@ -23,6 +23,11 @@ from foresum.model.table import Dialect, ReaderOptions
 
 SEPARATORS = ",;\t|"
 LINES_JUDGED, TITLE_LINES = 50, 10
+TALLIED_FIELDS = 4096
+UNTALLIED = ' \t"\\'
+"""Readers differ harmlessly over these, around quotes and on blank lines."""
+CODE = re.compile(r"[A-Z]{2,3}([-_][A-Z]{2,3})?|[a-z]{2}[-_][A-Z]{2}")
+ADDRESS = re.compile(r"[^\s@]+@[^\s@]+\.\w+|\w+://\S+")
 EXCEL_HINT = re.compile(r"sep=(.)\s*")
 NUMBER = re.compile(r"[-+]?[\d.,]*\d([eE][-+]?\d+)?")
 VALUE = re.compile(
@@ -51,7 +56,15 @@ class Head(NamedTuple):
     has_bare_numbers: bool
 
 
-def read_head(path: Path, compression: str, stated: ReaderOptions) -> Head:
+class Tally(NamedTuple):
+    """Two readers that part a file into the same rows and fields agree on this."""
+
+    rows: int
+    characters: int
+    """In the fields, but for those of `UNTALLIED`."""
+
+
+def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool = False) -> Head:
     with _bytes(path, compression) as stream:
         marked = "utf-16" if stream.read(2) == codecs.BOM_UTF16_LE else "utf-8"
     dialect = Dialect(compression, encoding=stated.encoding or marked)
@@ -67,8 +80,8 @@ def read_head(path: Path, compression: str, stated: ReaderOptions) -> Head:
     if not lines:
         return Head(Dialect(compression), [], set(), False)
     dialect = replace(dialect, skip=skip, quoting=stated.quoting or "double")
-    candidates = (replace(dialect, separator=one) for one in stated.separator or separators)
-    dialect = max(candidates, key=lambda candidate: _fit(lines, candidate))
+    candidates = [replace(dialect, separator=one) for one in stated.separator or separators]
+    dialect = _best(lines, candidates, is_tsv)
     first = next(_split(lines, dialect))
     is_spaced = len(first) > 1 and all(name.startswith(" ") for name in first[1:])
     dialect = replace(dialect, is_spaced=is_spaced, has_header=stated.header is not False)
@@ -81,19 +94,32 @@ def read_head(path: Path, compression: str, stated: ReaderOptions) -> Head:
     return Head(dialect, _tidy(names), *_quoted_numbers(lines[dialect.has_header :], dialect))
 
 
-def count_rows(path: Path, dialect: Dialect, width: int) -> int:
-    """The rows below the header, blank lines aside. Raises `ValueError` at the first bad line."""
+def tally(path: Path, dialect: Dialect, width: int, strict: bool = True) -> Tally:
+    """Of the rows below the header, blank lines aside. Raises `ValueError` at the first bad line.
+
+    Empty fields beyond the last column are let pass only if every row has as many.
+    """
     with _lines(path, dialect) as text:
-        rows = _split(islice(text, dialect.skip, None), dialect, strict=True)
-        count, line = -dialect.has_header, dialect.skip + 1
+        lines = islice(text, dialect.skip, None)
+        header = _split(lines, dialect)
+        next(header if dialect.has_header else iter(()), None)
+        is_spaced = dialect.is_spaced or (not strict and dialect.separator != " ")
+        rows = _split(lines, replace(dialect, is_spaced=is_spaced), strict)
+        count = characters = 0
+        above, own = dialect.skip + header.line_num, width
+        line, fields = above + 1, list[str]()
         try:
             for row in rows:
                 if len(row) > 1 or "".join(row).strip():
-                    if len(row) != width:
+                    own = own if count or strict else max(width, len(row))
+                    if len(row) != own or any(row[width:]):
                         raise csv.Error(f"it has {len(row)} fields, but the header has {width}")
                     count += 1
-                line = dialect.skip + rows.line_num + 1
-            return count
+                    fields += row
+                    if len(fields) > TALLIED_FIELDS:
+                        characters, fields = characters + _characters(fields), []
+                line = above + rows.line_num + 1
+            return Tally(count, characters + _characters(fields))
         except csv.Error as error:
             problem = f"line {line}: {error}"
     with _lines(path, dialect) as text:
@@ -121,9 +147,38 @@ def verify_archive(path: Path, compression: str) -> None:
             ) from None
 
 
+def ends_of(path: Path, compression: str) -> tuple[bytes, bytes]:
+    """Its first and last bytes, white space aside. The last is sought only after a bracket."""
+    first = last = b""
+    with _bytes(path, compression) as stream:
+        while first in (b"", b"[") and (piece := stream.read(2**20)):
+            piece = piece.removeprefix(codecs.BOM_UTF8).strip()
+            first, last = first or piece[:1], piece[-1:] or last
+    return first, last
+
+
 def _split(lines: Iterable[str], dialect: Dialect, strict: bool = False) -> Any:
     options = {"skipinitialspace": dialect.is_spaced, "strict": strict, **QUOTES[dialect.quoting]}
     return csv.reader(lines, delimiter=dialect.separator, **options)
+
+
+def _characters(fields: list[str]) -> int:
+    text = "".join(fields)
+    return len(text) - sum(map(text.count, UNTALLIED))
+
+
+def _best(lines: list[str], candidates: list[Dialect], is_tsv: bool) -> Dialect:
+    fits = {candidate: _fit(lines, candidate) for candidate in candidates}
+    best = max(fits, key=fits.__getitem__)
+    rivals = {c.separator: c for c, fit in fits.items() if fit[0] and fit[1] == fits[best][1]}
+    if is_tsv and "\t" in rivals:
+        return rivals["\t"]
+    if len(rivals) > 1 and fits[best][1] > 1:
+        raise ValueError(
+            f"its lines have equally many fields if {' or if '.join(map(repr, rivals))} parts "
+            "them. State its `separator`"
+        )
+    return best
 
 
 def _fit(lines: list[str], dialect: Dialect) -> tuple[bool, int, int]:
@@ -146,11 +201,15 @@ def _refuse_unless_header(rows: list[list[str]], line: str, columns: tuple[str, 
         raise ValueError(f"its first line is not `columns`, and may be a row. {STATE_HEADER}")
     if names.count("") > len(names) / 2:
         raise ValueError(f"{opening}. To leave out a title, state `skip`. Or else: {STATE_HEADER}")
+    if _is_like_its_rows(names, [row for row in rows[1:] if len(row) == len(names)]):
+        raise ValueError(f"{opening}, which is written as the rows are. {STATE_HEADER}")
     for i, name in enumerate(names):
         below = {DIGITS.sub("0", row[i]) for row in rows[1:] if len(row) == len(names)}
         if i and not name and below - {""}:  # only a frame's index, which is first, has no name
             raise ValueError(f"{opening}, where field {i + 1} has no name. {STATE_HEADER}")
-        if name and (VALUE.fullmatch(name) or DIGITS.sub("0", name) in below):
+        if name and (
+            VALUE.fullmatch(name) or ADDRESS.fullmatch(name) or DIGITS.sub("0", name) in below
+        ):
             raise ValueError(f"{opening}, where {name[:40]!r} looks like a value. {STATE_HEADER}")
 
 
@@ -158,6 +217,23 @@ def _quoted_numbers(lines: list[str], dialect: Dialect) -> tuple[set[int], bool]
     rows = list(_split((QUOTED_NUMBER.sub('"\x01"', line) for line in lines), dialect))
     has_bare = any(NUMBER.fullmatch(field) for row in rows for field in row)
     return {i for row in rows for i, field in enumerate(row) if field == "\x01"}, has_bare
+
+
+def _is_like_its_rows(names: list[str], rows: list[list[str]]) -> bool:
+    """Whether one name is a code above codes of its form, and none stands out from its column."""
+
+    def case(text: str) -> tuple[bool, bool]:
+        return text[:1].isupper(), text.isupper()
+
+    columns = list(zip(names, *rows, strict=True)) if rows else []
+    has_codes = any(
+        all(CODE.fullmatch(cell) and len(cell) == len(column[0]) for cell in column)
+        for column in columns
+    )
+    return has_codes and all(
+        case(name) in map(case, below) and not any(map(VALUE.fullmatch, below))
+        for name, *below in columns
+    )
 
 
 def _tidy(header: Iterable[str]) -> list[str]:

@@ -105,8 +105,13 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                     verify_archive(local, compression)
                     if (form, compression) == ("csv", "none") and not s3.is_url(path):
                         unfinished.await_last_line(local, order.is_unasked)
-                    examine = delimited.examine if form == "csv" else jsonl.examine
-                    shape, row = examine(engine, local, compression, order.reader, stated)
+                    facts = engine, local, compression, order.reader, stated
+                    is_tsv = ".tsv" in Path(path.lower()).suffixes
+                    shape, row = (
+                        delimited.examine(*facts, is_tsv)
+                        if form == "csv"
+                        else jsonl.examine(*facts)
+                    )
         except ChunkError as error:
             problems[path] = str(error)
         except QueryError as error:

@@ -9,7 +9,7 @@ each number that is too long for some type, and the fields whose type then chang
 numbers. The same digits inside a string change nothing.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -19,9 +19,10 @@ from msgspec.structs import replace
 from foresum.engine import Engine, literal, quote
 from foresum.model.table import Column, Dialect, ReaderOptions, Shape
 from foresum.tables import spelling
-from foresum.tables.conversion import DOUBLE_WHOLE
+from foresum.tables.conversion import DOUBLE_WHOLE, WHOLE_TYPE, has_fractions, may_lose_fractions
+from foresum.tables.dialect import ends_of
 from foresum.tables.relation import file_list, reader
-from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, widest
+from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, type_at, widest
 from foresum.tables.spelling import NOTHING, TEXT, TIMES, Spelling, choose
 from foresum.tables.text import PROPOSING_ROWS, Summary, TextFile, too_long
 
@@ -47,6 +48,13 @@ def _above(limit: int) -> str:
 
 
 TOO_LONG = {"DOUBLE": f"{_above(DOUBLE_WHOLE)}|{LONG_FRACTION}", "BIGINT": _above(2**63 - 1)}
+TOO_LONG["VARCHAR"] = LONG_FRACTION
+_MARKED = r"""regexp_replace(json::VARCHAR, '("(?:[^"\\]|\\.)*")|\{\}', '\1' || chr(1), 'g')"""
+WITH_NULLS = (
+    f"""if(contains(json::VARCHAR, '{{}}'), replace(replace({_MARKED}, '"' || chr(1), '"'), """
+    "chr(1), 'null'), json::VARCHAR)"
+)
+"""A row, with null for each empty object. A mark goes after each string, and in place of those."""
 
 
 def examine(
@@ -54,6 +62,9 @@ def examine(
 ) -> tuple[Shape, Summary]:
     """`stated` has the types that the user gave, by lower-case name."""
     dialect = Dialect(compression)
+    first, last = ends_of(path, compression)
+    if first == b"[" and last != b"]":
+        raise ValueError("its JSON array is malformed, as it has no end")
     structure, too_long_for = _structures(engine, path, compression)
     if not isinstance(structure, dict):
         if structure is not None:
@@ -65,6 +76,8 @@ def examine(
         )
     _refuse_twins(structure)
     found = {name: inner for name, inner in structure.items() if name.lower() not in stated}
+    _refuse_rounded_text(engine, structure, too_long_for["VARCHAR"], stated)
+    _refuse_fractions(engine, path, dialect, structure, stated)
     leaves, long_numbers = {}, []
     for route, kind in _leaves(found, ()):
         if kind in NUMBERS and route in too_long_for["DOUBLE"]:
@@ -96,6 +109,43 @@ def examine(
     return shape, summary
 
 
+def _refuse_rounded_text(
+    engine: Engine, structure: dict[str, Any], routes: Iterable[Route], stated: Mapping[str, str]
+) -> None:
+    """DuckDB makes text of a fraction by way of a DOUBLE."""
+    mixed = {route for route, kind in _leaves(structure, ()) if kind == "JSON"}
+    for route in routes:
+        if kind := stated.get((route[0] or "").lower()):
+            is_text = type_at(engine, kind, route[1:]) in ("VARCHAR", "JSON")
+        else:
+            is_text = any(route[:depth] in mixed for depth in range(1, len(route) + 1))
+        if is_text:
+            raise ValueError(too_long(".".join(key for key in route if key is not None)))
+
+
+def _refuse_fractions(
+    engine: Engine,
+    path: Path,
+    dialect: Dialect,
+    structure: dict[str, Any],
+    stated: Mapping[str, str],
+) -> None:
+    for name, inner in structure.items():
+        kind, stored = stated.get(name.lower(), ""), " ".join(k for _, k in _leaves(inner, ()))
+        if may_lose_fractions(stored, kind):
+            rows = reader(
+                "jsonl",
+                [str(path)],
+                Shape((Column(name, WHOLE_TYPE.sub("DOUBLE", kind)),), dialect),
+            )
+            if len(
+                engine.query(
+                    f"SELECT 1 FROM {rows} WHERE {has_fractions(quote(name), kind)} LIMIT 1"
+                )
+            ):
+                raise ValueError(f"{name} is stated to be {kind}, but has a fraction")
+
+
 def _spellings(column: Column, stated: ReaderOptions | None) -> list[Spelling]:
     """JSON tells numbers from strings itself. Only a string's meaning is left to find."""
     if stated is None:
@@ -115,8 +165,9 @@ def _structures(engine: Engine, path: Path, compression: str) -> tuple[Any, dict
         marked = rf"regexp_replace(row, {number}, '\1true\2', 'g')"
         items.append(f"if(regexp_matches(row, {number}), json_structure({marked}), NULL)")
     merged: list[Any] = [None] * len(items)
+    fractions: set[Route] = set()
     for batch in engine.stream(
-        f"SELECT {', '.join(items)} FROM (SELECT replace(json::VARCHAR, '{{}}', 'null') AS row "
+        f"SELECT {', '.join(items)} FROM (SELECT {WITH_NULLS} AS row "
         f"FROM read_json_objects({file_list([str(path)])}, hive_partitioning = false, "
         f"compression = {literal(compression)}, format = 'auto'))",
         STREAMED_ROWS,
@@ -124,11 +175,16 @@ def _structures(engine: Engine, path: Path, compression: str) -> tuple[Any, dict
         for i, column in enumerate(batch.columns):
             for text in column.unique().drop_null().to_pylist():
                 merged[i] = _merge(merged[i] or "NULL", json.decode(text))
+        pairs = batch.filter(batch.columns[-1].is_valid()).columns
+        for own, marked in set(zip(pairs[0].to_pylist(), pairs[-1].to_pylist(), strict=True)):
+            after, before = (set(_leaves(json.decode(each), ())) for each in (marked, own))
+            fractions |= {route for route, _ in after - before}
     structure, *marks = merged
-    return structure, {
+    too_long_for = {
         kind: {route for route, leaf in _leaves(marked, ()) if leaf in ("BOOLEAN", "JSON")}
         for kind, marked in zip(TOO_LONG, marks, strict=True)
     }
+    return structure, too_long_for | {"VARCHAR": fractions}
 
 
 def _merge(known: Any, more: Any) -> Any:

@@ -7,9 +7,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.table import EDITION, INSPECTED, Layout, Shape, Table
+from foresum.model.table import EDITION, Layout, Shape, Table
 from foresum.tables import partitions
-from foresum.tables.conversion import fitted
+from foresum.tables.conversion import FINE_DECIMAL, fitted, may_lose_fractions
 
 FITTING = 2
 """The first edition that did not leave bytes, fine times and structs to DuckDB's cast."""
@@ -21,10 +21,17 @@ def was_misread(layout: Layout, shape: Shape, is_logged: bool) -> bool:
         return False
     types = {column.name.lower(): column.type for column in layout.columns}
     return any(
-        fitted("x", column.type, kind) != "x" or (is_logged and "STRUCT(" in kind)
+        fitted("x", column.type, kind) != "x"
+        or (is_logged and "STRUCT(" in kind)
+        or _may_have_rounded(column.type, kind)
         for column in shape.columns
         if (kind := types.get(column.name.lower()))
     )
+
+
+def _may_have_rounded(stored: str, kind: str) -> bool:
+    is_fine = FINE_DECIMAL.search(stored) and "DOUBLE" in kind
+    return stored != kind and bool(is_fine or may_lose_fractions(stored, kind))
 
 
 def refuse_misread_folders(table: Table) -> None:
@@ -44,7 +51,7 @@ def mended(table: Table) -> Table | None:
     wrong = {
         number
         for number, shape in enumerate(layout.shapes)
-        if shape.edition >= INSPECTED and was_misread(layout, shape, is_logged)
+        if number not in layout.outdated and was_misread(layout, shape, is_logged)
     }
     if not wrong:
         return None

@@ -17,6 +17,7 @@ from foresum.engine import Engine, literal
 from foresum.model.errors import TableError
 from foresum.model.table import Chunk, Column, Shape
 from foresum.model.types import INTEGERS, is_moment
+from foresum.tables.conversion import WITH_OFFSET
 from foresum.tables.listing import root_of
 from foresum.tables.schema import UNTYPED, is_instant
 
@@ -27,7 +28,6 @@ FOLDER_TYPES = {
     "TIMESTAMP": re.compile(r"\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?"),
 }
 YEAR_FIRST = r"^\d{4}\D"
-WITH_OFFSET = rf"{YEAR_FIRST}.*:\d\d(\.\d*)? ?(Z|[-+]\d[\d:]*| [A-Za-z].*)$"
 
 
 def partition_keys(path: str, stored: Sequence[Column]) -> tuple[str, ...]:

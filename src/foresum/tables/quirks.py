@@ -35,6 +35,8 @@ SOUND_BLOOM_FILTERS = ("parquet-mr", (1, 13))
 """Before that, a filter could lack the values of a dictionary."""
 SPARK = b"org.apache.spark."
 DECIMAL_DIGITS = 38
+DURATION = re.compile(r"duration\[(s|ms|us|ns)\]")
+UNITS: dict[str, Quirk] = {"s": "in s", "ms": "in ms", "us": "in us", "ns": "in ns"}
 TICKS_A_DAY = {"milliseconds": 86_400 * 10**3, "microseconds": 86_400 * 10**6}
 
 
@@ -95,6 +97,7 @@ def find_quirks(
             found[column.name, "twin"] = None
         if column.name != field.name:
             found[column.name, "renamed"] = None
+        found |= {(column.name, UNITS[unit]): None for unit in DURATION.findall(str(field.type))}
         for number in numbers:
             leaf = footer.schema.column(number)
             statistics = [one.statistics for one in stored[number]]

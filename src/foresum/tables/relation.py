@@ -60,7 +60,7 @@ def reader(
     dialect, fields = shape.dialect, []
     for column in shape.columns:
         kind = types.get(column.name.lower(), column.type)
-        is_text = form == "csv" or is_temporal(kind) or kind == UNTYPED
+        is_text = form == "csv" or is_temporal(kind) or UNTYPED in (kind, column.type)
         fields.append(f"{literal(column.name)}: {literal('VARCHAR' if is_text else kind)}")
     files += f", compression = {literal(dialect.compression)}, columns = {{{', '.join(fields)}}}"
     if form == "jsonl":
@@ -70,7 +70,8 @@ def reader(
         f"{QUOTES[dialect.quoting]}, "
         f"delim = {literal(dialect.separator)}, encoding = {literal(dialect.encoding)}, "
         f"skip = {dialect.skip}, strict_mode = {not dialect.is_loose}, "
-        f"ignore_errors = {dialect.is_loose})"
+        f"ignore_errors = {dialect.is_loose}"
+        f"{dialect.line_end and f', new_line = {literal(dialect.line_end)}'})"
     )
 
 
@@ -91,6 +92,8 @@ def _parsed(column: Column, form: FileFormat, dialect: Dialect, kind: str) -> st
         spelling.recall(dialect, column.name, kind),
     )
     is_text = form == "csv" or is_temporal(kind)
+    if not is_text and column.type == UNTYPED and kind != "VARCHAR":  # such as "", or {}
+        return f"TRY_CAST(TRY_CAST({field} AS JSON) AS {kind})"
     if is_text and column.type != kind and kind.endswith(("_NS", ")")):
         # A finer type has a shorter range. A value beyond it must fail, and not become null.
         return f"if({spelling.is_absent(field)}, NULL, {spelling.plain(field, spelt)})"

@@ -200,6 +200,12 @@ def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str 
             f"{renamed[False]} has a column {name}, and in {renamed[True]} that name was given to "
             "another, whose own is empty or is there twice"
         )
+    units = {
+        " and ".join(sorted(q for q in h.quirks if q.startswith("in "))): h.path for h in holders
+    }
+    if len(units.keys() - {""}) > 1:
+        where = " and ".join(f"{unit} in {path}" for unit, path in units.items() if unit)
+        raise TableError(f"the durations of {name} are {where}. Rewrite them in one unit")
     wide = stated or widest(engine, files, is_text)
     if wide is None or name.lower() in RESERVED:
         where = " and ".join(f"{kind} in {path}" for kind, path in files.items())

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine, literal
 from foresum.model.table import Dialect, ReaderOptions
 from foresum.model.types import INTEGERS, is_moment, is_numeric
+from foresum.tables.conversion import has_fractions, may_lose_fractions
 from foresum.tables.schema import UNTYPED, is_instant
 
 NO_VALUE = r"NA|N/A|n/a|#N/A|NULL|null|\\N|"
@@ -135,6 +136,12 @@ def is_spelt(field: str, spelling: Spelling) -> str:
     if spelling is NOTHING:
         return is_absent(field)
     looks = f"regexp_full_match({field}, {literal(f' *({spelling.pattern}) *')})"
+    if "%Y" in spelling.date_format:  # which takes 24 for the year 24
+        looks += (
+            f" AND (year({parsed(field, spelling)}) > 99 OR regexp_matches({field}, '00\\d\\d'))"
+        )
+    if spelling.type not in INTEGERS and may_lose_fractions("VARCHAR", spelling.type):
+        looks += f" AND NOT {has_fractions(field, spelling.type)}"
     return f"if({parsed(field, spelling)} IS NULL, {is_absent(field)}, {looks})"
 
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.table import Column, FileFormat, Shape
-from foresum.model.types import FLOATS
+from foresum.model.types import FLOATS, INTEGERS, is_numeric
 from foresum.tables import spelling
 from foresum.tables.relation import reader, text_field
 from foresum.tables.schema import is_ordered
@@ -21,7 +21,8 @@ from foresum.tables.spelling import DECIMAL_POINT, TEXT, Spelling, choose, fits,
 
 PROPOSING_ROWS = 2048
 DECIMAL_DIGITS = 38
-TOTALS = ("Total", "TOTAL", "total", "Totals", "Grand Total", "Grand total", "Sum")
+TOTALS: tuple[str, ...] = ("Total", "TOTAL", "total", "Totals", "Grand Total", "Grand total", "Sum")
+TOTALS += ("GRAND TOTAL", "Subtotal", "SUBTOTAL", "subtotal")
 Summary = dict[str, Any]
 """A file's row of summaries, with its own columns numbered. For CSV with text, it also tells
 whether any field `spans_lines`, and whether a row `has_total` as a label."""
@@ -96,6 +97,10 @@ class TextFile:
         rows = f"(FROM {self._rows} LIMIT {limit})" if limit else self._rows
         return int(self._engine.query(f"SELECT {sql} FROM {rows}")[0][0].as_py())
 
+    def aggregates(self, *items: str) -> list[int]:
+        found = self._engine.query(f"SELECT {', '.join(items)} FROM {self._rows}")
+        return [int(column[0].as_py()) for column in found.columns]
+
     def _summarise(self, chosen: list[Spelling], options: list[list[Spelling]]) -> Summary:
         outputs = ['count(*) AS "rows"']
         for i, (field, one) in enumerate(zip(self.fields, chosen, strict=True)):
@@ -103,7 +108,7 @@ class TextFile:
             outputs += [f"{fits(field, one)} AS fits{i}", f"count(*) - count({value}) AS nulls{i}"]
             if one.type == "DOUBLE" and TEXT in options[i]:  # found, and not stated
                 outputs.append(f"bool_or({spelling.is_rounded(field, one)}) AS rounded{i}")
-            is_point = one.type == "DOUBLE" and not one.thousands
+            is_point = is_numeric(one.type) and one.type not in INTEGERS and not one.thousands
             if is_point and any(other.needs_proof for other in options[i]):
                 has_point = f"bool_or(contains({field}, '.'))"
                 outputs.append(
@@ -126,11 +131,11 @@ class TextFile:
 
 def is_total(fields: list[str]) -> str:
     """Whether a row is labelled as spreadsheets label their totals."""
-    return " OR ".join(f"{field} IN {TOTALS}" for field in fields)
+    return " OR ".join(f"trim({field}, ' :') IN {TOTALS}" for field in fields)
 
 
 def too_long(name: str, value: str | None = None) -> str:
     return (
         f"{name} has {value or 'a number'}, with more digits than a DOUBLE keeps. State its type "
-        "in `types`: a DECIMAL or VARCHAR to keep them, or DOUBLE to round"
+        "in `types`: a DECIMAL to keep them, or DOUBLE to round"
     )

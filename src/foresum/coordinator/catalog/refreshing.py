@@ -120,6 +120,15 @@ class Refresher:
                 return
             await self._amend(entry, table)
 
+    async def inspect_again(self, name: str) -> None:
+        """Its outdated files. A pinned table is not listed, so that it keeps to those it has."""
+        while (entry := (await self._entries.require(name))[0]).pinned:
+            before, places = await self.table(entry), await self.places(entry)
+            facts = entry.source, before, places, Looks({}, {}, {}, {}), places.listed
+            if await self._commit(entry, await surveying.resurvey(self._workers, *facts), None):
+                return
+        await self.refresh(name)
+
     async def correct(self, entry: Entry) -> Entry:
         """Without the footers that its synopsis has disproved. It may be a newer entry."""
         while entry.synopsis:

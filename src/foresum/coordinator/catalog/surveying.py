@@ -124,7 +124,7 @@ async def resurvey(
     def listings_of(table: Table) -> tuple[Listings, Listings]:
         """What the holders listed when it was made, and what they list now."""
         held = _as_listings(table)
-        now = {holder: held[holder] for holder in held.keys() & workers.live.keys()}
+        now = {holder: held[holder] for holder in held.keys() & {*workers.live, SHARED}}
         for holder, reply in seen.items():
             touched = set(chain(*changes[holder]))
             now[holder] = [file for file in held.get(holder, ()) if file.path not in touched]

@@ -16,12 +16,13 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.refreshing import Refresher
+from foresum.coordinator.catalog.surveying import await_workers
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import ChunkSet
 from foresum.model.entry import Entry
-from foresum.model.errors import Error, TableError
+from foresum.model.errors import Error, TableError, Unavailable
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import EDITION, INSPECTED, Table
+from foresum.model.table import EDITION, NO_TABLE, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
 
@@ -64,17 +65,24 @@ class Upgrades:
         self._background.cancel()
 
     async def _upgrade(self, entry: Entry) -> None:
-        """The files that only absent workers hold are left for when one is back."""
+        """Raises `Unavailable` while only absent workers hold some file that is outdated."""
         try:
-            table = await self._entries.load(entry.table, Table)
-            old = {n for n, shape in enumerate(table.layout.shapes) if shape.edition < INSPECTED}
-            outdated = ChunkSet(chunk.id for chunk in table.chunks if chunk.shape in old)
             await self._set_aside(entry.name)
             await self._refresher.mend(entry.name)
-            if not outdated:
-                self._current[entry.lineage] = True
-            elif not self._workers.live or outdated - table.beyond(self._workers.live):
-                await self._refresher.refresh(entry.name)
+            table, outdated = await self._outdated(entry.name)
+            if outdated:
+                await await_workers(self._workers, table.holders)
+            if outdated - table.beyond(self._workers.live):
+                await self._refresher.inspect_again(entry.name)
+                table, outdated = await self._outdated(entry.name)
+            if outdated:
+                chunk = table.by_id[outdated.min()]
+                raise Unavailable(
+                    f"{entry.name} was added by an older release, and {chunk.path} must be "
+                    f"inspected again by {' or '.join(chunk.holders) or 'a worker'} (if that is "
+                    "gone for good, refresh with forget_absent)"
+                )
+            self._current[entry.lineage] = True
         except TableError as error:
             raise TableError(
                 f"{entry.name} was added by an older release, which may have misread it: {error}. "
@@ -82,6 +90,12 @@ class Upgrades:
             ) from error
         finally:
             del self._under_way[entry.lineage]
+
+    async def _outdated(self, name: str) -> tuple[Table, ChunkSet]:
+        entry, _ = await self._entries.require(name)
+        table = await self._entries.load(entry.table, Table) if entry.table else NO_TABLE
+        old = table.layout.outdated
+        return table, ChunkSet(chunk.id for chunk in table.chunks if chunk.shape in old)
 
     async def _set_aside(self, name: str) -> None:
         while True:

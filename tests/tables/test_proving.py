@@ -1,17 +1,25 @@
 """Footers, checksums, pins and logs that say an answer would be wrong are acted on."""
 
 import mmap
+import os
 import struct
+from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
 
 import foresum
-from foresum.model.errors import ChunkError, JobStopped, TableError
-from tests.tables.rig import PLAIN, add, ask, summary, write
+from foresum.coordinator.catalog import upkeep
+from foresum.coordinator.catalog.crew import Troubles
+from foresum.model.errors import ChunkError, JobStopped, TableError, Unavailable
+from foresum.model.synopsis import Synopsis
+from foresum.tables import Survey, storage
+from tests.tables.rig import PLAIN, add, ask, flip, summary, write
 from tests.tables.test_freshness import answer
 from tests.tables.test_lakes import action, commit, rows
+from tests.tables.test_versions import as_of_the_first_release, survey
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*may differ from its files")
@@ -58,6 +66,53 @@ def test_a_large_files_range_is_dropped_once_its_samples_disprove_it(db, tmp_pat
         assert answer(db, "SELECT count(*) FROM disproved WHERE x > 5000") == (1_194_999, "")
         assert table.wait().info.chunks == 2
     table.drop()
+
+
+@pytest.mark.xfail(reason="only reading every value disproves a footer", strict=True)
+def test_a_large_files_false_range_is_not_believed_before_it_has_samples(engine, tmp_path):
+    path = write(tmp_path / "a.parquet", {"x": np.arange(1_200_000)}, row_group_size=2**21, **PLAIN)
+    falsify(path, struct.pack("<q", 1_199_999), struct.pack("<q", 1000))
+    assert ask(engine, add(engine, path), "SELECT count(*) FROM t WHERE x > 5000") == [(1_194_999,)]
+
+
+def test_a_file_that_has_been_replaced_is_no_problem_of_the_samples(engine, tmp_path):
+    write(tmp_path / "a.parquet", {"x": [1]})
+    old, unread = add(engine, tmp_path), Synopsis(pa.table({"id": pa.nulls(1, pa.uint32())}))
+    write(tmp_path / "a.parquet", {"x": [2, 3]})
+    assert "a.parquet" in upkeep._why_unsampled(old, unread, Troubles(), old)
+    assert upkeep._why_unsampled(old, unread, Troubles(), add(engine, tmp_path, old)) is None
+
+
+def test_a_copy_that_the_upgrade_could_not_compare_is_set_aside(engine, tmp_path, monkeypatch):
+    monkeypatch.setattr(storage, "HASHED_WHOLE", 200_000)
+    for worker in "xy":
+        path = write(tmp_path / worker / "a.parquet", {"x": range(100_000)}, **PLAIN)
+    flip(path, 400_000)
+    with monkeypatch.context() as patch:
+        patch.setattr(Survey, "to_compare", lambda _: [])
+        table = as_of_the_first_release(survey(engine, tmp_path, "xy")[0])
+    for present in "x", "xy":
+        table = survey(engine, tmp_path, present, table)[0]
+        assert table.chunks[0].holders == ("x",)
+
+
+def test_no_job_runs_on_a_file_that_awaits_its_inspection(tmp_path, monkeypatch):
+    """Nor does the inspection bring a pinned table other files."""
+    for number in range(2):
+        (folder := tmp_path / f"worker-{number}/chunks").mkdir(parents=True)
+        (folder / f"{number}.csv").write_text(f"k,x\na,{number}\n")
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parent / "escaping"), os.pathsep)
+        with foresum.LocalCluster(tmp_path, workers=2) as up, foresum.connect(up.url) as db:
+            db.add_table("t", "workers:", samples=False, pinned=True)
+    (folder / "late.csv").write_text("k,x\na,5\n")
+    with foresum.LocalCluster(tmp_path, workers=1) as up:
+        with foresum.connect(up.url, timeout=8) as db, pytest.raises(Unavailable):
+            db.submit("SELECT count(*) FROM t WHERE x = 0")
+        up.add_worker()
+        up.wait()
+        with foresum.connect(up.url) as db:
+            assert answer(db, "SELECT sum(x) FROM t")[0] == 1
 
 
 def test_checksums_are_verified_at_every_read(engine, tmp_path):

@@ -3,6 +3,7 @@
 from foresum.model import table
 
 table.EDITION = 1
+table.INSPECTED = dict.fromkeys(table.INSPECTED, 1)
 
 from foresum.tables import conversion, misreading  # noqa: E402
 

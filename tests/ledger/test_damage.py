@@ -4,10 +4,13 @@ import asyncio
 import sqlite3
 from base64 import b64encode
 from contextlib import closing, suppress
+from types import SimpleNamespace
 
 import pytest
 
 from foresum.ledger import SqliteLedger
+from foresum.ledger.comparing import Comparer
+from foresum.ledger.etcd import OUT_OF_STEP, Page
 from foresum.ledger.standing import Standing, starters
 from foresum.model.errors import Error, Unavailable
 from tests.durability.rig import until
@@ -64,10 +67,11 @@ async def test_a_member_that_starts_with_a_flipped_bit_is_healed_before_it_serve
 async def test_damage_under_a_running_member_is_not_served_and_heals(tmp_path):
     async with replicas(tmp_path, 3) as (first, _, victim):
         await fill(first)
-        overwrite(await database_of(victim), b"price >= 100", b"price >= 900")
-        assert await values(victim) == TRUTH
+        for flip in (b"price >= 100", b"price >= 900"), (b"tax >= 200", b"tax >= 600"):
+            overwrite(await database_of(victim), *flip)
+            assert await values(victim) == TRUTH
 
-        overwrite(await database_of(victim), b"tax >= 200", b"tax >= 600")
+        overwrite(await database_of(victim), b"rates/plain", b"rates/plaio")
         async with asyncio.timeout(60):  # only the comparison with the others can find this one
             while await values(victim) != TRUTH:
                 await asyncio.sleep(0.1)
@@ -88,6 +92,24 @@ async def test_one_damaged_disk_does_not_keep_the_others_down_after_a_full_stop(
             file.write(bytes(8192))
         await revive(*everyone)
         assert [await values(replica) for replica in everyone] == [TRUTH] * 3
+
+
+async def test_a_member_that_has_only_lagged_behind_a_compaction_is_not_taken_for_damaged():
+    page, applied = Page((("a2V5", "", "7"),), b""), [7]
+
+    async def own_page(start, limit):
+        return applied[-1], page
+
+    async def catch_up():
+        applied.append(900)
+
+    async def their_page(start, limit, revision):
+        return page if revision == 900 else OUT_OF_STEP
+
+    own = SimpleNamespace(page=own_page, revision=catch_up, check=len)
+    served = SimpleNamespace(doubt="it has yet to be compared")
+    await Comparer(own, [SimpleNamespace(page_at=their_page)] * 2, served).vet()
+    assert served.doubt == ""
 
 
 def test_a_damaged_log_counts_as_empty_however_long():

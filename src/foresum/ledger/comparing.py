@@ -54,9 +54,11 @@ class Comparer:
                 await self.vet()
 
     async def _agreed(self, start: bytes, limit: int) -> Page | None:
-        """None if no majority could be had. Being outvoted once may come of a compaction."""
-        for _ in range(2):
+        """None if there is no majority. A member that lags is outvoted, so it then catches up."""
+        for is_outvoted in False, True:
             try:
+                if is_outvoted:
+                    await self._own.revision()
                 revision, own = await self._own.page(start, limit)
                 self._own.check(own)
             except Damaged:

@@ -24,7 +24,7 @@ import aiohttp
 from msgspec import json
 
 from foresum.ledger.base import SYNC_TRIES, Record, Update, retried
-from foresum.ledger.sealing import Damaged, seal, unseal
+from foresum.ledger.sealing import TAG, Damaged, seal, unseal
 from foresum.ledger.sockets import socket_folder
 from foresum.model.errors import Unavailable
 
@@ -96,6 +96,8 @@ class EtcdLedger:
         """Why this member is not to be believed for now. Every call is refused meanwhile."""
         self.damage: asyncio.Queue[Damaged] = asyncio.Queue()
         """What reads have met, for its supervisor."""
+        self.unsealed: dict[tuple[bytes, str], int] = {}
+        """The hash of each value that has no checksum, by key and revision, as first read."""
 
     async def get(self, key: str) -> Record | None:
         pairs = (await self._range(_key(key), await self.revision())).get("kvs")
@@ -170,15 +172,19 @@ class EtcdLedger:
             self._entry(*pair)
 
     def _entry(self, key: str, value: str, revision: str) -> tuple[str, Record]:
-        name = b64decode(key)
+        name, stored = b64decode(key), b64decode(value)
         try:
-            return name.decode(errors="replace"), Record(
-                unseal(name, b64decode(value)), int(revision)
-            )
+            if stored and not stored.endswith(TAG):
+                self._require_unchanged(name, revision, hash(stored))
+            return name.decode(errors="replace"), Record(unseal(name, stored), int(revision))
         except Damaged as damage:
             self.doubt = str(damage)
             self.damage.put_nowait(damage)
             raise
+
+    def _require_unchanged(self, key: bytes, revision: str, digest: int) -> None:
+        if self.unsealed.setdefault((key, revision), digest) != digest:
+            raise Damaged(f"the record {key!r} has changed since it was first read")
 
     async def _following(self, revision: int, result: Any) -> Update:
         """A watch's result, if it holds all that came after `revision`. Each has some event."""

@@ -293,6 +293,7 @@ class EtcdMember:
         self._standing = replace(self._standing, state="joining" if joining else "running")
         self._vouching.log = None
         self.complaint = self._own.doubt = ""
+        self.ledger.unsealed, self._own.unsealed = {}, {}
         while not self.ledger.damage.empty():
             self.ledger.damage.get_nowait()
         ending: Ending = "killed"

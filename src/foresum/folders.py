@@ -6,6 +6,7 @@ import logging
 import os
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -78,8 +79,9 @@ class Mark:
             os.fsync(self._file)
 
         with_room(write)
-        for folder in self._path.absolute().parents[:2]:
-            sync(folder)
+        sync(self._path.parent)
+        with suppress(PermissionError):  # then this account did not make the folder
+            sync(self._path.absolute().parents[1])
 
     def _size(self) -> int:
         return os.fstat(self._file).st_size

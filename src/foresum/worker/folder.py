@@ -45,7 +45,8 @@ def _foreign(folder: Path) -> list[Path]:
     """Earlier releases left no mark, but always `packs`, and `held` only with `held.trash`."""
 
     def others(name: str, made: str = "") -> list[Path]:
-        return [path for path in folder.glob(f"{name}/*") if not re.fullmatch(made, path.name)]
+        paths = (path for path in folder.glob(f"{name}/*") if path.name != "lost+found")
+        return [path for path in paths if not re.fullmatch(made, path.name)]
 
     found = [path for name, made in MADE.items() for path in others(name, made)]
     if (folder / MARK).exists():

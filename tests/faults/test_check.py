@@ -18,7 +18,7 @@ from faults.changes import SHARED
 from faults.check import _Changing, _Job, check
 from faults.oracle import Oracle
 from faults.queries import QUERIES
-from faults.record import AuditLog, Call, Edition, Record, TableCall, Witnessed
+from faults.record import AuditLog, Call, Edition, Mishap, Record, TableCall, Witnessed
 
 
 @pytest.fixture(scope="module")
@@ -90,6 +90,14 @@ def test_a_tampered_record_is_caught(
     tamper(calls)
     record.path.write_bytes(msgspec.json.Encoder().encode_lines(calls))
     assert promise in check(record, oracle).broken
+
+
+def test_a_node_that_exits_by_itself_fails_a_run(
+    sound: Path, oracle: Oracle, tmp_path: Path
+) -> None:
+    record = Record(shutil.copytree(sound, tmp_path / "copy"))
+    record.add(Mishap("exited", "c1", 0.0))
+    assert list(check(record, oracle).broken) == ["recovers"]
 
 
 @pytest.mark.parametrize("lost", range(4))

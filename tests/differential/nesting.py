@@ -285,7 +285,6 @@ class Nester:
             f"any_value({x} ORDER BY {by}«¦, {x}»)",
             f"first({x} ORDER BY {by}«¦, {x}»)",
             f"list(DISTINCT {x} ORDER BY {x} {sign})",
-            f"entropy({whole})",
             f"mode({whole}«¦ ORDER BY {whole}»)",
         ]
         if "ORDER BY" not in self._with(source.sql):
@@ -297,7 +296,7 @@ class Nester:
         if not self._features & {"union", "padding"}:
             calls += [f"quantile_{self.pick('cont', 'disc')}({whole}, 0.3 ORDER BY {whole} {sign})"]
             calls += [f"«approx_quantile¦quantile_disc»({whole}, 0.4)"]
-        return self.pick(*calls) + only
+        return self.pick(*(call + only for call in calls), f"round(entropy({whole}){only} + 1, 9)")
 
     def _groups(self, source: Source) -> tuple[str, list[str], list[str]]:
         """The query, values that it may be sorted by, and its keys."""

@@ -418,4 +418,9 @@ class Analysts(Writer):
         guards = ["device = '5'", "upper(device) = '5' OR n = 41", "big < 8", "abs(price) < 30"]
         parts = [*self.rng.sample(risks, self.pick(1, 1, 2)), self.pick(*guards, self._ids)]
         self.rng.shuffle(parts)
+        if self.rng.random() < 0.2:
+            value = self.pick("device::INT", "big * n", "price::TINYINT", "n // 0")
+            call = self.pick("sum", "max", "avg", "count", "stddev", "median")
+            only = f"FILTER (WHERE {self.pick(*guards)})"
+            return f"SELECT won, {call}({value}) {only} FROM events GROUP BY 1", False
         return self._drilldown("events", *(f"({part})" for part in parts))

@@ -1,5 +1,6 @@
 """One short round. `python -m tests.differential` runs as many as it is asked to."""
 
+from tests.differential import nested
 from tests.differential.compare import run_round
 from tests.differential.queries import KINDS
 
@@ -13,3 +14,11 @@ def test_every_variant_gives_duckdbs_answers():
     assert result.counts["pruned by rollups"] > 0
     assert result.counts["read from the layout"] > 32
     assert result.counts["in stages"] > 32
+
+
+def test_nested_queries_give_duckdbs_answers():
+    counts, faults = nested.run_round(seed=0, queries=120)
+    assert faults == []
+    assert counts["refused"] < 6
+    rewrites = ("union", "padding", "total", "shared CTE", "sorted subquery", "set operation")
+    assert all(counts[name] > 1 for name in (*rewrites, "rows", "groups", "outer", "upload"))

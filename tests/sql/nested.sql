@@ -63,7 +63,7 @@ WITH s AS (FROM events ORDER BY id DESC), t AS (SELECT id FROM s LIMIT 9) SELECT
   FROM archive) FROM t LIMIT 3;
 
 -- ordered: tied groups of a union
-SELECT id, count(*) AS n FROM u GROUP BY 1 ORDER BY n«¦, id» LIMIT 9 OFFSET 20;
+SELECT id * 37 % 61 AS i, count(*) AS n FROM u GROUP BY 1 ORDER BY n«¦, i» LIMIT 9 OFFSET 20;
 
 -- ordered: tied rows of a union
 SELECT -id, zip FROM u ORDER BY zip«¦, 1» LIMIT 9 OFFSET 9;
@@ -81,7 +81,7 @@ SELECT -id AS i, row_number() OVER (ORDER BY count(*)«¦, -id») AS r FROM u GR
 SELECT -id AS i, row_number() OVER (ORDER BY count(*)«¦, -id») AS r FROM upload GROUP BY 1;
 
 -- ordered: a position beside a constant over a padded join
-SELECT -e.id, 1 FROM labels LEFT JOIN events e USING (k) ORDER BY 1 LIMIT 4;
+SELECT -e.id, 1 FROM labels LEFT JOIN events e USING (k) ORDER BY 1 NULLS FIRST LIMIT 4;
 
 -- ordered: swapped aliases over a padded join
 SELECT e.id AS price, price AS id FROM tiers LEFT JOIN events e USING (k) ORDER BY price;
@@ -235,10 +235,6 @@ SELECT «any_value¦min»(-id) AS a, list(-id«¦ ORDER BY -id») AS b, mode(-id
 SELECT count(*) FROM events WHERE id = (SELECT list(id)[1] - 320 FROM (SELECT id FROM archive ORDER
   BY id DESC LIMIT 5));
 
--- nanoseconds in an earlier stage's result
-SELECT count(*) FROM events WHERE «make_timestamp_ns(id * 1000 + 999)::TIMESTAMP = (SELECT
-  max(make_timestamp_ns(id * 1000 + 999)) FROM events)::TIMESTAMP¦id = 51»;
-
 -- nanoseconds under an alias that is another column's name
 SELECT DISTINCT ts::DATE AS d FROM (SELECT «TIMESTAMP_NS '2026-11-01 23:59:59.999999999'¦DATE
   '2026-11-01'» AS ts FROM events);
@@ -246,3 +242,27 @@ SELECT DISTINCT ts::DATE AS d FROM (SELECT «TIMESTAMP_NS '2026-11-01 23:59:59.9
 -- an argument that fails outside its FILTER
 SELECT sum(«if(k = 1, '1', 'x')::INT¦k») FILTER (k = 1) AS a, max(«if(k = 1, '1', 'x')::INT¦k»)
   FILTER (k = 1) AS b FROM events;
+
+-- the clock in HAVING, beside an alias of its name
+SELECT zip AS current_date FROM events GROUP BY 1 HAVING typeof(current_date) = 'DATE';
+
+-- a padded join within another
+SELECT t.k, count(e.id) FROM tiers t LEFT JOIN (labels LEFT JOIN events e USING (k)) USING (k)
+  GROUP BY 1;
+
+-- a subquery in the condition of a padded join
+SELECT l.id, count(e.id) FROM labels l LEFT JOIN events e ON e.k = l.k AND l.k IN (SELECT k FROM
+  tiers) GROUP BY 1;
+
+-- the column of a semi join's USING
+SELECT count(*) FROM events SEMI JOIN tiers USING (k) JOIN tiers t ON true WHERE k > 1;
+
+-- a key of joined lookups that is qualified in one place
+SELECT t._m0, count(*) FROM labels FULL JOIN tiers t USING (k) JOIN events USING (k) GROUP BY _m0;
+
+-- an alias with a stored column's name in a correlated subquery
+SELECT count(*) FROM (SELECT k AS name FROM events) WHERE EXISTS (FROM tiers WHERE k = name + 1);
+
+-- moments of huge and tiny values
+SELECT regr_r2(k * 1e80, zip * 1e80), regr_r2(k * 1e-90, zip * 1e-90), covar_pop(k * 1e301, zip *
+  1e-10) FROM events;

@@ -3,9 +3,12 @@
 A case that begins with `ordered` is compared in order. `«ours¦DuckDB's»` spells out a rule.
 """
 
+import math
 import re
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from foresum.model.errors import QueryError
@@ -48,6 +51,7 @@ def test_it_gives_duckdbs_answer(places, case):
         ("SELECT stddev(id) FROM tiers LEFT JOIN u USING (k)", "stddev over a UNION ALL"),
         ("SELECT quantile_cont(cash, 0.1 ORDER BY cash DESC) FROM events", "descending"),
         ("SELECT last(DISTINCT k) FROM (FROM events ORDER BY id)", "last"),
+        ("SELECT list(id) FROM ((FROM events ORDER BY k) UNION ALL FROM archive)", "sorted arms"),
         ("SELECT e FROM events e", "no column e"),
     ],
 )
@@ -55,6 +59,36 @@ def test_what_is_not_handled_is_refused_so_that_a_small_table_runs_whole(places,
     with pytest.raises(QueryError, match=name) as refusal:
         places[0].answer(with_union(sql))
     assert refusal.value.is_unsupported
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "(FROM charges UNION ALL FROM refunds)",
+        "(FROM charges UNION ALL FROM (FROM refunds UNION ALL FROM refunds WHERE false))",
+        "(FROM charges UNION ALL SELECT x FROM upload WHERE x < 0)",
+        "(VALUES (1), (2)) AS v(k) LEFT JOIN (FROM charges UNION ALL FROM refunds) ON k = 1",
+        "upload",
+    ],
+)
+def test_a_sum_of_floats_is_rounded_once(tmp_path, source):
+    amounts = [1e300, *(i * 1234.56 for i in range(1, 3000))]
+    tables = {"charges": [*amounts, 0.01], "refunds": [-x for x in amounts]}
+    for name, values in tables.items():
+        (tmp_path / name).mkdir()
+        pq.write_table(pa.table({"x": values}), tmp_path / name / "0.parquet")
+    values = tables["charges"] + tables["refunds"]
+    desk = Desk({name: tmp_path / name for name in tables}, {"upload": pa.table({"x": values})})
+    found = desk.answer(f"SELECT sum(x) AS total, avg(x) AS mean FROM {source}").to_pylist()
+    assert found == [{"total": math.fsum(values), "mean": math.fsum(values) / len(values)}]
+
+
+@pytest.mark.parametrize("latest", ["max(ts) FROM log)::TIMESTAMP", "max(ts)::TIMESTAMP FROM log)"])
+def test_nanoseconds_are_cut_off_an_earlier_result_too(tmp_path, latest):
+    times = pa.array([1_999, 5_999], pa.timestamp("ns"))
+    pq.write_table(pa.table({"ts": times}), tmp_path / "0.parquet")
+    sql = f"SELECT count(*) AS n FROM log WHERE ts::TIMESTAMP = (SELECT {latest}"
+    assert Desk({"log": tmp_path}, {}).answer(sql).to_pylist() == [{"n": 1}]
 
 
 def test_a_column_may_be_called_pivot():

@@ -75,7 +75,11 @@ def _value(totals: pa.Table, i: int, aggregate: Aggregate) -> pa.Array | pa.Chun
         values = limbs.to_floats(total) / (np.maximum(counts, 1) * 10.0**scale)
     else:
         values = limbs.to_floats(total)
-    if f"up{i}" in totals.column_names:
+    for _ in range(aggregate.term):
+        rounded = limbs.of_floats(-np.nan_to_num(values), np.arange(len(values)), len(values))
+        total = limbs.add([limbs.carry(total), rounded])
+        values = np.where(np.isfinite(values), limbs.to_floats(total), 0.0)
+    if f"up{i}" in totals.column_names and not aggregate.term:
         up, down = integers(totals, f"up{i}") > 0, integers(totals, f"down{i}") > 0
         is_nan = up | down if function in VARIANCES else up & down
         values = np.select([is_nan, up, down], [np.nan, np.inf, -np.inf], values)

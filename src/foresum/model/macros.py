@@ -5,6 +5,9 @@ which is folded away, and casts so that it binds whatever it is given. They are 
 that cursors have them too.
 """
 
+import math
+from fractions import Fraction
+
 WHOLE_MICROS = "whole_micros"
 """A time with its nanoseconds cut off, and anything else as it is.
 
@@ -13,9 +16,14 @@ DuckDB rounds them, so that it puts 23:59:59.999999999 in the next day.
 PRODUCT_ERROR, SPLITTER = "product_error", 2**27 + 1
 """Exactly what the product of two doubles loses to rounding, by Dekker's method.
 
-Each is split into halves of 26 bits, whose products are exact.
+Each is split into halves of 26 bits, whose products are exact. It is taken for zero past 1e300,
+where they overflow.
 """
+ROUNDED_SUM, SUM_TERM = "rounded_sum", "sum_term"
+"""See `sql.sums`. The second is `sum_term` below, which each engine registers."""
 TRUNCATIONS = ("date_trunc", "datetrunc")
+_DOUBLES = "nullif(list_filter(x::DOUBLE[], lambda v: v IS NOT NULL), [])"
+_OVERFLOW = 2**1024 - 2**970
 _MICROSECONDS = {
     3600 * 10**6: "hour hours h hr hrs",
     60 * 10**6: "minute minutes m min mins",
@@ -23,6 +31,20 @@ _MICROSECONDS = {
     10**3: "millisecond milliseconds ms msec msecs msecond mseconds",
     1: "microsecond microseconds us usec usecs usecond useconds",
 }
+
+
+def sum_term(values: list[float], n: int) -> float:
+    """Their exact sum, less its first n terms, as the nearest double."""
+    if wild := [value for value in values if not math.isfinite(value)]:
+        return 0.0 if n else sum(wild)
+    try:
+        total = math.fsum(values)
+    except OverflowError:  # though perhaps only on the way
+        exact = sum((Fraction(value) for value in values), Fraction())
+        total = float(exact) if abs(exact) < _OVERFLOW else math.inf if exact > 0 else -math.inf
+    if n and math.isfinite(total):
+        return sum_term([*values, -total], n - 1)
+    return 0.0 if n else total
 
 
 def _remainder(number: str, divisor: object) -> str:
@@ -51,10 +73,12 @@ def _truncation() -> str:
 def _product_error() -> str:
     highs = {x: f"({x} * {SPLITTER}e0 - ({x} * {SPLITTER}e0 - {x}))" for x in "ab"}
     a, b = ((high, f"({x} - {high})") for x, high in highs.items())
-    return " + ".join(["-(a * b)", *(f"{x} * {y}" for x in a for y in b)])
+    error = " + ".join(["-(a * b)", *(f"{x} * {y}" for x in a for y in b)])
+    return f"CASE WHEN NOT isfinite({error}) THEN 0 ELSE {error} END"
 
 
 ALWAYS = f"CREATE MACRO {WHOLE_MICROS}(x) AS {_whole_micros()};"
+ALWAYS += f"CREATE MACRO {ROUNDED_SUM}(plain, x, n) AS {SUM_TERM}({_DOUBLES}, n);"
 ALWAYS += f"CREATE MACRO {PRODUCT_ERROR}(a, b) AS {_product_error()}"
 IN_A_ZONE = "; ".join(
     f"CREATE OR REPLACE MACRO {name}(unit, x) AS {_truncation()}" for name in TRUNCATIONS

@@ -46,6 +46,8 @@ class Aggregate(Struct, frozen=True):
     centre: tuple[int, int, int] | None = None
     """Makes an `avg` of `x * y` their covariance. These are the aggregates that average x, y, and
     what that product loses to rounding, over the same rows."""
+    term: int = 0
+    """Makes a `sum` of floats what is left of the exact sum after so many roundings."""
 
 
 class Output(Struct, frozen=True):

@@ -97,7 +97,7 @@ ABOVE_THE_CUT = (
     | features("Plan.", "is_series steps window_keys is_part")
     | features("Output.", "name sql is_measure subtotal")
     | features("Order.", "sql descending nulls_first")
-    | features("Aggregate.", "centre")
+    | features("Aggregate.", "centre term")
 )
 """These act on finished groups, so they cannot change what a chunk adds to them."""
 

@@ -119,7 +119,7 @@ def _joint(engine: Engine, course: Course, question: Question) -> Course:
             cells = pa.table(dict([*zip(rows.column_names, rows.columns, strict=True), *ends]))
             parts[stage.name] = Part(Answer(cells, [], True), measures)
     with suppress(Unbounded, QueryError):
-        measures, count = demands_of(engine, script.rest or "", lookups, parts)
+        measures, count = demands_of(engine, script.rough, lookups, parts)
         if measures and not request.simultaneous:
             error = min([request.error, *(t.relative or 1 for t in request.targets.values())])
             asked = replace(
@@ -163,7 +163,7 @@ def early_answer(
     lookups = question.lookups | {name: results[name] for name in results.keys() - parts}
     engine.use_time_zone(request.time_zone)
     with suppress(Unbounded, QueryError):
-        return compose(engine, course.script.rest or "", lookups, parts, request, course.names)
+        return compose(engine, course.script.rough, lookups, parts, request, course.names)
     return None
 
 

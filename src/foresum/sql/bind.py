@@ -236,5 +236,5 @@ def _aggregate(primitive: Primitive, argument_type: str, type: str) -> Aggregate
     if primitive.is_median and not is_continuous:
         function = "quantile_disc"
     condition = None if primitive.filter == TRUE else primitive.filter.sql
-    details = primitive.quantile, primitive.formula, primitive.centre
+    details = primitive.quantile, primitive.formula, primitive.centre, primitive.term
     return Aggregate(function, argument.sql, argument_type, type, condition, *details)

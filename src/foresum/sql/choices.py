@@ -14,10 +14,12 @@ from foresum.sql.drafting import (
     is_aggregate,
     is_sorted,
     outermost,
+    renamed,
     subqueries_in,
 )
 from foresum.sql.holistic import JOINED, LISTS
 from foresum.sql.parse import Node, is_table, walk
+from foresum.sql.sums import make_exact
 from foresum.sql.ties import break_ties
 
 RESULT_PREFIX = "stage "
@@ -45,6 +47,8 @@ def settle_finished(drafter: Drafter, query: Node) -> None:
     for each in {id(node): node for node in walk(query) if "cte_map" in node}.values():
         if not drafter.reads_large(each):
             break_ties(drafter, each)
+            if each["type"] == "SELECT_NODE":
+                make_exact(drafter, each)
 
 
 def _selects(query: Node) -> list[Node]:
@@ -66,24 +70,20 @@ def _settle(drafter: Drafter, call: Node, select: Node) -> None:
     if not args or call["qualified_name"]["path"][1:]:
         return
     if name == "approx_count_distinct":
-        become(call, _renamed(call, "count") | {"distinct": True})
+        become(call, renamed(call, "count") | {"distinct": True})
     elif name == "approx_quantile":
-        _wrap(drafter, call, "cast_to_type(_0, _1)", _renamed(call, "quantile"), deepcopy(call))
+        _wrap(drafter, call, "cast_to_type(_0, _1)", renamed(call, "quantile"), deepcopy(call))
     elif name == "approx_top_k" and len(args) == 2:
-        counts = _renamed(call, "histogram") | {"arguments": call["arguments"][:1]}
+        counts = renamed(call, "histogram") | {"arguments": call["arguments"][:1]}
         _wrap(drafter, call, _TOP_K, counts, args[1])
     elif name == "any_value" and not (sorts or call.get("orders")):
-        become(call, _renamed(call, "min"))
+        become(call, renamed(call, "min"))
     elif (
         name == "mode"
         or (name in _PICKS and sorts)
         or (name in (*LISTS, *JOINED) and not is_window and (sorts or not _has_order(select)))
     ):
         _sort_by(drafter, sorts, args[0])
-
-
-def _renamed(call: Node, name: str) -> Node:
-    return call | {"function_name": name, "qualified_name": {"path": [name]}}
 
 
 def _wrap(drafter: Drafter, call: Node, template: str, *parts: Node) -> None:

@@ -43,16 +43,24 @@ def _own_uses(drafter: Drafter, node: Node, word: str, is_known: bool) -> Iterat
     if node.get("type") == "SELECT_NODE":
         is_known = any(_offers(drafter, s, word) for s in leaves(node["from_table"]))
         yield from _own_uses(drafter, node["from_table"], word, is_known)
+        late = {key: node[key] for key in ("having", "qualify")}
+        yield from _own_uses(drafter, late, word, is_known or _is_key(node, word))
         for item in node["select_list"]:
             yield from _own_uses(drafter, item, word, is_known)
             is_known = is_known or table_key(item["alias"]) == word
-        inner = list(children(node | {"from_table": None, "select_list": None}))
+        inner = list(children(node | dict.fromkeys(("from_table", "select_list", *late))))
     elif node.get("type") == "SET_OPERATION_NODE" and _shows(drafter, node, word):
         yield from _own_uses(drafter, {"modifiers": node["modifiers"]}, word, True)
     elif node.get("syntax_type") == "LAMBDA_KEYWORD":
         is_known = is_known or any(_word(part) == word for part in walk(node["lhs"]))
     for child in inner:
         yield from _own_uses(drafter, child, word, is_known)
+
+
+def _is_key(select: Node, word: str) -> bool:
+    """In HAVING and QUALIFY, no other alias comes before the clock."""
+    is_alias = any(table_key(item["alias"]) == word for item in select["select_list"])
+    return is_alias and any(_word(key) == word for key in select["group_expressions"])
 
 
 def _offers(drafter: Drafter, source: Node, word: str) -> bool:

@@ -170,7 +170,7 @@ def below(
 
 def _above(plan: Plan, block: Block, columns: list[Column]) -> Plan:
     outputs = (
-        Output(c.name, b.value.sql, _is_measure(b.value), _subtotal(b.value, plan.aggregates))
+        _output(c.name, b.value, plan.aggregates)
         for c, b in zip(columns, block.columns, strict=True)
     )
     return structs.replace(
@@ -205,11 +205,13 @@ def _is_measure(value: Expr) -> bool:
     return any(p.kind == "window" or aggregate_number(p) is not None for p in value.walk())
 
 
-def _subtotal(value: Expr, aggregates: tuple[Aggregate, ...]) -> int | None:
+def _output(name: str, value: Expr, aggregates: tuple[Aggregate, ...]) -> Output:
+    """What a sum's rounding leaves out is of no use until it is exact, so it gets no bounds."""
     number = aggregate_number(value)
-    return (
-        number if number is not None and aggregates[number].function in ("sum", "count") else None
-    )
+    if number is not None and aggregates[number].term:
+        return Output(name, value.sql, is_measure=False)
+    is_total = number is not None and aggregates[number].function in ("sum", "count")
+    return Output(name, value.sql, _is_measure(value), number if is_total else None)
 
 
 def check_targets(request: Request, measures: list[str]) -> None:

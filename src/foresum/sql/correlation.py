@@ -39,7 +39,7 @@ def decorrelate(drafter: Drafter, subquery: Node, host: Node) -> None:
     parts = conditions(select["where_clause"])
     own = [part for part in parts if _binds(drafter, select, part)]
     ties = [part for part in parts if not any(part is each for each in own)]
-    if any(outermost({"ties": ties}, is_subquery)):
+    if not all(drafter.binds(s["subquery"]["node"]) for s in outermost({"t": ties}, is_subquery)):
         raise _refusal(subquery)
     rows = {"from_table": select["from_table"], "where_clause": _all(drafter, own)}
     if aggregates(select):

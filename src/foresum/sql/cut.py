@@ -1,5 +1,6 @@
 """Cut expressions at the aggregation: keys become `k0`, `k1`, ... and aggregates `a0`, `a1`, ..."""
 
+from foresum.model.macros import ROUNDED_SUM
 from foresum.model.plan import Listing
 from foresum.sql.expression import NULL, Expr, cast, operator
 from foresum.sql.mistake import Misnamed, Mistake
@@ -37,6 +38,10 @@ class Cut:
             for arg in value.args:
                 check_row_level(arg, "An aggregate")
             return reduce(value, self._use)
+        if (value.kind, value.text) == ("call", ROUNDED_SUM) and len(value.args) == 3:
+            plain, term = value.args[0], int(value.args[2].number or 0)
+            if (plain.kind, plain.text) == ("aggregate", "sum"):
+                return reduce(plain, lambda each: self._use(each._replace(term=term)))
         if (value.kind, value.text) == ("call", "grouping"):
             return self._grouping(value)
         if value.kind == "field" and value.args[0].kind == "name":

@@ -183,6 +183,10 @@ def is_aggregate(node: Node) -> bool:
     return node.get("class") == "FUNCTION" and node["function_name"].lower() in AGGREGATES
 
 
+def renamed(call: Node, name: str) -> Node:
+    return call | {"function_name": name, "qualified_name": {"path": [name]}}
+
+
 def is_subquery(node: Node) -> bool:
     return node.get("class") == "SUBQUERY"
 

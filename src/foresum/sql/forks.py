@@ -9,12 +9,13 @@ from typing import NamedTuple
 from foresum.engine import quote
 from foresum.model.table import Column, Layout
 from foresum.sql.block import Block
-from foresum.sql.drafting import Drafter, become, shape
+from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, is_sorted, outermost, shape
 from foresum.sql.expression import column
 from foresum.sql.flatten import Flattener
+from foresum.sql.holistic import JOINED, LISTS
 from foresum.sql.mistake import unsupported
 from foresum.sql.padding import is_padded, padded_arms
-from foresum.sql.parse import Node, modifier, placed, position, table_key, walk
+from foresum.sql.parse import Node, modifier, place, placed, position, table_key, walk
 from foresum.sql.qualify import Binding, Scope
 from foresum.sql.relations import Lookups
 
@@ -56,12 +57,21 @@ def arms_of(drafter: Drafter, select: Node, fork: Node) -> Arms:
         arms = padded_arms(drafter, whole, offered)
     else:
         sort_by_position(drafter, fork)
+        _require_one_order(select, fork)
         named, arms = zip(drafter.columns(fork), columns, strict=True), fork["children"]
         offered = [Binding("", c.name, column("t", own.name), is_column=True) for c, own in named]
     by_name = fork.get("setop_type") == "UNION_BY_NAME"
     layout = Layout("parquet", tuple(columns))
     flattener = _OverFork(fork, offered, layout, Lookups(drafter.engine, tables, layout))
     return Arms([_typed(drafter, arm, columns, by_name) for arm in arms], layout, flattener)
+
+
+def _require_one_order(select: Node, union: Node) -> None:
+    """Arms that are each sorted give an order that no sort key states."""
+    for call in outermost(clauses(select), is_aggregate) if not modifier(union, "ORDER") else ():
+        name = call["function_name"].lower()
+        if name in (*LISTS, *JOINED) and not call["order_bys"]["orders"] and is_sorted(union):
+            raise unsupported(f"{name} over sorted arms", place(call), "Give it an ORDER BY.")
 
 
 def _typed(drafter: Drafter, arm: Node, columns: list[Column], by_name: bool) -> Node:
@@ -99,6 +109,8 @@ def limit_above(drafter: Drafter, union: Node) -> bool:
     limit = modifier(union, "LIMIT")
     rows = union | {"modifiers": [each for each in union["modifiers"] if each is not limit]}
     if not (limit and union["setop_type"].startswith("UNION") and drafter.rows_of(rows)):
+        return False
+    if any(limit[end] and position(limit[end]) is None for end in ("limit", "offset")):
         return False
     become(union, drafter.query("FROM _0", rows) | {"modifiers": [limit]})
     return True

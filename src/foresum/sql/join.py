@@ -62,7 +62,8 @@ def join(
     condition = conjoin(operator("=", *(pair[::-1] if is_mirrored else pair)) for pair in pairs)
     if node["condition"]:
         condition = check_row_level(Scope(columns, {}).qualify(read(node["condition"])), "ON")
-    return Join(kind, lookup, condition), ours if kind in ("SEMI", "ANTI") else columns
+    offered = columns[: -len(theirs)] if kind in ("SEMI", "ANTI") else columns
+    return Join(kind, lookup, condition), offered
 
 
 def shared_names(node: Node, left: Iterable[str], right: Iterable[str]) -> list[str]:

@@ -18,18 +18,10 @@ _PADDED = {"LEFT": "right", "RIGHT": "left"}
 
 
 def is_padded(drafter: Drafter, join: Node) -> bool:
-    """Whether the side that may be null is a large one's rows, and has none without them."""
+    """Whether the side that may be null has a large table's rows."""
     side = _PADDED.get(join["join_type"])
     is_plain = join["ref_type"] in ("REGULAR", "NATURAL") and not join["alias"]
-    return bool(side and is_plain and drafter.rows_in(join[side]) and _follows(drafter, join[side]))
-
-
-def _follows(drafter: Drafter, source: Node) -> bool:
-    if source["type"] != "JOIN":
-        return True
-    side = "left" if drafter.rows_in(source["left"]) else "right"
-    kinds = ("INNER", "LEFT", "SEMI", "ANTI") if side == "left" else ("INNER", "RIGHT")
-    return source["join_type"] in kinds and _follows(drafter, source[side])
+    return bool(side and is_plain and drafter.rows_in(join[side]))
 
 
 def padded_arms(drafter: Drafter, whole: Node, offered: list[Binding]) -> list[Node]:
@@ -37,9 +29,12 @@ def padded_arms(drafter: Drafter, whole: Node, offered: list[Binding]) -> list[N
     matched, unmatched, join = deepcopy(whole), deepcopy(whole), deepcopy(whole["from_table"])
     matched["from_table"]["join_type"] = "INNER"
     large = join[side := _PADDED[join["join_type"]]]
-    (rows,) = filter(drafter.rows_in, leaves(unmatched["from_table"][side]))
-    nothing = drafter.query(no_rows(drafter.columns(drafter.query("FROM _0", rows))))
-    become(rows, as_subquery({"alias": rows["alias"] or rows.get("table_name", "")}, nothing))
+    for leaf in leaves(unmatched["from_table"][side]):
+        if drafter.binds(rows := drafter.query("FROM _0", leaf)):  # a lateral one follows the rest
+            nothing = drafter.query(no_rows(drafter.columns(rows)))
+            become(
+                leaf, as_subquery({"alias": leaf["alias"] or leaf.get("table_name", "")}, nothing)
+            )
     sides = (drafter.columns(drafter.query("FROM _0", join[each])) for each in ("left", "right"))
     if keys := shared_names(join, *([column.name for column in each] for each in sides)):
         names = [quote(f"its match {i}") for i in range(len(keys))]

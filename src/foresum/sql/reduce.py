@@ -25,6 +25,7 @@ class Primitive(NamedTuple):
     """A median is discrete instead where its argument cannot be interpolated."""
     formula: str | None = None
     centre: tuple[int, int, int] | None = None
+    term: int = 0
     is_approximate: bool = False
     """It is exact all the same, but has the type of `approx_quantile`."""
     is_mirrored: bool = False
@@ -90,7 +91,8 @@ _PAIRED = {
     "regr_sxy": "n * c",
     "regr_slope": "c / vx",
     "regr_intercept": "CASE WHEN vx > 0 THEN my - c / vx * mx END",
-    "regr_r2": "CASE WHEN vx = 0 THEN NULL WHEN vy = 0 THEN 1 ELSE pow(c, 2) / (vx * vy) END",
+    "regr_r2": "CASE WHEN vx = 0 THEN NULL WHEN vy = 0 THEN 1 "
+    "ELSE pow(c / (sqrt(vx) * sqrt(vy)), 2) END",
 }
 """Over the count, the two means and variances, and the covariance."""
 UNMERGED = {"median", "var_pop", "var_samp", "variance", "sem", *_DEVIATIONS, *_QUANTILES}

@@ -14,8 +14,10 @@ from functools import partial
 from msgspec.structs import replace
 
 from foresum.engine import quote
+from foresum.model.macros import ROUNDED_SUM
 from foresum.model.plan import Aggregate, Function, Order, Plan
 from foresum.model.table import Layout
+from foresum.model.types import FLOATS
 from foresum.sql.block import MOST_ROWS, Block, Tangled
 from foresum.sql.compile import below, types_over
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost
@@ -27,6 +29,7 @@ from foresum.sql.parse import Node, aggregates, parse, place
 from foresum.sql.read import sort_key
 from foresum.sql.reduce import UNMERGED
 from foresum.sql.relations import Lookups
+from foresum.sql.sums import TERMS
 from foresum.sql.windows import settle
 
 _CALLS = {
@@ -146,18 +149,26 @@ def _merged(
 ) -> str:
     """Its value, from the keys and calls that it asks of the arms. A holistic one's are pairs."""
 
-    def part(function: Function) -> str:
-        return call(_call(replace(aggregate, function=function)))
+    def part(function: Function, term: int = 0) -> str:
+        return call(_call(replace(aggregate, function=function, term=term)))
+
+    def total() -> str:
+        if aggregate.argument_type not in FLOATS:
+            return f"sum({part('sum')})"
+        terms = ", ".join(f"list({part('sum', n)})" for n in range(TERMS))
+        return f"{ROUNDED_SUM}(sum({part('sum')}), list_concat({terms}), {aggregate.term})"
 
     x, only = aggregate.argument, aggregate.filter
     value = f"CASE WHEN {only} THEN {x} END" if only else x
     match None if aggregate.centre else aggregate.function:
         case "count":
             return f"CAST(coalesce(sum({part('count')}), 0) AS BIGINT)"
-        case "sum" | "min" | "max" as function:
+        case "sum":
+            return total()
+        case "min" | "max" as function:
             return f"{function}({part(function)})"
         case "avg":
-            return f"CAST(sum({part('sum')}) AS DOUBLE) / sum({part('count')})"
+            return f"CAST({total()} AS DOUBLE) / sum({part('count')})"
         case "count_distinct":
             return f"count(DISTINCT {key(value)})"
         case "holistic":
@@ -176,7 +187,10 @@ def _unmerged(select: Node) -> Mistake:
 
 def _call(aggregate: Aggregate) -> str:
     sql = _CALLS[aggregate.function].format(x=aggregate.argument, share=aggregate.quantile)
-    return f"{sql} FILTER (WHERE {aggregate.filter})" if aggregate.filter else sql
+    only = f" FILTER (WHERE {aggregate.filter})" if aggregate.filter else ""
+    if aggregate.term:
+        return f"{ROUNDED_SUM}({sql}{only}, list({aggregate.argument}){only}, {aggregate.term})"
+    return sql + only
 
 
 def has_totals(drafter: Drafter, select: Node) -> bool:

@@ -42,6 +42,7 @@ from foresum.sql.latest import seek_extreme
 from foresum.sql.mistake import Mistake, pointing_into, unsupported
 from foresum.sql.parse import Node, children, modifier, place, table_key, walk
 from foresum.sql.regroup import by_arm, has_totals, lift_totals
+from foresum.sql.sums import roughly
 from foresum.sql.untangle import untangle
 
 MOST_STAGES = 64
@@ -66,6 +67,8 @@ class Script(NamedTuple):
     """The query over the results. None if the last stage's answer is the job's."""
     columns: list[Column] | None
     """None while a PIVOT's values are awaited. There are then more stages to come."""
+    rough: str = ""
+    """`rest`, in the form that is run over estimates."""
 
 
 class _Unknown(Exception):
@@ -143,7 +146,8 @@ class _Cutter:
             return Script(stages, None, columns)
         settle_finished(drafter, query)
         drafter.columns(query)  # so that a fault in it is found at submit
-        return Script(stages, drafter.sql(query), columns)
+        rough = roughly(query, {stage.name for stage in stages})
+        return Script(stages, drafter.sql(query), columns, drafter.sql(rough))
 
     def _as_written(self, sql: str) -> list[Column]:
         engine, lookups = self.drafter.engine, self.drafter.lookups

@@ -7,6 +7,7 @@ can be run against another release by putting that first on PYTHONPATH.
 
 import math
 import random
+import re
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -50,6 +51,7 @@ LOOKUPS = {
     ),
     "tiers": pa.table({"k": pa.array([3, 1, 9], pa.int32()), "_m0": ["x", "y", "x"]}),
 }
+_REFUSAL = re.compile(" is not supported|(?<=cannot hold a UHUGEINT)")
 Ask = Callable[[str], tuple[pa.Table, int]]
 """Gives a query's answer, and how many stages it had."""
 
@@ -124,7 +126,7 @@ def run_round(seed: int, queries: int, site=at_a_desk) -> tuple[Counter, list[st
                     complaint = difference(found, truth, query.is_ordered, least=0)
                     counts.update(query.features if stages > 1 else ())
                 except Exception as error:
-                    what, is_refused, _ = str(error).partition(" is not supported")
+                    what, *is_refused = _REFUSAL.split(str(error))
                     complaint = "" if is_refused else repr(error)
                     counts.update(["refused", f"refused: {what}"] if is_refused else [])
                 if complaint:

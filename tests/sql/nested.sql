@@ -266,3 +266,7 @@ SELECT count(*) FROM (SELECT k AS name FROM events) WHERE EXISTS (FROM tiers WHE
 -- moments of huge and tiny values
 SELECT regr_r2(k * 1e80, zip * 1e80), regr_r2(k * 1e-90, zip * 1e-90), covar_pop(k * 1e301, zip *
   1e-10) FROM events;
+
+-- sums of floats that are not finite, or of none
+SELECT sum(wild), avg(wild), sum(wild) FILTER (wild = 'inf'), sum(wild) FILTER (wild IS NULL),
+  (SELECT sum(wild) FROM upload) AS o FROM u;

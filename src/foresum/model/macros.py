@@ -22,7 +22,6 @@ where they overflow.
 ROUNDED_SUM, SUM_TERM = "rounded_sum", "sum_term"
 """See `sql.sums`. The second is `sum_term` below, which each engine registers."""
 TRUNCATIONS = ("date_trunc", "datetrunc")
-_DOUBLES = "nullif(list_filter(x::DOUBLE[], lambda v: v IS NOT NULL), [])"
 _OVERFLOW = 2**1024 - 2**970
 _MICROSECONDS = {
     3600 * 10**6: "hour hours h hr hrs",
@@ -45,6 +44,12 @@ def sum_term(values: list[float], n: int) -> float:
     if n and math.isfinite(total):
         return sum_term([*values, -total], n - 1)
     return 0.0 if n else total
+
+
+def _rounded_sum() -> str:
+    """DuckDB takes a NaN from Python for a null."""
+    values = "list_filter(x::DOUBLE[], lambda v: v IS NOT NULL)"
+    return f"CASE WHEN list_count(x) > 0 THEN coalesce({SUM_TERM}({values}, n), 'nan') END"
 
 
 def _remainder(number: str, divisor: object) -> str:
@@ -78,7 +83,7 @@ def _product_error() -> str:
 
 
 ALWAYS = f"CREATE MACRO {WHOLE_MICROS}(x) AS {_whole_micros()};"
-ALWAYS += f"CREATE MACRO {ROUNDED_SUM}(plain, x, n) AS {SUM_TERM}({_DOUBLES}, n);"
+ALWAYS += f"CREATE MACRO {ROUNDED_SUM}(plain, x, n) AS {_rounded_sum()};"
 ALWAYS += f"CREATE MACRO {PRODUCT_ERROR}(a, b) AS {_product_error()}"
 IN_A_ZONE = "; ".join(
     f"CREATE OR REPLACE MACRO {name}(unit, x) AS {_truncation()}" for name in TRUNCATIONS

@@ -15,7 +15,6 @@ from foresum.bench.oracle import is_same
 from foresum.cli import main
 from foresum.cluster.operate import backup
 from foresum.model.tuning import RollupTuning, Tuning
-from foresum.system import drafted
 from tests.purge.decoding import files_with, holds
 from tests.waiting import eventually
 
@@ -40,8 +39,7 @@ def write(folder, number, is_planted=False, rows=60_000):
         "more_noise": random.random(rows + planted),
     }
     folder.mkdir(parents=True, exist_ok=True)
-    with drafted(folder / f"{number}.parquet") as draft:
-        pq.write_table(pa.table(columns), draft)
+    pq.write_table(pa.table(columns), folder / f"{number}.parquet")
 
 
 def spread_it(db):

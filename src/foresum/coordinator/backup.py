@@ -17,8 +17,8 @@ from foresum.coordinator.audit.records import OPEN
 from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS
 from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.purging.clearing import purge_of
 from foresum.coordinator.restoring import (
     CLOSED,
     LEDGER_ID,

@@ -1,7 +1,7 @@
 """Every table that a job reads, names or makes. Access, the audit log and purges all go by this.
 
 Jobs of the first releases do not list their tables, and name their table of files only by its
-version. Their records are not rewritten, as purges and retention go by those records' revisions.
+version. Only running ones are rewritten, as purges and retention go by their records' revisions.
 """
 
 from collections.abc import Iterable

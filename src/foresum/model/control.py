@@ -116,6 +116,14 @@ class Publish(Struct, frozen=True):
     manifest: Manifest
 
 
+class Loss(Struct, frozen=True):
+    """A chunk that could not be read from any copy."""
+
+    table: str
+    """The version that has it."""
+    chunk: int
+
+
 class Conclude(Struct, frozen=True):
     """End a job short of the exact answer or, with "running", say what it is waiting for."""
 
@@ -123,6 +131,8 @@ class Conclude(Struct, frozen=True):
     epoch: int
     state: Literal["running", "stopped", "failed"]
     message: str
+    loss: Loss | None = None
+    """What it failed on, if that was a file. It may then move instead."""
 
 
 class Describe(Struct, frozen=True):

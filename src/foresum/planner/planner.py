@@ -12,8 +12,8 @@ from contextlib import contextmanager
 from math import inf
 
 from foresum.model.config import Limits
-from foresum.model.control import Story
-from foresum.model.errors import Error, NotFound
+from foresum.model.control import Conclude, Loss, Story
+from foresum.model.errors import ChunkError, Error, NotFound
 from foresum.model.groups import GroupReport
 from foresum.model.machine import Hello
 from foresum.model.tasks import Outcome, Report
@@ -166,10 +166,19 @@ class Planner:
             yield
         except Error as error:
             cause, _, _ = str(error).partition("\n\nLINE ")  # the SQL that DuckDB quotes is ours
-            job.end("failed", cause)
+            if isinstance(error, ChunkError) and error.chunk is not None:
+                _end_on_loss(job, cause, error.chunk)
+            else:
+                job.end("failed", cause)
         except Exception as error:
             log.exception("the job failed", extra={"job": job.inputs.job.id})
             job.end("failed", f"internal error: {error!r}")
+
+
+def _end_on_loss(job: RunningJob, cause: str, chunk: int) -> None:
+    inputs, loss = job.inputs, Loss(job.inputs.job.table, chunk)
+    job.release(f"failed: {cause}")
+    job.publisher.end(Conclude(inputs.job.id, inputs.epoch, "failed", cause, loss))
 
 
 def _is_working(job: RunningJob) -> bool:

@@ -208,7 +208,7 @@ class Scans(ScanPlacer):
             done = BitMap([outcome.chunk])
             has_hope = self._note_unreadable(machine, outcome.chunk)
             if not has_hope and outcome.chunk not in self.counted:
-                raise ChunkError(outcome.message)
+                raise ChunkError(outcome.message, outcome.chunk)
             self.obstacle = outcome.message
         else:
             done = BitMap(grant.left)

@@ -194,7 +194,7 @@ class RunningStage:
             return
         self._sweep.ranking, self.first_ranking = ranking, self.first_ranking or ranking
         needs = f"it needs about {ranking.needed} more chunks to be ready"
-        stays = self._priority_scan.follow(ranking, scanned)
+        stays = self._priority_scan.follow(ranking, scanned) and not self._sweep.is_racing
         self.life.move("ranked" if stays else "queued", needs)
 
     def _on_answer(self, answer: Answer) -> None:

@@ -6,6 +6,7 @@ for them all at once. Until the job is ready, each worker's chunks are in the or
 """
 
 from collections import defaultdict
+from functools import cached_property
 from statistics import median
 
 from pyroaring import BitMap
@@ -23,6 +24,7 @@ from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Reporting, Scans
 
 BUSY_SHARE = 0.4
+RACING_MOVES = 2
 
 
 def usual_wait(machines: dict[str, Machine], now: float) -> float:
@@ -60,6 +62,16 @@ class Sweep:
         """It never grows, or the many small grants at the end could each send as much as all."""
         self.ranking: Ranking | None = None
         """The job's latest."""
+
+    @property
+    def is_racing(self) -> bool:
+        """Whether its files keep going. The oldest go next, and one that is counted may go."""
+        return self._context.source.job.moves >= RACING_MOVES
+
+    @cached_property
+    def _by_age(self) -> list[int]:
+        chunks = self._context.source.table.chunks
+        return [chunk.id for chunk in sorted(chunks, key=lambda c: min(c.stamps, default=0))]
 
     def need(self, now: float) -> float:
         """About how many seconds of the pool the job needs to be ready or, if it is, exact."""
@@ -104,6 +116,8 @@ class Sweep:
 
     def _order(self) -> list[int]:
         waiting = self._scans.waiting
+        if self.is_racing:
+            return [chunk for chunk in self._by_age if chunk in waiting]
         if self.ranking is None or self._publisher.is_ready:
             return list(waiting)
         ranked = [chunk for chunk in self.ranking.order.tolist() if chunk in waiting]

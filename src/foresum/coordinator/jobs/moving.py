@@ -1,40 +1,38 @@
 """Moves a job to its table's new version, if files of its own version have been lost.
 
 It is moved when it fails on such a file, or when its first snapshot is about to be committed and a
-loss is already known. A job of a pinned table is never moved.
+loss is already known. A job of a pinned table is never moved for that. A job that an earlier
+edition took is moved too, even to the same version, so that it keeps nothing which that one found.
 
 A job that has published keeps its snapshots, and the versions that they name. It then starts again,
 as its runs may hold chunks that have left the table. So each snapshot is wholly of one version.
 """
 
-import re
+import asyncio
 import time
+from contextlib import suppress
 
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.following import FRESH_SECONDS, Following
+from foresum.coordinator.catalog.following import MOVE_SECONDS, Following
+from foresum.coordinator.catalog.surveying import SETTLING_SECONDS
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.doomed import is_doomed
+from foresum.coordinator.jobs.repinning import Repinning
 from foresum.coordinator.jobs.store import JobStore
-from foresum.ledger import revision_of
-from foresum.model.access import WITHHELD
-from foresum.model.codec import ChunkSet, decode
-from foresum.model.entry import FENCE, Entry, key_of
-from foresum.model.job import ColumnsByTable, Job, Pin
+from foresum.ledger import Change, View, revision_of
+from foresum.model.codec import ChunkSet
+from foresum.model.control import Loss
+from foresum.model.entry import FENCE
+from foresum.model.errors import Fenced, TableError, Unavailable
+from foresum.model.job import Job, Pin
 from foresum.model.snapshot import Manifest
-from foresum.tables.storage import CHANGED
 
-CHANGE = re.compile(f"cannot read .*: ({CHANGED}|it is missing)")
-MOST_MOVES, MOST_EARLY_MOVES = 10, 5
+MOST_MOVES, MOST_EARLY_MOVES = 100, 5
 """Files may go faster than a job reads them. The last moves are kept for one that would fail."""
 YOUNG_SECONDS = 1.0
 """An exact answer is right for its version. Only one that took so little is worth doing again."""
-
-
-def staleness(entry: Entry, visible: ColumnsByTable) -> tuple[str, ...]:
-    why = entry.refresh_problem and (
-        WITHHELD if entry.name.lower() in visible else entry.refresh_problem
-    )
-    return (f"{entry.name} may differ from its files: {why}",) if why else ()
+LOOK_GAP = 0.25
 
 
 def resumable(job: Job, last: Manifest) -> Manifest:
@@ -46,62 +44,90 @@ def resumable(job: Job, last: Manifest) -> Manifest:
 
 
 class Moves:
-    """Each method gives whether the job was moved. It is then adopted, as it has no planner."""
+    """Most methods give whether the job was moved. It is then adopted, as it has no planner."""
 
-    def __init__(self, store: JobStore, following: Following) -> None:
-        self._store, self._following = store, following
+    def __init__(self, store: JobStore, following: Following, repinning: Repinning) -> None:
+        self._store, self._following, self._repinning = store, following, repinning
 
     async def before_first(self, job: Job, epoch: int, began: float, first: Manifest) -> bool:
         is_done = first.exact and (job.stale or first.elapsed > YOUNG_SECONDS)
         if is_done or job.moves >= MOST_EARLY_MOVES:
             return False
-        lost = [
-            pin for pin in job.pins if self._following.has_lost(pin.lineage, began, first.exact)
-        ]
-        return await self._move_any(job, lost, epoch, has_failed=False)
-
-    async def after_failure(self, job: Job, epoch: int, message: str) -> bool:
-        if not CHANGE.search(message):
-            return False
         for pin in job.pins:
-            self._following.suspect(pin.lineage)
-        return await self._move_any(job, job.pins, epoch, has_failed=True)
-
-    async def _move_any(self, job: Job, pins: list[Pin], epoch: int, has_failed: bool) -> bool:
-        for pin in pins:
-            if await self._move(job, pin, epoch, has_failed):
-                return True
+            if self._following.has_lost(pin.lineage, began, first.exact):
+                entry = await self._following.catch_up(pin.lineage, is_needed=False)
+                with suppress(TableError):  # only new jobs are refused
+                    if entry and entry.table != pin.table and await self._move(job, pin, epoch):
+                        return True
         return False
 
-    async def _move(self, job: Job, pin: Pin, epoch: int, has_failed: bool) -> bool:
-        progress, view = self._store.status(job.id).progress, self._store.mirror.records
-        if job.moves >= MOST_MOVES:
+    async def after_loss(self, job: Job, epoch: int, loss: Loss) -> bool:
+        pin = next(pin for pin in job.pins if pin.table == loss.table)
+        is_taken = await self._await_change(pin, loss.chunk)
+        return is_taken and job.moves < MOST_MOVES and await self._move(job, pin, epoch)
+
+    async def to_rows(self, job: Job, epoch: int) -> bool:
+        """For a job that has moved to a version whose rows had yet to be stored, and needs them."""
+        if job.whole or len(job.pins) != 1:
             return False
-        if (entry := await self._following.catch_up(pin.lineage, has_failed)) is None:
+        return await self._move(job, job.pins[0], epoch, with_rows=True)
+
+    async def to_this_edition(self, job: Job, epoch: int) -> None:
+        """Raises `Unavailable` while its tables cannot be inspected, or why they are refused."""
+        fence = await self._fence()
+        renewed = await self._repinning.renewed(job)
+        left = [job.table, *(pin.table for pin in job.others.values())]
+        await self._commit(renewed, left, epoch, fence)
+
+    async def _await_change(self, pin: Pin, chunk: int) -> bool:
+        """Whether the table now has that file otherwise, or not at all. If not, it is damaged.
+
+        A table keeps a file until its holder has been looked at, and any new one is whole.
+        """
+        following, began = self._following, time.monotonic()
+        lost = await self._repinning.chunk(pin.table, chunk)
+        while True:
+            following.suspect(pin.lineage)
+            try:
+                entry = await following.catch_up(pin.lineage, is_needed=True)
+            except Unavailable:
+                entry = None
+            else:
+                if entry is None:
+                    return False
+                if await self._repinning.chunk(entry.table, chunk) != lost:
+                    return True
+                if not following.describe(entry, began).refresh_problem:
+                    return False
+            waited = time.monotonic() - began
+            if entry and entry.refresh_problem and waited > SETTLING_SECONDS:
+                return False
+            if waited > MOVE_SECONDS:
+                raise Unavailable("its table's files cannot be checked")
+            await asyncio.sleep(LOOK_GAP)
+
+    async def _move(self, job: Job, pin: Pin, epoch: int, with_rows: bool = False) -> bool:
+        fence = await self._fence()
+        moved = await self._repinning.newest(job, pin, with_rows)
+        if moved is None or (with_rows and not moved.whole):
             return False
-        await self._store.mirror.sync()
-        fence, record = revision_of(view, FENCE), view.get(key_of(entry.name))
-        if record is None or (entry := decode(record.value, Entry)).lineage != pin.lineage:
+        if not with_rows and any(each.table == pin.table for each in moved.pins):
             return False
-        entry = self._following.describe(entry, time.monotonic() - FRESH_SECONDS)
-        if entry.table is None or entry.table == pin.table:
-            return False
-        others = tuple(line for line in job.stale if not line.startswith(f"{entry.name} may "))
-        if pin.lineage == job.lineage:
-            whole = None if job.others else entry.lookup
-            job = replace(job, table=entry.table, synopsis=entry.synopsis, whole=whole)
-        else:
-            newer = {entry.name: replace(pin, table=entry.table, synopsis=entry.synopsis)}
-            job = replace(job, others=job.others | newer)
-        moved = replace(
-            job,
-            moves=job.moves + 1,
-            left=(*job.left, pin.table) if progress.version else (),
-            stale=staleness(entry, job.visible) + others,
-            reads={},  # the table may have gained columns
-            checked=job.checked if job.lookups or job.others else entry.checked,
-        )
-        await self._store.settle(
-            lambda view: rules.move(view, moved, epoch, progress.version, fence)
-        )
+        await self._commit(moved, [pin.table], epoch, fence)
         return True
+
+    async def _fence(self) -> int:
+        await self._store.mirror.sync()
+        return revision_of(self._store.mirror.records, FENCE)
+
+    async def _commit(self, job: Job, left: list[str], epoch: int, fence: int) -> None:
+        version = self._store.status(job.id).progress.version
+        job = replace(job, moves=job.moves + 1, left=(*job.left, *left) if version else ())
+
+        def rule(view: View) -> Change | None:
+            change = rules.move(view, job, epoch, version, fence)
+            if change and is_doomed(view, job):  # a purge that begins later raises the fence
+                raise Fenced(f"job {job.id} is about to be purged")
+            return change
+
+        await self._store.settle(rule)

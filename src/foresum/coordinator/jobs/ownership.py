@@ -31,15 +31,23 @@ from foresum.ledger import Change, View
 from foresum.model.codec import decode
 from foresum.model.config import Config, Member
 from foresum.model.control import Conclude, Keep, Publish, Start, Stop
-from foresum.model.errors import Error, Fenced, QueryError, Unavailable
-from foresum.model.job import ColumnsByTable, Job, Progress
+from foresum.model.errors import (
+    ChunkError,
+    Error,
+    Fenced,
+    NeedsRows,
+    QueryError,
+    TableError,
+    Unavailable,
+)
+from foresum.model.job import EDITION, ColumnsByTable, Job, Progress
 from foresum.model.snapshot import Manifest
 from foresum.system import Background
 
 T = TypeVar("T")
 
 TICK = 0.1
-RETRY_SECONDS = 0.2
+RETRY_SECONDS, RENEW_SECONDS = 0.2, 1.0
 MOST_RESTARTS = 25
 LONGEST_TURN = 1.0
 """A job that takes longer to compile no longer keeps others from starting."""
@@ -175,10 +183,14 @@ class Ownership:
         with suppress(Fenced):
             tenure = self._tenure(order.job, order.epoch)
             async with tenure.turn:
-                if self.moves and order.state == "failed":
-                    moving = self.moves.after_failure(tenure.job, order.epoch, order.message)
-                    await self._move(tenure, moving)
-                facts = order.job, order.epoch, order.state, order.message[:4000]
+                message = order.message
+                if self.moves and order.loss:
+                    try:
+                        moving = self.moves.after_loss(tenure.job, order.epoch, order.loss)
+                        await self._move(tenure, moving)
+                    except TableError as refusal:
+                        message = f"{message}, and {refusal}"
+                facts = order.job, order.epoch, order.state, message[:4000]
                 try:
                     await self._commit(tenure, lambda v: rules.conclude(v, *facts, time.time()))
                 except Exception:  # its planner will not say so again
@@ -252,14 +264,33 @@ class Ownership:
             last, progress = None, self._store.status(id).progress
             if progress.restarts > MOST_RESTARTS:
                 raise Error(f"it lost its planner {MOST_RESTARTS} times without a new snapshot")
+            if self.moves and tenure.job.edition != EDITION:
+                await self._renew(tenure, self.moves)
             if version := progress.version:
                 data = await self._persist(tenure, lambda: self._manifests.get(id, version))
                 last = resumable(tenure.job, decode(data, Manifest))
-            await self._start(tenure, last)
+            try:
+                await self._start(tenure, last)
+            except NeedsRows:
+                if self.moves:
+                    await self._move(tenure, self.moves.to_rows(tenure.job, tenure.epoch))
+                raise
         except (Unavailable, Fenced):
             self._drop(tenure)
         except Error as error:
             await self.conclude(Conclude(id, tenure.epoch, "failed", str(error)))
+
+    async def _renew(self, tenure: Tenure, moves: Moves) -> None:
+        """Raises `Fenced` once it has moved. Meanwhile it says what it waits for."""
+        while True:
+            self._require(tenure)
+            try:
+                await moves.to_this_edition(tenure.job, tenure.epoch)
+            except Unavailable as error:
+                await self.conclude(Conclude(tenure.job.id, tenure.epoch, "running", str(error)))
+                await asyncio.sleep(RENEW_SECONDS)
+            else:
+                raise Fenced(f"job {tenure.job.id} starts again in this edition")
 
     async def _start(
         self, tenure: Tenure, last: Manifest | None, retry_after: float = 0.0
@@ -286,6 +317,8 @@ class Ownership:
             if not await moving:
                 return
         except Error as error:
+            if isinstance(error, TableError) and not isinstance(error, ChunkError):
+                raise  # as its table would refuse a new job
             log.warning("cannot move the job yet: %s", error, extra={"job": tenure.job.id})
         self._drop(tenure)
         raise Fenced(f"job {tenure.job.id} moves to its table's new version")

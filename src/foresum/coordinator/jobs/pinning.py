@@ -4,9 +4,16 @@ import time
 
 from msgspec.structs import replace
 
-from foresum.coordinator.jobs.moving import staleness
+from foresum.model.access import WITHHELD
 from foresum.model.entry import Entry
 from foresum.model.job import EDITION, ColumnsByTable, Job, Pin, Request
+
+
+def staleness(entry: Entry, visible: ColumnsByTable) -> tuple[str, ...]:
+    why = entry.refresh_problem and (
+        WITHHELD if entry.name.lower() in visible else entry.refresh_problem
+    )
+    return (f"{entry.name} may differ from its files: {why}",) if why else ()
 
 
 def large_of(entries: dict[str, Entry]) -> list[Entry]:

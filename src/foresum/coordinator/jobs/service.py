@@ -19,6 +19,7 @@ from foresum.coordinator.jobs.changing import Changes, Check, assume_waiting, ha
 from foresum.coordinator.jobs.manifests import Manifests, owner_for
 from foresum.coordinator.jobs.moving import Moves
 from foresum.coordinator.jobs.ownership import Ownership
+from foresum.coordinator.jobs.repinning import Repinning
 from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
@@ -64,7 +65,7 @@ class Jobs:
         self._ownership = ownership
         self._pages: dict[str, dict[str, int]] = {}
         """For each running job, the sizes of the pages that were stored through here."""
-        ownership.moves = Moves(store, catalog.following)
+        ownership.moves = Moves(store, catalog.following, Repinning(catalog, blobs, named))
         store.listeners.append(self._forget_pages)
 
     @property

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+from foresum.coordinator.jobs.doomed import QUOTING, is_earlier, purge_of
 from foresum.coordinator.purging import clearing
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector
@@ -24,8 +25,6 @@ from foresum.system import drafted, files_under
 
 TICK = 0.5
 MARK = "purged"
-QUOTING = "system.jobs", "system.tables", "information_schema.views"
-"""A job on these may hold other jobs' SQL, or an error that quotes a file."""
 log = logging.getLogger(__name__)
 
 
@@ -69,7 +68,7 @@ class Cleaner:
                 continue
             jobs = await self.beginning.jobs_on(purge.table, *QUOTING)
             jobs = [job for job in jobs if job.id in self._store.jobs]
-            ids = [job.id for job in jobs if clearing.is_earlier(self._view, purge, job)]
+            ids = [job.id for job in jobs if is_earlier(self._view, purge, job)]
             for rule in partial(clearing.delete_jobs, ids=ids), clearing.blank_receipts:
                 while rule(self._view, key):
                     await self._store.settle(partial(rule, key=key))
@@ -117,7 +116,7 @@ class Cleaner:
     def _follow(self, changes: Mapping[str, object]) -> None:
         for key in changes:
             if key.startswith(PURGES):
-                self.purges[key] = clearing.purge_of(self._view, key)
+                self.purges[key] = purge_of(self._view, key)
 
 
 async def _trying(step: Callable[[], Awaitable[None]]) -> None:

@@ -1,8 +1,4 @@
-"""The rules by which a purge empties the ledger, and strikes off nodes. They are as `jobs.rules`.
-
-No job can be recorded on a table's old version once its purge has begun, as that commit raises the
-fence. So the jobs to delete are those that were recorded before it.
-"""
+"""The rules by which a purge empties the ledger, and strikes off nodes, as in `jobs.rules`."""
 
 from collections.abc import Collection, Set
 from itertools import islice
@@ -11,26 +7,15 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.doomed import purge_of
 from foresum.ledger import Change, View
 from foresum.model.codec import decode, encode
 from foresum.model.entry import key_of
-from foresum.model.job import Job
 from foresum.model.purge import PURGE_CLEARED, Purge
 
 AT_ONCE = 25
 """Jobs or receipts. etcd takes 128 writes in a commit."""
 PURGED = "the reason has been purged"
-
-
-def purge_of(view: View, key: str) -> Purge:
-    purge = decode(view[key].value, Purge)
-    return replace(purge, revision=purge.revision or view[key].revision)
-
-
-def is_earlier(view: View, purge: Purge, job: Job) -> bool:
-    """A job that moves to another version is recorded again, but keeps its lineage."""
-    is_of_lineage = any(purge.lineage == pin.lineage != "" for pin in job.pins)
-    return is_of_lineage or view[rules.JOB + job.id].revision < purge.revision
 
 
 def delete_jobs(view: View, key: str, ids: Collection[str]) -> Change | None:

@@ -1,0 +1,41 @@
+"""Which jobs a purge is to delete.
+
+No job can be recorded on a table's old version once its purge has begun, as that commit raises the
+fence. So they are those that were recorded before it, and until they are gone they may not move.
+"""
+
+from msgspec.structs import replace
+
+from foresum.coordinator import reach
+from foresum.coordinator.jobs import rules
+from foresum.ledger import View, revision_of
+from foresum.model.codec import decode
+from foresum.model.job import Job
+from foresum.model.purge import PURGE_BEGUN, PURGES, Purge
+
+QUOTING = "system.jobs", "system.tables", "information_schema.views"
+"""A job on these may hold other jobs' SQL, or an error that quotes a file."""
+
+
+def purge_of(view: View, key: str) -> Purge:
+    purge = decode(view[key].value, Purge)
+    return replace(purge, revision=purge.revision or view[key].revision)
+
+
+def is_earlier(view: View, purge: Purge, job: Job) -> bool:
+    """Earlier releases let a job move meanwhile, which records it again but keeps its lineage."""
+    is_of_lineage = any(purge.lineage == pin.lineage != "" for pin in job.pins)
+    return is_of_lineage or view[rules.JOB + job.id].revision < purge.revision
+
+
+def is_doomed(view: View, job: Job) -> bool:
+    """Whether a purge has yet to delete it. To move it would make it look like a later job."""
+    if revision_of(view, PURGE_BEGUN) < revision_of(view, rules.JOB + job.id):
+        return False
+    names = set(map(str.lower, reach.names_of(job)))
+    return any(
+        not purge.is_cleared
+        and names.intersection((purge.table.lower(), *QUOTING))
+        and is_earlier(view, purge, job)
+        for purge in (purge_of(view, key) for key in view if key.startswith(PURGES))
+    )

@@ -1,0 +1,107 @@
+"""Pins the tables of a recorded job again, by the same checks as a submit's."""
+
+from collections.abc import Container
+
+from msgspec.structs import replace
+
+from foresum.blobs import Blobs
+from foresum.coordinator import reach
+from foresum.coordinator.access import is_given
+from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.jobs.pinning import staleness
+from foresum.model.access import Guard
+from foresum.model.entry import Entry, is_name
+from foresum.model.errors import Fenced, TableError
+from foresum.model.job import EDITION, Job, Pin
+from foresum.model.table import Chunk, Table
+
+
+class Repinning:
+    def __init__(self, catalog: Catalog, blobs: Blobs, named: Container[str]) -> None:
+        """`named` has the blobs that the ledger names."""
+        self._catalog, self._blobs, self._named = catalog, blobs, named
+
+    async def chunk(self, version: str | None, id: int) -> Chunk | None:
+        return (await self._table(version)).by_id.get(id)
+
+    async def newest(self, job: Job, pin: Pin, with_rows: bool = False) -> Job | None:
+        """On that table's newest version. None if the table has been dropped or replaced."""
+        if (stored := await self._entry(job, pin)) is None:
+            return None
+        entry = await self._for_job(stored, with_rows)
+        new = Pin(entry.table or "", entry.synopsis, entry.lineage, not entry.pinned)
+        if pin.table == job.table:
+            whole = None if job.others else entry.lookup
+            job = replace(job, table=new.table, synopsis=new.synopsis, whole=whole)
+            job = replace(job, lineage=new.lineage, follows=new.follows)
+        else:
+            job = replace(job, others={n: new if p == pin else p for n, p in job.others.items()})
+        return replace(
+            _told_of(job, entry),
+            reads={},  # the table may have gained columns
+            checked=job.checked if job.lookups or job.others else entry.checked,
+        )
+
+    async def renewed(self, job: Job) -> Job:
+        """With every table as this edition reads it. Raises `TableError` if one cannot be had."""
+        await reach.learn(self._blobs, [job], must=True)
+        job = replace(job, guards=job.guards or dict(reach.tables_of(job)))
+        entries = filter(None, map(self._catalog.access.entry, filter(is_name, job.guards)))
+        if job.visible and any(entry.view for entry in entries):
+            raise _outdated("it reads a view of columns that may be hidden from its user")
+        for pin in job.pins:
+            if (moved := await self.newest(job, pin)) is None:
+                name = (await self._table(pin.table)).name
+                raise _outdated(f"{name} has since been dropped or replaced")
+            job = moved
+        for name in job.lookups:
+            job = await self._with_lookup(job, name)
+        return replace(job, edition=EDITION, reads={})
+
+    async def _with_lookup(self, job: Job, name: str) -> Job:
+        """Only rows that were read from files can have been misread."""
+        stored = self._catalog.access.entry(name)
+        if is_given(name) or (stored and stored.lookup and stored.is_lookup):
+            return job
+        if stored is None or stored.guard.id != _guard(job, name).id:
+            raise _outdated(f"{name} has since been dropped or replaced")
+        entry = await self._for_job(stored, is_joined=True)
+        if (rows := entry.lookup) is None:
+            raise _outdated(f"{name} has since become too large to be joined to in the same way")
+        if (columns := job.visible.get(name.lower())) is not None:
+            rows = await self._catalog.columns.narrowed(rows, frozenset(columns), self._named)
+        return replace(_told_of(job, entry), lookups=job.lookups | {name: rows})
+
+    async def _entry(self, job: Job, pin: Pin) -> Entry | None:
+        """The first releases' jobs have no lineage. A file in common stands for one."""
+        old = await self._table(pin.table)
+        if (entry := self._catalog.access.entry(old.name)) is None or entry.table is None:
+            return None
+        if pin.lineage:
+            return entry if entry.lineage == pin.lineage else None
+        new = await self._table(entry.table)
+        is_kin = entry.table == pin.table or not old.by_path.keys().isdisjoint(new.by_path)
+        return entry if is_kin and entry.guard.id == _guard(job, old.name).id else None
+
+    async def _for_job(self, stored: Entry, is_joined: bool) -> Entry:
+        entry = await self._catalog.following.for_job(stored, is_joined)
+        if entry.lineage != stored.lineage:
+            raise Fenced(f"{stored.name} has just been replaced")
+        return entry
+
+    async def _table(self, version: str | None) -> Table:
+        return await self._blobs.versions.load(version or "", Table)
+
+
+def _guard(job: Job, name: str) -> Guard:
+    return next((g for n, g in job.guards.items() if n.lower() == name.lower()), Guard())
+
+
+def _told_of(job: Job, entry: Entry) -> Job:
+    """With what is known now of whether that table is stale."""
+    others = tuple(line for line in job.stale if not line.startswith(f"{entry.name} may "))
+    return replace(job, stale=staleness(entry, job.visible) + others)
+
+
+def _outdated(why: str) -> TableError:
+    return TableError(f"an earlier release began it, and {why}. Submit it again")

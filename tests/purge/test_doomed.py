@@ -1,0 +1,48 @@
+"""A job that a purge is about to delete cannot escape it by moving."""
+
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.moving import Moves
+from foresum.ledger import Record
+from foresum.model.access import Guard
+from foresum.model.codec import encode
+from foresum.model.errors import Fenced
+from foresum.model.job import Job, Progress, Request
+from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
+
+
+@pytest.mark.parametrize(
+    ("joined", "recorded", "is_cleared", "may_move"),
+    [
+        ("People", 1, False, False),
+        ("system.jobs", 1, False, False),
+        ("other", 1, False, True),
+        ("people", 9, False, True),
+        ("people", 9, True, True),
+    ],
+)
+async def test_a_job_that_joins_the_table_stays_as_it_was_recorded(
+    joined, recorded, is_cleared, may_move
+):
+    guards = {"visits": Guard(), joined: Guard()}
+    job = Job("j", "ann", 0.0, Request(""), "old", None, {joined: "rows"}, guards=guards)
+    purge = Purge("people", "bob", 0.0, Removed(), frozenset(), frozenset(), is_cleared=is_cleared)
+    view = {
+        rules.JOB + "j": Record(encode(job), recorded),
+        rules.PROGRESS + "j": Record(encode(progress := Progress("c1")), recorded),
+        purge_key("people"): Record(encode(purge), 5),
+        PURGE_BEGUN: Record(b"", 5),
+    }
+    store = Mock(mirror=AsyncMock(records=view), status=lambda _: Mock(progress=progress))
+    store.settle = AsyncMock(side_effect=lambda rule: rule(view))
+    repinning = AsyncMock(**{"newest.return_value": replace(job, table="new", whole="all")})
+    moving = Moves(store, Mock(), repinning).to_rows(job, progress.epoch)
+    if may_move:
+        assert await moving
+    else:
+        with pytest.raises(Fenced, match="purged"):
+            await moving

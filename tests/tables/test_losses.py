@@ -1,0 +1,136 @@
+"""Which table a job moves, and when, after it has failed on a file."""
+
+import threading
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+from pyroaring import BitMap
+
+import foresum
+from foresum.model.config import Limits
+from foresum.model.table import Chunk
+from foresum.planner.sweep import RACING_MOVES, Sweep
+from tests.tables.rig import write
+from tests.tables.test_moving import ROWS, db, doomed, last_worker_down, name
+from tests.waiting import eventually
+
+__all__ = ["db", "doomed", "name"]
+pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|new version)")
+COUNT = "SELECT count(*) FROM {} WHERE x % 2 < 2"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with foresum.LocalCluster(workers=3, planners=1, limits=Limits(lookup_mb=2)) as cluster:
+        yield cluster
+
+
+def only(job):
+    return job.result(90)[0][0].as_py()
+
+
+def test_only_the_table_that_lost_the_file_moves(cluster, db, name, doomed, tmp_path):
+    for number in range(8):
+        write(tmp_path / f"{number}.parquet", {"x": np.random.default_rng(number).random(10**6)})
+    growing = db.add_table(f"{name}_more", tmp_path, samples=False)
+    db.add_table(name, f"workers:{name}", samples=False)
+    sql = f"SELECT ({COUNT.format(growing.name)}) + ({COUNT.format(name)})"
+    with last_worker_down(cluster, db):
+        job = db.submit(sql)
+        assert job.compiled().job.others
+        eventually(lambda: job.refresh().version or job.refresh().message)
+        write(tmp_path / "8.parquet", {"x": [0.5]})
+        growing.refresh()
+        doomed.unlink()
+    assert only(job) == 8 * 10**6 + 5 * ROWS
+
+
+@pytest.mark.parametrize("kept", [0, 100])
+def test_a_job_waits_for_a_file_that_is_half_rewritten(cluster, db, name, doomed, kept):
+    db.add_table(name, f"workers:{name}", samples=False)
+    with last_worker_down(cluster, db):
+        job = db.submit(COUNT.format(name))
+        eventually(lambda: job.refresh().version)
+        doomed.write_bytes(doomed.read_bytes()[:kept])
+    eventually(lambda: any("0.parquet" in event.text for event in job.log()))
+    write(doomed, {"day": [0], "x": [7]})
+    assert only(job) == 5 * ROWS + 1
+
+
+def test_a_file_that_stays_unreadable_fails_the_job_by_its_name(cluster, db, name, doomed):
+    db.add_table(name, f"workers:{name}", samples=False)
+    with last_worker_down(cluster, db):
+        job = db.submit(COUNT.format(name))
+        doomed.write_bytes(b"no table")
+    with pytest.raises(foresum.JobStopped, match=r"0\.parquet"):
+        job.result(120)
+
+
+def while_changing(change, ask, times):
+    """The answers that come while the files are changed so many times."""
+    answers, is_due = [], threading.Semaphore(0)
+
+    def keep_changing():
+        for number in range(times):
+            is_due.acquire()
+            change(number)
+
+    (thread := threading.Thread(target=keep_changing, daemon=True)).start()
+    for _ in range(times):
+        job = ask()
+        is_due.release()
+        answers.append(only(job))
+    thread.join()
+    return answers
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_no_job_fails_while_a_file_is_written_again_as_it_was(db, name, tmp_path, is_in_place):
+    rows = {"x": np.random.default_rng(0).random(10**6)}
+    data = write(path := tmp_path / "a.parquet", rows).read_bytes()
+    db.add_table(name, tmp_path, samples=False)
+
+    def change(_):
+        for _ in range(10):
+            (draft := path if is_in_place else tmp_path / ".draft").write_bytes(data)
+            draft.rename(path)
+
+    sql = f"SELECT count(*) FROM {name} WHERE md5(x::VARCHAR) > ''"
+    assert while_changing(change, lambda: db.submit(sql, reuse=False), 5) == [10**6] * 5
+
+
+def test_a_window_over_a_small_table_moves_to_its_new_rows(db, name, tmp_path):
+    for number in range(8):
+        write(tmp_path / f"{number}.parquet", {"x": np.random.default_rng(number).random(10**4)})
+    table = db.add_table(name, tmp_path, samples=False)
+    sql = f"SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY x) AS n FROM {name})"
+    for number in range(6):
+        table.refresh()
+        job = db.submit(sql, reuse=False)
+        (tmp_path / f"{number}.parquet").unlink()
+        assert only(job) in {(8 - number) * 10**4, (7 - number) * 10**4}
+
+
+def test_a_job_that_keeps_losing_files_scans_the_oldest_first():
+    context, scans = Mock(), Mock(waiting=BitMap([0, 1, 2]))
+    context.source.table.chunks = [
+        Chunk(n, "", "", 0, (), (age,)) for n, age in enumerate([7, 9, 3])
+    ]
+    for moves, order in (0, [0, 1, 2]), (RACING_MOVES, [2, 0, 1]):
+        context.source.job.moves = moves
+        assert Sweep(context, scans, Mock(), Mock(), Mock())._order() == order
+
+
+@pytest.mark.xfail(reason="the rows that its earlier bounds rested on are gone", strict=True)
+def test_the_exact_answer_of_a_job_that_moved_lies_within_its_earlier_bounds(
+    cluster, db, name, doomed
+):
+    db.add_table(name, f"workers:{name}", samples=False)
+    with last_worker_down(cluster, db):
+        job = db.submit(COUNT.format(name))
+        eventually(lambda: job.refresh().version and len(job.snapshot().chunks.scanned) == 4)
+        first = job.snapshot()
+        for path in [doomed, *(cluster.nodes[1].folder / "chunks" / name).glob("[234].parquet")]:
+            path.unlink()
+    assert first.low[0][0].as_py() <= only(job)

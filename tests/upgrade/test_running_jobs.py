@@ -1,0 +1,64 @@
+"""A job that an earlier edition took keeps nothing which that edition read or counted."""
+
+import asyncio
+import time
+from pathlib import Path
+
+import pytest
+
+import foresum
+from foresum.coordinator.jobs import rules
+from foresum.ledger.sqlite import SqliteLedger
+from foresum.model.codec import decode, encode
+from foresum.model.entry import Entry, key_of
+from foresum.model.job import Job, Progress, Request
+from tests.upgrade.make import TOTALS
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*new version")
+JOINED = "SELECT count(*) FROM hidden, headless"
+
+
+async def leave_running(questions):
+    """As the first release recorded them: with no edition, lineage or list of tables."""
+    ledger = SqliteLedger(Path("misread/coordinator-0/ledger.sqlite"))
+
+    async def entry(name):
+        return decode((await ledger.get(key_of(name))).value, Entry)
+
+    for id, (sql, main, *joined) in questions.items():
+        pinned, lookups = await entry(main), {name: (await entry(name)).lookup for name in joined}
+        job = Job(id, "ann", time.time(), Request(sql), pinned.table, pinned.synopsis, lookups)
+        progress = Progress("coordinator-0")
+        await ledger.commit(
+            {}, {rules.JOB + id: encode(job), rules.PROGRESS + id: encode(progress)}
+        )
+    await ledger.close()
+
+
+@pytest.mark.parametrize("release", ["format-1"], indirect=True)
+def test_it_reads_its_tables_as_a_new_job_would():
+    questions = {
+        "hidden": ("SELECT count(*) FROM hidden WHERE x < 2000", "hidden"),
+        "shadowed": (TOTALS.format("shadowed"), "shadowed"),
+        "headless": ("SELECT count(*) FROM headless", "headless"),
+        "joined": (JOINED, "hidden", "headless"),
+    }
+    asyncio.run(leave_running(questions))
+    with foresum.LocalCluster("misread", workers=1, planners=1) as cluster:
+        db = foresum.connect(cluster.url)
+        for id in "hidden", "shadowed":
+            assert db.job(id).result(60) == db.submit(questions[id][0], reuse=False).result(60)
+        for id in "headless", "joined":
+            with pytest.raises(foresum.JobStopped, match=r"older release.*header"):
+                db.job(id).result(60)
+
+
+@pytest.mark.parametrize("release", ["format-1"], indirect=True)
+def test_it_counts_again_what_its_snapshots_had_counted():
+    with foresum.LocalCluster("one", workers=0, planners=1) as cluster:
+        [job] = [j for j in foresum.connect(cluster.url).jobs() if j.progress.state == "running"]
+        assert job.snapshot().moves == 0
+    with foresum.LocalCluster("one", workers=2, planners=1) as cluster:
+        job = foresum.connect(cluster.url).job(job.id)
+        assert job.wait_exact(60).moves == 1
+        assert job.verify() == []

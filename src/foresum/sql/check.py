@@ -6,6 +6,7 @@ every machine.
 """
 
 import re
+from collections.abc import Set
 
 from foresum.sql.functions import AGGREGATES, CLOCKS, OF_STAGES, SCALARS, WINDOWS
 from foresum.sql.mistake import Mistake, suggest, unsupported
@@ -28,18 +29,20 @@ _SPELLINGS = {
 }
 
 
-def check(query: Node) -> None:
+def check(query: Node, also: Set[str] = frozenset()) -> None:
+    """`also` has more functions and kinds of node that are allowed."""
+    expressions = _EXPRESSIONS | also
     for node in walk(query):
         if "class" in node:
-            _check_listed(node["class"], _EXPRESSIONS, node)
-            if "function_name" in node:
+            _check_listed(node["class"], expressions, node)
+            if "function_name" in node and node["function_name"].lower() not in also:
                 _check_call(node)
         elif node.get("sample"):
             raise unsupported("SAMPLE", place(node), "Early answers already come from samples.")
         elif "cte_map" in node:
-            _check_listed(node["type"], _QUERIES, node)
+            _check_listed(node["type"], _QUERIES | also, node)
         elif node.get("type") == "TABLE_FUNCTION":
-            if (name := node["function"]["function_name"]).lower() not in _SERIES:
+            if (name := node["function"]["function_name"]).lower() not in _SERIES | also:
                 raise unsupported(f"The table function {name}", place(node), "Name a table.")
         elif "sample" in node and not (node["type"] == "SHOW_REF" and node["query"]):
             _check_listed(node["type"], _TABLES, node)

@@ -8,36 +8,49 @@ DuckDB's own views.
 
 import tempfile
 from pathlib import Path
+from typing import NamedTuple
 
 import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import QueryError
-from foresum.sql.functions import AGGREGATES, CLOCKS, SCALARS, WINDOWS
+from foresum.sql.check import check
 from foresum.sql.mistake import pointing_into, unsupported
 from foresum.sql.parse import parse, walk
 
-TABLE_FUNCTIONS = {"generate_series", "range", "unnest", "pg_get_keywords"}
-OWN_VIEWS = "duckdb_", "sqlite_", "pragma_"
-FUNCTIONS = SCALARS | AGGREGATES | WINDOWS | {*CLOCKS, *TABLE_FUNCTIONS, "generate_subscripts"}
+ALSO = frozenset({"generate_subscripts", "COLLATE", "POSITIONAL_REFERENCE", "RECURSIVE_CTE_NODE"})
+"""What tools ask of the catalog, and a job may not."""
+VIEWS = "SELECT view_name FROM duckdb_views() WHERE internal = {}"
 DEFINED = """SELECT function_name FROM duckdb_functions()
 WHERE (schema_name = 'pg_catalog' OR NOT internal) AND function_name <> 'pg_sleep'"""
 MEMORY_MB, ANSWER_BYTES, PIECE_ROWS = 256, 16 << 20, 2048
 
-_engines: dict[str, tuple[Engine, frozenset[str]]] = {}
-"""With its functions, by the statements that set it up. There is at most one."""
+
+class Catalog(NamedTuple):
+    engine: Engine
+    functions: set[str]
+    """Those that a job does not have."""
+    views: set[str]
+    hidden: set[str]
+    """DuckDB's own views, but for those that the set-up has covered."""
+
+
+_catalogs: dict[str, Catalog] = {}
+"""By the statements that set it up. There is at most one."""
 
 
 def evaluate(_: Engine, sql: str, zone: str, setup: str, tables: dict[str, pa.Table]) -> pa.Table:
-    if setup not in _engines:
+    if setup not in _catalogs:
         engine = Engine(MEMORY_MB)
         engine.confine(Path(tempfile.mkdtemp()))
         engine.execute(setup, **tables)
-        _engines.clear()
-        _engines[setup] = engine, FUNCTIONS.union(engine.query(DEFINED)[0].to_pylist())
-    engine, functions = _engines[setup]
+        lists = DEFINED, VIEWS.format("false"), VIEWS.format("true")
+        functions, views, own = (set(engine.query(each)[0].to_pylist()) for each in lists)
+        _catalogs.clear()
+        _catalogs[setup] = Catalog(engine, functions, views, own - views)
+    engine = _catalogs[setup].engine
     with pointing_into(sql):
-        _check(engine, sql, functions)
+        _check(_catalogs[setup], sql, set(tables))
     engine.use_time_zone(zone)
     pieces, size = [], 0
     for piece in engine.stream(sql, PIECE_ROWS, **tables):
@@ -47,15 +60,19 @@ def evaluate(_: Engine, sql: str, zone: str, setup: str, tables: dict[str, pa.Ta
     return pa.concat_tables(pieces)
 
 
-def _check(engine: Engine, sql: str, functions: frozenset[str]) -> None:
-    for node in walk(parse(engine, sql)):
+def _check(catalog: Catalog, sql: str, given: set[str]) -> None:
+    """A name with a schema would pass over the set-up's, and find DuckDB's own."""
+    nodes = list(walk(query := parse(catalog.engine, sql)))
+    check(query, ALSO | catalog.functions)
+    ctes = {cte["key"].lower() for node in nodes for cte in node.get("cte_map", {}).get("map", ())}
+    for node in nodes:
+        name = ".".join(path := node.get("qualified_name", {}).get("path", [""])).lower()
         if node.get("type") == "SHOW_REF":
             raise unsupported("SHOW or DESCRIBE within a query")
-        if node.get("type") == "TABLE_FUNCTION":
-            name = str(node["function"].get("function_name"))
-            if name.lower() not in TABLE_FUNCTIONS:
-                raise unsupported(f"The table function {name}")
-        if (name := str(node.get("function_name", "count"))).lower() not in functions:
+        if "function_name" in node and path[1:] and path[-1].lower() in catalog.functions:
             raise unsupported(f"The function {name}")
-        if (name := str(node.get("table_name"))).lower().startswith(OWN_VIEWS):
-            raise unsupported(f"The view {name}")
+        if node.get("type") == "BASE_TABLE":
+            if name in catalog.hidden or path[1:] or not name.isidentifier():
+                raise unsupported(f"The view {name}")
+            if name not in catalog.views | given | ctes:
+                raise QueryError(f"there is no table {name} in the catalog")

@@ -35,6 +35,7 @@ QUERY_STATES = {
     BY_SQL: "25006",
     "Parser Error": "42601",
     "is not supported": "0A000",
+    "or not supported": "0A000",
     "no column": "42703",
     "Referenced column": "42703",
     "no table": "42P01",

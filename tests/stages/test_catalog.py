@@ -129,3 +129,20 @@ def test_every_interface_runs_the_same_statements(cluster, db):
     shown = subprocess.run(shell, input=script, text=True, capture_output=True, check=True).stdout
     assert "regions" in shown
     assert "made" not in shown
+
+
+def test_a_views_columns_are_listed_as_they_now_are(db):
+    def listed():
+        sql = "SELECT data_type FROM information_schema.columns WHERE table_name = 'widened'"
+        return db.submit(sql).result()[0].to_pylist(), list(db.table("widened").columns().values())
+
+    table = db.upload("widening", {"x": [1]})
+    db.submit("CREATE VIEW widened AS SELECT max(x) AS top FROM widening").result()
+    db.submit("CREATE VIEW of_columns AS FROM information_schema.columns").result()
+    assert listed() == (["BIGINT"], ["BIGINT"])
+    db.upload("widening", {"x": [10.75]}, replace=True)
+    assert listed() == (["DOUBLE"], ["DOUBLE"])
+    table.drop()
+    assert len(listed()[0]) == 1
+    for view in ("widened", "of_columns"):
+        db.table(view).drop()

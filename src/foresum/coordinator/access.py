@@ -65,6 +65,15 @@ class Access:
                 due += {*view.reads, *view.mentions}.difference(due)
         return True
 
+    def beneath(self, names: Iterable[str]) -> list[Entry]:
+        """Those that are stored, and what their views read."""
+        entries, due = list[Entry](), list(names)
+        for name in due:
+            if entry := self.entry(name):
+                entries.append(entry)
+                due += set(entry.view.reads if entry.view else ()).difference(due)
+        return entries
+
     def may_know_plan(self, caller: Caller, job: Job) -> bool:
         """It has the text of each view that the job reads, as that was."""
         if caller.manages_all_jobs or not (job.written and " (view)" in job.request.sql):

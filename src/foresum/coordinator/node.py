@@ -128,6 +128,7 @@ class Coordinator:
             self._admission,
             self.retention.named,
         )
+        self.catalog.columns.describe = self.jobs.describe
         shared = Entries(self.ledger, self.blobs), self.store, self.workers
         beginning = Beginning(*shared, self.catalog.refresher, frozenset(members))
         self._cleaner = Cleaner(name, folder, beginning, Inspector(*shared), self._sweep, scrub)

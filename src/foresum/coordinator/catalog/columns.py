@@ -9,7 +9,8 @@ since a folder or a file may be named after any column's value, now or at the ne
 
 import asyncio
 import re
-from collections.abc import Container, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
+from contextvars import ContextVar
 
 from async_lru import alru_cache
 from cachetools import LRUCache
@@ -18,9 +19,11 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.model.access import WITHHELD, Caller
-from foresum.model.codec import table_from_bytes, table_to_bytes
-from foresum.model.entry import Entry
-from foresum.model.errors import TableError
+from foresum.model.api import Outline
+from foresum.model.codec import encode, table_from_bytes, table_to_bytes
+from foresum.model.entry import Entry, View
+from foresum.model.errors import Denied, NotFound, QueryError, TableError
+from foresum.model.job import Request
 from foresum.model.service import TableColumns
 from foresum.model.table import Table
 from foresum.sql.intake import sql_types
@@ -33,6 +36,8 @@ ABOUT_A_FILE = re.compile(
 ENDINGS = "|".join(map(re.escape, FORMATS))
 PATH = re.compile(rf"(?i)(?<!\S)(?![\d/'.,]+(?!\S))\S*(?:\S/|/\S|{ENDINGS})")
 """A word that may be part of one. A date or a fraction is not."""
+_is_describing = ContextVar("is_describing", default=False)
+"""A view may itself read the list of columns."""
 
 
 def censored(text: str, hidden: Iterable[str] = ()) -> str:
@@ -53,14 +58,38 @@ class Columns:
         self._of = alru_cache(1024)(self._load)
         self._sql_types = alru_cache(1024)(self._load_sql_types)
         self._narrowed: LRUCache[tuple[str, frozenset[str]], str] = LRUCache(1024)
+        self._views: LRUCache[bytes, dict[str, str]] = LRUCache(1024)
+        self.describe: Callable[[Caller, Request], Awaitable[Outline]] | None = None
+        """Given once jobs can be compiled."""
 
     async def visible(self, caller: Caller, entry: Entry) -> dict[str, str]:
         """The type of each."""
         if entry.view:
-            return entry.view.columns if self._access.may_know(caller, entry) else {}
+            may_know = self._access.may_know(caller, entry)
+            return await self._of_view(caller, entry.view) if may_know else {}
         columns = await self._of(entry.table, entry.lookup)
         allowed = self._access.columns(caller, entry)
         return {name: kind for name, kind in columns.items() if allowed is None or name in allowed}
+
+    async def _of_view(self, caller: Caller, view: View) -> dict[str, str]:
+        """As they now are. One that can no longer be compiled keeps those that it was made with."""
+        if self.describe is None or _is_describing.get():
+            return view.columns
+        beneath = [
+            (e.name, e.view.sql if e.view else await self.visible(caller, e))
+            for e in self._access.beneath(view.reads)
+        ]
+        if (columns := self._views.get(key := encode((view.sql, beneath)))) is None:
+            outer = _is_describing.set(True)
+            try:
+                outline = await self.describe(caller, Request(view.sql))
+            except (QueryError, TableError, NotFound, Denied):
+                return view.columns
+            finally:
+                _is_describing.reset(outer)
+            rows = outline.cells.rename_columns(outline.names)
+            columns = self._views[key] = sql_types(rows.schema)
+        return columns
 
     async def listing(self, caller: Caller) -> list[TableColumns]:
         """Of every table and view that the caller may read."""

@@ -72,15 +72,6 @@ class Resolver:
         names = await self._planners.tables_mentioned(caller.user, sql)
         return [name for name in names if table_key(name) not in keys and is_name(name)]
 
-    def beneath(self, names: list[str]) -> list[Entry]:
-        """Those that are stored, and what their views read."""
-        entries, due = list[Entry](), list(names)
-        for name in due:
-            if entry := self._access.entry(name):
-                entries.append(entry)
-                due += set(entry.view.reads if entry.view else ()).difference(due)
-        return entries
-
     @contextmanager
     def discreetly(self, caller: Caller, entries: Mapping[str, Entry]) -> Iterator[None]:
         """An error may quote the spelled-out query, and so a view that the caller may not know."""
@@ -115,7 +106,9 @@ class Resolver:
         elif name == VIEWS:
             views = map(self._access.entry, rows["table_name"].to_pylist())
             others = [view.name for view in views if view and view.uploader != caller.user]
-            yield from (Seen(entry.name, entry.guard, None) for entry in self.beneath(others))
+            yield from (
+                Seen(entry.name, entry.guard, None) for entry in self._access.beneath(others)
+            )
 
     async def _information(self, name: str, caller: Caller) -> pa.Table:
         return information.relation(name, await self._catalog.columns.listing(caller))

@@ -334,7 +334,7 @@ class Submits:
         if change and not makes:
             guards = dict.fromkeys((change.name, *unread), Guard(id, caller.user, private=True))
             job = replace(job, guards=guards, visible={name.lower(): () for name in unread})
-        elif named := self._resolver.beneath(list(unread)):
+        elif named := self._catalog.access.beneath(list(unread)):
             for entry in named:
                 self._catalog.access.require_table(caller, entry, "read")
             guards = {entry.name: entry.guard for entry in named} | job.guards

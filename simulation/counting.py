@@ -19,7 +19,7 @@ import numpy as np
 from foresum import fold, scan
 from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet
-from foresum.model.plan import Plan
+from foresum.model.plan import Output, Plan
 from foresum.model.rollup import Rollup
 from foresum.model.snapshot import Answer, Manifest, Run
 from foresum.model.synopsis import Pack, Synopsis
@@ -148,7 +148,7 @@ class Counting:
         """The one method of an engine that is called outside the stand-ins."""
 
     def compile(self, _: object, request: Any, table: str, *__: object) -> Plan:
-        return Plan(table, (), request.sql, (), (), ())
+        return Plan(table, (), request.sql, (), (), (Output("n", "n", is_measure=True),))
 
     def _prepare(self, usual: Any, *args: Any) -> computations.Prepared:
         _, _, plan, scanned, _ = args

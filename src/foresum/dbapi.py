@@ -15,6 +15,7 @@ import pyarrow as pa
 
 from foresum import client
 from foresum.client.connection import Params
+from foresum.client.converting import converting
 from foresum.model import errors
 from foresum.model.errors import Error
 
@@ -178,7 +179,11 @@ class Cursor:
 
 
 def _tuples(page: pa.Table) -> Iterator[Row]:
-    return zip(*(column.to_pylist() for column in page.columns), strict=True)
+    columns = []
+    for name, column in zip(page.column_names, page.columns, strict=True):
+        with converting(name, column, "Python"):
+            columns.append(column.to_pylist())
+    return zip(*columns, strict=True)
 
 
 @contextmanager

@@ -14,6 +14,7 @@ import pytest
 
 from foresum.bench.oracle import Oracle
 from foresum.cli.cache import CacheEntry
+from tests.cli.conftest import keepers, settle
 from tests.cli.test_commands import FORESUM, foresum
 from tests.waiting import eventually, processes_in
 
@@ -30,15 +31,6 @@ def cache(tmp_path, ad_log, monkeypatch):
     monkeypatch.setenv("FORESUM_CACHE_FOLDER", str(folder := tmp_path / "cache"))
     yield folder
     settle(folder)
-
-
-def keepers(cache):
-    every = psutil.process_iter(["cmdline"])
-    return [p for p in every if any(str(cache) in word for word in p.info["cmdline"] or ())]
-
-
-def settle(cache):
-    eventually(lambda: not keepers(cache))
 
 
 def truth(cache):

@@ -29,6 +29,8 @@ class Commands(click.Group):
     def invoke(self, ctx: click.Context) -> Any:
         try:
             return super().invoke(ctx)
+        except KeyboardInterrupt:
+            ctx.exit(query.INTERRUPTED)
         except Error as error:
             from foresum.client.present import harmless
 

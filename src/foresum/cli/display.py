@@ -180,10 +180,10 @@ def run(job: Job, output: Output, cancel: bool) -> bool:
         write(follower.best, output)
     if job.progress.state == "running":
         say(f"job {job.id} carries on")
-    elif follower.best is None or (whole and not _as_asked(job, follower.best)):
+    elif whole and not (follower.best and _as_asked(job, follower.best)):
         raise job.why_stopped()
     return whole
 
 
 def _as_asked(job: Job, snapshot: Snapshot) -> bool:
-    return snapshot.exact or (snapshot.ready and job.request.stop_when_ready)
+    return snapshot.exact or (snapshot.manifest.is_enough and job.request.stop_when_ready)

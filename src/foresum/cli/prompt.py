@@ -127,7 +127,8 @@ class Shell:
                 raise Error(f"there is no command {entry}: try .help")
             case _:
                 job = self._session.submit(entry, **self._options)
-                display.run(job, self._output, cancel=True)
+                if not display.run(job, self._output, cancel=True):
+                    raise KeyboardInterrupt
 
 
 def _share(text: str) -> float:

@@ -16,11 +16,14 @@ import click
 
 from foresum.cli.cache import CacheEntry
 from foresum.cli.options import Address, Embedded
-from foresum.model.errors import NotFound, TableError
+from foresum.model.errors import NotFound, QueryError, TableError
 from foresum.system import usable_cores
 
 if TYPE_CHECKING:
     from foresum.client import Job, Table
+
+
+PROBE = "is this the place of a table?"
 
 
 def _load_libraries() -> None:
@@ -38,7 +41,11 @@ def _say(message: str) -> None:
 class Session:
     def __init__(self, address: Address, embedded: Embedded) -> None:
         self._user, self._embedded = address.user, embedded
-        self._is_embedded, self._named = not address.url, {name.lower() for name in embedded.tables}
+        self._is_embedded = not address.url
+        self._sources = {name.lower(): (name, source) for name, source in embedded.tables.items()}
+        """The name and source of each table of files. These two are by name in lower case."""
+        self._made: dict[str, list[str]] = {}
+        """What each view that it has made reads, and nothing for a table."""
         self._keep = click.get_current_context().with_resource
         self._entry: CacheEntry | None = None
         self._has_told = False
@@ -58,6 +65,7 @@ class Session:
             self._open_own()
         with self._turn():
             if self._is_embedded:
+                sql = self._told_apart(sql)
                 self._add_files(sql)
             return self.db.submit(sql, **options)
 
@@ -106,19 +114,60 @@ class Session:
             self._has_told, folder = True, entry.folder.parent
             _say(f"Samples for later queries will be drawn in the background, in {folder}")
 
+    def _told_apart(self, sql: str) -> str:
+        """Tables' names ignore case, and paths do not. So a path's twin is given another name."""
+        from foresum.engine import quote
+        from foresum.model.lexing import spell, statements
+
+        if len(found := statements(sql)) != 1:
+            return sql
+        tokens, names = list(found[0]), {name.lower() for name in _tables_in(sql)}
+        for at, token in enumerate(found[0]):
+            path = token.text if token.kind == "word" else token.value
+            if path.lower() not in names or path.isidentifier() or not _is_files(path):
+                continue
+            name, number = path, 1
+            while self._sources.get(name.lower(), (name, path))[1] != path:
+                name = f"{path} ({(number := number + 1)})"
+            trial = [*tokens[:at], token._replace(text=quote(PROBE)), *tokens[at + 1 :]]
+            with suppress(QueryError):
+                if PROBE in _tables_in(spell(trial)):
+                    self._sources[name.lower()] = name, path
+                    tokens[at] = token if name == path else token._replace(text=quote(name))
+        return sql if tokens == found[0] else spell(tokens)
+
     def _add_files(self, sql: str) -> None:
         from foresum.model.statements import read_statement
-        from foresum.sql import table_names
-        from foresum.sql.parse import GIVEN_SCHEMAS
 
-        query, change = read_statement(sql)
-        self._named |= {change.name.lower()} if change else set()
-        for name in table_names(query) if query else ():
-            if name.lower() in self._named or name.partition(".")[0] in GIVEN_SCHEMAS:
+        names, change = _tables_in(sql), read_statement(sql).change
+        waiting, seen = list(names), set[str]()
+        while waiting:
+            if (key := (name := waiting.pop(0)).lower()) in seen or not _is_files(name):
                 continue
-            if name.isidentifier() and not Path(name).exists():
-                raise NotFound(
-                    f"there is no table {name}: name files, as in FROM 'logs/*.parquet', or a "
-                    "cluster with --url or FORESUM_URL"
-                )
-            self._add(name, name)
+            seen.add(key)
+            waiting += self._made.get(key, ())
+            if key in self._sources:
+                self._add(*self._sources[key])
+            elif key not in self._made:
+                if name.isidentifier() and not Path(name).exists():
+                    raise NotFound(
+                        f"there is no table {name}: name files, as in FROM 'logs/*.parquet', or a "
+                        "cluster with --url or FORESUM_URL"
+                    )
+                self._add(name, name)
+        if change:  # it may yet be refused, so what an earlier view read is kept
+            self._made.setdefault(change.name.lower(), []).extend(names * (change.kind == "view"))
+
+
+def _tables_in(sql: str) -> list[str]:
+    from foresum.model.statements import read_statement
+    from foresum.sql import table_names
+
+    query = read_statement(sql).query
+    return table_names(query) if query else []
+
+
+def _is_files(name: str) -> bool:
+    from foresum.sql.parse import GIVEN_SCHEMAS
+
+    return name.partition(".")[0] not in GIVEN_SCHEMAS

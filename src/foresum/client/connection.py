@@ -1,5 +1,6 @@
 """A connection to a cluster: its tables, and the way to its jobs."""
 
+import glob
 import json
 import os
 import time
@@ -14,10 +15,11 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from foresum.client.job import Job
+from foresum.client.job import Job, is_change
 from foresum.client.present import harmless
 from foresum.client.snapshot import Snapshot, Store
 from foresum.client.transport import Reply, Transport, route
+from foresum.client.uploading import rows_of
 from foresum.model.access import Token
 from foresum.model.api import JobInfo, NewTable, PoolInfo, Sharing, TableInfo, TableOptions
 from foresum.model.codec import table_from_bytes, table_to_bytes
@@ -158,7 +160,7 @@ class Connection:
             raise TableError(f"a source is one file, folder, glob or URL, not {source!r}")
         source = os.fspath(source)
         if "://" not in source and not source.startswith("workers:"):
-            source = str(Path(source).expanduser().absolute())
+            source = _absolute(source)
         table = _checked(
             NewTable,
             source=source,
@@ -182,8 +184,8 @@ class Connection:
         It is private, unless `private=False` shares it with everyone.
         """
         try:
-            data = bytes(table_to_bytes(pa.table(frame)))
-        except (pa.ArrowException, TypeError) as error:
+            data = bytes(table_to_bytes(rows_of(frame)))
+        except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
             raise TableError(f"cannot upload {name}: {error}") from error
         path = f"{route('tables', name, 'rows')}?replace={replace:d}"
         path += "" if private is None else f"&private={private:d}"
@@ -285,11 +287,15 @@ class Connection:
     def query(self, sql: str, params: Params | None = None, **options: Any) -> Snapshot:
         """Run a job and return its last snapshot. `options` are `submit`'s.
 
-        Unless told `stop_when_ready=False`, it stops at the first ready one.
+        Unless told `stop_when_ready=False`, it stops at the first ready one that has bounds.
         """
         job = self.submit(sql, params=params, **{"stop_when_ready": True, **options})
         try:
-            return job.wait_ready() if job.request.stop_when_ready else job.wait_exact()
+            if job.request.stop_when_ready and not is_change(sql):
+                ready = job.wait_ready()
+                if ready.exact or ready.manifest.is_enough:
+                    return ready
+            return job.wait_exact()
         except KeyboardInterrupt:
             job.cancel()
             raise
@@ -351,6 +357,15 @@ class Connection:
 
     def _table(self, reply: Reply) -> Table:
         return Table(self._transport, reply.json(TableInfo))
+
+
+def _absolute(source: str) -> str:
+    """Only what the user wrote may be a pattern, and not the home or working folder before it."""
+    written, whole = Path(source), Path(source).expanduser().absolute()
+    if written.is_absolute() or os.path.lexists(whole):
+        return str(whole)
+    own = written.parts[written.expanduser() != written :]
+    return str(Path(glob.escape(str(Path(*whole.parts[: len(whole.parts) - len(own)]))), *own))
 
 
 def _name_of(table: str | Table) -> str:

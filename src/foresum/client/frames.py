@@ -7,13 +7,17 @@ float, and a column of integers that has a null as doubles, which round.
 import pandas as pd
 import pyarrow as pa
 
+from foresum.client.converting import converting
 from foresum.model.export import narrowed
 
 
 def to_pandas(rows: pa.Table) -> pd.DataFrame:
     """Its columns must have distinct names."""
-    columns = zip(rows.column_names, map(narrowed, rows.columns), strict=True)
-    return pd.DataFrame({name: _series(column) for name, column in columns}, copy=False)
+    columns = {}
+    for name, column in zip(rows.column_names, rows.columns, strict=True):
+        with converting(name, column, "pandas"):
+            columns[name] = _series(narrowed(column))
+    return pd.DataFrame(columns, copy=False)
 
 
 def _series(column: pa.ChunkedArray) -> pd.Series:
@@ -23,4 +27,5 @@ def _series(column: pa.ChunkedArray) -> pd.Series:
     if pa.types.is_integer(kind) and column.null_count:
         numbers, nulls = column.fill_null(0).to_numpy().copy(), column.is_null().to_numpy().copy()
         return pd.Series(pd.arrays.IntegerArray(numbers, nulls))
-    return pa.table([column], ["only"]).to_pandas()["only"]  # a column's own may be read-only
+    only = pa.table([column], ["only"])  # a column's own series may be read-only
+    return only.to_pandas(integer_object_nulls=True)["only"]

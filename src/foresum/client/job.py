@@ -10,6 +10,7 @@ import time
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from math import inf
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import msgspec
@@ -97,11 +98,11 @@ class Job:
         the job fails, and `Unavailable` if it is still running after `timeout` seconds.
         `on_wait` is told the job's message: what it waits for, or how far a wide job has got.
         """
-        deadline = time.monotonic() + (float("inf") if timeout is None else timeout)
+        deadline = time.monotonic() + (inf if timeout is None else timeout)
         told = ""
         while True:
             wait = max(0.0, min(LONGEST_WAIT, deadline - time.monotonic()))
-            update = self._fetch(f"/next?after={after}&wait={wait:.3f}", Update)
+            update = self._fetch(f"/next?after={after}&wait={wait:.3f}", Update, deadline)
             self.progress = progress = update.progress
             if on_wait and progress.state == "running" and progress.message not in ("", told):
                 on_wait(told := progress.message)
@@ -194,14 +195,15 @@ class Job:
     def __repr__(self) -> str:
         return f"<Job {self.id}: {self.progress.state}>"
 
-    def _call(self, method: str, tail: str = "") -> Reply:
-        reply = self._transport.call(method, route("jobs", self.id) + tail, near=self._near)
+    def _call(self, method: str, tail: str = "", until: float = inf) -> Reply:
+        path = route("jobs", self.id) + tail
+        reply = self._transport.call(method, path, near=self._near, until=until)
         self._near = reply.coordinator
         return reply
 
-    def _fetch(self, tail: str, kind: type[T]) -> T:
+    def _fetch(self, tail: str, kind: type[T], until: float = inf) -> T:
         try:
-            return decode(self._call("GET", tail).body, kind)
+            return decode(self._call("GET", tail, until).body, kind)
         except (msgspec.DecodeError, pa.ArrowException) as error:
             raise Error(f"a snapshot of job {self.id} cannot be read: {error}") from error
 

@@ -8,13 +8,13 @@ import html
 import math
 import re
 from dataclasses import dataclass
-from decimal import Decimal
+from decimal import ROUND_CEILING, ROUND_FLOOR, Context, Decimal
 from typing import Any
 
 import pyarrow as pa
 
-from foresum.model.export import to_python
 from foresum.model.snapshot import Manifest
+from foresum.model.spelling import to_python
 
 CONTROLS = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 Number = int | float | Decimal
@@ -62,15 +62,25 @@ def text(value: Any, is_measure: bool = True, rounded: bool = True) -> str:
 
 
 def margin(value: Any, low: Any, high: Any) -> str:
+    least, most = _outwards(low, ROUND_FLOOR), _outwards(high, ROUND_CEILING)
+    if low is None and high is None:
+        return "± ?"
     if low is None:
-        return "± ?" if high is None else "or less" if high == value else f"≤ {text(high)}"
+        return "or less" if high == value and most == text(value) else f"≤ {most}"
     if high is None:
-        return "or more" if low == value else f"≥ {text(low)}"
+        return "or more" if low == value and least == text(value) else f"≥ {least}"
     if all(map(_is_number, (value, low, high))):
         widest = max(float(value) - float(low), float(high) - float(value))
         if widest <= abs(float(value)):
             return f"± {math.ceil(widest / abs(float(value)) * 1000) / 10:g}%" if widest else "± 0"
-    return f"{text(low)} to {text(high)}"
+    return f"{least} to {most}"
+
+
+def _outwards(bound: Any, rounding: str) -> str:
+    if not isinstance(bound, float | Decimal):
+        return text(bound)
+    digits = len(f"{abs(int(bound))}") if 1000 <= abs(float(bound)) < 1e21 else 4
+    return text(Context(digits, rounding).create_decimal(str(bound)))
 
 
 def status(manifest: Manifest) -> str:

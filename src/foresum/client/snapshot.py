@@ -15,6 +15,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.client import present
+from foresum.client.converting import converting, for_polars
 from foresum.client.transport import Transport, ahead, route
 from foresum.model.api import ChunkList
 from foresum.model.codec import table_from_bytes
@@ -222,7 +223,14 @@ class Snapshot:
     def to_polars(self) -> "polars.DataFrame":
         import polars
 
-        return polars.DataFrame(self.to_arrow())
+        rows, columns = self.to_arrow(), []
+        for name, column in zip(rows.column_names, rows.columns, strict=True):
+            with converting(name, column, "Polars"):
+                try:
+                    columns.append(polars.Series(name, for_polars(name, column)))
+                except (polars.exceptions.PolarsError, polars.exceptions.PanicException) as error:
+                    raise ValueError(error) from error
+        return polars.DataFrame(columns)
 
     def __repr__(self) -> str:
         return f"<Snapshot {self.version}: {self.manifest.grade}, {self.num_rows} rows>"

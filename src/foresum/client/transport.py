@@ -11,6 +11,7 @@ An attempt that was given up on may still be carried out, much later. So a write
 the ledger's revision as well as its key, and is refused if the table has been written since then.
 """
 
+import os
 import random
 import ssl
 import time
@@ -21,6 +22,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import lru_cache, partial
 from itertools import count, zip_longest
+from math import inf
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 from urllib.parse import quote, urlsplit
@@ -107,13 +109,22 @@ class Transport:
                 raise Denied("a token is never sent in the clear: use an https:// URL")
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         tls = _trusting(ca) if scheme == "https" else None
-        self._pools = [_pool(*address, tls) for address in addresses]
+        self._addresses, self._tls = addresses, tls
+        self._pid, self._own_pools = os.getpid(), [_pool(*each, tls) for each in addresses]
         self._timeout = timeout
         self._turns = count(random.randrange(len(addresses)))
         self._shunned_until = [0.0] * len(addresses)
         self._closed = False
         self._exists = False
         """Whether any coordinator has ever answered, or kept silent as a paused one does."""
+
+    @property
+    def _pools(self) -> list[urllib3.HTTPConnectionPool]:
+        """A fork must not use its parent's sockets, or either might read the other's reply."""
+        if self._pid != os.getpid():
+            self._own_pools = [_pool(*address, self._tls) for address in self._addresses]
+            self._pid = os.getpid()
+        return self._own_pools
 
     def close(self) -> None:
         self._closed = True
@@ -138,10 +149,12 @@ class Transport:
         *,
         is_urgent: bool = False,
         headers: dict[str, str] | None = None,
+        until: float = inf,
     ) -> Reply:
         """`body` goes as JSON unless it is bytes. The coordinator `near` is tried first.
 
-        An urgent call leaves a silent coordinator as soon as another is seen to answer.
+        An urgent call leaves a silent coordinator as soon as another is seen to answer. Nothing is
+        tried again once the monotonic clock has passed `until`.
         """
         headers = {**self._headers, KEY_HEADER: uuid.uuid4().hex, **(headers or {})}
         if body is not None and not isinstance(body, bytes):
@@ -149,7 +162,8 @@ class Transport:
         silence, failing_since, refused_since = SILENCE * (RACED if is_urgent else 1), None, None
         began, refusals = time.monotonic(), 0
         for number, following in self._rounds(near):
-            ask = partial(self._ask, number, method, path, body, headers, silence)
+            allowed = min(silence, max(SILENCE, until - time.monotonic()))
+            ask = partial(self._ask, number, method, path, body, headers, allowed)
             taken_at = None
             try:
                 if is_urgent and following is not None:
@@ -164,7 +178,7 @@ class Transport:
                 return Reply(data, number)
             except Overloaded as error:
                 refusals, waited = refusals + 1, time.monotonic() + error.retry_after - began
-                if refusals > RETRIES or waited > min(self._timeout, RETRY_SECONDS):
+                if refusals > RETRIES or waited > min(self._timeout, RETRY_SECONDS, until - began):
                     raise
                 time.sleep(error.retry_after)
             except Unavailable as error:
@@ -177,7 +191,7 @@ class Transport:
                     refused_since = refused_since or now
                 if following is None:
                     is_urgent = False
-                    self._check_patience(now - failing_since, error)
+                    self._check_patience(inf if now > until else now - failing_since, error)
                     silence = min(max(SILENCE, now - failing_since), LONGEST_SILENCE)
                     time.sleep(random.uniform(0.05, 0.25))
         raise Error("the connection is closed")
@@ -225,6 +239,9 @@ class Transport:
             self._exists |= isinstance(error, urllib3.exceptions.ReadTimeoutError)
             raise Unavailable(f"{pool.host}:{pool.port}: {error.__cause__ or error}") from error
         self._exists = True
+        is_empty = response.status in (202, 204) or response.headers.get("Content-Length") == "0"
+        if not (response.data or is_empty):
+            raise Unavailable(f"{pool.host}:{pool.port}: the reply was cut short")
         if response.status >= 300:
             raise _failure(response)
         return None if response.status == 202 else response.data

@@ -1,7 +1,6 @@
 """Rows as the bytes of a file, a piece at a time, so that no answer need be held whole."""
 
 import io
-import math
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -12,6 +11,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
+
+from foresum.model.spelling import is_moment, moments, to_python, types_in
 
 Format = Literal["arrow", "csv", "json", "parquet"]
 MEDIA_TYPES: dict[Format, str] = {
@@ -27,19 +28,6 @@ AT_ONCE = 4
 ESCAPED = r'[\x00-\x1f"\\]'
 
 to_json = msgspec.json.Encoder(enc_hook=str, decimal_format="number").encode
-
-
-def to_python(column: pa.ChunkedArray) -> list[Any]:
-    """Values that JSON can hold. It has no NaN or infinity, and null means something else."""
-    if _is_moment(column.type):
-        column = moments(column)  # Python's own types lack nanoseconds and far years
-    values: list[Any] = column.to_pylist()
-    if pa.types.is_floating(column.type):
-        names = {math.inf: "Infinity", -math.inf: "-Infinity"}
-        return [v if v is None or math.isfinite(v) else names.get(v, "NaN") for v in values]
-    if pa.types.is_interval(column.type):
-        return [v and _interval(*v) for v in values]
-    return values
 
 
 def distinct(names: list[str]) -> list[str]:
@@ -65,6 +53,8 @@ class Exporter:
     def prepare(self, rows: pa.Table) -> Prepared:
         """A piece for `add`. Threads may prepare `AT_ONCE` pieces ahead of the one being added."""
         rows = rows.rename_columns(distinct(rows.column_names))
+        if self._format == "parquet":
+            rows = pa.table(list(map(_storable, rows.columns)), rows.column_names)
         spell = _SPELLERS.get(self._format)
         return rows, spell(rows) if spell and len(rows) else memoryview(b"")
 
@@ -129,30 +119,9 @@ class _Sink(io.RawIOBase):
         return b"".join(pieces)
 
 
-def _is_moment(kind: pa.DataType) -> bool:
-    return bool(pa.types.is_timestamp(kind) or pa.types.is_date(kind))
-
-
-def moments(column: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Dates or timestamps as text. DuckDB's infinities are the largest numbers of the type."""
-    bits = column.type.bit_width
-    numbers = column.cast(pa.int32() if bits == 32 else pa.int64())
-    is_finite = pc.less(pc.abs(numbers), 2 ** (bits - 1) - 1)
-    infinities = pc.if_else(pc.less(numbers, 0), "-infinity", "infinity")
-    return pc.if_else(is_finite, pc.if_else(is_finite, column, None).cast(pa.string()), infinities)
-
-
-def _interval(months: int, days: int, nanoseconds: int) -> str:
-    """In a form that DuckDB reads back."""
-    seconds, fraction = divmod(abs(nanoseconds), 10**9)
-    clock = f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}.{fraction:09}"
-    units = [f"{count} {unit} " for count, unit in ((months, "months"), (days, "days")) if count]
-    return "".join(units) + "-" * (nanoseconds < 0) + clock.rstrip("0").rstrip(".")
-
-
 def _texts(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Each value as JSON: in bulk, wherever Arrow's own spelling of it will do."""
-    column = moments(column) if _is_moment(column.type) else narrowed(column)
+    column = moments(column) if is_moment(column.type) else narrowed(column)
     kind, types = column.type, pa.types
     is_whole = types.is_integer(kind) or types.is_decimal(kind) or types.is_boolean(kind)
     if is_whole or (types.is_floating(kind) and pc.all(pc.is_finite(column)).as_py()):
@@ -172,10 +141,23 @@ def narrowed(column: pa.ChunkedArray) -> pa.ChunkedArray:
 
 def _flat(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """CSV holds moments, intervals, bytes and nested values as they are written in JSON."""
-    if _is_moment(column.type):
+    if is_moment(column.type):
         return moments(column)
+    if pa.types.is_time(column.type):  # Arrow cannot spell the end of the day
+        return pc.replace_substring_regex(column.cast(pa.string()), "^<.*", "24:00:00")
     kinds = pa.types.is_nested, pa.types.is_interval, pa.types.is_binary
     if not any(is_a(column.type) for is_a in kinds):
         return narrowed(column)
-    texts = [None if v is None else to_json(v).decode().strip('"') for v in to_python(column)]
+    texts = [v if v is None or isinstance(v, str) else _json_text(v) for v in to_python(column)]
     return pa.chunked_array([texts], pa.string())
+
+
+def _json_text(value: object) -> str:
+    return to_json(value).decode().strip('"')
+
+
+def _storable(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Arrow writes no interval or union to Parquet, so a column that has one is as in CSV."""
+    kinds = types_in(column.type)
+    is_odd = any(pa.types.is_interval(kind) or pa.types.is_union(kind) for kind in kinds)
+    return _flat(column) if is_odd else column

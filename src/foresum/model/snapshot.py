@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from msgspec import Struct, field
 
 from foresum.model.codec import ChunkSet
+from foresum.model.export import distinct
 from foresum.model.job import Request
 from foresum.model.rollup import Demand
 
@@ -163,6 +164,11 @@ class Manifest(Struct, frozen=True):
         return "exact" if self.exact else "ready" if self.answer.ready else "estimate"
 
     @property
+    def is_enough(self) -> bool:
+        """For a job that is to stop when ready. With no measure, nothing would mark an estimate."""
+        return self.answer.ready and bool(self.measures)
+
+    @property
     def num_rows(self) -> int:
         return len(self.answer.cells) + sum(page.rows for page in self.answer.pages)
 
@@ -194,20 +200,31 @@ class Manifest(Struct, frozen=True):
         """The values. Unless exact, each measure `x` is followed by `x_low` and `x_high`.
 
         `always` gives an exact answer those columns too, of the types that an estimate's have.
+        An estimate with no measure has a column `is_estimate` in their place.
         """
-        names, columns = [], []
+        names, columns, sides = [], [], bound_names(self.names, self.measures)
         for i, name in enumerate(self.names):
             names.append(name)
             columns.append(value := cells[f"v{i}"])
             if i in self.measures and (always or not self.exact):
-                names += f"{name}_low", f"{name}_high"
+                names += sides[i]
                 columns += _enclosing(value) if self.exact else (cells[f"lo{i}"], cells[f"hi{i}"])
+        if not (self.exact or self.measures):
+            names.append(distinct([*names, "is_estimate"])[-1])
+            columns.append(pa.repeat(True, len(cells)))
         return pa.table(columns, names)
 
     def _part(self, cells: pa.Table, prefix: str, outputs: list[int]) -> pa.Table:
         """An exact value is its own bounds and its own subtotal."""
         part = cells.select([f"{'v' if self.exact else prefix}{i}" for i in outputs])
         return part.rename_columns([self.names[i] for i in outputs]) if outputs else part
+
+
+def bound_names(names: list[str], measures: list[int]) -> dict[int, tuple[str, str]]:
+    """By a measure's place. They give way to the query's own names."""
+    wanted = [f"{names[place]}_{side}" for place in measures for side in ("low", "high")]
+    free = distinct([*names, *wanted])[len(names) :]
+    return dict(zip(measures, zip(free[::2], free[1::2], strict=True), strict=True))
 
 
 def _enclosing(exact: pa.ChunkedArray) -> tuple[pa.ChunkedArray, pa.ChunkedArray]:

@@ -111,7 +111,7 @@ class RunningJob:
         stage = self.output
         if stage.costs_no_more:
             why = self.budget.lateness(now)
-        elif self.inputs.job.request.stop_when_ready and self.publisher.is_ready:
+        elif self.inputs.job.request.stop_when_ready and self.publisher.is_enough:
             self.end("stopped", "it was asked to stop when ready")
             return
         else:

@@ -166,7 +166,7 @@ class StagedJob:
                 self._course = await self._compute(COMPILING, scripts.course_of, *args)
                 await self._start_due()
         is_over = await self._offer()
-        if self._job.request.stop_when_ready and self._publisher.is_ready:
+        if self._job.request.stop_when_ready and self._publisher.is_enough:
             why = "it was asked to stop when ready"
             ending = ending or Conclude(self._job.id, self._order.epoch, "stopped", why)
         if ending and not is_over:

@@ -6,9 +6,12 @@ server-sent events whose ids are versions, or as a download of all its rows.
 """
 
 import asyncio
+import socket
+import struct
 from collections import deque
-from collections.abc import AsyncIterator
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import Annotated, Any
 
 import msgspec
@@ -36,10 +39,10 @@ from foresum.model.export import (
     Format,
     Prepared,
     to_json,
-    to_python,
 )
 from foresum.model.service import GetJob, GetPlan, GetStory, RunRecount
 from foresum.model.snapshot import Manifest
+from foresum.model.spelling import to_python
 from foresum.model.table import Table
 
 VERSION = "{version:newest|[0-9]{1,9}}"
@@ -159,17 +162,39 @@ async def download(request: web.Request) -> web.StreamResponse:
     exporter, response = Exporter(format), web.StreamResponse()
     response.content_type = MEDIA_TYPES[format]
     piece: bytes | memoryview = b""
-    try:
-        await response.prepare(request)
-        async for prepared in _prepared(rows, exporter):
-            encoding = asyncio.to_thread(exporter.add, prepared)
-            piece, _ = await asyncio.gather(encoding, _write(request, response, piece))
-        await _write(request, response, piece)
-        await _write(request, response, exporter.finish())
-    except (Error, ConnectionError):
-        if request.transport:
-            request.transport.abort()  # a download cut short must not look whole
+    write = partial(
+        _write, request, response, require_access=session(request).keeping_access(job.id)
+    )
+    with suppress(Error, ConnectionError):
+        async with _reset_unless_whole(request):
+            await response.prepare(request)
+            async for prepared in _prepared(rows, exporter):
+                encoding = asyncio.to_thread(exporter.add, prepared)
+                piece, _ = await asyncio.gather(encoding, write(piece))
+            await write(piece)
+            await write(exporter.finish())
     return response
+
+
+@asynccontextmanager
+async def _reset_unless_whole(request: web.Request) -> AsyncIterator[None]:
+    """Over HTTP/1.0 only a close ends a reply, so a failure or a crash must reset instead."""
+    if (transport := request.transport) is None:
+        raise ConnectionResetError("the client has gone")
+    linger = partial(
+        transport.get_extra_info("socket").setsockopt, socket.SOL_SOCKET, socket.SO_LINGER
+    )
+    try:
+        linger(struct.pack("ii", True, 0))
+        yield
+        async with asyncio.timeout(STALL_SECONDS):
+            while transport.get_write_buffer_size():
+                await asyncio.sleep(0.005)
+        if not transport.is_closing():
+            linger(struct.pack("ii", False, 0))
+    except BaseException:
+        transport.abort()
+        raise
 
 
 @routes.get(JOB + "/snapshots", name="events")
@@ -190,12 +215,17 @@ async def stream(request: web.Request) -> web.StreamResponse:
 
 
 async def _write(
-    request: web.Request, response: web.StreamResponse, data: bytes | memoryview
+    request: web.Request,
+    response: web.StreamResponse,
+    data: bytes | memoryview,
+    require_access: Callable[[bool], Awaitable[None]] | None = None,
 ) -> None:
     """A client that has stopped reading is dropped, or it would hold its pages here for ever."""
     view = memoryview(data)
     try:
         for start in range(0, len(view), WRITE_BYTES):
+            if require_access:
+                await require_access(False)
             async with asyncio.timeout(STALL_SECONDS):
                 await response.write(view[start : start + WRITE_BYTES])
     except TimeoutError:

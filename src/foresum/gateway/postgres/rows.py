@@ -16,7 +16,8 @@ import pyarrow.compute as pc
 
 from foresum.gateway.postgres import types
 from foresum.gateway.postgres.messages import Heading
-from foresum.model.export import moments, narrowed, to_json, to_python
+from foresum.model.export import narrowed, to_json
+from foresum.model.spelling import length_of_time, moments, to_python
 
 EPOCH_DAYS = 10_957
 """From 1970 to 2000, where Postgres counts from."""
@@ -73,17 +74,21 @@ def _text(column: pa.Array, kind: types.PgType) -> pa.Array:
         return pc.if_else(column, "t", "f")
     if kind in (types.TIMESTAMP, types.TIMESTAMPTZ):
         texts = moments(column.cast(pa.timestamp("us", column.type.tz), safe=False))
-        texts = pc.replace_substring_regex(texts, r"(?:\.0+|(\.\d*[1-9])0*)(Z|[+-]\d+)?$", r"\1\2")
+        texts = pc.replace_substring_regex(
+            texts, r"(?:\.0+|(\.\d*[1-9])0*)(Z|[+-][\d:]+)?$", r"\1\2"
+        )
         if kind is types.TIMESTAMP:
             return texts
         texts = pc.replace_substring_regex(texts, r"([+-]\d\d)(\d\d)$", r"\1:\2")
         return pc.replace_substring(texts, "Z", "+00")
     if kind is types.DATE:
         return moments(column)
+    if kind is types.TIME:
+        return pa.array(to_python(column.cast(pa.time64("us"), safe=False)), pa.string())
     if kind is types.BYTEA:
         return pa.array([v if v is None else f"\\x{v.hex()}" for v in column.to_pylist()])
     if kind is types.JSON:
-        return pa.array([v if v is None else to_json(v) for v in column.to_pylist()])
+        return pa.array([v if v is None else to_json(v) for v in to_python(column)])
     if kind is types.INTERVAL:
         return pa.array([v and _interval(*v) for v in column.to_pylist()])
     if pa.types.is_floating(column.type) and not pc.all(pc.is_finite(column)).as_py():
@@ -136,10 +141,10 @@ def _numeric(value: Decimal) -> bytes:
 
 
 def _interval(months: int, days: int, nanoseconds: int) -> str:
-    seconds, micros = divmod(abs(nanoseconds) // 1000, 10**6)
-    clock = f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}.{micros:06}"
-    units = [f"{count} {unit} " for count, unit in ((months, "mons"), (days, "days")) if count]
-    return "".join(units) + "-" * (nanoseconds < 0) + clock.rstrip("0").rstrip(".")
+    years = int(months / 12)
+    counts = (years, "years"), (months - 12 * years, "mons"), (days, "days")
+    units = [f"{count} {unit} " for count, unit in counts if count]
+    return "".join(units) + length_of_time(nanoseconds)
 
 
 def _arrays(column: pa.Array, oid: int, is_binary: bool) -> pa.Array:

@@ -21,12 +21,11 @@ from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import QuerySession
 from foresum.model.errors import Error, JobStopped, QueryError, Unavailable
-from foresum.model.export import distinct
 from foresum.model.job import Request
 from foresum.model.lexing import Token, spell, statements
 from foresum.model.parameters import Parameter
 from foresum.model.service import Evaluate, ListColumns, Sent
-from foresum.model.snapshot import Manifest
+from foresum.model.snapshot import Manifest, bound_names
 from foresum.model.statements import SHOW_TABLES, Change, read_statement
 from foresum.system import Background
 
@@ -166,7 +165,7 @@ class StatementRunner:
 
     async def _answer(self, id: str, is_ready_enough: bool) -> Manifest:
         async for manifest, progress in self._session.follow(id):  # noqa: B007
-            if manifest and (manifest.exact or (is_ready_enough and manifest.answer.ready)):
+            if manifest and (manifest.exact or (is_ready_enough and manifest.is_enough)):
                 return manifest
         if progress.state == "cancelled":
             raise SqlError("57014", "canceling statement due to user request")
@@ -209,18 +208,14 @@ def _plain_limits(tokens: list[Token]) -> list[Token]:
 def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) -> list[Heading]:
     """A number's bounds may need more digits than it has."""
     headings = list(map(types.heading, names, kinds))
-    for name, kind, bound in [(names[place], kinds[place], headings[place]) for place in bounded]:
+    for place, sides in bound_names(names, bounded).items():
+        kind, bound = kinds[place], headings[place]
         if pa.types.is_integer(kind) or pa.types.is_decimal(kind):
-            bound = Heading(name, types.NUMERIC.oid, -1)
+            bound = Heading("", types.NUMERIC.oid, -1)
         elif pa.types.is_floating(kind):
-            bound = types.heading(name, pa.float64())
-        headings += (bound._replace(name=f"{name}_{side}") for side in ("low", "high"))
-    free = distinct([heading.name for heading in headings])[len(names) :]
-    bounds = (
-        heading._replace(name=name)
-        for heading, name in zip(headings[len(names) :], free, strict=True)
-    )
-    return [*headings[: len(names)], *bounds]
+            bound = types.heading("", pa.float64())
+        headings += (bound._replace(name=name) for name in sides)
+    return headings
 
 
 def _with_bounds(manifest: Manifest, cells: pa.Table, bounded: list[int]) -> pa.Table:

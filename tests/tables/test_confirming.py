@@ -44,6 +44,19 @@ def test_files_that_move_once_are_each_listed_once(seed):
     assert len(counted) > 100 and all(each == list(range(200)) for each in counted)
 
 
+@pytest.mark.xfail(reason="its listings are also those of a file that was deleted", strict=True)
+def test_a_file_that_dodges_two_listings_is_not_taken_for_deleted():
+    """Each time, it moves to the folder that has just been listed."""
+    files, moves = {"c/0", "a/1"}, iter([None] * 6 + [None, "b/0", None, "a/0"])
+
+    def move():
+        if new := next(moves, None):
+            files.difference_update({"b/0", "c/0"})
+            files.add(new)
+
+    assert all(len(told) == 2 for told in sound_ones(move, files, turns=6))
+
+
 @pytest.mark.parametrize("is_growing", [True, False])
 def test_files_that_only_come_or_only_go_are_never_in_doubt(is_growing):
     dice, numbers = random.Random(0), count(1000)

@@ -204,7 +204,13 @@ def test_a_last_line_that_is_being_written_is_not_counted(engine, tmp_path):
             assert ask(engine, add(engine, tmp_path, table), "SELECT sum(x) FROM t") == [(total,)]
 
 
-def test_nor_is_one_that_is_written_by_turns(db, name, tmp_path):
+@pytest.mark.xfail(reason="its bytes are also those of a finished file", strict=True)
+def test_a_last_line_whose_writer_has_died_is_not_counted(engine, tmp_path):
+    (tmp_path / "a.csv").write_text("name,x\na,1\nb,123456\n"[:-4])
+    assert ask(engine, add(engine, tmp_path), "SELECT sum(x) FROM t") != [(124,)]
+
+
+def test_a_last_line_that_is_written_by_turns_must_lie_still(db, name, tmp_path):
     (tmp_path / "a.csv").write_text("name,x\na,1\n")
     db.add_table(name, tmp_path, samples=False)
     (path := tmp_path / "b.csv").write_text("name,x\nb,2")

@@ -22,7 +22,7 @@ from foresum.coordinator.catalog.looking import Looker, Looks
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.surveying import Surveyed, in_brief
 from foresum.model.entry import Entry, Places, key_of
-from foresum.model.errors import TableError, Unavailable
+from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import misreading, proving
@@ -132,7 +132,10 @@ class Refresher:
     async def correct(self, entry: Entry) -> Entry:
         """Without the footers that its synopsis has disproved. It may be a newer entry."""
         while entry.synopsis:
-            counted = (await self._entries.load(entry.synopsis, Synopsis)).summaries
+            try:
+                counted = (await self._entries.load(entry.synopsis, Synopsis)).summaries
+            except NotFound:  # one that is lost disproves nothing
+                break
             table = await asyncio.to_thread(proving.corrected, await self.table(entry), counted)
             if table is None:
                 break

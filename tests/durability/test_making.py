@@ -1,12 +1,15 @@
 """A statement's write and the change to its job are one commit."""
 
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.changing import assume_waiting
+from foresum.model.api import Outline
 from foresum.model.codec import encode
-from foresum.model.errors import Fenced
+from foresum.model.errors import Fenced, TableError
 from foresum.model.job import Request
 from tests.durability.rig import ANN, until
 
@@ -86,6 +89,37 @@ async def test_a_drop_that_has_taken_effect_is_not_called_cancelled(node):
     await node.jobs.cancel("a")
     await node.publish("a", 1, exact=True)
     assert (await node.jobs.status("a")).progress.state == "exact"
+
+
+async def test_a_view_in_flight_cannot_close_a_circle(node, start, ledger):
+    async def table_names(_, sql):
+        return sql.split()[1:] if sql.startswith("FROM") else []
+
+    async def outline(_):
+        return Outline(["x"], [], pa.table({"v0": [1]})[:0])
+
+    async def spell_out(order):
+        return order.sql
+
+    other = await start()
+    for each in node, other:
+        vars(each.planners).update(table_names=table_names, outline=outline, spell_out=spell_out)
+    for name in "ab":
+        await node.jobs.submit(name, ANN, Request(f"CREATE VIEW {name} AS SELECT 1"))
+    node.wire.is_holding = True
+    node.spawn(node.jobs.submit("c", ANN, Request("CREATE OR REPLACE VIEW a AS FROM b")))
+    await until(lambda: any("job/c" in put for _, put, _ in node.wire.held))
+    await other.jobs.submit("d", ANN, Request("CREATE OR REPLACE VIEW b AS FROM a"))
+    assert await ledger.commit(*next(held for held in node.wire.held if "job/c" in held[1])) is None
+
+
+async def test_an_upload_that_is_refused_is_not_kept_in_memory(node):
+    await make(node)
+    catalog = node.jobs.resolver._catalog
+    attempt = catalog.attempt(receipts.Call("call", "made"), assume_waiting)
+    with pytest.raises(TableError, match="already a table"):
+        await catalog.put_lookup(attempt, "made", pa.table({"x": [7]}), False, ANN)
+    assert not node.blobs.drafts
 
 
 @pytest.mark.parametrize("since", ["its own", "another ledger's", "before a write"])

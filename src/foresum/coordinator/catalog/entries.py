@@ -4,8 +4,9 @@ Storing a value only drafts its blobs. They reach the disks along with an entry 
 """
 
 import asyncio
-from collections.abc import Mapping, Sequence, Set
-from contextlib import suppress
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence, Set
+from contextlib import contextmanager, suppress
 from typing import Any, TypeVar, cast
 
 from foresum.blobs import Blobs, blob_id, owner_of
@@ -32,6 +33,7 @@ class Entries:
         self.changed = asyncio.Event()
         """Set by each write that is made through here."""
         self.versions, self._drafts = blobs.versions, blobs.drafts
+        self._holders = Counter[str]()
 
     async def read(self, name: str) -> tuple[Entry | None, int]:
         """The entry, and the revision to expect when writing it."""
@@ -115,6 +117,18 @@ class Entries:
         blob = await asyncio.to_thread(blob_id, data, OWNER)
         self._drafts[blob] = {blob: data}
         return blob
+
+    @contextmanager
+    def drafted(self, blob: str, data: bytes | memoryview) -> Iterator[None]:
+        """As `put`, for one commit. Uploads that were refused must not stay in memory."""
+        self._drafts[blob] = {blob: data}
+        self._holders[blob] += 1
+        try:
+            yield
+        finally:
+            self._holders -= Counter([blob])
+            if blob not in self._holders:
+                self._drafts.pop(blob, None)
 
     async def _draft(self, value: V, table: Table, like: str | None, are_rows_kept: bool) -> str:
         old, stored = None, {}

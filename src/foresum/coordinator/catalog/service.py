@@ -18,14 +18,14 @@ import pyarrow as pa
 from msgspec.structs import asdict
 from msgspec.structs import replace as changed
 
-from foresum.blobs import Blobs
+from foresum.blobs import Blobs, blob_id
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access, made_from, may_change
 from foresum.coordinator.catalog import receipts, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
-from foresum.coordinator.catalog.entries import TABLES, Entries
+from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.following import Following
 from foresum.coordinator.catalog.looking import Looker
 from foresum.coordinator.catalog.lookups import Lookups
@@ -185,10 +185,10 @@ class Catalog:
             raise Refused(f"{name} is larger than the {most_mb} MB allowed for a lookup")
         if len({column.lower() for column in rows.column_names}) < max(1, rows.num_columns):
             raise TableError(f"{name} must have columns, each with a name of its own")
-        entry = Entry(name=name, rows=len(rows), size=len(data), uploader=caller.user)
+        blob = await asyncio.to_thread(blob_id, data, OWNER)
+        entry = Entry(name=name, lookup=blob, rows=len(rows), size=len(data), uploader=caller.user)
 
         async def step() -> None:
-            nonlocal entry
             old, revision = await self._entries.read(name)
             if old:
                 self.access.require_table(caller, old, "read")
@@ -197,8 +197,6 @@ class Catalog:
             elif old and not (old.uploader in (None, caller.user) and may_change(caller, old)):
                 raise _taken(old)  # whatever the rows, or they could be guessed
             counted = await self._admit_upload(old, caller.user, entry.size)
-            if entry.lookup is None:
-                entry = changed(entry, lookup=await self._entries.put(data))
             if old and not replace:
                 is_same = old.is_lookup and old.lookup == entry.lookup
                 if not is_same or private not in (None, old.guard.private):
@@ -214,7 +212,8 @@ class Catalog:
                 beside[grants_key(name)] = encode(Grants.of(guard.id, grants))
             elif maker:
                 new = changed(new, made_from=made_from(self.access.private_sources(maker)))
-            return await attempt.commit(new, revision, None, counted, beside)
+            with self._entries.drafted(blob, data):
+                return await attempt.commit(new, revision, None, counted, beside)
 
         return await attempt.run(step)
 

@@ -126,8 +126,20 @@ class Changes:
     async def apply(self, statement: Statement, view: View | None, rule: Rule) -> None:
         """Store the view, or drop what the statement names."""
         change, caller, call, require_caller = statement
+
+        def beside(records: Records) -> Commit:
+            """Or two views that are replaced at once could each come to read the other."""
+            beneath = list(view.reads if view else ())
+            for name in beneath:  # with those that are missing, as they may be made meanwhile
+                if (entry := self._access.entry(name)) and entry.view:
+                    beneath += set(entry.view.reads).difference(beneath)
+            if key_of(change.name) in map(key_of, beneath):
+                raise QueryError(f"The view {change.name} would read itself.")
+            return _unwritten(records, beneath)
+
         record = of_statement(caller, change.tag, change.name, view.sql if view else "")
-        attempt = self._catalog.attempt(call._replace(beside=record), require_caller, rule)
+        call, rule = call._replace(beside=record), partial(_both, rule, beside)
+        attempt = self._catalog.attempt(call, require_caller, rule)
         await self._catalog.definitions.apply(attempt, change, view, caller)
 
     async def keep(self, job: Job, manifest: Manifest, rule: Rule) -> None:
@@ -144,8 +156,7 @@ class Changes:
             self._access.require_job(caller, job, "read")  # there may have been a revoke
             if bool(self._access.private_sources(job)) != private:
                 raise Unavailable(f"a table that job {job.id} reads has been made private")
-            marks = map(receipts.mark_key, list(job.guards)[:MOST_SOURCES])
-            return Commit({mark: revision_of(records, mark) for mark in marks}, {})
+            return _unwritten(records, list(job.guards))
 
         if sum(page.size for page in answer.pages) > (most := self._limits.lookup_mb) << 20:
             raise Refused(f"{name} is larger than the {most} MB that limits.lookup_mb allows")
@@ -181,6 +192,11 @@ class Changes:
 
 async def assume_waiting() -> None:
     pass
+
+
+def _unwritten(records: Records, tables: list[str]) -> Commit:
+    marks = map(receipts.mark_key, list(dict.fromkeys(tables))[:MOST_SOURCES])
+    return Commit({mark: revision_of(records, mark) for mark in marks}, {})
 
 
 def _both(rule: Rule, beside: Callable[[Records], Commit], records: Records) -> Commit | None:

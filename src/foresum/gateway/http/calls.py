@@ -133,7 +133,10 @@ class SlowCalls:
                 first[PROMISED] = True
             return web.Response(status=202)
         self._forget(key)
-        return work.result()
+        try:
+            return work.result()
+        finally:
+            del work  # or its error and this frame keep each other alive, and with them an upload
 
     def _forget(self, key: tuple[Any, ...]) -> None:
         if key in self._work:

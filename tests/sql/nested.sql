@@ -270,3 +270,9 @@ SELECT regr_r2(k * 1e80, zip * 1e80), regr_r2(k * 1e-90, zip * 1e-90), covar_pop
 -- sums of floats that are not finite, or of none
 SELECT sum(wild), avg(wild), sum(wild) FILTER (wild = 'inf'), sum(wild) FILTER (wild IS NULL),
   (SELECT sum(wild) FROM upload) AS o FROM u;
+
+-- ordered: a union sorted by an item that is rewritten
+SELECT sum(tiny) FROM upload UNION ALL SELECT sum(tiny) FROM events ORDER BY sum(tiny);
+
+-- an approximate count that is called as a method
+SELECT «i.approx_count_distinct()¦count(DISTINCT i)» AS n FROM range(5000) r(i);

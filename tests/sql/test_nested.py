@@ -91,6 +91,13 @@ def test_nanoseconds_are_cut_off_an_earlier_result_too(tmp_path, latest):
     assert Desk({"log": tmp_path}, {}).answer(sql).to_pylist() == [{"n": 1}]
 
 
+def test_a_union_whose_member_is_null_is_named(places):
+    sql = "SELECT union_tag(x) tag FROM (SELECT union_value(a := k) x FROM events {} GROUP BY 1)"
+    assert set(places[0].answer(sql.format("WHERE k > 1"))["tag"].to_pylist()) == {"a"}
+    with pytest.raises(QueryError, match="a UNION whose member is null"):
+        places[0].answer(sql.format(""))
+
+
 def test_a_column_may_be_called_pivot():
     sql = "SELECT k AS pivot, t.pivot FROM events JOIN tiers t ON true"
     assert read_statement(sql).query == sql

@@ -4,6 +4,7 @@
 | --- | --- |
 | `TIMETZ`, `BIT`, `BIGNUM` | Text, as Arrow would lose the zone, or give inner bytes |
 | `INTERVAL`, `UHUGEINT` | Arrow's own, which is smaller. A value that is too large is an error |
+| `UNION` | Arrow's own, which takes a null member for a null. Such a member is an error |
 | `UUID`, `JSON`, `ENUM`, `HUGEINT` | Text or a decimal, which hold every value but not the type |
 
 A column with any of them, at any depth, notes its type in its field. Rows that are `as_stored` get
@@ -27,6 +28,7 @@ _LIMITS = {
         "an INTERVAL whose hours come to over 292 years. Count it in days, or cast it to VARCHAR",
     ),
     "UHUGEINT": (f"{{0}} >= {2**127}::UHUGEINT", "a UHUGEINT of 2^127 or more. Cast it to VARCHAR"),
+    "UNION": ("", "a UNION whose member is null. Use union_tag(x), and its members"),
 }
 _NOTED = re.compile(rf"\b({'|'.join([*_AS_TEXT, *_LIMITS])}|UUID|JSON|ENUM|HUGEINT|TUPLE)\b")
 _CHANGED = re.compile(rf"\b({'|'.join([*_AS_TEXT, *_LIMITS])})\b")
@@ -46,7 +48,8 @@ class Crossing:
             (i, leaf, test)
             for i in self._changed
             for leaf in _LIMITS
-            if i not in as_text and (test := _any_sql(f"#{i + 1}", kinds[i], leaf))
+            if (i not in as_text or leaf == "UNION")  # its text would not tell its tag
+            and (test := _any_sql(f"#{i + 1}", kinds[i], leaf))
         ]
 
     def sql(self, sql: str) -> str | None:
@@ -125,6 +128,9 @@ def _any_sql(value: str, kind: Kind, leaf: str) -> str | None:
         tests = [any_item(f"map_{name}s({value})", each) for name, each in kind.children]
     elif kind.id == "union":
         tests = [_any_sql(f"({value}).{name}", each, leaf) for name, each in _members(kind)]
+        if leaf == "UNION":
+            nulls = (f"({value}).{name} IS NULL" for name, _ in _members(kind))
+            tests.append(f"({value} IS NOT NULL AND {' AND '.join(nulls)})")
     elif kind.id in ("struct", "tuple"):
         members = enumerate(kind.children, 1)
         tests = [_any_sql(f"struct_extract_at({value}, {n})", k, leaf) for n, (_, k) in members]

@@ -7,6 +7,7 @@ are rewritten to ask for just that. A second pass over a rewritten SELECT keeps 
 
 from copy import deepcopy
 
+from foresum.engine import quote
 from foresum.sql.drafting import (
     Drafter,
     become,
@@ -29,6 +30,7 @@ _TOP_K = """list_transform(
     list_slice(list_sort(list_transform(map_entries(_0), lambda _e: {
         'rank': -_e.value::BIGINT, 'x': _e.key})), 1, _1),
     lambda _e: _e.x)"""
+_SCHEMAS = ("main", "system")
 _PICKS = ("first", "arbitrary", "last", "any_value")
 
 
@@ -65,9 +67,12 @@ def _own_nodes(select: Node) -> list[Node]:
 
 def _settle(drafter: Drafter, call: Node, select: Node) -> None:
     name, is_window = call["function_name"].lower(), call["class"] == "WINDOW"
+    if (receiver := call["qualified_name"]["path"][:-1]) and receiver[0].lower() not in _SCHEMAS:
+        first = drafter.value(f"f({'.'.join(map(quote, receiver))})")["arguments"]  # of `x.f()`
+        become(call, renamed(call, name) | {"arguments": first + call["arguments"]})
     args = [argument["expression"] for argument in call["arguments"]]
     sorts = call["arg_orders"] if is_window else call["order_bys"]["orders"]
-    if not args or call["qualified_name"]["path"][1:]:
+    if not args:
         return
     if name == "approx_count_distinct":
         become(call, renamed(call, "count") | {"distinct": True})

@@ -184,7 +184,12 @@ def is_aggregate(node: Node) -> bool:
 
 
 def renamed(call: Node, name: str) -> Node:
-    return call | {"function_name": name, "qualified_name": {"path": [name]}}
+    return call | {
+        "function_name": name,
+        "schema": "",
+        "catalog": "",
+        "qualified_name": {"path": [name]},
+    }
 
 
 def is_subquery(node: Node) -> bool:

@@ -9,13 +9,13 @@ from typing import NamedTuple
 from foresum.engine import quote
 from foresum.model.table import Column, Layout
 from foresum.sql.block import Block
-from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, is_sorted, outermost, shape
+from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, is_sorted, outermost
 from foresum.sql.expression import column
 from foresum.sql.flatten import Flattener
 from foresum.sql.holistic import JOINED, LISTS
 from foresum.sql.mistake import unsupported
 from foresum.sql.padding import is_padded, padded_arms
-from foresum.sql.parse import Node, modifier, place, placed, position, table_key, walk
+from foresum.sql.parse import Node, modifier, place, position, table_key, walk
 from foresum.sql.qualify import Binding, Scope
 from foresum.sql.relations import Lookups
 
@@ -56,7 +56,6 @@ def arms_of(drafter: Drafter, select: Node, fork: Node) -> Arms:
     if is_join:
         arms = padded_arms(drafter, whole, offered)
     else:
-        sort_by_position(drafter, fork)
         _require_one_order(select, fork)
         named, arms = zip(drafter.columns(fork), columns, strict=True), fork["children"]
         offered = [Binding("", c.name, column("t", own.name), is_column=True) for c, own in named]
@@ -114,24 +113,3 @@ def limit_above(drafter: Drafter, union: Node) -> bool:
         return False
     become(union, drafter.query("FROM _0", rows) | {"modifiers": [limit]})
     return True
-
-
-def sort_by_position(drafter: Drafter, union: Node) -> None:
-    """Its ORDER BY may name an item of any arm, in words that the arms will not keep."""
-    for sort in (modifier(union, "ORDER") or {"orders": []})["orders"]:
-        if (key := sort["expression"])["class"] != "STAR" and position(key) is None:
-            at = _place_in(drafter, union, key)
-            sort["expression"] = key if at is None else drafter.value(str(at + 1))
-
-
-def _place_in(drafter: Drafter, query: Node, key: Node) -> int | None:
-    names = [table_key(each.name) for each in drafter.columns(query)]
-    if (name := table_key(".".join(key.get("column_names", ())))) in names:
-        return names.index(name)
-    if query["type"] == "SELECT_NODE":
-        return next((i for i, item in enumerate(placed(query)) if shape(item) == shape(key)), None)
-    for arm in query["children"]:
-        if (at := _place_in(drafter, arm, key)) is not None:
-            is_by_name = query["setop_type"] == "UNION_BY_NAME"
-            return names.index(table_key(drafter.columns(arm)[at].name)) if is_by_name else at
-    return None

@@ -36,6 +36,7 @@ from foresum.sql.parse import (
     unparse,
     walk,
 )
+from foresum.sql.ties import sort_by_position
 
 _parser = cache(Engine)
 _parser_lock = Lock()
@@ -88,6 +89,7 @@ def take_in(
         inline(query)
         lookups = _lookups_named(filter(is_table, walk(query)), layouts, lookups)
         drafter = Drafter(engine, layouts, lookups)
+        sort_by_position(drafter, query)
         stop_clock(drafter, query, now)
         cut_nanoseconds(engine, query, [c for x in layouts.values() for c in x.columns], lookups)
         settle_calls(drafter, query)

@@ -36,7 +36,7 @@ from foresum.sql.drafting import (
     makes_groups,
     outermost,
 )
-from foresum.sql.forks import fork_in, limit_above, sort_by_position
+from foresum.sql.forks import fork_in, limit_above
 from foresum.sql.intake import take_in
 from foresum.sql.latest import seek_extreme
 from foresum.sql.mistake import Mistake, pointing_into, unsupported
@@ -221,7 +221,6 @@ class _Cutter:
             self._query(arm, is_answer=not makes_groups(arm))
 
     def _arms(self, query: Node, is_answer: bool) -> None:
-        sort_by_position(self.drafter, query)
         is_stacking = query["setop_all"] and query["setop_type"].startswith("UNION")
         for i, arm in enumerate(arms := query["children"]):
             if not query["setop_all"] and self.drafter.rows_of(arm):

@@ -3,11 +3,12 @@
 DuckDB puts them in an order that changes with the LIMIT, so pages by OFFSET would overlap.
 """
 
+from contextlib import suppress
 from copy import deepcopy
 
 from foresum.model.errors import QueryError
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, shape
-from foresum.sql.parse import Node, aggregates, modifier, placed, position
+from foresum.sql.parse import Node, aggregates, modifier, placed, position, table_key, walk
 
 _BY_PLACE = ("row_number", "ntile", "lag", "lead")
 """The windows that tell peers apart, and have no frame for more sort keys to change."""
@@ -87,3 +88,26 @@ def _extend(drafter: Drafter, sorts: list[Node], values: list[Node]) -> None:
     (rising,) = drafter.query("SELECT 1 ORDER BY 1")["modifiers"][0]["orders"]
     known = {shape(sort["expression"]) for sort in sorts}
     sorts += [rising | {"expression": value} for value in values if shape(value) not in known]
+
+
+def sort_by_position(drafter: Drafter, query: Node) -> None:
+    """A set operation may be sorted by an item of any arm, in words that no rewrite will keep."""
+    for union in (node for node in walk(query) if node.get("type") == "SET_OPERATION_NODE"):
+        for sort in (modifier(union, "ORDER") or {"orders": []})["orders"]:
+            if (key := sort["expression"])["class"] != "STAR" and position(key) is None:
+                with drafter.open(), suppress(QueryError):  # it is correlated, or has a mistake
+                    at = _place_in(drafter, union, key)
+                    sort["expression"] = key if at is None else drafter.value(str(at + 1))
+
+
+def _place_in(drafter: Drafter, query: Node, key: Node) -> int | None:
+    names = [table_key(each.name) for each in drafter.columns(query)]
+    if (name := table_key(".".join(key.get("column_names", ())))) in names:
+        return names.index(name)
+    if query["type"] == "SELECT_NODE":
+        return next((i for i, item in enumerate(placed(query)) if shape(item) == shape(key)), None)
+    for arm in query["children"]:
+        if (at := _place_in(drafter, arm, key)) is not None:
+            is_by_name = query["setop_type"] == "UNION_BY_NAME"
+            return names.index(table_key(drafter.columns(arm)[at].name)) if is_by_name else at
+    return None

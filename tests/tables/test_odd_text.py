@@ -83,9 +83,6 @@ def test_tabs_part_a_tsv_file_whose_lines_all_have_a_comma(engine, tmp_path):
 @pytest.mark.parametrize(
     ("text", "types", "cause"),
     [
-        ('{"x":12345678901234567.88}', {"x": "VARCHAR"}, "more digits"),
-        ('{"x":12345678901234567.88}\n{"x":"none"}', {}, "more digits"),
-        ('{"x":{"y":12345678901234567.88}}\n{"x":1}', {}, "more digits"),
         ('{"x":0.4}', {"x": "BIGINT"}, "has a fraction"),
         ('{"x":[1,0.4]}', {"x": "BIGINT[]"}, "has a fraction"),
         ('[\n{"x":1},\n', {}, "has no end"),

@@ -137,7 +137,7 @@ class Dialect(Struct, frozen=True, array_like=True):
     separator: str = ","
     encoding: str = "utf-8"
     skip: int = 0
-    """The lines above the header, as DuckDB counts them."""
+    """The lines above the header."""
     is_spaced: bool = False
     """Whether a space follows each separator."""
     is_loose: bool = False
@@ -154,8 +154,10 @@ class Dialect(Struct, frozen=True, array_like=True):
     """The columns that are not written as in ISO 8601, each with its format for `strptime`."""
     long_numbers: tuple[tuple[str | None, ...], ...] = ()
     """For JSON: the keys that lead to nested integers past 2**53, with None for a list's items."""
-    line_end: str = ""
-    """What DuckDB is told ends a line, where its own guess gives other rows."""
+    is_copied: bool = False
+    """Whether DuckDB finds other rows in it than it has, and so must be given a plain copy."""
+    fractions_as_text: tuple[str, ...] = ()
+    """For JSON: the columns that may have a fraction where the shape has text."""
 
 
 class Shape(Struct, frozen=True, array_like=True):

@@ -7,7 +7,7 @@ without it: one that fails alone is at fault, and otherwise the query is.
 
 import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path
@@ -18,7 +18,7 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
-from foresum.tables import parquet, s3, storage
+from foresum.tables import copies, parquet, s3, storage
 from foresum.tables.downloads import Window
 from foresum.tables.parquet import Wanted
 from foresum.tables.relation import ROW_NUMBER, Part, hides, relation
@@ -65,13 +65,21 @@ class ChunkSource:
         blocks = blocks and cache(blocks)
         if blocks:
             chunks = [c for c in chunks if _has_row_groups(layout, c) or len(blocks(c, 1))]
-        with self._reach(layout, chunks, columns, blocks) as (paths, recheck):
+        with self._reach(layout, chunks, columns, blocks) as (paths, recheck), ExitStack() as kept:
             parts: list[Part] = []
+            wanted = {name.lower() for name in columns}
+            types = {c.name.lower(): c.type for c in layout.columns if c.name.lower() in wanted}
+            is_copied = cache(lambda n: copies.is_needed(layout.format, layout.shapes[n], types))
             for chunk, path in zip(chunks, paths, strict=True):
                 with storage.blame(chunk.path, chunk.id):
                     is_divisible = blocks is not None and _has_row_groups(layout, chunk)
                     chosen = _blocks(path, partial(blocks, chunk), is_divisible) if blocks else None
-                if chosen != {}:
+                if chosen != {} and is_copied(chunk.shape):
+                    shape = layout.shapes[chunk.shape]
+                    with storage.blame(chunk.path, chunk.id):
+                        copy = copies.copied(engine, Path(path), layout.format, shape, types)
+                        parts.append(Part(chunk, str(kept.enter_context(copy)), chosen, True))
+                elif chosen != {}:
                     parts.append(Part(chunk, path, chosen))
             engine.allow(part.path for part in parts)
             try:

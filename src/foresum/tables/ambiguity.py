@@ -41,9 +41,13 @@ def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> 
 
 
 def _refuse_lone_headers(examples: Mapping[Shape, str]) -> None:
-    """A line of text above only text is known for a header by files that have other types."""
+    """A line of text above only text is known for a header by files that have other types.
+
+    But not if it shares no name with a file that has the same types.
+    """
     headers = {
-        tuple(c.name.lower() for c in shape.columns): path for shape, path in examples.items()
+        (tuple(c.name.lower() for c in shape.columns), tuple(c.type for c in shape.columns)): path
+        for shape, path in examples.items()
     }
     known = {
         column.name.lower()
@@ -51,12 +55,11 @@ def _refuse_lone_headers(examples: Mapping[Shape, str]) -> None:
         if any(column.type not in ("VARCHAR", UNTYPED) for column in shape.columns)
         for column in shape.columns
     }
-    for shape, path in examples.items():
-        names = tuple(column.name.lower() for column in shape.columns)
-        if known.issuperset(names):
-            continue
-        for other, where in headers.items():
-            if len(other) == len(names) and set(other) != set(names):
+    for (names, kinds), path in headers.items():
+        for (other, others_kinds), where in headers.items():
+            is_alien = len(names) > 1 and kinds == others_kinds and set(other).isdisjoint(names)
+            is_doubted = is_alien or (set(other) != set(names) and not known.issuperset(names))
+            if len(other) == len(names) and is_doubted:
                 raise TableError(
                     f"the first line of {path} differs from that of {where}, and nothing shows "
                     f"it to be a header. {STATE_HEADER}"
@@ -81,7 +84,9 @@ def refuse_rounding(
         ]
         if layout.format != "parquet":  # text is DECIMAL only if a DOUBLE would not do
             found += [paths[n] for n, kind in enumerate(kinds) if kind.startswith("DECIMAL")]
-        if column.type == "DOUBLE" and any(map(is_numeric, set(kinds) - FLOATS)):
+        keys = {key.lower() for shape in layout.shapes for key in shape.partitions}
+        has_wholes = column.name.lower() in keys or any(map(is_numeric, set(kinds) - FLOATS))
+        if column.type == "DOUBLE" and has_wholes:
             ends = (summaries[f"{end}{i}"].fill_null(0).to_pylist() for end in ("min", "max"))
             for chunk, low, high in zip(chunks, *ends, strict=True):
                 if max(-low, high) >= DOUBLE_WHOLE and kinds[chunk.shape] not in FLOATS:

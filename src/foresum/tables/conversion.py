@@ -6,6 +6,7 @@ column and the remedy. For a plain file that has the table's types, the SQL is t
 
 import re
 from collections.abc import Collection, Iterator
+from functools import lru_cache
 
 from foresum.engine import literal, quote
 from foresum.model.table import Column, Quirk
@@ -115,6 +116,17 @@ def field_paths(path: str, kind: str) -> Iterator[str]:
     elif kind.startswith(("MAP(", "STRUCT(")):
         for name, inner in _fields(_entries(kind)[:-2] if kind.startswith("MAP(") else kind):
             yield from field_paths(f"{path}.{_unquoted(name)}", inner)
+
+
+@lru_cache(maxsize=4096)
+def inner_types(kind: str) -> dict[str | None, str]:
+    """A struct's fields by lower-case name, or under None, a list's items or a map's values."""
+    if kind.endswith("]"):
+        return {None: kind[: kind.rindex("[")]}
+    if kind.startswith("MAP("):
+        return {None: _members(kind)[1]}
+    is_struct = kind.startswith("STRUCT(")
+    return {_unquoted(name).lower(): inner for name, inner in _fields(kind)} if is_struct else {}
 
 
 def _nested(value: str, stored: str, kind: str, depth: int) -> str:

@@ -1,24 +1,21 @@
 """The shape and summaries of a CSV file, or the reason why it could be read in two ways."""
 
-from collections.abc import Mapping
-from contextlib import suppress
-from itertools import product
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from foresum.engine import Engine, literal
+from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
-from foresum.model.table import Column, Dialect, ReaderOptions, Shape
+from foresum.model.table import Column, ReaderOptions, Shape
 from foresum.model.types import is_numeric
-from foresum.tables import spelling
-from foresum.tables.dialect import UNTALLIED, Tally, read_head, tally
+from foresum.tables import copies, records, spelling
+from foresum.tables.dialect import read_head
 from foresum.tables.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
 from foresum.tables.text import Summary, TextFile, is_total
 
 COMPARED_ROWS = 100_000
-SKIPS_TRIED = 12
-"""DuckDB may take a line above the header for none, or for two."""
 TOTAL_ERROR = 0.002
 """A total of values that were rounded later is off by a little."""
 
@@ -41,66 +38,63 @@ def examine(
         for name in names
     ]
     columns = tuple(Column(name, "VARCHAR") for name in names)
-    file = _read_rightly(engine, path, Shape(columns, dialect))
-    shape, summary = file.settle(options)
-    if summary.pop("spans_lines", False) and reader.quoting is None:
-        _refuse_bare_quotes(path, Shape(columns, dialect), summary["rows"])
-    if summary.pop("has_total", False) and summary["rows"] > 2:
-        _refuse_totals(file, shape)
-    for i, column in enumerate(shape.columns):
-        if i in quoted_numbers and column.type == "DOUBLE" and column.name.lower() not in stated:
-            _refuse_quoted_numbers(file, i, column.name, has_bare_numbers)
+    with _read_rightly(engine, path, Shape(columns, dialect)) as file:
+        shape, summary = file.settle(options)
+        is_wrapped = any("\n" in name or "\r" in name for name in names)
+        if (summary.pop("spans_lines", False) or is_wrapped) and reader.quoting is None:
+            _refuse_bare_quotes(path, shape, summary["rows"])
+        if summary.pop("has_total", False):
+            _refuse_totals(file, shape)
+        for i, column in enumerate(shape.columns):
+            is_found = column.name.lower() not in stated
+            if i in quoted_numbers and column.type == "DOUBLE" and is_found:
+                _refuse_quoted_numbers(file, i, column.name, has_bare_numbers)
     return shape, summary
 
 
-def _read_rightly(engine: Engine, path: Path, shape: Shape) -> TextFile:
-    """The first way of telling DuckDB about the file in which it reads what Python's reader does.
+@contextmanager
+def _read_rightly(engine: Engine, path: Path, shape: Shape) -> Iterator[TextFile]:
+    """The fastest way in which DuckDB finds the rows that `records` does, to the character.
 
-    It takes the first line end for all, even one in quotes, and loses rows above the first without
-    a word. Its strict mode also rejects mixed line ends and lines of spaces. Its loose mode drops
-    bad lines, so that is used only on a file that has been shown to have none.
+    Its strict mode rejects mixed line ends and lines of spaces, which its loose mode may take.
     """
-
-    def tallied(dialect: Dialect) -> tuple[TextFile, Tally]:
-        file = TextFile(engine, path, "csv", replace(shape, dialect=dialect))
-        text = f"concat({', '.join(file.fields)})"
-        for character in UNTALLIED:
-            text = f"replace({text}, {literal(character)}, '')"
-        counted = f"count(*) FILTER ({text} <> '')" if width == 1 else "count(*)"
-        return file, Tally(*file.aggregates(counted, f"coalesce(sum(length({text})), 0)"))
-
-    def agrees(found: Tally, true: Tally) -> bool:
-        return found == true or (width == 1 and found.characters == true.characters)
-
-    dialect, width, failure = shape.dialect, len(shape.columns), None
+    dialect, width = shape.dialect, len(shape.columns)
     if not width:
-        return TextFile(engine, path, "csv", shape)
-    try:
-        file, found = tallied(dialect)
-    except QueryError as error:
-        failure = error
-    else:
-        if agrees(found, tally(path, dialect, width, strict=False)):
-            return file
-    true = tally(path, dialect, width)
-    skips = sorted(range(2 * dialect.skip + 1), key=lambda n: abs(n - dialect.skip))[:SKIPS_TRIED]
-    ways = [(False, ""), (True, ""), (False, "\\r\\n"), (True, "\\n"), (True, "\\r")]
-    for skip, (is_loose, end) in product(skips, ways):
-        if not (is_loose and dialect.quoting == "backslash"):  # loose, it drops escaped quotes
-            with suppress(QueryError):
-                file, found = tallied(replace(dialect, skip=skip, is_loose=is_loose, line_end=end))
-                if found == true and file.aggregate("count(*)") == true.rows:
-                    return file
-    raise failure or ValueError(
-        "its line ends, or its quotes above the first row, allow no sure reading. "
-        "Save it with one kind of line end"
-    )
+        yield TextFile(engine, path, "csv", shape)
+        return
+    true = _tally(map("\x1f".join, records.rows(path, dialect, width)))
+    joined = f"concat({', chr(31), '.join(quote(column.name) for column in shape.columns)})"
+
+    def agrees(file: TextFile) -> bool:
+        return _tally(file.texts(joined)) == true and file.aggregate("count(*)") == true[0]
+
+    for way in dialect, replace(dialect, is_loose=True):
+        file, is_right = TextFile(engine, path, "csv", replace(shape, dialect=way)), False
+        with suppress(QueryError):
+            is_right = agrees(file)
+        if is_right:
+            yield file
+            return
+    shape = replace(shape, dialect=replace(dialect, is_copied=True))
+    with copies.copied(engine, path, "csv", shape, {}) as copy:
+        if not agrees(file := TextFile(engine, copy, "csv", shape, is_copy=True)):
+            raise ValueError("two readings of it gave different rows")
+        yield file
+
+
+def _tally(rows: Iterable[str]) -> tuple[int, int]:
+    """How many there are, and a hash of them all."""
+    count = digest = 0
+    for row in rows:
+        count, digest = count + 1, hash((digest, row))
+    return count, digest
 
 
 def _refuse_bare_quotes(path: Path, shape: Shape, rows: int) -> None:
     """A field that spans lines is suspect if each of those lines would be a whole row."""
     try:
-        lines = tally(path, replace(shape.dialect, quoting="none"), len(shape.columns)).rows
+        bare = replace(shape.dialect, quoting="none")
+        lines = sum(1 for _ in records.rows(path, bare, len(shape.columns)))
     except ValueError:
         return
     if lines != rows:
@@ -113,10 +107,12 @@ def _refuse_bare_quotes(path: Path, shape: Shape, rows: int) -> None:
 def _refuse_totals(file: TextFile, shape: Shape) -> None:
     """A row is one of totals if it is labelled so, and has about the sum of the others in a column.
 
-    Or several are, which add up to that once, twice or three times, as subtotals do.
+    Or several are, which add up to that once, twice or three times, as subtotals do. If they are
+    half of the rows, a year or a rate that all share would match too, so then every column must.
     """
     columns = list(zip(shape.columns, file.fields, strict=True))
     labelled = is_total([field for column, field in columns if column.type == "VARCHAR"])
+    matches = {}
     for column, field in (pair for pair in columns if is_numeric(pair[0].type)):
         value = spelling.parsed(field, spelling.recall(shape.dialect, column.name, "DOUBLE"))
         rest = f"sum({value}) FILTER (({labelled}) IS NOT true)"
@@ -127,10 +123,12 @@ def _refuse_totals(file: TextFile, shape: Shape) -> None:
             f"(abs({total} - {rest}) < {room} AND count_if({labelled}) >= {max(1, levels)})"
             for levels, total in enumerate(totals)
         )
-        if file.aggregate(f"({' OR '.join(tests)}) IS true"):
-            raise ValueError(
-                f"it has a row of totals, so {column.name} would be counted twice. Remove that row"
-            )
+        matches[column.name] = file.aggregate(f"({' OR '.join(tests)}) IS true")
+    name = next((name for name, is_sum in matches.items() if is_sum), None)
+    if name and (all(matches.values()) or file.aggregate(f"2 * count_if({labelled}) < count(*)")):
+        raise ValueError(
+            f"it has a row of totals, so {name} would be counted twice. Remove that row"
+        )
 
 
 def _refuse_quoted_numbers(file: TextFile, i: int, name: str, has_bare_numbers: bool) -> None:

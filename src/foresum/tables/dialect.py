@@ -8,24 +8,20 @@ an error. A first line that looks like a row is refused.
 
 import codecs
 import csv
-import io
 import re
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
 from itertools import islice
 from pathlib import Path
-from typing import Any, NamedTuple, TextIO
+from typing import NamedTuple
 
-import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.model.table import Dialect, ReaderOptions
+from foresum.tables.records import Records, open_bytes, open_lines
 
 SEPARATORS = ",;\t|"
-LINES_JUDGED, TITLE_LINES = 50, 10
-TALLIED_FIELDS = 4096
-UNTALLIED = ' \t"\\'
-"""Readers differ harmlessly over these, around quotes and on blank lines."""
+LINES_JUDGED = 50
+MARKS = {codecs.BOM_UTF8: "utf-8", codecs.BOM_UTF16_LE: "utf-16", codecs.BOM_UTF16_BE: "utf-16"}
 CODE = re.compile(r"[A-Z]{2,3}([-_][A-Z]{2,3})?|[a-z]{2}[-_][A-Z]{2}")
 ADDRESS = re.compile(r"[^\s@]+@[^\s@]+\.\w+|\w+://\S+")
 EXCEL_HINT = re.compile(r"sep=(.)\s*")
@@ -36,15 +32,9 @@ VALUE = re.compile(
 """What is seldom a name."""
 DIGITS = re.compile(r"(?i)\b[\da-f]{8}[-\da-f]*|\d+")
 """A number, a hash or a UUID."""
+QUOTED = re.compile(r'(?<![^\W_])"[^"]*"')
 QUOTED_NUMBER = re.compile(rf'"({NUMBER.pattern})"')
-QUOTES: dict[str, dict[str, Any]] = {
-    "double": {},
-    "backslash": {"doublequote": False, "escapechar": "\\"},
-    "none": {"quoting": csv.QUOTE_NONE},
-}
 STATE_HEADER = "State `header` as true or false, and with false, name the `columns`"
-
-csv.field_size_limit(2 * 2**20)  # DuckDB's limit for a line
 
 
 class Head(NamedTuple):
@@ -56,19 +46,12 @@ class Head(NamedTuple):
     has_bare_numbers: bool
 
 
-class Tally(NamedTuple):
-    """Two readers that part a file into the same rows and fields agree on this."""
-
-    rows: int
-    characters: int
-    """In the fields, but for those of `UNTALLIED`."""
-
-
 def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool = False) -> Head:
-    with _bytes(path, compression) as stream:
-        marked = "utf-16" if stream.read(2) == codecs.BOM_UTF16_LE else "utf-8"
-    dialect = Dialect(compression, encoding=stated.encoding or marked)
-    with _lines(path, dialect) as text:
+    with open_bytes(path, compression) as stream:
+        opening = stream.read(3)
+    marked = (encoding for mark, encoding in MARKS.items() if opening.startswith(mark))
+    dialect = Dialect(compression, encoding=next(marked, stated.encoding or "utf-8"))
+    with open_lines(path, dialect) as text:
         lines, skip, separators = [], stated.skip, SEPARATORS
         for line in islice(text, skip, None):
             if hint := EXCEL_HINT.fullmatch(line):
@@ -81,8 +64,9 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
         return Head(Dialect(compression), [], set(), False)
     dialect = replace(dialect, skip=skip, quoting=stated.quoting or "double")
     candidates = [replace(dialect, separator=one) for one in stated.separator or separators]
-    dialect = _best(lines, candidates, is_tsv)
-    first = next(_split(lines, dialect))
+    dialect = _best(lines, candidates, is_tsv, stated.header is not False)
+    _refuse_open_quote(lines, dialect)
+    first = _unquoted(lines, dialect)[0].split(dialect.separator)
     is_spaced = len(first) > 1 and all(name.startswith(" ") for name in first[1:])
     dialect = replace(dialect, is_spaced=is_spaced, has_header=stated.header is not False)
     rows = [[field.strip() for field in row] for row in _split(lines, dialect)]
@@ -94,48 +78,9 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
     return Head(dialect, _tidy(names), *_quoted_numbers(lines[dialect.has_header :], dialect))
 
 
-def tally(path: Path, dialect: Dialect, width: int, strict: bool = True) -> Tally:
-    """Of the rows below the header, blank lines aside. Raises `ValueError` at the first bad line.
-
-    Empty fields beyond the last column are let pass only if every row has as many.
-    """
-    with _lines(path, dialect) as text:
-        lines = islice(text, dialect.skip, None)
-        header = _split(lines, dialect)
-        next(header if dialect.has_header else iter(()), None)
-        is_spaced = dialect.is_spaced or (not strict and dialect.separator != " ")
-        rows = _split(lines, replace(dialect, is_spaced=is_spaced), strict)
-        count = characters = 0
-        above, own = dialect.skip + header.line_num, width
-        line, fields = above + 1, list[str]()
-        try:
-            for row in rows:
-                if len(row) > 1 or "".join(row).strip():
-                    own = own if count or strict else max(width, len(row))
-                    if len(row) != own or any(row[width:]):
-                        raise csv.Error(f"it has {len(row)} fields, but the header has {width}")
-                    count += 1
-                    fields += row
-                    if len(fields) > TALLIED_FIELDS:
-                        characters, fields = characters + _characters(fields), []
-                line = above + rows.line_num + 1
-            return Tally(count, characters + _characters(fields))
-        except csv.Error as error:
-            problem = f"line {line}: {error}"
-    with _lines(path, dialect) as text:
-        bad = next(islice(text, line - 1, None))
-    if '\\"' in bad:
-        problem += '. If a backslash escapes its quotes, state `quoting` as "backslash"'
-    elif '"' in bad:
-        problem += '. If its quotes are only text, state `quoting` as "none"'
-    elif line <= TITLE_LINES:
-        problem += ". To leave out a title, state `skip`"
-    raise ValueError(problem)
-
-
 def verify_archive(path: Path, compression: str) -> None:
     """Raises `ValueError` if it is cut short or fails its checksum. DuckDB may notice neither."""
-    with _bytes(path, compression) as stream:
+    with open_bytes(path, compression) as stream:
         try:
             while compression != "none" and stream.read(2**20):
                 pass
@@ -150,35 +95,51 @@ def verify_archive(path: Path, compression: str) -> None:
 def ends_of(path: Path, compression: str) -> tuple[bytes, bytes]:
     """Its first and last bytes, white space aside. The last is sought only after a bracket."""
     first = last = b""
-    with _bytes(path, compression) as stream:
+    with open_bytes(path, compression) as stream:
         while first in (b"", b"[") and (piece := stream.read(2**20)):
             piece = piece.removeprefix(codecs.BOM_UTF8).strip()
             first, last = first or piece[:1], piece[-1:] or last
     return first, last
 
 
-def _split(lines: Iterable[str], dialect: Dialect, strict: bool = False) -> Any:
-    options = {"skipinitialspace": dialect.is_spaced, "strict": strict, **QUOTES[dialect.quoting]}
-    return csv.reader(lines, delimiter=dialect.separator, **options)
+def _split(lines: Iterable[str], dialect: Dialect) -> Iterator[list[str]]:
+    return Records(lines, dialect).read(strict=False)
 
 
-def _characters(fields: list[str]) -> int:
-    text = "".join(fields)
-    return len(text) - sum(map(text.count, UNTALLIED))
+def _unquoted(lines: list[str], dialect: Dialect) -> list[str]:
+    """The lines without what is in quotes, whatever parts their fields."""
+    text = "".join(lines)
+    return (text if dialect.quoting == "none" else QUOTED.sub("q", text)).splitlines()
 
 
-def _best(lines: list[str], candidates: list[Dialect], is_tsv: bool) -> Dialect:
+def _best(lines: list[str], candidates: list[Dialect], is_tsv: bool, has_header: bool) -> Dialect:
+    first = _unquoted(lines, candidates[0])[0]
+    candidates = [one for one in candidates if one.separator in first] or candidates
     fits = {candidate: _fit(lines, candidate) for candidate in candidates}
     best = max(fits, key=fits.__getitem__)
     rivals = {c.separator: c for c, fit in fits.items() if fit[0] and fit[1] == fits[best][1]}
     if is_tsv and "\t" in rivals:
         return rivals["\t"]
-    if len(rivals) > 1 and fits[best][1] > 1:
+    if len(rivals) > 1 and fits[best][1] > has_header:
         raise ValueError(
             f"its lines have equally many fields if {' or if '.join(map(repr, rivals))} parts "
             "them. State its `separator`"
         )
     return best
+
+
+def _refuse_open_quote(lines: list[str], dialect: Dialect) -> None:
+    """A name may have text after its quotes, unless they take in other lines."""
+    records = Records([*lines, "\n"], dialect)
+    next(records.read(strict=False))
+    try:
+        if records.line > 1:
+            next(Records(lines, dialect).read())
+    except csv.Error as error:
+        raise ValueError(
+            f"line {dialect.skip + 1}: {error}. To leave out a title, state `skip`. "
+            'If its quotes are only text, state `quoting` as "none"'
+        ) from None
 
 
 def _fit(lines: list[str], dialect: Dialect) -> tuple[bool, int, int]:
@@ -242,21 +203,3 @@ def _tidy(header: Iterable[str]) -> list[str]:
     if repeated := next((name for name in lowered if lowered.count(name) > 1), None):
         raise ValueError(f"its header names {repeated!r} twice. State other names in `columns`")
     return names
-
-
-def _bytes(path: Path, compression: str) -> pa.NativeFile:
-    return pa.input_stream(str(path), compression=None if compression == "none" else compression)
-
-
-@contextmanager
-def _lines(path: Path, dialect: Dialect) -> Iterator[TextIO]:
-    encoding = "utf-8-sig" if dialect.encoding == "utf-8" else dialect.encoding
-    try:
-        with io.TextIOWrapper(_bytes(path, dialect.compression), encoding, newline="") as text:
-            yield text
-    except UnicodeDecodeError as error:
-        near = error.object[max(0, error.start - 20) : error.end + 20]
-        raise ValueError(
-            f"it is not {dialect.encoding.upper()} near {near!r}. "
-            "Save it as UTF-8, or state its `encoding`"
-        ) from None

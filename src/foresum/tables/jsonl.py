@@ -9,6 +9,7 @@ each number that is too long for some type, and the fields whose type then chang
 numbers. The same digits inside a string change nothing.
 """
 
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -18,18 +19,17 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine, literal, quote
 from foresum.model.table import Column, Dialect, ReaderOptions, Shape
-from foresum.tables import spelling
+from foresum.tables import copies, spelling
 from foresum.tables.conversion import DOUBLE_WHOLE, WHOLE_TYPE, has_fractions, may_lose_fractions
 from foresum.tables.dialect import ends_of
-from foresum.tables.relation import file_list, reader
+from foresum.tables.relation import json_rows, reader
 from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, type_at, widest
 from foresum.tables.spelling import NOTHING, TEXT, TIMES, Spelling, choose
-from foresum.tables.text import PROPOSING_ROWS, Summary, TextFile, too_long
+from foresum.tables.text import PROPOSING_ROWS, STREAMED_ROWS, Summary, TextFile, too_long
 
 Route = tuple[str | None, ...]
 """The keys that lead to a value. None stands for the items of a list."""
 
-STREAMED_ROWS = 8192
 MOST_COLUMNS = 2000
 INTEGERS = ("BIGINT", "UBIGINT", "HUGEINT")
 NUMBERS = (*INTEGERS, "DOUBLE")
@@ -47,14 +47,20 @@ def _above(limit: int) -> str:
     return "|".join([rf"\d{{{len(digits) + 1},}}", *same])
 
 
-TOO_LONG = {"DOUBLE": f"{_above(DOUBLE_WHOLE)}|{LONG_FRACTION}", "BIGINT": _above(2**63 - 1)}
-TOO_LONG["VARCHAR"] = LONG_FRACTION
+TOO_LONG = {
+    "DOUBLE": rf"(?:{_above(DOUBLE_WHOLE)})(?:\.0+)?|{LONG_FRACTION}",
+    "BIGINT": _above(2**63 - 1),
+}
+TOO_LONG["JSON"] = LONG_FRACTION
+FRACTIONAL = re.compile("DOUBLE|JSON")
 _MARKED = r"""regexp_replace(json::VARCHAR, '("(?:[^"\\]|\\.)*")|\{\}', '\1' || chr(1), 'g')"""
-WITH_NULLS = (
+FILLER = "\x01"
+FILLED = (
     f"""if(contains(json::VARCHAR, '{{}}'), replace(replace({_MARKED}, '"' || chr(1), '"'), """
-    "chr(1), 'null'), json::VARCHAR)"
+    f"chr(1), {literal(json.encode({FILLER: None}).decode())}), json::VARCHAR)"
 )
-"""A row, with null for each empty object. A mark goes after each string, and in place of those."""
+"""A row, with a key in each empty object, which has no structure without one. A mark goes after
+each string, and in place of those."""
 
 
 def examine(
@@ -65,7 +71,7 @@ def examine(
     first, last = ends_of(path, compression)
     if first == b"[" and last != b"]":
         raise ValueError("its JSON array is malformed, as it has no end")
-    structure, too_long_for = _structures(engine, path, compression)
+    structure, too_long_for, fractional = _structures(engine, path, compression)
     if not isinstance(structure, dict):
         if structure is not None:
             raise ValueError("its records must be objects that have keys")
@@ -76,7 +82,7 @@ def examine(
         )
     _refuse_twins(structure)
     found = {name: inner for name, inner in structure.items() if name.lower() not in stated}
-    _refuse_rounded_text(engine, structure, too_long_for["VARCHAR"], stated)
+    _refuse_rounded_json(engine, structure, too_long_for["JSON"], stated)
     _refuse_fractions(engine, path, dialect, structure, stated)
     leaves, long_numbers = {}, []
     for route, kind in _leaves(found, ()):
@@ -101,25 +107,37 @@ def examine(
     )
     spellings = [_spellings(c, None if c.name in found else options) for c in read]
     nested = tuple(route for route in long_numbers if len(route) > 1)
-    file = TextFile(engine, path, "jsonl", Shape(read, replace(dialect, long_numbers=nested)))
-    shape, summary = file.settle(spellings)
+    as_text = [c.name for c in read if c.name in fractional and _mixes(c, c.name not in found)]
+    shape = Shape(read, replace(dialect, long_numbers=nested, fractions_as_text=tuple(as_text)))
+    types = {column.name.lower(): column.type for column in read}
+    if copies.is_needed("jsonl", shape, types):
+        with copies.copied(engine, path, "jsonl", shape, types) as copy:
+            shape, summary = TextFile(engine, copy, "jsonl", shape, is_copy=True).settle(spellings)
+    else:
+        shape, summary = TextFile(engine, path, "jsonl", shape).settle(spellings)
     for i, column in enumerate(read):
         if column.type == UNTYPED:
             del summary[f"nulls{i}"]  # it may have empty objects, which are not null
     return shape, summary
 
 
-def _refuse_rounded_text(
+def _mixes(column: Column, is_stated: bool) -> bool:
+    """Whether the column may have text in the place of numbers."""
+    kind = column.type.replace("MAP(VARCHAR", "MAP(")
+    return kind == "VARCHAR" or ("VARCHAR" in kind and (is_stated or "MAP(" in kind))
+
+
+def _refuse_rounded_json(
     engine: Engine, structure: dict[str, Any], routes: Iterable[Route], stated: Mapping[str, str]
 ) -> None:
-    """DuckDB makes text of a fraction by way of a DOUBLE."""
+    """In a value of the type JSON, a fraction is a DOUBLE."""
     mixed = {route for route, kind in _leaves(structure, ()) if kind == "JSON"}
     for route in routes:
         if kind := stated.get((route[0] or "").lower()):
-            is_text = type_at(engine, kind, route[1:]) in ("VARCHAR", "JSON")
+            is_json = type_at(engine, kind, route[1:]) == "JSON"
         else:
-            is_text = any(route[:depth] in mixed for depth in range(1, len(route) + 1))
-        if is_text:
+            is_json = any(route[:depth] in mixed for depth in range(2, len(route) + 1))
+        if is_json:
             raise ValueError(too_long(".".join(key for key in route if key is not None)))
 
 
@@ -157,24 +175,30 @@ def _spellings(column: Column, stated: ReaderOptions | None) -> list[Spelling]:
     )
 
 
-def _structures(engine: Engine, path: Path, compression: str) -> tuple[Any, dict[str, set[Route]]]:
-    """The structure of the rows, if any, and by type, the fields with numbers that it lacks."""
+def _structures(
+    engine: Engine, path: Path, compression: str
+) -> tuple[Any, dict[str, set[Route]], set[str]]:
+    """The structure of the rows, if any; by type, the fields with numbers that it lacks; and the
+    columns that may have fractions."""
     items = ["json_structure(row)"]
     for pattern in TOO_LONG.values():
         number = literal(rf"([:,\[]\s*)-?(?:{pattern})(\s*[,}}\]])")
         marked = rf"regexp_replace(row, {number}, '\1true\2', 'g')"
         items.append(f"if(regexp_matches(row, {number}), json_structure({marked}), NULL)")
     merged: list[Any] = [None] * len(items)
-    fractions: set[Route] = set()
+    fractions, fractional = set[Route](), set[str]()
     for batch in engine.stream(
-        f"SELECT {', '.join(items)} FROM (SELECT {WITH_NULLS} AS row "
-        f"FROM read_json_objects({file_list([str(path)])}, hive_partitioning = false, "
-        f"compression = {literal(compression)}, format = 'auto'))",
+        f"SELECT {', '.join(items)} FROM (SELECT {FILLED} AS row "
+        f"FROM {json_rows(str(path), compression)})",
         STREAMED_ROWS,
     ):
         for i, column in enumerate(batch.columns):
             for text in column.unique().drop_null().to_pylist():
-                merged[i] = _merge(merged[i] or "NULL", json.decode(text))
+                row = json.decode(text)
+                if not i and isinstance(row, dict):
+                    new = row.keys() - fractional
+                    fractional |= {key for key in new if FRACTIONAL.search(str(row[key]))}
+                merged[i] = _merge(merged[i] or "NULL", row)
         pairs = batch.filter(batch.columns[-1].is_valid()).columns
         for own, marked in set(zip(pairs[0].to_pylist(), pairs[-1].to_pylist(), strict=True)):
             after, before = (set(_leaves(json.decode(each), ())) for each in (marked, own))
@@ -184,7 +208,13 @@ def _structures(engine: Engine, path: Path, compression: str) -> tuple[Any, dict
         kind: {route for route, leaf in _leaves(marked, ()) if leaf in ("BOOLEAN", "JSON")}
         for kind, marked in zip(TOO_LONG, marks, strict=True)
     }
-    return structure, too_long_for | {"VARCHAR": fractions}
+    return _unfilled(structure), too_long_for | {"JSON": fractions}, fractional
+
+
+def _unfilled(structure: Any) -> Any:
+    if isinstance(structure, dict):
+        return {key: _unfilled(one) for key, one in structure.items() if key != FILLER} or "NULL"
+    return [_unfilled(structure[0])] if isinstance(structure, list) else structure
 
 
 def _merge(known: Any, more: Any) -> Any:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.table import EDITION, Layout, Shape, Table
-from foresum.tables import partitions
+from foresum.tables import copies, partitions
 from foresum.tables.conversion import FINE_DECIMAL, fitted, may_lose_fractions
 
 FITTING = 2
@@ -17,9 +17,11 @@ FITTING = 2
 
 def was_misread(layout: Layout, shape: Shape, is_logged: bool) -> bool:
     """In a table with a log, the samples of any struct may lack a field that has come back."""
-    if shape.edition >= FITTING or layout.format != "parquet":
+    if shape.edition >= FITTING:
         return False
     types = {column.name.lower(): column.type for column in layout.columns}
+    if layout.format != "parquet":
+        return copies.is_needed(layout.format, shape, types)
     return any(
         fitted("x", column.type, kind) != "x"
         or (is_logged and "STRUCT(" in kind)

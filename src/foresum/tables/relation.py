@@ -13,6 +13,8 @@ import re
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
 from foresum.tables import spelling
@@ -36,6 +38,8 @@ class Part(NamedTuple):
     path: str
     blocks: Mapping[int, range | None] | None = None
     """The rows of each, in order, or None for a file's only block."""
+    is_copy: bool = False
+    """Whether `path` is that of a plain copy."""
 
 
 def hides(columns: Sequence[Column], virtual: str) -> bool:
@@ -45,6 +49,21 @@ def hides(columns: Sequence[Column], virtual: str) -> bool:
 def file_list(paths: Sequence[str]) -> str:
     """DuckDB takes every path for a glob, so wildcards in a name are escaped."""
     return "[" + ", ".join(literal(re.sub(r"[*?\[]", r"[\g<0>]", path)) for path in paths) + "]"
+
+
+def as_copied(shape: Shape) -> Shape:
+    """The shape of a text file's plain copy: see `tables.copies`."""
+    plain = {"separator": ",", "encoding": "utf-8", "skip": 0, "quoting": "double"}
+    dialect = replace(shape.dialect, compression="none", has_header=True, **plain)
+    return replace(shape, dialect=dialect)
+
+
+def json_rows(path: str, compression: str) -> str:
+    """The table function for a file's records, as they are written."""
+    return (
+        f"read_json_objects({file_list([path])}, hive_partitioning = false, "
+        f"compression = {literal(compression)}, format = 'auto')"
+    )
 
 
 def reader(
@@ -70,8 +89,7 @@ def reader(
         f"{QUOTES[dialect.quoting]}, "
         f"delim = {literal(dialect.separator)}, encoding = {literal(dialect.encoding)}, "
         f"skip = {dialect.skip}, strict_mode = {not dialect.is_loose}, "
-        f"ignore_errors = {dialect.is_loose}"
-        f"{dialect.line_end and f', new_line = {literal(dialect.line_end)}'})"
+        f"ignore_errors = {dialect.is_loose})"
     )
 
 
@@ -154,7 +172,8 @@ def _select(
     if first.blocks:
         cases = " ".join(f"WHEN {ROW_NUMBER} < {r.stop} THEN {block}" for block, r in spans.items())
         outputs.append(f"{f'CASE {cases} END' if spans else 0}::UINTEGER AS _block")
-    files = reader(layout.format, [part.path for part in batch], shape, types)
+    written = as_copied(shape) if first.is_copy else shape
+    files = reader(layout.format, [part.path for part in batch], written, types)
     within = (f"{ROW_NUMBER} >= {r.start} AND {ROW_NUMBER} < {r.stop}" for r in spans.values())
     files += f" WHERE {' OR '.join(within)}" if spans else ""
     doubted = {c.name for c in stored.values() if "statistics" in shape.quirks_of(c.name)}

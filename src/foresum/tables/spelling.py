@@ -23,6 +23,8 @@ DAY, ZONE = r"\d{4}(-\d\d?-|/\d\d?/)\d\d?", r"(Z| UTC|[-+]\d\d(:?\d\d)?)"
 CLOCK, FINE_CLOCK = (rf"\d\d?:\d\d(:\d\d(\.\d{{1,{digits}}}0*)?)?" for digits in (6, 9))
 THOUSANDS = r" *[-+]?[1-9]\d{0,2}[%s]\d{3} *"
 """A decimal mark that might as well part thousands."""
+SHARED_ZONE = r"(?i)(^|[^a-z])(ACT|ART|AST|BET|BST|CST|ECT|IST|NST|SST)($|[^a-z])"
+"""Names that several time zones have. DuckDB takes BST for Bangladesh's."""
 SURE_DIGITS = 15
 """A DOUBLE keeps any number of this many digits."""
 
@@ -140,6 +142,8 @@ def is_spelt(field: str, spelling: Spelling) -> str:
         looks += (
             f" AND (year({parsed(field, spelling)}) > 99 OR regexp_matches({field}, '00\\d\\d'))"
         )
+    if "%Z" in spelling.date_format:
+        looks += f" AND NOT regexp_matches({field}, {literal(SHARED_ZONE)})"
     if spelling.type not in INTEGERS and may_lose_fractions("VARCHAR", spelling.type):
         looks += f" AND NOT {has_fractions(field, spelling.type)}"
     return f"if({parsed(field, spelling)} IS NULL, {is_absent(field)}, {looks})"

@@ -6,23 +6,25 @@ checks it against every value, and a column that fails is typed again from the w
 """
 
 import re
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
-from foresum.engine import Engine
+from foresum.engine import Engine, literal
 from foresum.model.table import Column, FileFormat, Shape
 from foresum.model.types import FLOATS, INTEGERS, is_numeric
 from foresum.tables import spelling
-from foresum.tables.relation import reader, text_field
+from foresum.tables.relation import as_copied, reader, text_field
 from foresum.tables.schema import is_ordered
 from foresum.tables.spelling import DECIMAL_POINT, TEXT, Spelling, choose, fits, parsed
 
-PROPOSING_ROWS = 2048
+PROPOSING_ROWS, STREAMED_ROWS = 2048, 8192
 DECIMAL_DIGITS = 38
-TOTALS: tuple[str, ...] = ("Total", "TOTAL", "total", "Totals", "Grand Total", "Grand total", "Sum")
-TOTALS += ("GRAND TOTAL", "Subtotal", "SUBTOTAL", "subtotal")
+TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?( (result|general|\(.*))?|sum)\W*"
+TOTAL_PARTS = ("otal", "OTAL", "Sum")
+"""These are much faster to look for."""
 Summary = dict[str, Any]
 """A file's row of summaries, with its own columns numbered. For CSV with text, it also tells
 whether any field `spans_lines`, and whether a row `has_total` as a label."""
@@ -31,9 +33,11 @@ whether any field `spans_lines`, and whether a row `has_total` as a label."""
 class TextFile:
     """`shape` names the columns, and gives the types in which DuckDB is to read them."""
 
-    def __init__(self, engine: Engine, path: Path, form: FileFormat, shape: Shape) -> None:
+    def __init__(
+        self, engine: Engine, path: Path, form: FileFormat, shape: Shape, is_copy: bool = False
+    ) -> None:
         self._engine, self._shape, self._is_csv = engine, shape, form == "csv"
-        self._rows = reader(form, [str(path)], shape)
+        self._rows = reader(form, [str(path)], as_copied(shape) if is_copy else shape)
         self.fields = [text_field(column.name, form, shape.dialect) for column in shape.columns]
 
     def settle(self, options: list[list[Spelling]]) -> tuple[Shape, Summary]:
@@ -97,9 +101,9 @@ class TextFile:
         rows = f"(FROM {self._rows} LIMIT {limit})" if limit else self._rows
         return int(self._engine.query(f"SELECT {sql} FROM {rows}")[0][0].as_py())
 
-    def aggregates(self, *items: str) -> list[int]:
-        found = self._engine.query(f"SELECT {', '.join(items)} FROM {self._rows}")
-        return [int(column[0].as_py()) for column in found.columns]
+    def texts(self, sql: str) -> Iterator[str]:
+        for batch in self._engine.stream(f"SELECT {sql} FROM {self._rows}", STREAMED_ROWS):
+            yield from batch[0].to_pylist()
 
     def _summarise(self, chosen: list[Spelling], options: list[list[Spelling]]) -> Summary:
         outputs = ['count(*) AS "rows"']
@@ -131,11 +135,15 @@ class TextFile:
 
 def is_total(fields: list[str]) -> str:
     """Whether a row is labelled as spreadsheets label their totals."""
-    return " OR ".join(f"trim({field}, ' :') IN {TOTALS}" for field in fields)
+    return " OR ".join(
+        f"CASE WHEN {' OR '.join(f'contains({field}, {part!r})' for part in TOTAL_PARTS)} "
+        f"THEN regexp_full_match({field}, {literal(TOTAL)}) ELSE false END"
+        for field in fields
+    )
 
 
 def too_long(name: str, value: str | None = None) -> str:
     return (
         f"{name} has {value or 'a number'}, with more digits than a DOUBLE keeps. State its type "
-        "in `types`: a DECIMAL to keep them, or DOUBLE to round"
+        "in `types`: a DECIMAL or VARCHAR to keep them, or DOUBLE to round"
     )

@@ -1,0 +1,187 @@
+"""Text that DuckDB would misread is read as it is written, from a plain copy."""
+
+import csv
+import gzip
+import io
+import random
+import tempfile
+
+import pytest
+
+from foresum.model.errors import TableError
+from tests.tables.rig import add, ask, contents, table_of, write
+from tests.tables.test_misreading import as_of_the_last_release
+
+ROWS = [("x", 1), ("y", 2)]
+TITLES = [[], [], ["Report"], ['"Acme" spend'], ['"open'], ['"two', 'lines"'], ["a,b;c", "d"]]
+
+
+def in_order(engine, table):
+    return ask(engine, table, "SELECT * EXCLUDE (_chunk) FROM t")
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_what_pythons_writer_saves_is_read_back(engine, tmp_path, seed):
+    dice = random.Random(seed)
+    width, separator, title = dice.randint(1, 3), dice.choice(",;\t|"), dice.choice(TITLES)
+    ends = dice.sample(["\n", "\r\n", "\r", "\r\r\n"], dice.choice([1, 1, 2, 3]))
+    bits = [*"abé \"'\\#\n\r", "\r\n", separator]
+    quoting = dice.choice(["double", "double", "backslash"])
+
+    def line(row):
+        if quoting == "backslash":
+            escaped = (field.replace("\\", "\\\\").replace('"', '\\"') for field in row)
+            return separator.join(f'"{field}"' for field in escaped)
+        style = dice.choice([csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+        csv.writer(text := io.StringIO(), delimiter=separator, quoting=style).writerow(row)
+        return text.getvalue().removesuffix("\r\n")
+
+    names = [f"h{i}" + dice.choice(["", "", "\n(EUR)"]) for i in range(width)]
+    rows = [
+        ["".join(dice.choices(bits, k=dice.randrange(5))) for _ in names]
+        for _ in range(dice.randint(1, 5))
+    ]
+    lines = [*title, *map(line, [names, *rows])]
+    if width > 1:
+        lines.insert(dice.randint(len(title), len(lines)), dice.choice(["", "  "]))
+    text = "".join(each + dice.choice(ends) for each in lines)
+    data = text.encode(dice.choice(["utf-8", "utf-8", "utf-8-sig", "utf-16"]))
+    stated = {"skip": len(title), "separator": separator, "quoting": quoting, "header": True}
+    table = table_of(engine, tmp_path, data, **stated)
+    assert in_order(engine, table) == [tuple(field or None for field in row) for row in rows]
+    assert ask(engine, table, "SELECT count(*) FROM t", []) == [(len(rows),)]
+
+
+@pytest.mark.parametrize(
+    ("data", "reader"),
+    [
+        ("\ufeffk,n\nx,1\ny,2\n".encode("utf-16-be"), {}),
+        ("\ufeffk,n\nx,1\ny,2\n".encode("utf-16-be"), {"encoding": "utf-16"}),
+        ("\ufeffk,n\nx,1\ny,2\n".encode(), {"encoding": "latin-1"}),
+        ('"open\nk,n\nx,1\ny,2\n', {"skip": 1}),
+        ("Report\r\r\nMarch\r\r\nk,n\r\r\nx,1\r\r\ny,2\r\r\n", {"skip": 2}),
+        ('k,n\r\r\n  "x" ,1\r\r\n"y", "2"\r\r\n', {}),
+        ("k,n\r\nx,1,\ny,2,\r\n", {}),
+    ],
+)
+def test_it_reads_as_a_clean_file_does(engine, tmp_path, data, reader):
+    table = table_of(engine, tmp_path, data, **reader)
+    assert ask(engine, table, "SELECT k, n FROM t") == ROWS
+
+
+@pytest.mark.parametrize(
+    ("texts", "reader", "cause"),
+    [
+        (['"k,n\nx,1\ny,2\n'], {}, "line 1: unexpected end"),
+        (['k,"n\nx,1\n"y",2\nz,3\n'], {}, "line 1: .* `quoting`"),
+        (['k,"n\nx,1\ny,2"\nz,3\n'], {}, "`quoting`"),
+        (["k,a,b\nx,1,200,\n"], {}, "line 2: it has 4 fields"),
+        (["k,a,b\nx,1,200,\ny,900,\n"], {}, "line 2: it has 4 fields"),
+        (["k,a,b\nDoe, Ann,5,\nRoe, Bob,6,\n"], {}, "line 2: it has 4 fields"),
+        (["x;1,50\n"], {"header": False}, "`separator`"),
+        (["k\n5 €\n".encode("cp1252")], {"encoding": "latin-1"}, "not LATIN-1"),
+        (["k,n\nx,5\nTotal,5\n"], {}, "row of totals"),
+        (["k,n\nx,1\ny,2\nEast Total,3\nz,4\nWest Total,4\nGrand Total,7\n"], {}, "row of totals"),
+        (["k,n\nx,1\n", "bolt,unknown\nnut,5\n"], {}, "`header`"),
+        (
+            ["t\n1/7/2024 10:00 BST\n"],
+            {"types": {"t": "TIMESTAMPTZ"}, "date_format": "%d/%m/%Y %H:%M %Z"},
+            "BST",
+        ),
+    ],
+)
+def test_what_is_in_doubt_is_refused(engine, tmp_path, texts, reader, cause):
+    with pytest.raises(TableError, match=cause):
+        table_of(engine, tmp_path, *texts, **reader)
+
+
+def test_a_separator_in_quotes_is_no_rival(engine, tmp_path):
+    table = table_of(engine, tmp_path, 'k;"price, net"\nx;"1,50"\n')
+    assert contents(engine, table) == [("x", 1.5)]
+
+
+LONG = "12345678901234567.88"
+
+
+@pytest.mark.parametrize(
+    ("texts", "types", "values"),
+    [
+        ([f'{{"x":{LONG}}}'], {"x": "VARCHAR"}, [LONG]),
+        ([f'{{"x":{LONG}}}\n{{"x":"none"}}\n{{"x":true}}'], {}, [LONG, "none", "true"]),
+        ([f'[{{"x":{{"y": {LONG}}}}}, {{"x":1}}]'], {}, [f'{{"y":{LONG}}}', "1"]),
+        (['{"x":1.10}\n{"x":1.1}\n{"x":1e3}', '{"X":"2b"}'], {}, ["1.10", "1.1", "1e3", "2b"]),
+        (['{"x":[1.10, null]}'], {"x": "VARCHAR[]"}, [["1.10", None]]),
+        (
+            ['{"x":{"V":1.10,"n":0.50}}', '{"x":{"v":"a"}}'],
+            {},
+            [{"V": "1.10", "n": 0.5}, {"V": "a", "n": None}],
+        ),
+    ],
+)
+def test_json_numbers_in_text_are_as_written(engine, tmp_path, texts, types, values):
+    data = (gzip.compress(text.encode()) for text in texts)
+    table = table_of(engine, tmp_path, *data, suffix="json.gz", types=types)
+    assert ask(engine, table, "SELECT x FROM t") == [(value,) for value in values]
+
+
+@pytest.mark.parametrize(
+    "text", ['{"x":9007199254740993.0}', f'{{"x":{{"y":{LONG}}}}}\n{{"x":{{"y":"a"}}}}']
+)
+def test_a_json_number_that_must_be_a_double_is_not_rounded(engine, tmp_path, text):
+    with pytest.raises(TableError, match="more digits"):
+        table_of(engine, tmp_path, text, suffix="jsonl")
+
+
+def test_an_empty_object_beside_a_number_makes_text(engine, tmp_path):
+    table = table_of(engine, tmp_path, '{"x":1}\n{"x":{}}', suffix="jsonl")
+    assert contents(engine, table) == [("1",), ("{}",)]
+
+
+def test_a_copy_is_made_only_where_needed_and_is_removed(engine, tmp_path, monkeypatch):
+    (scratch := tmp_path / "_scratch").mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(scratch))
+    table = table_of(engine, tmp_path, "k,n\r\nx,1\r\n", "\ufeffk,n\ny,2".encode("utf-16-be"))
+    assert [shape.dialect.is_copied for shape in table.layout.shapes] == [False, True]
+    assert contents(engine, table) == ROWS
+    assert not list(scratch.iterdir())
+
+
+def test_workers_scan_sample_and_join_such_files(db, tmp_path):
+    (tmp_path / "a.csv").write_bytes(b'k,"n\n(EUR)"\r\n' + b"1.10,1\r\n" * 1000)
+    (tmp_path / "b.jsonl").write_text('{"k":1.10,"v":3}\n{"k":1.1,"v":5}\n')
+    db.add_table("wrapped", tmp_path / "a.csv", types={"k": "VARCHAR"}).wait()
+    db.add_table("versions", tmp_path / "b.jsonl", types={"k": "VARCHAR"}).wait()
+    job = db.submit('SELECT sum("n\n(EUR)" * v) AS s FROM wrapped JOIN versions USING (k)')
+    assert job.result()["s"].to_pylist() == [3000]
+
+
+def test_a_folders_long_number_is_not_rounded_to_a_stored_double(engine, tmp_path):
+    write(tmp_path / f"id={2**53 + 1}" / "a.parquet", {"n": [1]})
+    write(tmp_path / "b.parquet", {"n": [1], "id": [0.5]})
+    with pytest.raises(TableError, match="would round"):
+        add(engine, tmp_path)
+
+
+def test_what_the_last_release_derived_from_reprinted_numbers_is_not_kept(engine, tmp_path):
+    table = table_of(engine, tmp_path, '{"x":1.10}', '{"x":"a"}', suffix="jsonl")
+    again = add(engine, tmp_path, as_of_the_last_release(table))
+    assert [again.by_path[c.path].id == c.id for c in table.chunks] == [False, True]
+
+
+def test_a_year_that_two_rows_share_is_no_total(engine, tmp_path):
+    table = table_of(engine, tmp_path, "firm,year,n\nEni,2024,3\nTotal,2024,5\n")
+    assert len(contents(engine, table)) == 2
+
+
+def test_random_json_numbers_are_text_as_written(engine, tmp_path):
+    dice = random.Random(0)
+
+    def number():
+        whole, places = dice.randrange(10 ** dice.randrange(22)), dice.randrange(18)
+        fraction = f".{dice.randrange(10 ** dice.randint(0, places)):0{places}}" * bool(places)
+        return f"{dice.choice(['', '-'])}{whole}{fraction}{dice.choice(['', '', '', 'E+2'])}"
+
+    numbers = [number() for _ in range(20_000)]
+    text = "[" + ",\n".join(f'{{\n "x": {one}\n}}' for one in numbers) + "]"
+    table = table_of(engine, tmp_path, text, suffix="json", types={"x": "VARCHAR"})
+    assert in_order(engine, table) == [(one,) for one in numbers]

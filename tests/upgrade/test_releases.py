@@ -3,13 +3,16 @@
 Two releases call themselves 0.1.0, so each fixture is named for the format that it stored.
 """
 
+import asyncio
 from pathlib import Path
 
 import psutil
 import pytest
 
 import foresum
-from foresum.cluster import ports
+from foresum.cluster import operate, ports, settings
+from tests.durability.rig import until
+from tests.ledger.rig import Replica, insist, kill, recovered
 from tests.upgrade.checking import check_whole
 from tests.upgrade.make import PORT, TOTALS
 from tests.waiting import eventually
@@ -39,6 +42,24 @@ def test_the_folder_of_three_whose_etcd_leaves_its_open_ports():
         assert [member.net_connections("tcp") for member in members] == [[], [], []]
     with foresum.LocalCluster("three", workers=0, planners=1) as cluster:
         assert len(foresum.connect(cluster.url).tables()) == tables >= 4
+
+
+@pytest.mark.parametrize("release", ["format-1"], indirect=True)
+async def test_one_write_off_is_enough_though_each_member_then_moves_to_a_socket():
+    eventually(are_ports_free)
+    config = settings.load(Path("three/foresum.toml"))
+    *left, gone = config.coordinators
+    two = [Replica(config, member, Path("three", member.name)) for member in left]
+    with ports.reserve(PORT):
+        try:
+            for replica in two:
+                replica.start()
+            await until(lambda: all(gone.name in replica.etcd.complaint for replica in two))
+            await asyncio.to_thread(operate.write_off, config, gone.name)
+            await recovered(*two)
+            assert len(await insist(lambda: two[0].ledger.list("catalog/tables/"))) == 4
+        finally:
+            await kill(*two)
 
 
 def test_tables_that_it_misread_are_read_rightly_or_refused_with_no_step_by_the_user(release):

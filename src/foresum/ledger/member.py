@@ -319,7 +319,8 @@ class EtcdMember:
         except* (Unavailable, OSError) as errors:
             log.warning("stopped etcd: %s", errors.exceptions[0])
         self.ledger.doubt = UNVETTED
-        self._written_off.clear()
+        if self._tls or not self._old_url:  # a move to a socket is part of the same start
+            self._written_off.clear()
         self._standing = await asyncio.to_thread(self._look, ending)
 
     async def _follow_alarms(self) -> None:

@@ -68,7 +68,8 @@ def _becomes_text(stored: str, kind: str) -> bool:
 def _json_lines(
     engine: Engine, path: Path, compression: str, types: Mapping[str, str]
 ) -> Iterator[str]:
-    decode = json.JSONDecoder(parse_float=msgspec.Raw, parse_constant=msgspec.Raw).decode
+    raw = msgspec.Raw
+    decode = json.JSONDecoder(parse_float=raw, parse_int=raw, parse_constant=raw).decode
     sql = (
         f"SELECT replace(json::VARCHAR, chr(10), ' '), regexp_matches(json, {literal(REPRINTED)}) "
         f"FROM {json_rows(str(path), compression)}"

@@ -35,7 +35,7 @@ class Tenancy(Struct, frozen=True):
     """Whether its name was made from its host's and its folder's."""
 
 
-class Hello(Struct, frozen=True):
+class Hello(Struct, frozen=True, omit_defaults=True):
     """A worker's first message on each link that it opens."""
 
     name: str

@@ -15,7 +15,7 @@ from foresum.engine import Engine
 from foresum.sql.mistake import Mistake, pointing_into
 from foresum.sql.parse import Node, children, is_table, parse, place, table_key, walk
 from foresum.sql.reads import is_all
-from foresum.sql.views import _stored, spell_out
+from foresum.sql.views import spell_out, stored_tables
 
 HIDDEN_IN_VIEW = "A view in this query reads a column that you have not been granted."
 Lacks = frozenset[str]
@@ -44,7 +44,7 @@ def spell_out_granted(
         texts = {table_key(name): text for name, text in views.items()}
         known = _Views(engine, texts, set(map(table_key, own)), lacks)
         with pointing_into(sql):
-            for table in _stored(parse(engine, sql), frozenset()):
+            for table in stored_tables(parse(engine, sql), frozenset()):
                 try:
                     known.lacked_by(table_key(table["table_name"]))
                 except _Depends:

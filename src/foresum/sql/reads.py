@@ -12,7 +12,7 @@ from foresum.engine import Engine
 from foresum.model.job import ColumnsByTable
 from foresum.sql.mistake import pointing_into
 from foresum.sql.parse import Node, children, is_table, parse, stored_name, walk
-from foresum.sql.views import _stored
+from foresum.sql.views import stored_tables
 
 WORD = re.compile(r"\w+")
 
@@ -97,4 +97,4 @@ def is_all(key: Node) -> bool:
 def tables_mentioned(engine: Engine, sql: str) -> list[str]:
     """The stored tables that it names anywhere, as in a CTE that it does not use."""
     with pointing_into(sql):
-        return list(dict.fromkeys(map(stored_name, _stored(parse(engine, sql), frozenset()))))
+        return list(dict.fromkeys(map(stored_name, stored_tables(parse(engine, sql), frozenset()))))

@@ -27,7 +27,7 @@ def spell_out(engine: Engine, sql: str, views: Mapping[str, str]) -> str:
 
     def rename(query: Node, within: tuple[str, ...]) -> Node:
         keep_names(engine, query, lambda item: any(map(is_table, walk(item))))
-        for table in list(_stored(query, frozenset())):
+        for table in list(stored_tables(query, frozenset())):
             name, written = stored_name(table), table["table_name"]
             if (key := table_key(name)) in within:
                 raise Mistake(f"The view {name} reads itself.")
@@ -51,12 +51,12 @@ def spell_out(engine: Engine, sql: str, views: Mapping[str, str]) -> str:
         return unparse(engine, query)
 
 
-def _stored(node: Node, ctes: frozenset[str]) -> Iterator[Node]:
+def stored_tables(node: Node, ctes: frozenset[str]) -> Iterator[Node]:
     """The tables that are not CTEs."""
     if is_table(node) and table_key(stored_name(node)) not in ctes:
         yield node
     for entry in node["cte_map"]["map"] if "cte_map" in node else ():
-        yield from _stored(entry, ctes)
+        yield from stored_tables(entry, ctes)
         ctes |= {table_key(entry["key"])}
     for child in children({key: value for key, value in node.items() if key != "cte_map"}):
-        yield from _stored(child, ctes)
+        yield from stored_tables(child, ctes)

@@ -204,9 +204,6 @@ class Submits:
         view = None
         if change.verb == "create":
             outline = await self.describe(caller, Request(request.sql))
-            _, beneath = await self._resolver.resolve(caller, request, reads)
-            if change.name.lower() in map(str.lower, beneath):
-                raise QueryError(f"The view {change.name} would read itself.")
             view = view_of(request.sql, reads, unread, outline)
         return done._replace(settle=partial(changes.apply, statement, view))
 

@@ -1,6 +1,6 @@
 # A stated or widened type changed values
 
-**Found by:** An independent test of files as users save them.
+**Found by:** An independent test of file readers.
 
 **How it showed:** Fractions were rounded to a stated integer. Parquet text lost its offset. DECIMAL(38,18)
 was rounded beside doubles. Durations of two units were added up.

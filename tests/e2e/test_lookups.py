@@ -36,6 +36,7 @@ def test_a_raised_limit_admits_millions_of_rows_without_adding_them_again(
         db.add_table("users", tmp_path / "users.parquet", samples=False)
         with db, pytest.raises(foresum.QueryError, match=r"limits\.lookup_mb \(24 MB\)"):
             db.submit(BY_SEGMENT)
+    options["limits"] = Limits()  # or the folder's own would stay
     with foresum.LocalCluster(**options) as cluster, foresum.connect(cluster.url) as db:
         assert db.submit(RANKED).result()["r"].to_pylist() == [3_000_000]
         job = db.submit(BY_SEGMENT)

@@ -134,7 +134,9 @@ def check(answer, every_group, true_rows, is_series):
     for place, row in enumerate(shown):
         assert row["v0"] in true_rows or place in answer.in_doubt, ("wrongly shown", row)
     if answer.ready:
-        least = min((every_group[shown[i]["v0"]]["v1"] for i in answer.headline), default=0)
+        least = min(
+            (every_group.get(shown[i]["v0"], shown[i])["v1"] for i in answer.headline), default=0
+        )
         large = {key for key, row in true_rows.items() if is_series or row["v1"] >= least}
         assert large <= {row["v0"] for row in rows}, ("left out", large, rows)
     return bounded

@@ -104,6 +104,7 @@ def answers_to(shop, sql):
         "max(level) % 2 = 1",
         "max(level) * 0.1 <= 0.7",
         "max(level) // 2 = 3",
+        "max(fee) = 0.7",
         "count(*) FILTER (cents < 0) / count(*) FILTER (cents < 0) > 0.5",
         "sum(gain)",
         "sum(gain) AND count(*)",
@@ -154,6 +155,13 @@ def test_a_series_that_has_all_the_listed_values_is_ready(small, where):
     key = "(level + cents) % 8"
     sql = f"SELECT {key}, count(*) FROM t WHERE {where.format(key)} GROUP BY 1"
     assert any(answer.ready and answer.unseen == 0 for answer in answers_to(small, sql)[:3])
+
+
+def test_a_nan_in_a_group_that_is_scanned_is_not_skipped(small):
+    nan = "sum(if(level = 0, 'nan'::DOUBLE, 1))"
+    assert answers_to(
+        small, f"SELECT day, count(*), greatest(min(level), -{nan}) FROM t GROUP BY 1"
+    )
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("FORESUM_ESTIMATE_SEEDS", "1"))))

@@ -1,13 +1,18 @@
 """A small table may change while its rows are read for a join."""
 
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import numpy as np
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.model.codec import ChunkSet
 from foresum.model.entry import Entry
+from tests.tables.rig import write
 
 
 @pytest.mark.parametrize(("step", "joined"), [(1, "10"), (-1, "7")], ids=["grows", "shrinks"])
@@ -30,7 +35,30 @@ async def test_it_is_read_again_only_if_it_has_lost_files(step, joined):
     async def write(*_):
         return True
 
-    lookups = Lookups(SimpleNamespace(load=load, require=require, write=write), None, 1)
+    entries = SimpleNamespace(load=load, require=require, write=write, blobs=AsyncMock())
+    lookups = Lookups(entries, None, 1)
     lookups._read = read
     entry = await lookups.complete(state.entry)
     assert (entry.table, entry.lookup) == (joined, f"rows of {joined}")
+
+
+def test_a_join_is_answered_while_files_keep_coming(db, tmp_path):
+    """The table is large enough for its rows to be left to the first join."""
+
+    def add(number, rows):
+        ids = np.arange(number * 50_000, number * 50_000 + rows)
+        write(tmp_path / "_draft", {"id": ids, "name": pa.array(ids + 10**17).cast(pa.string())})
+        (tmp_path / "_draft").rename(tmp_path / f"{number}.parquet")
+
+    for number in range(30):
+        add(number, 50_000)
+    table = db.add_table("growing", tmp_path, samples=False)
+    sql = "SELECT count(DISTINCT g.id) FROM events JOIN growing g ON g.id = price_micros % 2"
+    with ThreadPoolExecutor(1) as thread:
+        job = thread.submit(db.submit, sql)
+        for number in range(30, 600):
+            if not job.done():
+                add(number, 1)
+                table.refresh()
+        assert job.done() and job.result().result()[0][0].as_py() > 0
+    table.drop()

@@ -58,6 +58,7 @@ class Aggregates:
 
     def _flagged(self, i: int, x: Range) -> Range:
         seen = self._tally.seen(i)
+        x = replace(x, low=np.fmax(x.low, -np.inf), high=np.fmin(x.high, np.inf))
         is_null = x.is_settled & np.isnan(x.value) & np.append(seen.is_null().to_numpy(), True)
         is_wild = (x.high == np.inf) & pa.types.is_floating(seen.type)
         return replace(x, is_null=is_null, is_wild=is_wild & ~is_null)

@@ -41,7 +41,8 @@ def rule_for(node: Expr) -> Rule | None:
     if node.kind not in ("operator", "call", "form", "cast", "try_cast"):
         return None
     if choose := _LOGIC.get((node.text, len(node.args))) or _LOGIC.get((node.text, None)):
-        return lambda _, *operands: choose(*operands)
+        compares = node.text in (*COMPARISONS, "nullif")
+        return lambda _, *operands: choose(*(map(_blurred, operands) if compares else operands))
     rule = _arithmetic_rule(node)
     return rule and partial(_strict, rule)
 
@@ -61,7 +62,7 @@ def _strict(rule: Rule, math: Arithmetic, *operands: Range) -> Range:
 
 
 def _blurred(x: Range) -> Range:
-    """A fraction may stand for a decimal, whose arithmetic does not round as a double's does."""
+    """A fraction may stand for a decimal, which differs from it in the last bits."""
     is_whole = (x.low == np.floor(x.low)) & (x.high == np.floor(x.high))
     return x if is_whole.all() else ranges.outward(x, np.where(is_whole, np.inf, 0))
 

@@ -116,8 +116,9 @@ class Following:
         if follower.deletes and not follower.entry.pinned:
             raise TableError(f"{entry.name} would count rows that are deleted: {follower.deletes}")
         if is_joined and (entry.lookup or self._lookups.may_lack_rows(entry)):
-            entry = await self._joinable(follower)
-        entry = self._pin(follower, entry)
+            entry = await self._pin_with_rows(follower)
+        else:
+            entry = self._pin(follower, entry)
         if self._has_drifted(entry):  # so that a job reads each file that it needs, or fails by it
             entry = replace(entry, synopsis=None)
         if not entry.refresh_problem and (late := await self._unlisted(follower)):
@@ -193,6 +194,16 @@ class Following:
                 more = differences(await self._refresher.table(entry), holder, seen)
                 found = Differences(*(a + b for a, b in zip(found, more, strict=True)))
         return None if looks.failed and not any(found) else found
+
+    async def _pin_with_rows(self, follower: Follower) -> Entry:
+        """The version whose rows were read, if one that has no stored rows has overtaken it."""
+        before, read = self._pin(follower, follower.entry), await self._joinable(follower)
+        entry = self._pin(follower, read)
+        if entry.lookup or not read.lookup:
+            return entry
+        return replace(
+            read, guard=entry.guard, refresh_problem=before.refresh_problem, checked=before.checked
+        )
 
     async def _joinable(self, follower: Follower) -> Entry:
         """With its rows. A file may go while they are read, or the look may have failed."""

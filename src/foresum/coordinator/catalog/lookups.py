@@ -12,7 +12,7 @@ from async_lru import alru_cache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog import surveying
-from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.entries import OWNER, Entries
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import table_to_bytes
 from foresum.model.crossing import as_stored
@@ -52,7 +52,9 @@ class Lookups:
         while True:
             now, revision = await self._entries.require(entry.name)
             if now.table != entry.table and not now.lookup and await self._has_grown(entry, now):
-                return replace(entry, lookup=rows)  # to read again could be overtaken for ever
+                # To read again could be overtaken for ever. Only the job will name these rows.
+                await self._entries.blobs.put(await self._entries.blobs.get_or_draft(rows), OWNER)
+                return replace(entry, lookup=rows)
             if now.table != entry.table or now.lookup:
                 return await self.complete(now)
             if await self._entries.write(whole := replace(now, lookup=rows), revision):

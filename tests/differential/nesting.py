@@ -311,9 +311,13 @@ class Nester:
         spelled_keys = [self._respelled(key, at) for key, at in zip(keys, places, strict=True)]
         listed = ", ".join(spelled_keys)
         grouping = self.pick(listed, listed, listed, "ALL", f"ROLLUP ({listed})") if keys else ""
+        if any(re.match(r"(first|last)\((?!.*ORDER BY)", call) for call in calls):
+            grouping = listed  # under a ROLLUP, DuckDB's optimizer forgets a subquery's order
         if keys and "ROLLUP" not in grouping and self.maybe(0.15):
             ties = "".join(f", {key}" for key in keys)
-            calls.append(f"row_number() OVER (ORDER BY count(*)«¦{ties}»)")
+            window = self.pick("row_number()", "lag(count(*))", f"first_value({keys[0]})")
+            frame = self.pick("", "", " ROWS 1 PRECEDING")
+            calls.append(f"{window} OVER (ORDER BY count(*)«¦{ties}»{frame})")
             grouping = listed
         items = ", ".join(map(self._named, [*keys, *calls]))
         sql = f"SELECT {items} FROM {source.sql}{self._where(refs)}"

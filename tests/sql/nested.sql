@@ -276,3 +276,11 @@ SELECT sum(tiny) FROM upload UNION ALL SELECT sum(tiny) FROM events ORDER BY sum
 
 -- an approximate count that is called as a method
 SELECT «i.approx_count_distinct()¦count(DISTINCT i)» AS n FROM range(5000) r(i);
+
+-- a lambda's parameter with a table's name
+SELECT list_transform([geo], lambda e: e.zip), list_transform([geo], lambda g: g.zip), count(*) FROM
+  events e GROUP BY 1, 2;
+
+-- tied rows in a frame over an upload
+SELECT i, first_value(i) OVER (ORDER BY zip«¦, i») AS f, sum(i) OVER (ORDER BY zip«¦, i» ROWS 1
+  PRECEDING) AS s FROM (SELECT -id AS i, zip FROM upload);

@@ -54,6 +54,10 @@ class Scope:
             if offered and not self.column(relation):
                 hint = suggest(value.text, [b.name for b in offered])
                 raise Misnamed(f"{relation.text} has no column {value.text}.{hint}", value.at)
+        if value.kind == "field" and (name := _parameter(value.args[0])) is not None:
+            written = replace(value, args=(Expr("name", name),))
+            own = replace(value, args=(replace(value.args[0], args=()),))
+            return self.qualify(written) if self.is_column(written) else own
         return value.map(self.qualify)
 
     def qualify_having(self, value: Expr, keys: Container[Expr]) -> Expr:
@@ -81,3 +85,9 @@ class Scope:
             choices = " or ".join(f"{b.relation}.{b.name}" for b in found)
             raise Misnamed(f"The column {name.text} is ambiguous. Write {choices}.", name.at)
         return replace(found[0].value, at=name.at) if found else None
+
+
+def _parameter(value: Expr) -> str | None:
+    """Its name as it was written, if it is a lambda's parameter before a dot."""
+    is_parameter = value.kind == "form" and value.text.startswith("_p") and value.args
+    return value.args[0].string if is_parameter else None

@@ -114,6 +114,8 @@ class Reader:
 
     def _path(self, names: list[str], at: int | None) -> Expr:
         value = self.locals.get(table_key(names[0])) or Expr("name", names[0], at=at)
+        if names[1:] and value.kind == "form":  # `Scope` looks for a relation of that name first
+            value = replace(value, args=(Expr("literal", literal(names[0])),))
         for name in names[1:]:
             value = Expr("field", name, (value,), at)
         return value

@@ -9,9 +9,9 @@ from copy import deepcopy
 from foresum.model.errors import QueryError
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, shape
 from foresum.sql.parse import Node, aggregates, modifier, placed, position, table_key, walk
+from foresum.sql.windows import BY_PEERS
 
-_BY_PLACE = ("row_number", "ntile", "lag", "lead")
-"""The windows that tell peers apart, and have no frame for more sort keys to change."""
+_FRAMELESS = ("row_number", "ntile", "lag", "lead")
 
 
 def break_ties(drafter: Drafter, query: Node) -> None:
@@ -32,7 +32,7 @@ def break_ties(drafter: Drafter, query: Node) -> None:
 
 def _in_windows(drafter: Drafter, select: Node) -> None:
     windows = outermost(clauses(select), lambda node: node.get("class") == "WINDOW")
-    for window in [w for w in windows if w["orders"] and w["function_name"].lower() in _BY_PLACE]:
+    for window in list(filter(_tells_peers_apart, windows)):
         before = deepcopy(window)
         if aggregates(select):
             _extend(drafter, window["orders"], _keys(drafter, select))
@@ -40,6 +40,16 @@ def _in_windows(drafter: Drafter, select: Node) -> None:
             _extend(drafter, window["orders"], [drafter.value("row(*COLUMNS(*))")])
         if not drafter.binds(select):  # it is correlated, or has no FROM
             become(window, before)
+
+
+def _tells_peers_apart(window: Node) -> bool:
+    """Whether more sort keys would settle its ties, and change nothing else."""
+    name, frame = window["function_name"].lower(), (window["start"], window["end"])
+    if not window["orders"] or name in BY_PEERS or window["exclude_clause"] != "NO_OTHER":
+        return False
+    is_by_rows = not any(unit in end for end in frame for unit in ("RANGE", "GROUPS"))
+    is_first = name == "first_value" and frame == ("UNBOUNDED_PRECEDING", "CURRENT_ROW_RANGE")
+    return name in _FRAMELESS or is_by_rows or (is_first and not window["ignore_nulls"])
 
 
 def _keys(drafter: Drafter, select: Node) -> list[Node]:

@@ -14,7 +14,7 @@ from foresum.model.types import FLOATS
 from foresum.sql.block import Block
 from foresum.sql.expression import Expr
 
-_BY_PEERS = {"rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist"}
+BY_PEERS = {"rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist"}
 _BY_PLACE = {"row_number", "ntile", "lag", "lead", "first_value"}
 _IN_FRAME = {"last_value", "nth_value"}
 _OF_SETS = {"count", "count_star", "count_if", "min", "max", "bool_and", "bool_or"}
@@ -63,7 +63,7 @@ def _settled(
     middle = first + partitions.count("{}")
     end, is_by_rows = middle + order.count("{}"), frame.startswith(" ROWS") and "EXCL" not in frame
     is_of_set = name in _OF_SETS or (name in _OF_NUMBERS and _is_exact(type_of(x.args[0])))
-    if name in _BY_PEERS or (is_of_set and (frame == _WHOLE_FRAME or "ROWS" not in frame)):
+    if name in BY_PEERS or (is_of_set and (frame == _WHOLE_FRAME or "ROWS" not in frame)):
         return x, x.args[first:middle]
     if name == "first_value" and "IGNORE NULLS" in parts["call"] and not is_by_rows:
         raise _Unsettled  # more sort keys would take a row's peers out of its frame

@@ -188,10 +188,13 @@ async def test_a_rider_takes_no_commit_of_its_own_and_outlasts_a_refused_one():
         ("SELECT a1, 'it''s', E'\\'x' FROM t LIMIT 100", "SELECT a1, ?, ? FROM t LIMIT 100"),
         ("SELECT $x$ 'a $x$, $1 -- ann\n/* a's */ FROM t", "SELECT ?, $1 FROM t"),
         ("date'2026-01-01' /* a /* b */ ann */ x", "date? ?"),
-        ("f(5551234, 1_000, 0xFF, 48.137, 0.95)", "f(?, ?, ?, ?, 0.95)"),
+        ("f(5551234, 1_000, 0xFF, 48.137, 0.95)", "f(?, ?, ?, ?, ?)"),
         ('"first name" = "ann@x.org" /* ann', '"first name" = ? ?'),
+        ('"First Name" IN ("Jane Doe", 42)', '"First Name" IN (?, ?)'),
+        ("GROUP BY 1, 2 ORDER BY 3 DESC, 1 OFFSET 5", "GROUP BY 1, 2 ORDER BY 3 DESC, 1 OFFSET 5"),
+        ("by 5551234 LIMIT 5551234, nearby 7", "by ? LIMIT ?, nearby ?"),
         ("a = 'no end", "a = ?"),
     ],
 )
 def test_no_value_is_kept(sql, kept):
-    assert masked(sql) == kept
+    assert masked(sql, ["first name"]) == kept

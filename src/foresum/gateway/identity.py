@@ -5,6 +5,7 @@ for long without one, so their tokens are asked after every second.
 """
 
 import asyncio
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
@@ -58,6 +59,17 @@ class Identities:
             yield
         finally:
             self._watched.pop(end, None)
+
+    @contextmanager
+    def streaming(self, caller: Caller, end: Callable[[], None]) -> Iterator[None]:
+        """Calls `end` if the caller's token expires meanwhile."""
+        left = caller.token.expires - time.time() if caller.token else None
+        timer = None if left is None else asyncio.get_running_loop().call_later(left, end)
+        try:
+            yield
+        finally:
+            if timer:
+                timer.cancel()
 
     async def run(self) -> None:
         while True:

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import pyarrow as pa
 from msgspec import Meta, Struct
 
+from foresum.model.access import Caller
 from foresum.model.service import Ask, UsersAsk
 
 Outcome = Literal["ok", "denied"]
@@ -50,4 +51,11 @@ class NoteStranger(Ask[None], frozen=True):
     """A gateway has turned away the token that came from this address."""
 
     address: str
+    why: str
+
+
+class NoteRefusal(Ask[None], frozen=True):
+    """A gateway has turned away a caller whom it knows."""
+
+    caller: Caller
     why: str

@@ -1,13 +1,16 @@
 """What the audit log says of each ask.
 
 A record outlives its job and any purge of its tables, so it holds no value from the data or from
-the query: no string, long number, comment, parameter or engine's error.
+the query: no string, number, comment, parameter or engine's error. A double-quoted word may be a
+value by mistake, so it is kept only if it names a table or a column that the record lists.
 """
 
 import re
 import secrets
 import time
+from collections.abc import Callable, Iterable
 from functools import cache
+from itertools import chain, pairwise
 from typing import Any
 
 from msgspec import json
@@ -15,11 +18,14 @@ from msgspec.structs import replace
 
 from foresum.blobs import owner_of
 from foresum.coordinator.catalog.entries import OWNER
+from foresum.engine import quote
 from foresum.model import service
 from foresum.model.access import Caller
 from foresum.model.audit import AuditRecord, ReadAudit
 from foresum.model.codec import encode
+from foresum.model.entry import Entry, is_name
 from foresum.model.job import Job
+from foresum.model.lexing import statements
 from foresum.model.tokens import CheckToken, RevokeToken
 from foresum.model.versions import ROOT
 
@@ -29,13 +35,18 @@ ABOUT_A_JOB_ONLY = service.GetJob, service.GetPlan, service.GetStory, service.Ge
 """Any other read of a job is taken to give its results."""
 MOST_TEXT = 2000
 PIECE = re.compile(
-    r"""(?P<name>"(?:[\w -]|"")*+"|(?![eE]')[^\W\d][\w$]*|\$\d+|\d(?:\.?\d){0,2}(?![\w.]))
+    r"""(?P<name>(?i:(?:limit|offset)\s+\d{1,3}|by\s+\d\d?(?:(?:\s+(?:asc|desc))?\s*,\s*\d\d?)*)
+        (?![\w.])|(?![eE]')[^\W\d][\w$]*|\$\d+)
     |(?P<comment>--[^\n\r]*|/\*(?:[^/*]|/(?!\*)|\*(?!/))*+\*/)
     |[eE]'(?:[^'\\]|\\.|'')*+'?|'(?:[^']|'')*+'?|"(?:[^"]|"")*+"?
     |\$(?P<tag>\w*)\$.*?(?:\$(?P=tag)\$|\Z)|\d[\w.]*|/\*.*""",
     re.VERBOSE | re.DOTALL,
 )
-"""A name or a short number, a comment, or else a value. All after a nested comment is one."""
+"""A name or a number that shapes the answer, a comment, or else a value.
+
+All after a nested comment is one."""
+BEFORE_A_TABLE = {"from", "join", "table", "view", "exists", "describe", "summarize", "pivot"}
+BEFORE_A_TABLE |= {"unpivot", ",", "(", "."}
 
 
 def as_put(record: AuditRecord) -> dict[str, bytes]:
@@ -49,17 +60,47 @@ def blank(user: str, action: str) -> AuditRecord:
 def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
     """For the commit of a job that has been compiled."""
     record = _about(_by(caller, ACTIONS[service.Submit]), job)
-    return as_put(replace(record, sql=masked((job.written or job.request).sql)))
+    names = *job.guards, *chain(*job.reads.values())
+    return as_put(replace(record, sql=masked((job.written or job.request).sql, names)))
 
 
 def of_statement(caller: Caller, tag: str, table: str, sql: str) -> tuple[tuple[str, bytes], ...]:
     """For the call by which a statement such as CREATE VIEW writes a table."""
-    record = replace(_by(caller, tag.lower().replace(" ", "_")), tables=(table,), sql=masked(sql))
-    return tuple(as_put(record).items())
+    record = replace(_by(caller, tag.lower().replace(" ", "_")), tables=(table,))
+    return tuple(as_put(replace(record, sql=masked(sql))).items())
 
 
-def of_ask(ask: service.UsersAsk[Any], job: Job | None = None) -> AuditRecord:
-    """`job` is the one that it is about, if that is known."""
+def of_cancel_by_key(job: Job) -> dict[str, bytes]:
+    """Only its user's connection has the key."""
+    record = _about(blank(job.user, _action_of(service.CancelJob)), job)
+    return as_put(replace(record, detail="by the key of its Postgres connection"))
+
+
+def of_caller(caller: Caller) -> AuditRecord:
+    return _by(caller, ACTIONS[CheckToken])
+
+
+def of_turned_away(ask: service.UsersAsk[Any], why: str) -> AuditRecord:
+    """It says so little that all of a user's in one minute are the same."""
+    return refused(_by(ask.caller, action_of(ask)), why)
+
+
+def tables_named(sql: str, entry_of: Callable[[str], Entry | None]) -> tuple[str, ...]:
+    """Those stored ones that a text may read, by its words alone, as it need not even parse."""
+    pairs = pairwise(chain(*statements(sql)))
+    due = [word.name for before, word in pairs if before.name in BEFORE_A_TABLE]
+    found: dict[str, None] = {}
+    for name in filter(is_name, due):
+        if (entry := entry_of(name)) and entry.name not in found:
+            found[entry.name] = None
+            due += entry.view.reads if entry.view else ()
+    return tuple(found)
+
+
+def of_ask(
+    ask: service.UsersAsk[Any], job: Job | None = None, tables: tuple[str, ...] = ()
+) -> AuditRecord:
+    """`job` is the one that it is about, if that is known, and `tables` those of its SQL."""
     record = replace(_by(ask.caller, action_of(ask)), detail=_detail(ask))
     if isinstance(ask, service.AboutJob):
         if job and _shows_tables(ask):
@@ -68,7 +109,7 @@ def of_ask(ask: service.UsersAsk[Any], job: Job | None = None) -> AuditRecord:
     if isinstance(ask, service.AboutTable | service.TableWrite):
         return replace(record, tables=(ask.name[:MOST_TEXT],))
     if isinstance(ask, service.Submit | service.DescribeQuery):
-        return replace(record, sql=masked(ask.request.sql))
+        return replace(record, tables=tables, sql=masked(ask.request.sql, tables))
     return record
 
 
@@ -83,9 +124,15 @@ def action_of(ask: service.UsersAsk[Any]) -> str:
     return _action_of(type(ask))
 
 
-def masked(sql: str) -> str:
-    """On one line, with `?` for each value."""
-    return " ".join(PIECE.sub(lambda m: m["name"] or (" " if m["comment"] else "?"), sql).split())
+def masked(sql: str, names: Iterable[str] = ()) -> str:
+    """On one line, with `?` for each value. These `names` are kept even in quotes."""
+    quoted = {quote(name).lower() for name in names}
+
+    def mask(piece: re.Match[str]) -> str:
+        is_kept = piece["name"] or piece[0].lower() in quoted
+        return piece[0] if is_kept else " " if piece["comment"] else "?"
+
+    return " ".join(PIECE.sub(mask, sql).split())
 
 
 @cache

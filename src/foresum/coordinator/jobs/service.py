@@ -6,12 +6,13 @@ began, anywhere. A coordinator that cannot catch up refuses with `Unavailable`.
 
 import asyncio
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Mapping
 from contextlib import suppress
 
 import pyarrow as pa
 
 from foresum.blobs import Blobs
+from foresum.coordinator.audit.records import of_cancel_by_key
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
@@ -25,6 +26,7 @@ from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.submitting import Submits
+from foresum.coordinator.reach import listed
 from foresum.coordinator.restoring import own_revision
 from foresum.ledger import Change, View
 from foresum.model.access import Caller
@@ -98,7 +100,7 @@ class Jobs:
         ]:
             with suppress(NotFound):
                 await self._await_record(id)
-                await self.cancel(id)
+                await self.cancel(id, beside=of_cancel_by_key(listed(self.known(id).job)))
 
     def known(self, id: str) -> Status:
         """Without catching up."""
@@ -108,12 +110,15 @@ class Jobs:
         await self._store.mirror.sync()
         return self._store.status(id)
 
-    async def cancel(self, id: str, require_caller: Check = assume_waiting) -> None:
-        """A statement that has taken effect is left to say so."""
+    async def cancel(
+        self, id: str, require_caller: Check = assume_waiting, beside: Mapping[str, bytes] = {}
+    ) -> None:
+        """A statement that has taken effect is left to say so. `beside` shares the commit."""
 
         def rule(view: View) -> Change | None:
             is_done = has_taken_effect(self.known(id).job)
-            return None if is_done else rules.cancel(view, id, time.time())
+            change = None if is_done else rules.cancel(view, id, time.time())
+            return change and change._replace(put={**change.put, **beside})
 
         await self._end(id, rule, require_caller)
 

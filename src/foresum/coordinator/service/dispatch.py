@@ -23,7 +23,15 @@ from foresum.coordinator.reach import listed
 from foresum.coordinator.restoring import require_open
 from foresum.coordinator.tokens import Tokens
 from foresum.model.audit import AuditRecord
-from foresum.model.errors import Denied, NotFound, QueryError, TableError, Unavailable
+from foresum.model.errors import (
+    Denied,
+    NotFound,
+    Overloaded,
+    QueryError,
+    Refused,
+    TableError,
+    Unavailable,
+)
 from foresum.model.service import (
     AboutJob,
     AboutTable,
@@ -41,6 +49,8 @@ from foresum.model.service import (
 from foresum.model.tokens import CheckToken, RevokeToken
 from foresum.wire import Handlers, Link
 
+MOST_SEARCHED = 1 << 16
+"""Of a refused query's characters, for the tables that it names."""
 TOKEN_SECONDS = 2.0
 """No token is trusted by a mirror that may be further behind than this."""
 WITHOUT_QUORUM = GetPool, CheckToken
@@ -88,6 +98,14 @@ class Door:
             return await self._serve(answer, ask, visit)
         except Denied as error:
             await self._record_refusal(ask, str(error))
+            raise
+        except Refused as error:
+            why = (
+                "the cluster is overloaded"
+                if isinstance(error, Overloaded)
+                else "it is over a limit"
+            )
+            await self._recorder.record(records.of_turned_away(ask, why))
             raise
         except QueryError:
             if isinstance(ask, Submit | DescribeQuery) and self._access.has_limits(ask.caller):
@@ -163,6 +181,9 @@ class Door:
         await self._recorder.record(records.refused(self._record_of(ask), why))
 
     def _record_of(self, ask: UsersAsk[Any]) -> AuditRecord:
+        if isinstance(ask, Submit | DescribeQuery):
+            sql = ask.request.sql[:MOST_SEARCHED]
+            return records.of_ask(ask, tables=records.tables_named(sql, self._access.entry))
         status = self._store.jobs.get(ask.id) if isinstance(ask, AboutJob) else None
         return records.of_ask(ask, listed(status.job) if status else None)
 

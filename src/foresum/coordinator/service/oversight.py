@@ -10,7 +10,7 @@ from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.tokens import Tokens
 from foresum.ledger import Change, View
 from foresum.model.access import Caller, Token
-from foresum.model.audit import AuditFilter, NoteStranger, ReadAudit
+from foresum.model.audit import AuditFilter, NoteRefusal, NoteStranger, ReadAudit
 from foresum.model.errors import Denied
 from foresum.model.tokens import CheckToken, ListTokens, RevokeToken, WhichRevoked
 
@@ -25,6 +25,7 @@ class OversightAnswers:
         self.answers: Answers = {
             ReadAudit: self._read,
             NoteStranger: self._note_stranger,
+            NoteRefusal: self._note_refusal,
             ListTokens: self._list,
             RevokeToken: self._revoke,
             CheckToken: self._check,
@@ -45,6 +46,9 @@ class OversightAnswers:
     async def _note_stranger(self, _: Visit, ask: NoteStranger) -> None:
         record = records.refused(records.blank("", "connect"), f"from {ask.address}: {ask.why}")
         await self._recorder.record(record)
+
+    async def _note_refusal(self, _: Visit, ask: NoteRefusal) -> None:
+        await self._recorder.record(records.refused(records.of_caller(ask.caller), ask.why))
 
     async def _list(self, _: Visit, ask: ListTokens) -> list[Token]:
         await self._store.mirror.sync()

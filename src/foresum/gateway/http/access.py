@@ -14,6 +14,7 @@ from foresum.gateway import tokens
 from foresum.gateway.identity import Identities
 from foresum.model.access import Caller
 from foresum.model.api import USER_HEADER
+from foresum.model.audit import NoteRefusal
 from foresum.model.errors import Denied
 from foresum.wire.tls import is_loopback
 
@@ -43,7 +44,9 @@ class Gate:
         if named in ("", caller.user):
             return caller
         if not caller.manages_all_jobs:
-            raise Denied(f"this token is for {caller.user}, not {named}")
+            why = f"this token is for {caller.user}, not {named}"
+            await self._identities.front.ask(NoteRefusal(caller, why))
+            raise Denied(why)
         return Caller(named, caller.manages_cluster, manages_all_jobs=False, token=caller.token)
 
 

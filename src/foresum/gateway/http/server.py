@@ -7,7 +7,7 @@ is, and turns a `foresum.Error` into a status and a JSON body. Only `/v1/` needs
 import asyncio
 import logging
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 
 from aiohttp import web
 
@@ -61,11 +61,14 @@ def application(config: Config, name: str, front: Front, identities: Identities)
             if not is_api(request):
                 return await handler(request)
             request[CALLER] = await gate.identify(request)
-            if request.match_info.route.name == "download" and request.transport:
-                with identities.watching(request[CALLER], request.transport.abort):
+            if (route := request.match_info.route.name) in snapshots.STREAMS:
+                end = request.transport.abort if request.transport else lambda: None
+                watch = identities.watching(request[CALLER], end)
+                with (
+                    identities.streaming(request[CALLER], end),
+                    watch if route == "download" else nullcontext(),  # events ask as they go
+                ):
                     return await handler(request)
-            if request.match_info.route.name in snapshots.STREAMS:
-                return await handler(request)
             if request.match_info.route.name == tables.UPLOAD:
                 await tables.receive_upload(request)
             return await slow_calls.answer(request, handler)

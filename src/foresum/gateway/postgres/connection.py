@@ -15,7 +15,9 @@ import secrets
 import struct
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -43,8 +45,9 @@ from foresum.gateway.postgres.statements import ResultSet, StatementRunner, chan
 from foresum.gateway.postgres.transaction import Transaction
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import STALL_SECONDS, WRITE_BYTES, QuerySession
+from foresum.model.audit import NoteRefusal
 from foresum.model.config import Limits
-from foresum.model.errors import Error
+from foresum.model.errors import Denied, Error, Unavailable
 from foresum.model.lexing import Token, statements
 from foresum.model.service import label_of
 from foresum.system import Background
@@ -88,6 +91,7 @@ class Conversation:
         self._most, self.key = limits.query_bytes, secrets.token_bytes(8)
         self._settings = SessionSettings(opening.settings)
         session = QuerySession(front, self._identify(), lambda: not writer.is_closing())
+        self._note_expiry = partial(front.ask, NoteRefusal(session.caller, "an expired token"))
         self._transaction = Transaction(self._settings)
         self._runner = StatementRunner(session, self._settings, label_of(self.key), chores)
         self._statements: dict[str, Statement] = {}
@@ -212,7 +216,7 @@ class Conversation:
             return
         tokens, oids, promised = self._statement(fields.text())
         if is_query(tokens):
-            self._admit(tokens)
+            await self._admit(tokens)
             examples = list(map(types.example_of, oids))
             promised[:] = await self._runner.describe(tokens, examples)
         known = [types.TEXT.oid if oid in types.UNKNOWN else oid for oid in oids]
@@ -223,7 +227,7 @@ class Conversation:
         if portal := self._undescribed:
             self._undescribed, tokens = None, portal.statement.tokens
             if is_query(tokens) and portal.headings is None:
-                self._admit(tokens)
+                await self._admit(tokens)
                 portal.headings = await self._runner.describe(tokens, portal.params)
             self._tell(portal)
 
@@ -232,8 +236,13 @@ class Conversation:
         promised[:] = portal.headings or []
         self._unsent.append(_description(tokens, promised, portal.formats))
 
-    def _admit(self, tokens: list[Token]) -> None:
-        self._identify()
+    async def _admit(self, tokens: list[Token]) -> None:
+        try:
+            self._identify()
+        except Denied:
+            with suppress(Unavailable):
+                await self._note_expiry()
+            raise
         self._transaction.admit(tokens)
 
     async def _execute(self, fields: Fields) -> None:
@@ -253,7 +262,7 @@ class Conversation:
 
     async def _run(self, portal: Portal, most: int, is_described: bool) -> None:
         tokens = portal.statement.tokens
-        self._admit(tokens)
+        await self._admit(tokens)
         if portal.result:
             await portal.result.require_access(True)
         elif is_query(tokens):

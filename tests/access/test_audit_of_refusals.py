@@ -1,0 +1,87 @@
+"""Calls that are refused, or come by a side door, are in the audit log too."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pyarrow as pa
+import pytest
+import urllib3
+
+import foresum
+from foresum.gateway import tokens
+from foresum.model.config import Limits
+from tests.waiting import eventually
+
+ENDLESS = "SELECT sum(hash(i) % 7) FROM range(200000000000) AS r(i)"
+
+
+def denials(secured, user, *fields):
+    records = secured.root.audit(user=user, outcome="denied").to_pylist()
+    return [tuple(record[field] for field in fields) for record in reversed(records)]
+
+
+def short_lived(secured, user):
+    """With the time at which it expires."""
+    key = tokens.read_key(secured.secrets)
+    token = tokens.issue(key, user, False, 8 / 86_400, ())
+    return token, tokens.verify(key, token).token.expires
+
+
+def test_a_refused_query_names_its_tables_and_no_quoted_value(secured, name):
+    secured.root.upload(name, pa.table({"who": ["Jane Doe"]}))
+    secured.root.submit(f"CREATE VIEW {name}_v AS FROM {name}").result()
+    eve = secured.connect(secured.token(name))
+    for sql in f'FROM "{name}" WHERE who = "Jane Doe" AND age = 42', f"FROM events, {name}_v":
+        with pytest.raises(foresum.Denied):
+            eve.submit(sql)
+    assert denials(secured, name, "tables", "sql") == [
+        ([name], f'FROM "{name}" WHERE who = ? AND age = ?'),
+        (["events", f"{name}_v", name], f"FROM events, {name}_v"),
+    ]
+
+
+def test_speaking_for_another(secured, name):
+    with pytest.raises(foresum.Denied):
+        foresum.connect(secured.cluster.url, "ann", token=secured.token(name), ca=secured.ca).jobs()
+    assert denials(secured, name, "action", "detail") == [
+        ("connect", f"this token is for {name}, not ann")
+    ]
+
+
+def test_refusals_for_a_limit_share_one_record():
+    with foresum.LocalCluster(workers=0, planners=1, limits=Limits(running_jobs=1)) as cluster:
+        (db := foresum.connect(cluster.url)).submit(ENDLESS)
+        for column in "ab":
+            with pytest.raises(foresum.Refused):
+                db.submit(f"SELECT 1 AS {column}")
+        assert db.audit(outcome="denied")["detail"].to_pylist() == ["it is over a limit"]
+
+
+def test_a_postgres_clients_cancel(secured, name):
+    with secured.pg(secured.token(name)) as pg, ThreadPoolExecutor() as threads:
+        running = threads.submit(pg.execute, ENDLESS)
+        eventually(lambda: secured.root.audit(user=name, action="query").num_rows)
+        pg.cancel_safe()
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            running.result()
+    assert secured.root.audit(user=name, action="cancel_job").num_rows == 1
+
+
+def test_a_token_that_expires_ends_its_stream_and_is_recorded_in_its_session(secured, name):
+    job = secured.connect(secured.token(name)).submit(ENDLESS)
+    token, expires = short_lived(secured, name)
+    try:
+        with secured.pg(token) as pg:
+            path, patience = f"/v1/jobs/{job.id}/snapshots", urllib3.Timeout(read=60)
+            stream = secured.http(token, "GET", path, preload_content=False, timeout=patience)
+            assert stream.status == 200
+            with pytest.raises(urllib3.exceptions.ProtocolError):
+                while stream.read1() and time.time() < expires + 30:
+                    pass
+            eventually(lambda: time.time() > expires)
+            with pytest.raises(psycopg.Error, match="expired"):
+                pg.execute("SELECT 1")
+    finally:
+        job.cancel()
+    assert denials(secured, name, "action", "detail") == [("connect", "an expired token")]

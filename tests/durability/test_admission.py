@@ -39,7 +39,7 @@ def play(monkeypatch):
         store.jobs[id] = store.running[id] = Status(tenures[id], Progress("", **progress))
         store.listeners[0](id)
 
-    def play(arrivals, user=str, is_stuck=lambda number: False, has_estimate=False):
+    def play(arrivals, user=str, is_stuck=lambda number: False, has_estimate=False, stuck_says=""):
         queue, free, waits, ticks, tick = deque(), 0.0, [], count(TICK, TICK), 0.0
         for number, now in enumerate(arrivals):
             while queue and queue[0][0] <= now:
@@ -60,6 +60,8 @@ def play(monkeypatch):
             tenures[id] = SimpleNamespace(user=user(number))
             for version in range(1 + has_estimate):
                 commit(id, version=version)
+            if is_stuck(number) and stuck_says:
+                commit(id, version=version, message=stuck_says)
             if not is_stuck(number):
                 queue.append((free := max(free, now) + 1 / RATE, id))
             waits.append(free - now)
@@ -94,16 +96,16 @@ def test_an_overload_is_shed_but_keeps_the_server_busy_and_ends_with_its_cause(p
     flood, after = steady(0, 120, load), steady(120, 30, load=0.5)
     waits = play(flood + after)
     admitted = [wait for wait in waits[: len(flood)] if wait is not None]
-    assert 115 * RATE <= len(admitted) < 135 * RATE and max(admitted[-10 * RATE :]) < 12
-    assert all(wait is not None and wait < 0.02 for wait in waits[-2 * RATE :])
+    assert 115 * RATE <= len(admitted) < 125 * RATE and max(admitted[-10 * RATE :]) < 3
+    assert all(wait is not None and wait < 0.02 for wait in waits[-10 * RATE :])
 
 
 def test_so_is_one_of_jobs_that_have_estimates_at_once_but_are_slow_to_be_ready(play):
     flood, after = steady(0, 120, load=10), steady(120, 30, load=0.5)
     waits = play(flood + after, has_estimate=True)
     admitted = [wait for wait in waits[: len(flood)] if wait is not None]
-    assert 115 * RATE <= len(admitted) < 135 * RATE and max(admitted[-10 * RATE :]) < 12
-    assert all(wait is not None and wait < 0.02 for wait in waits[-2 * RATE :])
+    assert 115 * RATE <= len(admitted) < 125 * RATE and max(admitted[-10 * RATE :]) < 3
+    assert all(wait is not None and wait < 0.02 for wait in waits[-10 * RATE :])
 
 
 def test_one_users_flood_has_nobody_refused(play):
@@ -112,7 +114,19 @@ def test_one_users_flood_has_nobody_refused(play):
 
 def test_nor_do_jobs_that_are_long_by_nature(play):
     arrivals = steady(0, 0.2, load=1) + steady(10, 60, load=0.01) + steady(70, 10, load=0.9)
-    assert None not in play(arrivals, is_stuck=lambda number: number < 8)
+    assert None not in play(arrivals, is_stuck=lambda number: number < 20 or number % 3 == 0)
+
+
+@pytest.mark.parametrize("stage", ["", "totals: "])
+def test_nor_do_jobs_that_only_wait_for_a_worker(play, stage):
+    arrivals, why = steady(0, 0.5, load=1) + steady(1, 40, load=0.02), "waiting for one of a"
+    waits = play(arrivals, is_stuck=lambda n: n < 50, has_estimate=True, stuck_says=stage + why)
+    assert None not in waits
+
+
+def test_an_overload_of_a_minute_is_over_within_20_s(play):
+    flood, after = steady(0, 60, load=10), steady(60, 30, load=0.5)
+    assert all(wait is not None and wait < 0.02 for wait in play(flood + after)[-5 * RATE :])
 
 
 async def test_a_refusal_leaves_no_job_and_spares_reuse_and_repeats(node):

@@ -3,8 +3,9 @@
 A burst makes a long queue that drains by itself, and must be let in whole. An overload makes one
 that stays. As in CoDel (Nichols and Jacobson, 2012), they are told apart by time: a queue is
 overloaded once it has been too slow for a whole `INTERVAL`. It then takes only what
-it expects to serve within the target, which by Little's law is its length over its pace. So it
-stays busy, and is soon empty when the arrivals stop. An interval with no refusal ends the overload.
+it expects to serve within the target, which by Little's law is its length over its pace. While new
+jobs go on coming much faster than that pace, it takes only a fraction as many. So it stays busy,
+and is soon empty when the arrivals stop. An interval with no refusal ends the overload.
 
 Delays are those of jobs, and not of any one part. So it does not matter whether jobs are held up by
 planners, executors, workers, the network or the ledger. Two queues are watched:
@@ -17,13 +18,16 @@ planners, executors, workers, the network or the ledger. Two queues are watched:
 
 Ready jobs' exact work is in neither, as it gives way to both. And all work is shared out by user,
 so a few users' jobs delay nobody else by much: they are a queue only once a crowd is waiting.
+A job that waits for a fault to pass is in neither, and nor is one that new jobs pass at once.
 """
 
 import asyncio
 import random
+import re
 import time
 from collections import deque
 from collections.abc import Callable, Container
+from itertools import takewhile
 from math import inf
 
 from foresum.coordinator.jobs.store import JobStore
@@ -41,6 +45,15 @@ SMALL_SECONDS = 1.0
 """A job that is ready sooner was never in the second queue."""
 FORGOTTEN = 6
 """A job that has waited for so many targets may be long by nature, and no longer counts."""
+HELD_UP = re.compile("(^|: )(waiting for |trying again: )")
+"""The message of a job, or of its stage, that waits for a worker or for a fault to pass."""
+PASSING_SHARE = 0.5
+"""If so many of the new jobs have a snapshot at once, those with none are long by nature."""
+RETRIED_SECONDS = 20.0
+"""For which a client may go on trying a submit that was refused."""
+FLOOD, FLOODED_SHARE = 1.5, 0.2
+"""While new jobs come at so many times its pace, a queue that is refusing keeps to so much of its
+target. Otherwise a whole target's worth would be left to wait behind when they stop."""
 
 
 class StandingQueue:
@@ -48,18 +61,27 @@ class StandingQueue:
 
     def __init__(self, target: float, crowd: int) -> None:
         self.target, self._crowd = target, crowd
+        self.least_target = 0.0
+        """Not even a flood is refused at a shorter wait."""
         self.waiting: dict[str, tuple[str, float]] = {}
         """The user of each, and when it came. The oldest is first."""
         self._served: deque[tuple[float, float]] = deque()
         """When each of the latest left, and how long it had waited."""
-        self._over_since, self._last_overloaded = inf, -inf
+        self._arrivals: dict[str, float] = {}
+        """When each of the latest first came, though it was refused. To try again is no arrival."""
+        self._lately = deque[float]()
+        """The same times, of the last interval."""
+        self._over_since, self._last_overloaded, self._last_refused = inf, -inf, -inf
 
     @property
     def expected(self) -> float:
         """The wait of a job that came now."""
-        span = self._served[-1][0] - self._served[0][0] if len(self._served) > self._crowd else inf
-        gap = min(max(span, INTERVAL), self._window) / max(len(self._served), 1)
-        return max(len(self.waiting) - self._crowd, 0) * gap
+        return max(len(self.waiting) - self._crowd, 0) * self._gap
+
+    def arrive(self, id: str, now: float) -> None:
+        if id not in self._arrivals:
+            self._arrivals[id] = now
+            self._lately.append(now)
 
     def leave(self, id: str, now: float, least: float = 0.0) -> None:
         """It has been served. If that took under `least`, it tells nothing of the pace."""
@@ -69,9 +91,23 @@ class StandingQueue:
     def forget(self, now: float, is_live: Callable[[str], bool]) -> None:
         while self._served and now - self._served[0][0] > self._window:
             self._served.popleft()
+        while self._lately and now - self._lately[0] > INTERVAL:
+            self._lately.popleft()
+        self._arrivals = {id: at for id, at in self._arrivals.items() if now - at < RETRIED_SECONDS}
         for id, (_, since) in list(self.waiting.items()):
             if now - since > FORGOTTEN * self._window or not is_live(id):
                 del self.waiting[id]
+
+    def drop(self, is_passed: Callable[[str], bool], before: float) -> None:
+        """Such of those that came before then, as they hold up no new job."""
+        old = takewhile(lambda id: self.waiting[id][1] < before, self.waiting)
+        for id in list(filter(is_passed, old)):
+            del self.waiting[id]
+
+    def passing_share(self, now: float) -> float:
+        """Of the jobs that came in the last interval, those that were served at once."""
+        quick = sum(now - at <= INTERVAL and waited < SMALL_SECONDS for at, waited in self._served)
+        return quick / max(1, len(self._lately))
 
     def is_crowded(self, since: float) -> bool:
         """Whether a crowd of users has been waiting since then."""
@@ -91,14 +127,26 @@ class StandingQueue:
         return now - self._last_overloaded < INTERVAL
 
     def is_full(self, now: float) -> bool:
-        return self.is_overloaded(now) and self.expected > self.target
+        return self.is_overloaded(now) and self.expected > self._bearable(now)
 
     def retry_after(self, now: float) -> float:
         """0 if there is room. Otherwise about when there will be, spread so that few meet there."""
         if not self.is_full(now):
             return 0.0
-        self._last_overloaded, late = now, self.expected - self.target
+        late = self.expected - self._bearable(now)
+        self._last_overloaded = self._last_refused = now
         return min(max(late, INTERVAL / 2), 4 * INTERVAL) * random.uniform(1.0, 1.5)
+
+    def _bearable(self, now: float) -> float:
+        is_flood = len(self._lately) * self._gap > FLOOD * INTERVAL
+        is_strict = is_flood and now - self._last_refused < INTERVAL
+        return max(FLOODED_SHARE * self.target, self.least_target) if is_strict else self.target
+
+    @property
+    def _gap(self) -> float:
+        """Between two jobs that are served."""
+        span = self._served[-1][0] - self._served[0][0] if len(self._served) > self._crowd else inf
+        return min(max(span, INTERVAL), self._window) / max(len(self._served), 1)
 
     @property
     def _window(self) -> float:
@@ -133,6 +181,8 @@ class Admission:
     def admit(self, id: str, user: str) -> float:
         """Raises `Overloaded`, or gives the time to retry should the job need scans. 0 is none."""
         now = time.monotonic()
+        for queue in self._unanswered, self._unready:
+            queue.arrive(id, now)
         is_new = user not in self._burst and len(self._burst) < self._burst_size
         self._burst.update([user] * is_new)
         is_spared = is_new and self._unanswered.is_overloaded(now)
@@ -154,9 +204,15 @@ class Admission:
 
     def measure(self, now: float) -> None:
         first, second = self._unanswered, self._unready
-        second.target = max(self._least_target, self._scan_seconds())
+        second.least_target = self._scan_seconds()
+        second.target = max(self._least_target, second.least_target)
         first.forget(now, self._owned.__contains__)
         second.forget(now, self._store.running.__contains__)
+        if first.passing_share(now) >= PASSING_SHARE:
+            first.drop(lambda _: True, now - SMALL_SECONDS)
+            second.drop(
+                lambda id: not self._store.running[id].progress.version, now - SMALL_SECONDS
+            )
         if not (first.is_crowded(now) or first.is_overloaded(now)):
             self._burst.clear()
         first.note(now, first.is_crowded(now) and first.least_wait(now) > FIRST_SNAPSHOT_SECONDS)
@@ -174,5 +230,8 @@ class Admission:
                 self._unanswered.leave(id, now)
             if progress.first_ready:
                 self._unready.leave(id, now, SMALL_SECONDS)
-            elif progress.state == "running" and not progress.version:
+            elif HELD_UP.search(progress.message):
+                for queue in self._unanswered, self._unready:
+                    queue.waiting.pop(id, None)
+            elif progress.state == "running" and progress.version <= 1:
                 self._unready.waiting.setdefault(id, (job.user, now))

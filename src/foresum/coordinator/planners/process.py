@@ -73,6 +73,7 @@ from foresum.planner import (
 from foresum.planner.job import RunningJob
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
+from foresum.planner.passing import would_pass
 from foresum.planner.scripts import Question, attempt
 from foresum.planner.stepping import Stepper
 from foresum.sql.hiding import spell_out_granted
@@ -266,7 +267,8 @@ class PlannerProcess:
             return None
         spared = prepared.pruned | prepared.paths.rolled
         spared |= prepared.recorder.taken.chunks if prepared.recorder else ChunkSet()
-        if order.retry_after and source.table.everything - spared:
+        ask = self.config, self._planner, source, prepared, source.table.everything - spared
+        if order.retry_after and not would_pass(*ask, time.monotonic()):
             raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         inputs = Inputs(job, order.epoch, last, source.table, source.synopsis, source.lookups, age)

@@ -1,0 +1,37 @@
+"""Whether a scan is so small that it would pass the jobs for which the pool counts as overloaded.
+
+Workers share their time out by user, so such a scan is held up by about its own size for each user
+who is waiting. A flood of small scans is still refused, as each makes the next one's share less.
+"""
+
+from foresum.model.codec import ChunkSet
+from foresum.model.config import Config
+from foresum.model.table import BYTE_SECONDS
+from foresum.planner.computations import Prepared, Quick, is_quick
+from foresum.planner.inputs import Source
+from foresum.planner.planner import Planner
+from foresum.planner.pool import usual_users
+
+PASSING_SECONDS = 2.0
+LEAST_SECONDS = 0.02
+"""Of the pool, that any job is taken to need: its bytes do not show what it costs to start."""
+
+
+def would_pass(
+    config: Config,
+    planner: Planner,
+    source: Source,
+    prepared: Prepared,
+    chunks: ChunkSet,
+    now: float,
+) -> bool:
+    """`chunks` are those that it would scan."""
+    if not chunks:
+        return True
+    machines, planners = planner.pool.usable(now), config.planners * len(config.coordinators)
+    own = {job.inputs.job.user for job in planner.jobs.values() if not job.publisher.is_ready}
+    seconds = PASSING_SECONDS / (1 + max(usual_users(machines), planners * len(own)))
+    paces = [seconds * machine.speed / BYTE_SECONDS for machine in machines.values()]
+    quick = Quick(sum(paces), max(paces, default=0.0))
+    is_small = is_quick(prepared.plan, source.table, chunks, prepared.paths.leaves, quick)
+    return is_small and seconds >= LEAST_SECONDS

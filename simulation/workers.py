@@ -114,7 +114,7 @@ class Transfers:
         self.right_of_way = RightOfWay()
 
     async def prepare(self, work: Work) -> Inputs:
-        task, lacking = work.task, []
+        task, lacking, unreached = work.task, [], []
         if isinstance(task, Read):
             lacking = [pack.id for pack in task.packs if not self._can_have(work, pack)]
         elif isinstance(task, Gather | Reduce):
@@ -122,11 +122,14 @@ class Transfers:
             for run in task.held:
                 runs[run.worker].append(run)
             fetches = [self._fetch(work, task, holder, held) for holder, held in runs.items()]
-            lacking = [id for missing in await asyncio.gather(*fetches) for id in missing]
+            replies = dict(zip(runs, await asyncio.gather(*fetches), strict=True))
+            unreached = [holder for holder, missing in replies.items() if missing is None]
+            lacking = [id for missing in replies.values() for id in missing or ()]
+            lacking += [run.id for holder in unreached for run in runs[holder]]
         if lacking:
             kind = type(task).__name__.lower()
             self._world.note("a pack was lacking" if kind == "read" else f"a {kind} lacked a run")
-            raise Missing("some inputs cannot be had", lacking)
+            raise Missing("some inputs cannot be had", lacking, unreached)
         return Inputs({}, [])
 
     async def store(self, order: Store) -> list[Page]:
@@ -146,7 +149,7 @@ class Transfers:
 
     async def _fetch(
         self, work: Work, task: Gather | Reduce, holder: str, held: list[Held]
-    ) -> list[str]:
+    ) -> list[str] | None:
         """A request's `skip` says how large its reply is."""
 
         async def ask() -> Fetched:
@@ -159,9 +162,9 @@ class Transfers:
         if holder == self._node.name:
             return self.serve(None, request).missing
         if holder not in work.peers:
-            return request.ids
+            return None
         reply = await insist(ask, "fetch", FETCH_TRIES, FETCH_TIMEOUT)
-        return reply.missing if reply else request.ids
+        return reply.missing if reply else None
 
 
 class Runner:

@@ -69,3 +69,12 @@ async def test_nothing_else_is_shared(node):
     await node.set_table(b"version 2")
     await node.jobs.submit("refreshed", ANN, COUNT)
     assert started(node) == [*requests, "refreshed"]
+
+
+async def test_a_follower_says_what_its_leader_waits_for(node):
+    for id in "ab":
+        await node.jobs.submit(id, ANN, COUNT)
+    for message in "waiting for one of w to read 1.parquet", "":
+        await node.ownership.conclude(Conclude("a", 1, "running", message))
+        await until(lambda said=message: node.store.status("b").progress.message == said)
+    assert started(node) == ["a"]

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import time
+from contextlib import closing
 from pathlib import Path
 
 import psutil
@@ -11,7 +12,7 @@ import pytest
 
 from foresum.coordinator.planners.calls import COMPILING, CallQueue
 from foresum.executors import Executors
-from foresum.model.errors import Crashed, QueryError
+from foresum.model.errors import Crashed, QueryError, Unavailable
 from foresum.model.tuning import PlannerTuning
 from foresum.planner import Computation
 
@@ -124,3 +125,17 @@ async def test_no_executor_is_added_for_calls_that_are_only_as_slow_as_compiles(
     finally:
         executors.close()
     assert len(set(pids)) == tuning.executors
+
+
+def spill(_, tries: Path) -> str:
+    with tries.open("a") as file:
+        file.write(".")
+    if tries.stat().st_size <= 2 * TUNING.tries:
+        raise Unavailable("a node's disk is full")
+    return "sorted"
+
+
+async def test_a_jobs_call_waits_out_a_fault_of_the_machine(tmp_path):
+    with closing(Executors(tmp_path / "spill", 512, 128)) as executors:
+        queue = CallQueue(executors, PlannerTuning(failure_rest=0.01))
+        assert await ask(queue, "ann", spill, tmp_path / "tries") == "sorted"

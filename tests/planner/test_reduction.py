@@ -1,14 +1,18 @@
 """The stages of jobs with large state, on a simulated pool."""
 
+from itertools import cycle
+
 import pytest
 
+from foresum.model.disks import OutOfDisk
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.tasks import Gather, Reduce, Scan
 from foresum.planner.dispatch import Dispatcher
+from foresum.worker.work import Result
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Counting, Query
-from simulation.workers import Machine
+from simulation.workers import Machine, Runner
 from simulation.world import World
 
 WIDE = {"share": 0.0, "needs": None, "rows": 10**6, "groups": 10**9}
@@ -18,7 +22,7 @@ WIDE = {"share": 0.0, "needs": None, "rows": 10**6, "groups": 10**9}
 def play(monkeypatch):
     """Gives the job's last progress, its messages, and the tasks that were sent."""
 
-    def play(query, on_task=lambda cluster, machine, task: None, chunks=40):
+    def play(query, on_task=lambda cluster, machine, task: None, chunks=40, holders=tuple):
         def send_and_note(self, machine, lane, task, *rest):
             tasks.append(task)
             on_task(cluster, machine, task)
@@ -26,7 +30,7 @@ def play(monkeypatch):
 
         tasks, messages, send = [], set(), Dispatcher.send
         monkeypatch.setattr(Dispatcher, "send", send_and_note)
-        load = Counting(table_of([64_000_000] * chunks), None, {"q": query})
+        load = Counting(table_of([64_000_000] * chunks, holders), None, {"q": query})
         with load.installed():
             cluster = Cluster(World(1), load, [Machine(f"w{n}", CLASSES["slow"]) for n in range(4)])
             history = cluster.submit(Request("q"), after=0.1)
@@ -43,6 +47,37 @@ def play(monkeypatch):
 def may_fail(monkeypatch):
     """The checker knows only faults that mend, for which no job should fail."""
     monkeypatch.setattr("simulation.checker.require", lambda *_: None)
+
+
+@pytest.fixture
+def meddle(monkeypatch):
+    """Takes `fault(worker, task, now)`, which gives a slice's error or its seconds, or None."""
+
+    def meddle(fault):
+        def perform(self, step):
+            found = fault(self._node.name, step.works[0].task, self._node.world.now)
+            if isinstance(found, Exception):
+                return 0.05, Result(0.05, 0, [], found)
+            seconds, result = usual(self, step)
+            return found or seconds, result
+
+        usual = Runner._perform
+        monkeypatch.setattr(Runner, "_perform", perform)
+
+    return meddle
+
+
+def cut_off(names, until=1000):
+    def cut(cluster, *_):
+        if cluster.world.now < until and not cluster.world.cuts:
+            cluster.world.cuts.update((a, b) for a in names for b in cluster.machines if a != b)
+            cluster.world.after(until - cluster.world.now, None, cluster.world.cuts.clear)
+
+    return cut
+
+
+def scanned(tasks):
+    return sum(len(task.chunks) for task in tasks if isinstance(task, Scan))
 
 
 def reduces(tasks, stage):
@@ -64,25 +99,78 @@ def test_a_wide_job_says_how_far_it_has_got(play):
     assert any(message.endswith("of 128 parts are done") for message in messages)
 
 
-def test_a_reduce_that_keeps_failing_ends_its_job_and_says_why(play, may_fail):
-    def fill_disks(cluster, _, task):
-        for worker in cluster.machines if isinstance(task, Reduce) else ():
-            cluster.world.nodes[worker].machine.is_full = True
-
-    progress, messages, _ = play(Query(**WIDE), fill_disks)
-    assert progress.state == "failed"
-    assert "a reduce has failed" in progress.message and "disk is full" in progress.message
+def test_a_reduce_that_keeps_meeting_a_bug_ends_its_job_and_says_why(play, may_fail, meddle):
+    meddle(lambda _, task, now: KeyError("k0") if isinstance(task, Reduce) else None)
+    progress, messages, _ = play(Query(**WIDE))
+    assert progress.state == "failed" and "KeyError('k0')" in progress.message
     assert any(message.startswith("trying again") for message in messages)
 
 
-def test_reducers_that_never_reach_a_holder_do_not_rescan_for_ever(play, may_fail):
-    def cut(cluster, *_):
-        cluster.world.cuts.update(
-            (a, b) for a in cluster.machines for b in cluster.machines if a != b
-        )
+def test_a_reduce_waits_out_full_disks_and_says_why(play, meddle):
+    full = OSError("the disk is full")
+    meddle(lambda _, task, now: full if isinstance(task, Reduce) and now < 150 else None)
+    progress, messages, _ = play(Query(**WIDE))
+    assert progress.state == "exact"
+    assert any(message.startswith("trying again: the disk is full") for message in messages)
 
-    progress, _, _ = play(Query(**WIDE), cut, chunks=8)
-    assert progress.state == "failed" and "cannot be had" in progress.message
+
+def test_failing_duplicates_do_not_end_a_job_whose_task_is_only_slow(play, meddle):
+    def fault(worker, task, _):
+        if isinstance(task, Reduce) and task.partition == 0:
+            first.append(worker)
+            return 100.0 if worker == first[0] else OSError("the disk is full")
+        return None
+
+    first = []
+    meddle(fault)
+    assert play(Query(**WIDE))[0].state == "exact" and len(first) > 6
+
+
+@pytest.mark.parametrize("kind", [Scan, Reduce])
+@pytest.mark.parametrize(("roomy", "state"), [("w2", "exact"), (None, "failed")])
+def test_state_fails_its_job_only_once_it_has_outgrown_every_disk(
+    play, may_fail, meddle, kind, roomy, state
+):
+    error = OutOfDisk("it has filled a disk")
+    meddle(lambda worker, task, _: error if isinstance(task, kind) and worker != roomy else None)
+    progress, _, _ = play(Query(**WIDE), chunks=8)
+    assert (progress.state, progress.message) == (state, "" if roomy else str(error))
+
+
+def test_so_does_state_that_has_outgrown_the_only_holder_of_its_chunks(play, may_fail, meddle):
+    meddle(lambda worker, *_: OutOfDisk("it has filled a disk") if worker == "w0" else None)
+    progress, _, _ = play(Query(**WIDE), chunks=8, holders=cycle([("w0",), ("w1",)]).__next__)
+    assert (progress.state, progress.message) == ("failed", "it has filled a disk")
+
+
+@pytest.mark.parametrize("copies", [[()], [("w0", "w1"), ("w2", "w3"), ("w3", "w0")]])
+def test_a_worker_that_is_cut_off_from_its_peers_costs_only_its_own_part(play, copies):
+    progress, _, tasks = play(Query(**WIDE), cut_off(["w0"]), holders=cycle(copies).__next__)
+    assert progress.state == "exact" and scanned(tasks) < 80
+
+
+def test_workers_that_all_are_cut_off_leave_it_to_one(play):
+    progress, _, tasks = play(Query(**WIDE), cut_off(["w0", "w1", "w2", "w3"]), chunks=8)
+    assert progress.state == "exact" and scanned(tasks) <= 4 * 8
+
+
+def test_the_only_holder_of_some_chunks_is_waited_for_and_not_rescanned_for_ever(play):
+    holders = cycle([("w0",), ("w1", "w2"), ("w2", "w3")]).__next__
+    progress, messages, tasks = play(Query(**WIDE), cut_off(["w0"], 200), 9, holders)
+    assert progress.state == "exact" and scanned(tasks) <= 3 * 9
+    assert any("cannot be had" in message for message in messages)
+
+
+@pytest.mark.parametrize("is_sketch", [True, False])
+def test_thinning_on_a_stuck_worker_is_given_up(play, meddle, is_sketch):
+    def fault(worker, task, _):
+        if isinstance(task, Gather) and bool(task.sketch_rows) == is_sketch and worker == "w1":
+            stuck.append(worker)
+        return 1000.0 if worker in stuck else None
+
+    stuck = []
+    meddle(fault)
+    assert play(Query(**WIDE, has_quantile=True))[0].state == "exact" and stuck
 
 
 def test_a_reduce_that_fails_on_one_worker_is_done_by_another(play):

@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import shutil
 import socket
 import tempfile
 import time
@@ -15,10 +16,13 @@ from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.executors.messages import Message, Received
 from foresum.executors.sizes import anonymous_bytes
+from foresum.model.disks import MOST_RESERVE, RESERVE_SHARE, OutOfDisk
 from foresum.model.errors import Error, OutOfMemory, QueryError, Unavailable
 
 MACHINE_FAULTS = ("IO Error", "FATAL Error")
 """How DuckDB's message begins when it cannot spill, or has lost its state."""
+SPILL_LIMIT = "max_temp_directory_size"
+"""DuckDB spills to 90% of the room on the disk, and then says that memory ran out, naming this."""
 
 
 class Preface(NamedTuple):
@@ -67,14 +71,17 @@ def _answer(end: socket.socket, engine: Engine, known: dict[int, object]) -> Non
         reply.send(end)
     except Exception as error:
         reply = Message()
-        reply.add(_reply(engine, began, None, _explain(error)))
+        reply.add(_reply(engine, began, None, _explain(error), error))
         reply.send(end)
 
 
-def _reply(engine: Engine, began: float, value: object, error: Exception | None) -> Reply:
+def _reply(
+    engine: Engine, began: float, value: object, error: Exception | None, cause: object = None
+) -> Reply:
     private_mb = _anonymous_mb() - _inherited_mb()
     is_unexpected = error is not None and not isinstance(error, Error | OSError)
     is_spent = is_unexpected or isinstance(error, OutOfMemory) or _is_machine_fault(error)
+    is_spent |= isinstance(cause, OutOfMemory)  # DuckDB measures the disk only once
     return Reply(value, error, time.process_time() - began, is_spent, engine.readable, private_mb)
 
 
@@ -92,9 +99,23 @@ def _is_machine_fault(error: Exception | None) -> bool:
     return str(error).startswith(MACHINE_FAULTS)
 
 
+def _explain_spill(scratch: Path) -> Error:
+    """The query's files have gone by now, so the disk shows whether they were what filled it."""
+    with suppress(OSError):
+        disk = shutil.disk_usage(scratch.parent)
+        if disk.free >= min(disk.total * RESERVE_SHARE, MOST_RESERVE):
+            return OutOfDisk(
+                f"the query's state has filled a node's disk, at {scratch.parent}, where "
+                f"{disk.free >> 20} MB were free: filter it, group it more coarsely, or add disk"
+            )
+    return Unavailable(f"a node's disk is full, at {scratch.parent}")
+
+
 def _explain(error: Exception) -> Exception:
     """The error as the node should raise it."""
-    if isinstance(error, MemoryError | OutOfMemory):
+    if isinstance(error, OutOfMemory) and SPILL_LIMIT in str(error):
+        return _explain_spill(Path(tempfile.gettempdir()))
+    if isinstance(error, MemoryError | OutOfMemory) and not isinstance(error, OutOfDisk):
         detail = str(error).partition("\n")[0] or "an allocation was refused"
         return OutOfMemory(f"the query needs more memory than it may have ({detail})")
     if isinstance(error, QueryError) and _is_machine_fault(error):

@@ -6,8 +6,8 @@ killed at any moment. None outlives the worker, as a lost run is simply scanned 
 
 Writing stops short of a full disk, which others need too. The job that has the most on it is then
 evicted: it loses its files here, and is refused for a while, so that its work goes to other
-workers. The other jobs carry on in the room that frees. Only a job that keeps coming back to fill
-the disk fails. If something else has filled it, writes are refused and no job is blamed.
+workers. The other jobs carry on in the room that frees. A job that keeps coming back to fill the
+disk is refused for good. If something else has filled it, writes are refused and no job is blamed.
 """
 
 import errno
@@ -21,14 +21,13 @@ from pathlib import Path
 from urllib.parse import quote
 from uuid import uuid4
 
-from foresum.model.errors import QueryError, Unavailable
+from foresum.model.disks import MOST_RESERVE, RESERVE_SHARE, OutOfDisk
+from foresum.model.errors import Unavailable
 
-RESERVE_SHARE, MOST_RESERVE = 0.02, 1 << 30
-"""Of the disk, that is left free."""
 MEMORY_SHARE, MOST_MEMORY = 1 / 8, 128 << 20
 """Of an executor's memory, for the rows in hand. Grouping them takes a few times as much."""
 REFUSED_SECONDS, MOST_EVICTIONS = 15.0, 3
-"""After each eviction, and before a job fails."""
+"""After each eviction, and before a job is refused for good."""
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
@@ -76,7 +75,7 @@ class Spill:
         return path
 
     def append(self, path: Path, parts: Sequence[bytes | memoryview]) -> None:
-        """Raises `Unavailable` if the disk is full, or `QueryError` if this job keeps it so."""
+        """Raises `Unavailable` if the disk is full, or `OutOfDisk` if this job keeps it so."""
         end = path.stat().st_size if path.exists() else 0
 
         def write() -> None:
@@ -110,9 +109,7 @@ class Spill:
         times = _evictions(self.folder)
         problem = f"the query's state has filled a worker's disk, at {self.root}"
         if len(times) >= MOST_EVICTIONS:
-            raise QueryError(
-                f"{problem}: filter it, group it more coarsely, or add workers or disk"
-            )
+            raise OutOfDisk(f"{problem}: filter it, group it more coarsely, or add workers or disk")
         if _is_refused(times):
             raise Unavailable(problem)
 

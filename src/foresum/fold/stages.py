@@ -33,7 +33,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk, Layout
-from foresum.model.tasks import Gather, Held, Reduce
+from foresum.model.tasks import Gather, Held, Reduce, fits
 from foresum.scan import stream_rows
 from foresum.scan.guard import sparing_excluded_rows
 from foresum.scan.source import ChunkSource
@@ -148,7 +148,7 @@ class Shuffle:
 
     def _send_or_hold(self, run: Written, chunks: ChunkSet, most: int) -> Run | Held:
         """Sections repeat each other's keys, so a run's own rows may be fewer than a file's."""
-        if run.rows > most or run.size > self.spill.memory:
+        if not fits(run.rows, run.size, most) or run.size > self.spill.memory:
             return self._label(run, chunks)
         parts = {
             section.name: section.group(self.engine, stack(found))

@@ -23,7 +23,12 @@ Lane = Literal["early", "sweep"]
 Stage = Literal["total", "finish", "window", "answer"]
 """Of reducing large state. See `fold.reducing`."""
 ALL_ROWS = 1 << 62
-ROW_BYTES = 32
+ROW_BYTES, USUAL_ROW_BYTES = 32, 128
+
+
+def fits(rows: int, size: int, most: int) -> bool:
+    """Whether a run may be sent whole. Up to a usual width, only its rows count."""
+    return rows <= most and size <= most * USUAL_ROW_BYTES
 
 
 def weight(table: pa.Table) -> int:
@@ -372,12 +377,15 @@ class Reduced(Outcome, frozen=True):
 class Failed(Outcome, frozen=True):
     """A scan goes on without `chunk`, if one is named. Otherwise the task is over."""
 
-    kind: Literal["query", "chunk", "missing", "transient", "internal"]
+    kind: Literal["query", "chunk", "missing", "disk", "transient", "internal"]
     """The query can never succeed; this worker cannot read `chunk`; the packs or held runs in
-    `missing` cannot be had; the same task may succeed elsewhere; or the worker met a bug."""
+    `missing` cannot be had; the query has outgrown this worker's
+    disk; the machine has a fault, which may pass; or the worker met a bug."""
     message: str
     chunk: int | None = None
     missing: list[str] = []
+    unreached: list[str] = []
+    """The holders that did not answer, and so may still have their runs."""
 
 
 class Report(Struct, frozen=True):

@@ -301,7 +301,7 @@ class StateTuning(Section, frozen=True):
     reducer so many."""
     reduce_tries: int = 6
     reduce_patience: float = 30.0
-    """A job fails when one of its reduces has failed so many times, and for so long."""
+    """A job fails when one of its reduces has met a bug so many times, and for so long."""
 
     def partitions(self, workers: int, size: float) -> int:
         """For a job that reads `size` bytes, whose state is seldom twice that. Rows are put in

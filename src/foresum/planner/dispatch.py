@@ -9,6 +9,7 @@ from foresum.model.groups import Delegation
 from foresum.model.table import BlockPath
 from foresum.model.tasks import Assign, Brief, Forget, Lane, Order, Recall, Task, Urgency
 from foresum.model.tuning import Tuning
+from foresum.planner.bars import Bars
 from foresum.planner.outlet import WorkerOutlet
 from foresum.planner.pool import Group, Machine, Pool, Queue
 from foresum.planner.speculation import Speculation
@@ -39,6 +40,7 @@ class Dispatcher:
         """As in `Urgency`. Every task carries both."""
         self.open: dict[int, Machine] = {}
         """The machine of each task that is still awaited."""
+        self.bars = Bars()
 
     @property
     def machines(self) -> dict[str, Machine]:
@@ -59,8 +61,11 @@ class Dispatcher:
         return min(wait, (1 + machine.users) * self.need) if is_passing else wait
 
     def bundle(self, shares: dict[str, T]) -> tuple[dict[str, T], dict[Group, dict[str, T]]]:
-        """Of some workers' shares of a task: those to send straight to them, and those by group."""
-        if len(shares) <= self.tuning.groups.size or not self.pool.groups:
+        """Of some workers' shares of a task: those to send straight to them, and those by group.
+
+        A group's scheduler knows of no bars.
+        """
+        if len(shares) <= self.tuning.groups.size or not self.pool.groups or self.bars:
             return shares, {}
         bundles: dict[Group | None, dict[str, T]] = defaultdict(dict)
         for name, share in shares.items():

@@ -12,6 +12,7 @@ from foresum.model.snapshot import Answer
 from foresum.model.tasks import Failed, Gathered, Held, Outcome, Reduced
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
+from foresum.planner.blame import Blame
 from foresum.planner.context import Context
 from foresum.planner.gathering import Gathering, Sketches
 from foresum.planner.pool import Machine
@@ -33,6 +34,7 @@ class Finishing:
         self.reduction = Reduction(
             context.dispatcher, self.gathering, context.plan, context.life.note
         )
+        self._blame = Blame(context, scans)
         self._split: list[fold.Block] = []
         self._split_chunks = ChunkSet()
         """The inline state, by partition, and the chunks that are in that."""
@@ -53,6 +55,8 @@ class Finishing:
 
     def hear(self, outcome: Outcome, now: float) -> bool:
         """False if the task is none of these stages'."""
+        if isinstance(outcome, Failed):
+            is_gone = self._lay_blame(outcome, now)
         if isinstance(outcome, Gathered | Failed) and outcome.number in self.gathering.open:
             self.gathering.hear(outcome, now)
         elif isinstance(outcome, Reduced | Failed) and outcome.number in self.reduction.open:
@@ -60,11 +64,12 @@ class Finishing:
         else:
             return False
         if isinstance(outcome, Failed):
-            self._forget(lambda run: run.id in outcome.missing)
+            self._forget(lambda run: run.id in outcome.missing and is_gone(run))
         return True
 
     def lose(self, machine: Machine) -> None:
         """Call it after the machine's grants have been dropped."""
+        self._blame.lose(machine.name, self._context.shared.clock())
         self.gathering.lose(machine)
         self.reduction.lose(machine)
         self._forget(lambda run: machine.keeps(run.worker))
@@ -89,6 +94,21 @@ class Finishing:
             self._find_brackets(sketches)
         else:
             self.reduction.advance(self._split, machines, now)
+
+    def _lay_blame(self, outcome: Failed, now: float) -> Callable[[Held], bool]:
+        """Gives whether a run that the task lacked is to be made again."""
+        number, machine = outcome.number, self._context.dispatcher.open.get(outcome.number)
+        attempt, inputs = self.reduction.open.get(number), list[Held]()
+        if machine is None:
+            return lambda _: False
+        if attempt:
+            inputs = self.reduction.inputs(attempt.part)
+        elif gather := self.gathering.open.get(number):
+            inputs = [run for run in gather.held if run.id in self._accumulator.held]
+        if outcome.kind == "disk":
+            tried = len(attempt.part.outgrown | {machine.name}) if attempt else 1
+            self._blame.heed_disk(machine.name, outcome, tried, now)
+        return self._blame.heed_fetch(machine.name, inputs, outcome, now)
 
     def _forget(self, is_lost: Callable[[Held], bool]) -> None:
         self.gathering.forget(is_lost)

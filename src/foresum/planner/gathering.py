@@ -40,6 +40,8 @@ THINNING_COST = 1.5
 """For each row, against moving and reducing it."""
 GATHER_SLACK = 1.0
 """Added to the usual time of a gather, before one is given up."""
+STUCK_TIMES, STUCK_SECONDS = 4.0, 10.0
+"""Any task is given up after so many times what was predicted, and so long besides."""
 
 
 def groups_of(held: Iterable[Held]) -> list[list[Held]]:
@@ -76,6 +78,7 @@ class Gathering:
         self._brackets: Sketches | None = None
         """By section, once they have been looked for."""
         self.open: dict[int, Gather] = {}
+        self._stuck_at: dict[int, float] = {}
         self.shunned: set[str] = set()
         """The workers whose task failed or was given up. They may fare no better as reducers."""
         self.span = dispatcher.partitions
@@ -86,6 +89,8 @@ class Gathering:
         then has `sketches`."""
         self._give_up_late(now)
         if self._began is None and not self.open:
+            unfit = self.shunned | self._dispatcher.bars.at(now)
+            machines = {name: m for name, m in machines.items() if name not in unfit}
             tasks = self._thinning_tasks(machines)
             if not tasks and self.sketches() is None:
                 self._began, tasks = now, self._gathering_tasks()
@@ -223,16 +228,21 @@ class Gathering:
             for task in assignment:
                 machine, peers = machines[name], holders_of(task.held)
                 machine.book(self._dispatcher.queue("sweep"), cost(task) / machine.speed, now)
-                self.open[self._dispatcher.send(machine, "sweep", task, now, peers)] = task
+                self.open[number := self._dispatcher.send(machine, "sweep", task, now, peers)] = (
+                    task
+                )
+                self._stuck_at[number] = now + STUCK_TIMES * placement.finish[name] + STUCK_SECONDS
 
     def _give_up_late(self, now: float) -> None:
         """Each gather that is given up costs the reducers about as long as one takes.
 
-        Thinning is waited for, as only the holder can do it, and reducers would wait for it too.
+        Thinning saves far more, so it is waited for until its holder seems stuck. The holder's own
+        process may still serve its runs.
         """
         usual = median(self._durations) + GATHER_SLACK if self._durations else inf
-        if self._began is not None and now - self._began > (1 + len(self.open)) * usual:
-            for number in list(self.open):
+        are_late = self._began is not None and now - self._began > (1 + len(self.open)) * usual
+        for number in list(self.open):
+            if are_late or now > self._stuck_at[number]:
                 self.shunned.add(self._dispatcher.open[number].name)
                 self._abandon(number)
 

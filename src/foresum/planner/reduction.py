@@ -6,7 +6,7 @@ first stage whose outcomes all have a digest.
 
 A task only ever reads runs that cover the whole table, so what it makes depends on nothing but the
 table. One that is finished stays good whatever is lost later, and a run that is lost costs only the
-task that made it.
+task that made it. A task that fails for a machine's fault is tried again for as long as it takes.
 """
 
 from collections import defaultdict
@@ -44,9 +44,12 @@ class Part:
     """The one that it was sized for, until it is first sent."""
     outcome: Reduced | None = None
     failures: int = 0
-    first_failure: float = 0.0
+    bugs: list[float] = field(default_factory=list)
+    """When it met each. No other failure counts against the job."""
     shunned: set[str] = field(default_factory=set)
-    """The workers on which it has failed."""
+    """The workers on which it has failed, since it last had been tried on all."""
+    outgrown: set[str] = field(default_factory=set)
+    """Those whose disks were too small for it."""
 
 
 @dataclass
@@ -71,8 +74,6 @@ class Reduction:
         """The first is of the stage whose tasks were last sent."""
         self._setback = ""
         """The latest failure, if nothing has succeeded since."""
-        self._losses: list[float] = []
-        """When runs were found missing, since anything last succeeded. Any part may find that."""
         self.stages: list[list[Part]] = []
         """Those that have begun."""
         self.open: dict[int, Attempt] = {}
@@ -91,6 +92,11 @@ class Reduction:
         """Those that have come, in order."""
         return [part.outcome for part in self.stages[stage] if part.outcome is not None]
 
+    def inputs(self, part: Part) -> list[Held]:
+        """The runs that it would read now."""
+        stage = next(n for n, parts in enumerate(self.stages) if part in parts)
+        return self._sources(stage, part.task.partition)
+
     def progress(self) -> str:
         if self._setback:
             return f"trying again: {self._setback}"
@@ -102,8 +108,8 @@ class Reduction:
         """Send out parts that lack a timely attempt. `inline` is the state that is not held."""
         if now < self._retry_at or not machines:
             return
+        shunned = self._gathering.shunned | self._dispatcher.bars.at(now)
         if not self.stages or self._is_whole(-1):
-            shunned = self._gathering.shunned
             sound = {name: m for name, m in machines.items() if name not in shunned}
             self._begin_stage(inline, sound or machines, now)
         stage = self._current()
@@ -115,13 +121,22 @@ class Reduction:
             return
         load = self._load = self._load_of(stage, inline)
         self._set_need(sum(part.share for part in parts if part.outcome is None), machines)
-        late |= self._gathering.shunned
-        others = {name: m for name, m in machines.items() if name not in late} or machines
+        timely = {name: m for name, m in machines.items() if name not in late} or machines
+        others = {name: m for name, m in timely.items() if name not in shunned} or timely
+        trying = defaultdict[Part, set[str]](set)
+        for number, attempt in self.open.items():
+            trying[attempt.part].add(self._dispatcher.open[number].name)
 
         def takers(part: Part) -> list[str]:
+            """It goes round all the workers, the likeliest first. Perhaps only one can do it."""
             if part.machine is not None and part.machine in others:
                 return [part.machine]
-            return [name for name in others if name not in part.shunned] or list(others)
+            busy = trying[part]
+            for names in others, timely, machines:
+                if untried := [n for n in names if n not in part.shunned and n not in busy]:
+                    return untried
+            part.shunned.clear()
+            return [name for name in machines if name not in busy] or list(machines)
 
         def wait(machine: Machine) -> float:
             own = loads.get(machine, 0.0) * load.seconds(machine.speed)
@@ -129,8 +144,9 @@ class Reduction:
 
         queue, loads = self._dispatcher.queue("sweep"), self._loads()
         choose = takers if any(part.shunned or part.machine for part in todo) else None
+        able = machines if choose else others
         placement = assign(
-            todo, lambda p: p.share, others, wait, choose, speed=lambda m: 1 / load.seconds(m.speed)
+            todo, lambda p: p.share, able, wait, choose, speed=lambda m: 1 / load.seconds(m.speed)
         )
         for name, assignment in placement.assignments.items():
             machine = machines[name]
@@ -145,13 +161,13 @@ class Reduction:
                 part.machine = None
 
     def hear(self, outcome: Reduced | Failed, now: float) -> None:
-        """Raises `Error` once a part has kept failing."""
+        """Raises `Error` once a part has kept meeting bugs."""
         attempt, worker = self.open.pop(outcome.number), self._dispatcher.open[outcome.number].name
         self._dispatcher.close(outcome.number)
         if isinstance(outcome, Failed):
             self._note_failure(attempt.part, worker, outcome, now)
             return
-        attempt.part.outcome, self._setback, self._losses = outcome, "", []
+        attempt.part.outcome, self._setback = outcome, ""
         self._durations.append(now - attempt.began)
         for number in [n for n, other in self.open.items() if other.part is attempt.part]:
             self._abandon(number)
@@ -234,22 +250,20 @@ class Reduction:
 
     def _note_failure(self, part: Part, worker: str, outcome: Failed, now: float) -> None:
         """A holder that has left the pool is not this part's failure."""
-        stage = next(n for n, parts in enumerate(self.stages) if part in parts)
-        relied_on = {run.id for run in self._sources(stage, part.task.partition)}
+        relied_on, tuning = {run.id for run in self.inputs(part)}, self._tuning
         if not outcome.missing or not relied_on.isdisjoint(outcome.missing):
-            part.first_failure = part.first_failure if part.failures else now
             part.failures += 1
             part.shunned.add(worker)
             self._setback = f"{outcome.message}, on {worker}"
-            self._losses += [now] if outcome.missing else []
-        losses = len(self._losses), min(self._losses, default=now)
-        for failures, first in ((part.failures, part.first_failure), losses):
-            if (
-                failures >= self._tuning.reduce_tries
-                and now >= first + self._tuning.reduce_patience
-            ):
-                raise Error(f"a reduce has failed {failures} times: {self._setback}")
-        self._retry_at = now + min(0.125 * 2**part.failures, self._tuning.reduce_patience / 8)
+        if outcome.kind == "disk":
+            part.outgrown.add(worker)
+        elif outcome.kind == "internal":
+            part.bugs.append(now)
+            is_long = now >= part.bugs[0] + tuning.reduce_patience
+            is_open = any(attempt.part is part for attempt in self.open.values())
+            if len(part.bugs) >= tuning.reduce_tries and is_long and not is_open:
+                raise Error(f"a reduce has failed {len(part.bugs)} times: {self._setback}")
+        self._retry_at = now + min(0.125 * 2 ** min(part.failures, 16), tuning.reduce_patience / 8)
 
     def _abandon(self, number: int) -> None:
         del self.open[number]

@@ -61,7 +61,9 @@ class ScanPlacer:
         usable = self.dispatcher.usable(now)
         self._resting = {name: until for name, until in self._resting.items() if now < until}
         if self._resting:
-            return {name: m for name, m in usable.items() if name not in self._resting}
+            usable = {name: m for name, m in usable.items() if name not in self._resting}
+        if not self.is_local and (barred := self.dispatcher.bars.at(now)):
+            return {name: m for name, m in usable.items() if name not in barred} or usable
         return usable
 
     def assign(
@@ -78,7 +80,11 @@ class ScanPlacer:
 
         def takers(chunk: int) -> Iterable[str]:
             failed = self._unreadable.get(chunk, ())
-            return (name for name in self._chunks[chunk].holders or machines if name not in failed)
+            able = (name for name in self._chunks[chunk].holders or machines if name not in failed)
+            if not barred:
+                return able
+            names, usable = list(able), self.dispatcher.usable(now)
+            return [name for name in names if name in usable and name not in barred] or names
 
         def wait(machine: Machine) -> float:
             own = machine.wait(queue, now) if is_moved else self.dispatcher.wait(machine, lane, now)
@@ -91,9 +97,12 @@ class ScanPlacer:
             return self.cost(chunk) / self.effort(chunk)
 
         queue, homes = self.dispatcher.queue(lane), machines if is_rescue else self.machines(now)
+        barred = self.dispatcher.bars.at(now)
         is_moved = not is_rescue and self._stolen.intersect(BitMap(chunks))
         blocked = [c for c in chunks if c not in self._stolen] if self._has_blocks else []
         at_home = {chunk: [name] for chunk in blocked if (name := self.home(chunk)) in homes}
+        if barred:
+            at_home = {chunk: names for chunk, names in at_home.items() if names[0] not in barred}
         homed = assign(at_home, self.cost, machines, wait, at_home.__getitem__, horizon=horizon)
         chunks = [chunk for chunk in chunks if chunk not in at_home]
         is_choosy = self.is_local or not self._unreadable.keys().isdisjoint(chunks)

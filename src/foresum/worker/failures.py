@@ -9,6 +9,7 @@ the planner then tries elsewhere, unless it is the third file in a row: then it 
 from collections.abc import Callable
 from functools import partial
 
+from foresum.model.disks import OutOfDisk
 from foresum.model.errors import ChunkError, Crashed, Error, OutOfMemory, QueryError
 from foresum.model.tasks import Failed, Outcome
 from foresum.worker.kinds import kind_of
@@ -46,9 +47,11 @@ def narrow(work: Work, failed: Slice, error: Exception, tries: int) -> Exception
 def outcome_of(work: Work, error: Exception) -> Callable[..., Outcome]:
     """For an error that ends the task."""
     if isinstance(error, Missing):
-        return partial(Failed, "missing", str(error), missing=error.ids)
+        return partial(Failed, "missing", str(error), missing=error.ids, unreached=error.unreached)
     if isinstance(error, ChunkError) and not work.is_scan:
         return partial(Failed, "chunk", str(error), error.chunk)
+    if isinstance(error, OutOfDisk) and not kind_of(work.task).is_optional:
+        return partial(Failed, "disk", str(error))
     if isinstance(error, Error | OSError):
         is_fatal = isinstance(error, QueryError) and not kind_of(work.task).is_optional
         message = str(error) or type(error).__name__

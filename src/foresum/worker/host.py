@@ -37,5 +37,5 @@ class WorkerHost(Protocol):
     async def peer(self, address: str) -> Link:
         """An open link to another worker. Raises `Unavailable`."""
 
-    async def coordinator(self) -> Link:
-        """An open link to any coordinator. Raises `Unavailable`."""
+    async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:
+        """Call on any that can answer. Raises `Unavailable` once all have been tried."""

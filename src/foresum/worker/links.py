@@ -6,10 +6,10 @@ The first two kinds are dialled again for ever. Each coordinator names its own p
 import asyncio
 import random
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
+from cachetools import TTLCache
 from msgspec.structs import replace
 
 from foresum.model.config import Config
@@ -20,7 +20,10 @@ from foresum.wire import Handlers, Link, Ping, dial, keep
 from foresum.wire.flow import WORKER_WINDOW, this_flow
 from foresum.wire.tls import node_context
 
+T = TypeVar("T")
+
 HELLO_TIMEOUT = 30.0
+UNFIT_SECONDS = 30.0
 PING_TIMEOUTS = (0.2, 3.0)
 PEER_DIAL = 15.0
 """Connections take seconds when a large pool makes thousands at once."""
@@ -88,6 +91,7 @@ class Links:
         this_flow().network.widen(WORKER_WINDOW)
         self._tls = node_context(config.certificates, server=False)
         self._coordinators: list[Link] = []
+        self._unfit: TTLCache[Link, Unavailable] = TTLCache(len(config.coordinators), UNFIT_SECONDS)
         self._peers: dict[str, asyncio.Task[Link]] = {}
         self._wanted: set[str] = set()
         """The peers asked for since their links were last looked at."""
@@ -132,14 +136,27 @@ class Links:
                 task.cancel()
         return refusal
 
-    async def coordinator(self) -> Link:
-        """Any that answers now. One that is paused or cut off may still have an open link."""
+    async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:
+        """Each in turn, until one can do it, and last those that have lately failed to.
+
+        One that is paused may still have an open link, and one that is cut off from the others
+        still answers a ping.
+        """
+        failure = Unavailable("no coordinator can be reached")
+        links = random.sample(self._coordinators, len(self._coordinators))
+        links.sort(key=self._unfit.__contains__)
         for timeout in PING_TIMEOUTS:
-            for link in random.sample(self._coordinators, len(self._coordinators)):
-                with suppress(Unavailable):
+            for link in list(links):
+                try:
                     await link.call(Ping(), type(None), timeout)
-                    return link
-        raise Unavailable("no coordinator can be reached")
+                except Unavailable:
+                    continue
+                try:
+                    return await link.call_while_alive(message, reply, patience)
+                except Unavailable as error:
+                    self._unfit[link] = failure = error
+                    links.remove(link)
+        raise failure
 
     async def peer(self, address: str) -> Link:
         if address not in self._peers:

@@ -30,8 +30,7 @@ class WorkerLookups(LookupCache):
         to turn to a coordinator at once, that would be slower still."""
         ask = GetLookup(blob, self._host.name)
         for _ in range(TRIES):
-            link = await self._host.coordinator()
-            found = await link.call_while_alive(ask, Located, PATIENCE)
+            found = await self._host.ask_coordinator(ask, Located, PATIENCE)
             if found.data is not None:
                 return found.data
             with suppress(Unavailable, NotFound):
@@ -39,4 +38,4 @@ class WorkerLookups(LookupCache):
                 data = await peer.call_while_alive(FetchLookup(blob), bytes, PATIENCE)
                 if await asyncio.to_thread(blob_id, data, owner_of(blob)) == blob:
                     return data
-        return await link.call_while_alive(GetBlob(blob), bytes, PATIENCE)
+        return await self._host.ask_coordinator(GetBlob(blob), bytes, PATIENCE)

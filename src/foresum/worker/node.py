@@ -256,8 +256,8 @@ class Worker:
     async def peer(self, address: str) -> Link:
         return await self._links.peer(address)
 
-    async def coordinator(self) -> Link:
-        return await self._links.coordinator()
+    async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:
+        return await self._links.ask_coordinator(message, reply, patience)
 
     async def _serve(self, planner: Link) -> None:
         self._follow(planner)

@@ -11,13 +11,14 @@ import asyncio
 import random
 import weakref
 from collections import defaultdict
-from itertools import chain
 from pathlib import Path
+from time import monotonic
 
 from msgspec.structs import astuple
 
 from foresum.fold import Extent, Spill
 from foresum.model.control import PutPage
+from foresum.model.errors import Fenced, Unavailable
 from foresum.model.sealing import read_sealed
 from foresum.model.snapshot import Page
 from foresum.model.tasks import Gather, Held, Reduce
@@ -38,7 +39,7 @@ FETCHED_BYTES = 4 * REPLY_BYTES
 FETCH_TIMEOUT, FETCH_TRIES = 15.0, 3
 """A reduce makes a fetch for each worker, and a run that it cannot get is scanned again."""
 SPOOLED_BYTES = 2 << 20
-BLOB_TIMEOUT = 30.0
+BLOB_TIMEOUT, RETRY_SECONDS = 30.0, 0.5
 
 
 class _Spool:
@@ -108,11 +109,21 @@ class Transfers:
             async with self._uploads:
                 data = await asyncio.to_thread(read_sealed, path)
                 path.unlink()
-                link = await self._host.coordinator()
-                blob = await link.call_while_alive(PutPage(job, data), str, BLOB_TIMEOUT)
-                return Page(blob, rows, len(data))
+                return Page(await self._put(order.work, PutPage(job, data)), rows, len(data))
 
         return await asyncio.gather(*(put(*page) for page in order.partition.pages))
+
+    async def _put(self, work: Work, page: PutPage) -> str:
+        """A short outage is waited out. A long one is reported, for the job's message."""
+        give_up = monotonic() + BLOB_TIMEOUT
+        while work.state == "storing":
+            try:
+                return await self._host.ask_coordinator(page, str, BLOB_TIMEOUT)
+            except Unavailable:
+                if monotonic() > give_up:
+                    raise
+                await asyncio.sleep(RETRY_SECONDS)
+        raise Fenced("the task is over")
 
     async def serve(self, _: Link, request: FetchRuns) -> Fetched:
         await self.right_of_way.give_way(type(request))
@@ -132,25 +143,32 @@ class Transfers:
 
         own, lacking = self._held.extents(request(runs.pop(self._host.name, [])))
         inputs.runs.extend(own)
+        unreached = list[str]()
         if runs and work.state == "preparing":
             spool = _Spool(Spill(self._held.folder, work.job.name))
             weakref.finalize(inputs, spool.path.unlink, missing_ok=True)
             inputs.runs.append(Extent(str(spool.path)))
             # In one order, every reducer would call on the same peer at the same time.
-            fetches = (
-                self._fetch(work, name, request(held), _most_bytes(held, task.span), spool)
+            fetches = {
+                name: self._fetch(work, name, request(held), _most_bytes(held, task.span), spool)
                 for name, held in random.sample(list(runs.items()), len(runs))
-            )
-            lacking += chain.from_iterable(await asyncio.gather(*fetches))
+            }
+            for name, missing in zip(fetches, await asyncio.gather(*fetches.values()), strict=True):
+                lacking += [run.id for run in runs[name]] if missing is None else missing
+                unreached += [name] if missing is None else []
             await spool.append([], least=1)
         if lacking:
             holders = sorted({run.worker for run in task.held if run.id in lacking})
-            raise Missing(f"cannot fetch the state held on {', '.join(holders[:3])}", lacking)
+            why = f"cannot fetch the state held on {', '.join(holders[:3])}"
+            raise Missing(why, lacking, unreached)
 
     async def _fetch(
         self, work: Work, worker: str, request: FetchRuns, size: int, spool: _Spool
-    ) -> list[str]:
-        """Returns the ids of the runs that it cannot get. No reply has much over `size` bytes."""
+    ) -> list[str] | None:
+        """The ids of the runs that the worker lacks, or None if it cannot be reached.
+
+        No reply has much over `size` bytes.
+        """
 
         async def ask() -> Fetched:
             await self._host.peer(work.peers[worker])  # a slow dial holds up no fetch
@@ -178,4 +196,4 @@ class Transfers:
                 if reply.rest is None:
                     return reply.missing
                 request = type(request)(*astuple(reply.rest))
-        return request.ids
+        return None

@@ -34,11 +34,13 @@ Computing = Literal["light", "heavy", "nothing urgent"]
 
 
 class Missing(Error):
-    """Packs or held runs cannot be had."""
+    """Packs or held runs cannot be had. The `unreached` holders may still have theirs."""
 
-    def __init__(self, message: str, ids: list[str] | None = None) -> None:
+    def __init__(
+        self, message: str, ids: list[str] | None = None, unreached: list[str] | None = None
+    ) -> None:
         super().__init__(message)
-        self.ids = ids or []
+        self.ids, self.unreached = ids or [], unreached or []
 
 
 @lru_cache(maxsize=64)

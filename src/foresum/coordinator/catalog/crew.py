@@ -26,6 +26,7 @@ from foresum.coordinator.workers import Worker, Workers
 from foresum.model.errors import Unavailable
 from foresum.model.synopsis import Choice
 from foresum.model.table import Chunk
+from foresum.planner.bars import Bars
 from foresum.synopses.bundles import Bundler
 from foresum.synopses.samples import calls
 from foresum.synopses.samples.executor import spread_few
@@ -60,6 +61,7 @@ class Crew:
         self._joined: set[str] = set()
         """The workers that may have something of the build's."""
         self._has_ended = False
+        self._bars, self._began = Bars(), monotonic()
 
     async def disband(self) -> None:
         self._has_ended = True
@@ -81,12 +83,23 @@ class Crew:
         self._joined.add(worker.hello.name)
         return await worker.link.call(message, reply)
 
+    def blame(self, caller: Worker, peers: set[str], unreached: set[str]) -> None:
+        """It had nothing from some of the peers that it called on."""
+        for name in self._bars.culprits(caller.hello.name, peers, unreached, now := monotonic()):
+            log.warning("%s is cut off from its peers: its part of a build goes to others", name)
+            self._bars.add(name, now, now - self._began)
+
     async def assign(self, errands: list[Errand], among: Collection[str] = ()) -> None:
         def pool() -> Mapping[str, Worker]:
             live = self.workers.live
             return {name: live[name] for name in among if name in live} if among else live
 
-        began = monotonic()
+        if barred := self._bars.at(began := monotonic()):
+            sound = self.workers.live.keys() - barred
+            among = sound.intersection(among) or sound if among else ()
+            for errand in errands:
+                errand.only = sound.intersection(errand.only or among or sound) or errand.only
+                errand.best = None if errand.best in barred else errand.best
         await assign(errands, pool, partial(setattr, self._troubles, "delay"))
         if errands and (seconds := monotonic() - began) > LOGGED_SECONDS:
             log.info(
@@ -123,7 +136,7 @@ class Crew:
                 collect(chunks, worker, result)
 
         chunks = [c for c in chunks if not c.holders or not live.keys().isdisjoint(c.holders)]
-        bundles = bundler.cut(chunks, len(live), lambda chunk: (reader(chunk), kind(chunk)))
+        bundles = bundler.cut(chunks, max(1, len(live)), lambda c: (reader(c), kind(c)))
         await self.assign([self._reading(partial(run, some), some) for some in bundles])
         return done
 

@@ -339,11 +339,13 @@ class _Pool:
         worker: Worker,
     ) -> None:
         """If some of its rows have to be drawn again, the pack is left for the next round."""
-        staged_at = defaultdict[str, list[int]](list)
+        staged_at, names = defaultdict[str, list[int]](list), dict[str, str]()
         for chunk in order.chunks:
             if not self._is_staged(chunk):
                 return
-            staged_at[self._staged[chunk].hello.address].append(chunk)
+            hello = self._staged[chunk].hello
+            staged_at[hello.address].append(chunk)
+            names[hello.address] = hello.name
         rates = rates_of(source, order) if isinstance(source, Recipe) else None
         view = None if isinstance(source, Recipe) else source[order.part]
         sources = {
@@ -356,6 +358,7 @@ class _Pool:
         reply = await self._crew.call(worker, ask, calls.Written)
         if reply.failed:
             log.warning("%d workers gave no rows for a pack", len(reply.failed))
+            self._crew.blame(worker, set(names.values()), {names[at] for at in reply.failed})
             self._staged = {
                 c: w for c, w in self._staged.items() if w.hello.address not in reply.failed
             }

@@ -1,9 +1,9 @@
 """Jobs that ask the same thing of the same version of a table share its results.
 
 The later job is a job like any other, with its own record and its own snapshots. But it is given
-to no planner: its owner copies the earlier job's snapshots into it as they come, sharing their
-pages. If the earlier job is cancelled, deleted, moved or fails, or the copying owner is lost,
-the later job is adopted, and a planner carries it on from the last snapshot copied.
+to no planner: its owner copies the earlier job's snapshots and messages into it as they come,
+sharing their pages. If the earlier job is cancelled, deleted, moved or fails, or the copying owner
+is lost, the later job is adopted, and a planner carries it on from the last snapshot copied.
 """
 
 import time
@@ -53,7 +53,7 @@ class Reuse:
 
     async def copy(self, tenure: Tenure, leader: str) -> None:
         """Returns when the tenure's job has ended, or must be run after all."""
-        job, seen, version = tenure.job, 0, 0
+        job, seen, version, said = tenure.job, 0, 0, ""
         with suppress(Error):
             while not tenure.dropped.done():
                 pinned, progress = self._store.status(leader)
@@ -64,6 +64,9 @@ class Reuse:
                     seen = progress.version if is_over else rules.next_version(progress, seen)
                     version += 1
                     await self._copy_snapshot(tenure, version, leader, seen)
+                elif progress.state == "running" and progress.message != said:
+                    said = progress.message
+                    await self._ownership.conclude(Conclude(job.id, tenure.epoch, "running", said))
                 elif progress.state == "running":
                     await self._store.change(leader)
                 elif progress.state == "stopped":

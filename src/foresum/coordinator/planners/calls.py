@@ -44,6 +44,7 @@ class Ticket:
     began: float = inf
     ends: float = inf
     tries: int = 0
+    rests_until: float = 0.0
     is_slow: bool = False
     """Whether it has been put off."""
 
@@ -105,7 +106,7 @@ class CallQueue:
             return False
         refused: set[tuple[str, bool]] = set()
         for ticket in sorted(self._waiting, key=self._place):
-            if (ticket.user, ticket.is_slow) not in refused:
+            if (ticket.user, ticket.is_slow) not in refused and now >= ticket.rests_until:
                 if self._make_room(ticket, now):
                     self._start(ticket, now)
                     return True
@@ -150,7 +151,8 @@ class CallQueue:
                 _within, ticket.seconds, wanted.function, *wanted.args, reused=wanted.reused
             )
         except OSError as error:
-            _fail(ticket, Unavailable(f"cannot start an executor: {error}"))
+            if not self._wait_out(ticket):
+                _fail(ticket, Unavailable(f"cannot start an executor: {error}"))
             return
         self._running[ticket] = call
         call.result.add_done_callback(lambda _: self._end(ticket, call))
@@ -166,12 +168,20 @@ class CallQueue:
             limit, purpose = f"{ticket.seconds:g} s", ticket.computation.purpose
             _fail(ticket, QueryError(f"the query took over the limit of {limit} while {purpose}"))
         elif isinstance(error, Crashed | OutOfMemory | Unavailable):
-            self._retry(ticket, error)
+            if not (isinstance(error, Unavailable) and self._wait_out(ticket)):
+                self._retry(ticket, error)
         elif error is not None:
             _fail(ticket, error)
         elif not ticket.result.done():
             ticket.result.set_result(call.result.result())
         self._dispatch()
+
+    def _wait_out(self, ticket: Ticket) -> bool:
+        """A fault of the machine, such as a full disk. False if a caller is waiting to be told."""
+        if is_patient := bool(ticket.computation.job) and ticket.computation.purpose != COMPILING:
+            ticket.rests_until = self._loop.time() + self._tuning.failure_rest
+            self._waiting.append(ticket)
+        return is_patient
 
     def _retry(self, ticket: Ticket, error: Error) -> None:
         ticket.tries += 1

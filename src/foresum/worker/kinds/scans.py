@@ -15,7 +15,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk
-from foresum.model.tasks import Scan
+from foresum.model.tasks import Scan, fits
 from foresum.scan.decode import Unsupported
 from foresum.scan.kernel import Scattered
 from foresum.scan.source import ChunkSource
@@ -146,7 +146,7 @@ def _after(engine: Engine, order: Order[Scan], run: Run) -> Order[Scan]:
 def _combine(engine: Engine, context: Context, order: Order[Scan], run: Run) -> Product:
     if order.run is not None:
         run = fold.merge(engine, order.brief.plan, [order.run, run])
-    is_kept = len(run.state) <= order.task.kept_rows
+    is_kept = fits(len(run.state), run.state.nbytes, order.task.kept_rows)
     return run if is_kept else send_or_hold(engine, context, order, run)
 
 

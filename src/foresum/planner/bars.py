@@ -1,0 +1,31 @@
+"""The workers that a stage or a build gives, for a while, only the work that no other can do.
+
+A failed fetch has two ends. The caller is blamed if it reached few of its peers, and otherwise
+those peers are. Only a worker that is not barred is believed, so the work ends up on some that can
+reach each other, or at worst on one.
+"""
+
+LEAST_SECONDS = 60.0
+
+
+class Bars:
+    def __init__(self) -> None:
+        self._until: dict[str, float] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._until)
+
+    def at(self, now: float) -> set[str]:
+        self._until = {name: until for name, until in self._until.items() if now < until}
+        return set(self._until)
+
+    def add(self, name: str, now: float, age: float) -> None:
+        """For as long as the work has taken so far, which is enough to do its part elsewhere."""
+        self._until[name] = now + max(LEAST_SECONDS, age)
+
+    def culprits(self, caller: str, peers: set[str], unreached: set[str], now: float) -> set[str]:
+        """Who is to be barred, as `caller` could not reach some of the `peers` that it needed."""
+        if caller in (barred := self.at(now)):
+            return set()
+        fresh, others = unreached - barred - {caller}, peers - barred - {caller}
+        return {caller} if len(fresh) > max(1, len(others) // 2) else fresh

@@ -1,0 +1,46 @@
+"""A real worker, while its coordinators cannot store pages, and with rows that are wide."""
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.model.config import Member
+from foresum.model.control import Planners, PutPage
+from foresum.model.errors import Unavailable
+from foresum.model.machine import Hello
+from foresum.model.tasks import Reduce, Reduced, Scan
+from foresum.wire import listen
+from tests.worker.test_node import BY_USER, boss  # noqa: F401
+
+
+async def test_pages_go_round_a_coordinator_that_is_cut_off_and_wait_for_a_quorum(boss):  # noqa: F811
+    def put(number, link, call):
+        calls.append(number)
+        if number or len(calls) <= 4:
+            raise Unavailable("there is no quorum")
+        return boss._put(link, call)
+
+    async def coordinator(number):
+        planners = Planners([f"127.0.0.1:{boss.planner.sockets[0].getsockname()[1]}"])
+        handlers = {Hello: lambda *_: planners, PutPage: lambda *call: put(number, *call)}
+        return await listen("127.0.0.1:0", handlers, None)
+
+    calls, servers = [], [await coordinator(number) for number in range(2)]
+    ports = (server.sockets[0].getsockname()[1] for server in servers)
+    members = tuple(Member(str(port), port=port - 1) for port in ports)
+    boss.config = replace(boss.config, coordinators=members)
+    await boss.hire("a")
+    held = await boss.hold("a", boss.table.chunks)
+    for partition in [0, 1] * 4:
+        boss.assign("a", BY_USER, Reduce(partition, held))
+        outcome = await boss.outcomes.get()
+        assert isinstance(outcome, Reduced) and outcome.pages, outcome
+    for server in servers:
+        server.close()
+
+
+@pytest.mark.parametrize(("width", "is_held"), [(1, False), (1500, True)])
+async def test_a_run_of_few_rows_is_held_if_they_are_wide(boss, width, is_held):  # noqa: F811
+    await boss.hire("a")
+    sql = f"SELECT user_id, max(repeat(country, {width})) FROM events GROUP BY 1"
+    boss.assign("a", sql, Scan(boss.table.chunks[:1], 100.0, 10_000, 10_000))
+    assert ((await boss.outcomes.get()).held is not None) == is_held

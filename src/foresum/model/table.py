@@ -158,6 +158,8 @@ class Dialect(Struct, frozen=True, array_like=True):
     """Whether DuckDB finds other rows in it than it has, and so must be given a plain copy."""
     fractions_as_text: tuple[str, ...] = ()
     """For JSON: the columns that may have a fraction where the shape has text."""
+    has_sure_point: bool = False
+    """Whether, with no commas between its fields, it has a point that cannot part thousands."""
 
 
 class Shape(Struct, frozen=True, array_like=True):

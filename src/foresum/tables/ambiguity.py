@@ -26,9 +26,9 @@ def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> 
         _refuse_lone_headers(examples)
     commas = next((path for s, path in examples.items() if s.dialect.decimal_commas), None)
     has_sure_points = any(
-        column.type == "DOUBLE" and column.name not in shape.dialect.doubtful_points
+        shape.dialect.has_sure_point
+        or (shape.dialect.separator == "," and any(c.type == "DOUBLE" for c in shape.columns))
         for shape in examples
-        for column in shape.columns
     )
     for shape, path in examples.items():
         is_foreign = commas or (shape.dialect.separator == ";" and not has_sure_points)

@@ -25,6 +25,8 @@ LONG_NUMBER = re.compile(r"BIGINT|HUGEINT|DECIMAL\((1[6-9]|[23]\d),\d+\)")
 """The types that have values that a DOUBLE lacks."""
 FINE_DECIMAL = re.compile(r"DECIMAL\(\d+,\d\d\)")
 WHOLE_TYPE = re.compile(r"\bU?(?:(?:TINY|SMALL|BIG|HUGE)INT|INTEGER)(?=[,)\[]|$)")
+MOMENT_TYPE = re.compile(rf"\b(?:{INSTANT}|TIMESTAMP\w*|DATE)(?=[,)\[]|$)")
+YEAR_FIRST, AT_UTC = r"^ *(\d{4}|-?(?i:infinity))", r"(Z|[-+]00(:?00)?| UTC) *$"
 WITH_OFFSET = r"^ *\d{4}\D.*:\d\d(\.\d*)? ?(Z|[-+]\d[\d:]*| [A-Za-z].*) *$"
 DOUBLE_WHOLE = 2**53
 """Every whole number up to this is a DOUBLE."""
@@ -75,6 +77,29 @@ def has_fractions(value: str, kind: str) -> str:
     return f"({whole} <> {exact}) IS true"
 
 
+def has_odd_times(value: str, kind: str, depth: int = 0) -> str:
+    """Whether a cast would guess a zone or a century, or drop an offset, at any depth.
+
+    `value` has text wherever `kind` has a date or a timestamp.
+    """
+    if not MOMENT_TYPE.search(kind):
+        return "false"
+    inner = inner_types(kind)
+    if None in inner:
+        items, item = f"map_values({value})" if kind[-1] == ")" else value, f"item{depth}"
+        odd = has_odd_times(item, inner[None], depth + 1)
+        return f"list_bool_or(list_transform({items}, lambda {item}: {odd}))"
+    if inner:
+        fields = (has_odd_times(f"({value}).{n}", one, depth) for n, one in _fields(kind))
+        return f"({' OR '.join(fields)})"
+    offset, year, utc = (
+        f"regexp_matches({value}, {literal(form)})" for form in (WITH_OFFSET, YEAR_FIRST, AT_UTC)
+    )
+    if is_instant(kind):
+        return f"NOT {offset}"
+    return f"NOT {year}" if kind == "DATE" else f"(NOT {year} OR ({offset} AND NOT {utc}))"
+
+
 def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
     """Does, at any depth, what a cast to `kind` would get wrong. If nothing, it is `value`.
 
@@ -96,9 +121,10 @@ def fitted(value: str, stored: str, kind: str, depth: int = 0) -> str:
         return _fitted_struct(value, stored, kind, depth)
     if (stored, kind) in (("BLOB", "VARCHAR"), ("VARCHAR", "BLOB")):
         return f"{'decode' if stored == 'BLOB' else 'encode'}({value})"
-    if stored == "VARCHAR" and is_instant(kind):
-        lacks = f"NOT regexp_matches({value}, {literal(WITH_OFFSET)})"
-        return _unless(lacks, "text that is stated to be TIMESTAMPTZ must have an offset", value)
+    if stored == "VARCHAR" and MOMENT_TYPE.fullmatch(kind):
+        needs = "an offset" if is_instant(kind) else "its year first, and no offset"
+        message = f"text that is stated to be {kind} must have {needs}"
+        return _unless(has_odd_times(value, kind), message, value)
     if (cut := _cut_type(stored, kind)) != stored:
         make = "make_timestamptz" if cut == INSTANT else "make_timestamp"
         micros = f"epoch_ns({value}) // 1000 - (epoch_ns({value}) % 1000 < 0)::INTEGER"

@@ -16,8 +16,8 @@ from foresum.tables.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
 from foresum.tables.text import Summary, TextFile, is_total
 
 COMPARED_ROWS = 100_000
-TOTAL_ERROR = 0.002
-"""A total of values that were rounded later is off by a little."""
+TOTAL_ERROR = 0.02
+"""A total of values that were rounded later is off by their rounding, up to this share."""
 
 
 def examine(
@@ -114,11 +114,14 @@ def _refuse_totals(file: TextFile, shape: Shape) -> None:
     labelled = is_total([field for column, field in columns if column.type == "VARCHAR"])
     matches = {}
     for column, field in (pair for pair in columns if is_numeric(pair[0].type)):
-        value = spelling.parsed(field, spelling.recall(shape.dialect, column.name, "DOUBLE"))
+        spelt = spelling.recall(shape.dialect, column.name, "DOUBLE")
+        value = spelling.parsed(field, spelt)
+        places = rf"max(length(regexp_extract({spelling.plain(field, spelt)}, '\.(\d*)', 1)))"
         rest = f"sum({value}) FILTER (({labelled}) IS NOT true)"
         totals = [f"sum({value}) FILTER ({labelled}) / {levels}" for levels in (1, 2, 3)]
         totals = [f"max({value}) FILTER ({labelled})", *totals]
-        room = f"least({TOTAL_ERROR} * abs({rest}), count(*) / 2 + 1e-9 * abs({rest}))"
+        rounding = f"count(*) / 2 / 10 ** least({places}, 2) + 1e-9 * abs({rest})"
+        room = f"least({TOTAL_ERROR} * abs({rest}), {rounding})"
         tests = (
             f"(abs({total} - {rest}) < {room} AND count_if({labelled}) >= {max(1, levels)})"
             for levels, total in enumerate(totals)

@@ -20,7 +20,15 @@ from msgspec.structs import replace
 from foresum.engine import Engine, literal, quote
 from foresum.model.table import Column, Dialect, ReaderOptions, Shape
 from foresum.tables import copies, spelling
-from foresum.tables.conversion import DOUBLE_WHOLE, WHOLE_TYPE, has_fractions, may_lose_fractions
+from foresum.tables.conversion import (
+    DOUBLE_WHOLE,
+    MOMENT_TYPE,
+    WHOLE_TYPE,
+    has_fractions,
+    has_odd_times,
+    inner_types,
+    may_lose_fractions,
+)
 from foresum.tables.dialect import ends_of
 from foresum.tables.relation import json_rows, reader
 from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, type_at, widest
@@ -47,11 +55,13 @@ def _above(limit: int) -> str:
     return "|".join([rf"\d{{{len(digits) + 1},}}", *same])
 
 
+PAST_DOUBLE = rf"9\d{{14}}[13579]\.0+|\d{{17,}}\.0+|(?:{_above(DOUBLE_WHOLE)})\.\d*[1-9]0*"
+"""With a point, where a DOUBLE has no fractions. Programs print the even ones of 16 digits so."""
 TOO_LONG = {
-    "DOUBLE": rf"(?:{_above(DOUBLE_WHOLE)})(?:\.0+)?|{LONG_FRACTION}",
+    "DOUBLE": f"{_above(DOUBLE_WHOLE)}|{LONG_FRACTION}|{PAST_DOUBLE}",
     "BIGINT": _above(2**63 - 1),
+    "JSON": f"{LONG_FRACTION}|{PAST_DOUBLE}",
 }
-TOO_LONG["JSON"] = LONG_FRACTION
 FRACTIONAL = re.compile("DOUBLE|JSON")
 _MARKED = r"""regexp_replace(json::VARCHAR, '("(?:[^"\\]|\\.)*")|\{\}', '\1' || chr(1), 'g')"""
 FILLER = "\x01"
@@ -82,8 +92,8 @@ def examine(
         )
     _refuse_twins(structure)
     found = {name: inner for name, inner in structure.items() if name.lower() not in stated}
-    _refuse_rounded_json(engine, structure, too_long_for["JSON"], stated)
-    _refuse_fractions(engine, path, dialect, structure, stated)
+    _refuse_rounded(engine, structure, too_long_for["JSON"], stated)
+    _refuse_changed(engine, path, dialect, structure, stated)
     leaves, long_numbers = {}, []
     for route, kind in _leaves(found, ()):
         if kind in NUMBERS and route in too_long_for["DOUBLE"]:
@@ -127,21 +137,22 @@ def _mixes(column: Column, is_stated: bool) -> bool:
     return kind == "VARCHAR" or ("VARCHAR" in kind and (is_stated or "MAP(" in kind))
 
 
-def _refuse_rounded_json(
+def _refuse_rounded(
     engine: Engine, structure: dict[str, Any], routes: Iterable[Route], stated: Mapping[str, str]
 ) -> None:
-    """In a value of the type JSON, a fraction is a DOUBLE."""
+    """A number with a point gets into a JSON value, or an integer, by way of a DOUBLE."""
     mixed = {route for route, kind in _leaves(structure, ()) if kind == "JSON"}
     for route in routes:
         if kind := stated.get((route[0] or "").lower()):
-            is_json = type_at(engine, kind, route[1:]) == "JSON"
+            inner = type_at(engine, kind, route[1:])
+            is_rounded = inner == "JSON" or WHOLE_TYPE.fullmatch(inner) is not None
         else:
-            is_json = any(route[:depth] in mixed for depth in range(2, len(route) + 1))
-        if is_json:
+            is_rounded = any(route[:depth] in mixed for depth in range(2, len(route) + 1))
+        if is_rounded:
             raise ValueError(too_long(".".join(key for key in route if key is not None)))
 
 
-def _refuse_fractions(
+def _refuse_changed(
     engine: Engine,
     path: Path,
     dialect: Dialect,
@@ -150,18 +161,18 @@ def _refuse_fractions(
 ) -> None:
     for name, inner in structure.items():
         kind, stored = stated.get(name.lower(), ""), " ".join(k for _, k in _leaves(inner, ()))
+        checks, value = [], quote(name)
         if may_lose_fractions(stored, kind):
-            rows = reader(
-                "jsonl",
-                [str(path)],
-                Shape((Column(name, WHOLE_TYPE.sub("DOUBLE", kind)),), dialect),
+            checks.append(
+                (WHOLE_TYPE.sub("DOUBLE", kind), has_fractions(value, kind), "a fraction")
             )
-            if len(
-                engine.query(
-                    f"SELECT 1 FROM {rows} WHERE {has_fractions(quote(name), kind)} LIMIT 1"
-                )
-            ):
-                raise ValueError(f"{name} is stated to be {kind}, but has a fraction")
+        if inner_types(kind) and MOMENT_TYPE.search(kind):
+            odd = "a time whose year is not first, or whose offset is missing or would be lost"
+            checks.append((MOMENT_TYPE.sub("VARCHAR", kind), has_odd_times(value, kind), odd))
+        for read_as, condition, what in checks:
+            rows = reader("jsonl", [str(path)], Shape((Column(name, read_as),), dialect))
+            if len(engine.query(f"SELECT 1 FROM {rows} WHERE {condition} LIMIT 1")):
+                raise ValueError(f"{name} is stated to be {kind}, but has {what}")
 
 
 def _spellings(column: Column, stated: ReaderOptions | None) -> list[Spelling]:

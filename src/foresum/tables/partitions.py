@@ -13,11 +13,11 @@ from urllib.parse import unquote
 
 import pyarrow as pa
 
-from foresum.engine import Engine, literal
+from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import Chunk, Column, Shape
 from foresum.model.types import INTEGERS, is_moment
-from foresum.tables.conversion import WITH_OFFSET
+from foresum.tables.conversion import has_odd_times
 from foresum.tables.listing import root_of
 from foresum.tables.schema import UNTYPED, is_instant
 
@@ -27,7 +27,6 @@ FOLDER_TYPES = {
     "DATE": re.compile(r"\d{4}-\d\d-\d\d"),
     "TIMESTAMP": re.compile(r"\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?"),
 }
-YEAR_FIRST = r"^\d{4}\D"
 
 
 def partition_keys(path: str, stored: Sequence[Column]) -> tuple[str, ...]:
@@ -81,12 +80,9 @@ def refuse_misfits(
         fits = f"{cast} IS NOT NULL"
         if kind in INTEGERS:
             fits += f" AND coalesce(TRY_CAST(value AS DOUBLE) = {cast}::DOUBLE, true)"
-        elif is_instant(kind):
-            fits += f" AND regexp_matches(value, {literal(WITH_OFFSET)})"
-            advice = " with the year first and an offset"
         elif is_moment(kind):
-            fits += f" AND regexp_matches(value, {literal(YEAR_FIRST)})"
-            advice = " with the year first"
+            fits += f" AND NOT {has_odd_times('value', kind)}"
+            advice = f" with the year first and {'an' if is_instant(kind) else 'no'} offset"
         sql = f"SELECT min(value) FROM folders WHERE NOT ({fits})"
         if (text := engine.query(sql, folders=values)[0][0].as_py()) is not None:
             raise TableError(

@@ -12,7 +12,13 @@ from msgspec.structs import replace
 from foresum.engine import Engine, literal
 from foresum.model.table import Dialect, ReaderOptions
 from foresum.model.types import INTEGERS, is_moment, is_numeric
-from foresum.tables.conversion import has_fractions, may_lose_fractions
+from foresum.tables.conversion import (
+    MOMENT_TYPE,
+    has_fractions,
+    has_odd_times,
+    inner_types,
+    may_lose_fractions,
+)
 from foresum.tables.schema import UNTYPED, is_instant
 
 NO_VALUE = r"NA|N/A|n/a|#N/A|NULL|null|\\N|"
@@ -146,6 +152,9 @@ def is_spelt(field: str, spelling: Spelling) -> str:
         looks += f" AND NOT regexp_matches({field}, {literal(SHARED_ZONE)})"
     if spelling.type not in INTEGERS and may_lose_fractions("VARCHAR", spelling.type):
         looks += f" AND NOT {has_fractions(field, spelling.type)}"
+    if inner_types(spelling.type) and MOMENT_TYPE.search(spelling.type):
+        as_text = f"TRY_CAST({field} AS {MOMENT_TYPE.sub('VARCHAR', spelling.type)})"
+        looks += f" AND ({has_odd_times(as_text, spelling.type)}) IS NOT true"
     return f"if({parsed(field, spelling)} IS NULL, {is_absent(field)}, {looks})"
 
 

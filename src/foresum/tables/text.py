@@ -58,9 +58,11 @@ class TextFile:
         if kept != chosen:
             summary = self._summarise(kept, options)
         names = [column.name for column in self._shape.columns]
+        points = {n: summary[f"sure{i}"] for i, n in enumerate(names) if summary.get(f"point{i}")}
         dialect = replace(
             spelling.record(self._shape.dialect, dict(zip(names, kept, strict=True))),
-            doubtful_points=tuple(n for i, n in enumerate(names) if summary.get(f"doubtful{i}")),
+            doubtful_points=tuple(n for n, is_sure in points.items() if not is_sure),
+            has_sure_point=any(points.values()),
         )
         for i, one in enumerate(kept):
             if one is TEXT and re.match("[ -9]", summary[f"min{i}"].as_py() or ""):
@@ -68,7 +70,7 @@ class TextFile:
                     i, f"NOT {spelling.is_spelt(fields[i], DECIMAL_POINT)}"
                 )
         columns = tuple(Column(name, one.type) for name, one in zip(names, kept, strict=True))
-        facts = {n: v for n, v in summary.items() if not re.match("fits|rounded|doubtful", n)}
+        facts = {n: v for n, v in summary.items() if not re.match("fits|rounded|point|sure", n)}
         return Shape(columns, dialect), facts | {"blocks": 1, "block_rows": summary["rows"]}
 
     def find(self, column: int, condition: str) -> str | None:
@@ -114,10 +116,8 @@ class TextFile:
                 outputs.append(f"bool_or({spelling.is_rounded(field, one)}) AS rounded{i}")
             is_point = is_numeric(one.type) and one.type not in INTEGERS and not one.thousands
             if is_point and any(other.needs_proof for other in options[i]):
-                has_point = f"bool_or(contains({field}, '.'))"
-                outputs.append(
-                    f"{has_point} AND NOT ({spelling.proves(field, '.')}) AS doubtful{i}"
-                )
+                outputs.append(f"bool_or(contains({field}, '.')) AS point{i}")
+                outputs.append(f"{spelling.proves(field, '.')} AS sure{i}")
             if one.type in FLOATS:
                 outputs.append(f"bool_or(isnan({value})) IS true AS nan{i}")
                 value = f"nullif({value}, 'nan')"

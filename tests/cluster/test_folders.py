@@ -51,7 +51,7 @@ def hire(cluster):
 
 def refusal(process):
     words = process.communicate(timeout=60)[1]
-    assert process.returncode == 1 and "Traceback" not in words
+    assert process.returncode == 1 and "Traceback" not in words, words
     return words
 
 

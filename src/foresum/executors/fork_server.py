@@ -113,6 +113,8 @@ class _Server:
                     self._start(number, socket.socket(fileno=files[0]))
                 elif child := self._children.get(number):
                     os.kill(child.pid, signum)
+        except ConnectionResetError:  # the node has stopped, and left some news unread
+            return
         finally:
             for child in self._children.values():
                 os.kill(child.pid, signal.SIGKILL)

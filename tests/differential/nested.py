@@ -126,8 +126,7 @@ def run_round(seed: int, queries: int, site=at_a_desk) -> tuple[Counter, list[st
                     complaint = difference(found, truth, query.is_ordered, least=0)
                     counts.update(query.features if stages > 1 else ())
                 except Exception as error:
-                    what, *rest = _REFUSAL.split(str(error).partition("\n")[0])
-                    is_refused = rest or getattr(error, "is_unsupported", False)
+                    what, *is_refused = _REFUSAL.split(str(error))
                     complaint = "" if is_refused else repr(error)
                     counts.update(["refused", f"refused: {what}"] if is_refused else [])
                 if complaint:

@@ -296,7 +296,7 @@ class Nester:
         if not self._features & {"union", "padding"}:
             calls += [f"quantile_{self.pick('cont', 'disc')}({whole}, 0.3 ORDER BY {whole} {sign})"]
             calls += [f"«approx_quantile¦quantile_disc»({whole}, 0.4)"]
-        return self.pick(*(call + only for call in calls), f"round(entropy({whole}){only} + 1, 9)")
+        return self.pick(*(call + only for call in calls), f"round(entropy({whole}){only} + 7, 9)")
 
     def _groups(self, source: Source) -> tuple[str, list[str], list[str]]:
         """The query, values that it may be sorted by, and its keys."""

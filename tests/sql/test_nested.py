@@ -52,6 +52,7 @@ def test_it_gives_duckdbs_answer(places, case):
         ("SELECT quantile_cont(cash, 0.1 ORDER BY cash DESC) FROM events", "descending"),
         ("SELECT last(DISTINCT k) FROM (FROM events ORDER BY id)", "last"),
         ("SELECT list(id) FROM ((FROM events ORDER BY k) UNION ALL FROM archive)", "sorted arms"),
+        ("FROM tiers t LEFT JOIN LATERAL (FROM events WHERE k = t.k) ON true", "not supported"),
         ("SELECT e FROM events e", "no column e"),
     ],
 )

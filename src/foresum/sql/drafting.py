@@ -17,7 +17,7 @@ from foresum.model.errors import QueryError
 from foresum.model.table import Column, Layout
 from foresum.sql.bind import no_rows
 from foresum.sql.functions import AGGREGATES
-from foresum.sql.mistake import Misnamed
+from foresum.sql.mistake import Misnamed, unsupported
 from foresum.sql.parse import (
     Node,
     aggregates,
@@ -60,7 +60,9 @@ class Drafter:
             yield
         except Misnamed as mistake:
             with self.open():
-                mistake.is_unsupported = self.binds(query)
+                if self.binds(query):
+                    what = "This use of a name over a large table's rows"
+                    raise unsupported(what, mistake.at, str(mistake)) from None
             raise
 
     def sql(self, query: Node) -> str:

@@ -18,10 +18,12 @@ _PADDED = {"LEFT": "right", "RIGHT": "left"}
 
 
 def is_padded(drafter: Drafter, join: Node) -> bool:
-    """Whether the side that may be null has a large table's rows."""
+    """Whether the side that may be null has a large table's rows, and is not lateral."""
     side = _PADDED.get(join["join_type"])
     is_plain = join["ref_type"] in ("REGULAR", "NATURAL") and not join["alias"]
-    return bool(side and is_plain and drafter.rows_in(join[side]))
+    if not (side and is_plain and drafter.rows_in(join[side])):
+        return False
+    return drafter.binds(drafter.query("FROM _0", join[side]))
 
 
 def padded_arms(drafter: Drafter, whole: Node, offered: list[Binding]) -> list[Node]:

@@ -8,7 +8,8 @@ beside it, found the last three cases.
 that overflows. `HAVING max(n) * 0.1 <= 0.7` lost its groups.
 
 The random test then found that `HAVING max(fee) = 0.7` lost its groups, as a decimal and a literal became different
-doubles, and that `greatest` skipped the true NaN of a group that was wholly scanned.
+doubles, and that `greatest` skipped the true NaN of a group that was wholly scanned. A sum that had met a NaN
+was also given to DuckDB as null, so under a window its group failed a `HAVING` that it passes.
 
 **Cause.** NaN stood for null, for a value that is no number, for the result of a function with no rule, and for a true
 NaN. Settled NaN was read as certain null. Choices also trusted a settled value that had been computed in doubles.

@@ -164,6 +164,12 @@ def test_a_nan_in_a_group_that_is_scanned_is_not_skipped(small):
     )
 
 
+def test_a_sum_that_has_met_a_nan_is_not_shown_as_null(small):
+    nan = "sum(if(level = 0 AND shop = 'b', 'nan'::DOUBLE, 1))"
+    sql = f"SELECT shop, count(*), sum(count(*)) OVER () FROM t GROUP BY 1 HAVING {nan} > 0"
+    assert all("b" in answer.cells["v0"].to_pylist() for answer in answers_to(small, sql))
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("FORESUM_ESTIMATE_SEEDS", "1"))))
 def test_random_expressions(tmp_path, seed):
     shop, writer, bounded, ready = Shop(tmp_path, seed), Writer(seed), 0, 0

@@ -35,8 +35,11 @@ class Aggregates:
         if not (tally.terms.of[i] or i in tally.drawn):
             return tally.seen(i)
         value = self.range(i).value[:-1]
-        is_float = tally.plan.aggregates[i].type in ("DOUBLE", "FLOAT")
-        return pa.array(value, mask=np.isnan(value) if is_float else ~np.isfinite(value))
+        if tally.plan.aggregates[i].type not in ("DOUBLE", "FLOAT"):
+            return pa.array(value, mask=~np.isfinite(value))
+        t = tally.terms.of[i].get(SUM)
+        has_met_nan = np.False_ if t is None else np.isnan(tally.total(t)[:-1])
+        return pa.array(value, mask=np.isnan(value) & ~has_met_nan)
 
     def _bound(self, i: int) -> Range:
         function, terms = self._tally.plan.aggregates[i].function, self._tally.terms.of[i]

@@ -1,12 +1,12 @@
 # A worker that stopped just after its start could log a traceback
 
-**Found by:** The test of workers' names, once, on a busy machine.
+**Found by:** The test of workers' names, now and then, on a busy machine.
 
-**How it showed:** A refused worker printed a traceback before its reason. Its text was not kept, and the cause
-below was found by reading.
+**How it showed:** A refused worker printed a traceback before its reason.
 
-**Cause:** If the worker closed its socket with news unread, the executors' parent got a reset, not an end of file.
+**Cause:** The executors' parent killed them as it left, and their deaths were signalled to a socket that it had
+closed. It also took a reset of its link to the worker, which had left news unread, for an error.
 
-**Fix:** It takes a reset for the end too.
+**Fix:** It stops those signals first, and takes a reset for the end.
 
 **Test:** `tests/executors/test_stopping.py`.

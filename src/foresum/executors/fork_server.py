@@ -116,6 +116,7 @@ class _Server:
         except ConnectionResetError:  # the node has stopped, and left some news unread
             return
         finally:
+            signal.set_wakeup_fd(-1)  # it is about to be closed
             for child in self._children.values():
                 os.kill(child.pid, signal.SIGKILL)
 

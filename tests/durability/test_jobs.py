@@ -1,12 +1,13 @@
 """Submitting, publishing and adopting, with the ledger failing at chosen moments."""
 
 import asyncio
+from itertools import product
 
 import pytest
 
 from foresum.coordinator.jobs import ownership, rules, submitting
 from foresum.ledger import mirror
-from foresum.model.control import PutPage, Stop
+from foresum.model.control import PagePlace, PutPage, Stop
 from foresum.model.errors import Fenced, NotFound, QueryError, Refused, Unavailable
 from foresum.model.job import Request
 from tests.durability.rig import ANN, BOB, COUNT, PlannerLink, until, value_of
@@ -173,6 +174,19 @@ async def test_limits_are_refused_with_their_figure(start):
     await node.jobs.put_page(PutPage("a", memoryview(bytes(600_000))))
     with pytest.raises(QueryError, match="1 MB"):
         await node.jobs.put_page(PutPage("a", memoryview(bytes(600_001))))
+
+
+async def test_pages_that_are_stored_again_count_once_against_the_limit(start):
+    async def put(*place):
+        data = memoryview(repr(place).encode().ljust(400_000))
+        await node.jobs.put_page(PutPage("a", data, PagePlace(*place)))
+
+    node = await start(result_mb=1)
+    await node.jobs.submit("a", ANN, ALONE)
+    for answer, attempt, part in product(["epoch 1", "epoch 2"], "xyy", "pq"):
+        await put(answer, part, attempt, 0)
+    with pytest.raises(QueryError, match="1 MB"):
+        await put("epoch 2", "q", "y", 1)
 
 
 def test_no_two_coordinators_use_the_same_epoch():

@@ -112,6 +112,17 @@ def test_a_deadline_stops_it_with_its_best_answer(db, hold):
         job.result(120)
 
 
+@pytest.mark.parametrize(
+    "rows",
+    ["(SELECT sum(bid_cpm) AS n FROM older), (SELECT count(*) FROM events)", "(SELECT 7 AS n)"],
+)
+def test_a_deadline_stops_its_last_step_too(db, rows):
+    job = db.submit(f"SELECT max(hash(range, n)) FROM {rows}, range(1e14::BIGINT)", deadline=2)
+    with pytest.raises(foresum.Error, match="deadline of 2 s"):
+        job.result(60)
+    assert job.progress.state == "stopped"
+
+
 def test_its_stages_share_a_max_cost(db):
     job = db.submit(SIDE_BY_SIDE.format("older"), max_cost=1e-9)
     with pytest.raises(foresum.Error, match="had its share of the max_cost"):

@@ -5,6 +5,7 @@ meanwhile.
 """
 
 import secrets
+import shutil
 import subprocess
 import sys
 from contextlib import contextmanager, nullcontext
@@ -91,6 +92,25 @@ def test_a_job_on_a_pinned_table_keeps_its_version_though_it_is_refreshed(
         assert table.refresh(forget_absent=True).info.chunks == 4
     with pytest.raises(foresum.JobStopped, match=r"0\.parquet"):
         job.result()
+
+
+@pytest.mark.parametrize(
+    ("sql", "pinned"), [(ONE_STAGE, False), (ONE_STAGE, True), (TWO_STAGES, False)]
+)
+def test_a_job_stops_waiting_for_a_worker_whose_files_were_restored_on_another(
+    cluster, db, name, doomed, sql, pinned
+):
+    table = db.add_table(name, f"workers:{name}", samples=False, pinned=pinned)
+    truth = duckdb.sql(
+        sql.format(f"'{cluster.folder}/worker-*/chunks/{name}/*.parquet'")
+    ).fetchall()
+    with last_worker_down(cluster, db):
+        job = db.submit(sql.format(name))
+        eventually(lambda: "waiting for one of" in job.refresh().message)
+        shutil.copytree(doomed.parent, cluster.nodes[2].folder / "chunks" / name)
+        assert table.refresh(forget_absent=True).info.chunks == 6
+        eventually(lambda: job.refresh().state == "exact")
+    assert [tuple(row.values()) for row in job.snapshot().values.to_pylist()] == truth
 
 
 def days(snapshot):

@@ -197,8 +197,20 @@ class GetBlob(Struct, frozen=True):
     id: str
 
 
+class PagePlace(Struct, frozen=True):
+    """Where a page would go. Each name need only differ from its siblings'."""
+
+    answer: str = ""
+    part: str = ""
+    attempt: str = ""
+    number: int | None = None
+    """The next, if it is not given."""
+
+
 class PutPage(Struct, frozen=True):
     """Store a page of a job's answer on a majority. The reply is its blob id."""
 
     job: str
     data: memoryview
+    place: PagePlace | None = PagePlace()
+    """None if its answer's size has been checked already."""

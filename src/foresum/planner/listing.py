@@ -31,11 +31,15 @@ class Waves:
         scans: Scans,
         sweep: Sweep,
         lineup: Lineup,
+        floor: ChunkSet,
     ) -> None:
-        """`scans` wants nothing yet."""
+        """`scans` wants nothing yet. An earlier owner listed `floor` as scanned, so it stays so."""
         self._context, self._accumulator, self._scans = context, accumulator, scans
         self._lineup, self._sweep = lineup, sweep
-        self._wanted, self._unwanted = BitMap(), BitMap(lineup.chunks)
+        self._wanted, self._unwanted = BitMap(floor), BitMap(lineup.chunks) - floor
+        self._floor = floor
+        self._first_wave = len(floor | ChunkSet(lineup.chunks[: lineup.first_wave]))
+        scans.want(floor - accumulator.counted)
         listing = context.plan.listing
         self._most = inf if listing is None or listing.most is None else listing.most
         self._outranked = ChunkSet()
@@ -64,7 +68,7 @@ class Waves:
     def _widen(self) -> None:
         """Once most of the wanted chunks have proved too few. It waits for no straggler."""
         is_due = 2 * self._judged > len(self._wanted)
-        room = (GROWTH * self._judged if is_due else self._lineup.first_wave) - len(self._wanted)
+        room = (GROWTH * self._judged if is_due else self._first_wave) - len(self._wanted)
         if room > 0 and self._unwanted:
             wave = BitMap(islice(filter(self._unwanted.__contains__, self._lineup.chunks), room))
             self._wanted |= wave
@@ -76,9 +80,11 @@ class Waves:
         def take(verdict: tuple[Run, ChunkSet]) -> None:
             if parts:
                 runs.replace(parts, verdict[0])
-            if fresh := (verdict[1] - self._outranked - runs.counted) & (self._wanted | unwanted):
+            if fresh := (verdict[1] - self._outranked - runs.counted - self._floor) & (
+                self._wanted | unwanted
+            ):
                 context.life.note(f"the rows so far outrank {len(fresh)} more chunks")
-            self._outranked |= verdict[1]
+            self._outranked |= verdict[1] - self._floor
             self._judged, self._is_judging = counted, False
 
         context, runs, unwanted = self._context, self._accumulator, self._unwanted

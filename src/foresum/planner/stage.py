@@ -113,7 +113,8 @@ class RunningStage:
         )
         self._priority_scan = PriorityScan(context, scans, allotment)
         self._sweep = Sweep(context, scans, allotment, self._rounds, owner.publisher)
-        self._waves = prepared.lineup and Waves(context, runs, scans, self._sweep, prepared.lineup)
+        lineup, floor = prepared.lineup, owner.publisher.floor
+        self._waves = lineup and Waves(context, runs, scans, self._sweep, lineup, floor)
         self.finishing = Finishing(context, runs, scans, self._on_answer)
         self.status = Status(context, runs, scans, allotment, self.finishing, owner.on_message)
 

@@ -14,6 +14,8 @@ from foresum.planner.context import Context
 from foresum.planner.finishing import Finishing
 from foresum.planner.scans import Scans
 
+AWAITING_HOLDERS = "waiting for one of"
+
 
 class Status:
     def __init__(
@@ -57,8 +59,8 @@ class Status:
         scans = self._scans
         if self.stranded and (stranded := self.stranded & scans.waiting):
             chunk = self._context.source.table.by_id[stranded.min()]
-            where = f"one of {', '.join(chunk.holders)}" if chunk.holders else "a worker"
-            note = f"waiting for {where} to read {chunk.path}"
+            note = f"{AWAITING_HOLDERS} {', '.join(chunk.holders)}"
+            note = f"{note if chunk.holders else 'waiting for a worker'} to read {chunk.path}"
             note += f" and {len(stranded) - 1} more chunks" if len(stranded) > 1 else ""
             return note + (f" ({scans.obstacle})" if scans.obstacle else "")
         if now > scans.setback[0] + self._tuning.failure_rest:

@@ -13,11 +13,12 @@ import weakref
 from collections import defaultdict
 from pathlib import Path
 from time import monotonic
+from typing import cast
 
 from msgspec.structs import astuple
 
 from foresum.fold import Extent, Spill
-from foresum.model.control import PutPage
+from foresum.model.control import PagePlace, PutPage
 from foresum.model.errors import Fenced, Unavailable
 from foresum.model.sealing import read_sealed
 from foresum.model.snapshot import Page
@@ -103,15 +104,19 @@ class Transfers:
         return inputs
 
     async def store(self, order: Store) -> list[Page]:
-        job = order.work.job.name.rpartition("/")[0]  # without its epoch
+        work, task = order.work, cast(Reduce, order.work.task)
+        job = work.job.name.rpartition("/")[0]  # without its epoch
+        answer, part = f"{work.job.name} {task.step} {task.stage}", repr((task.partition, task.low))
 
-        async def put(path: Path, rows: int) -> Page:
+        async def put(number: int, path: Path, rows: int) -> Page:
             async with self._uploads:
                 data = await asyncio.to_thread(read_sealed, path)
                 path.unlink()
-                return Page(await self._put(order.work, PutPage(job, data)), rows, len(data))
+                page = PutPage(job, data, PagePlace(answer, part, str(work.number), number))
+                return Page(await self._put(work, page), rows, len(data))
 
-        return await asyncio.gather(*(put(*page) for page in order.partition.pages))
+        pages = enumerate(order.partition.pages)
+        return await asyncio.gather(*(put(number, *page) for number, page in pages))
 
     async def _put(self, work: Work, page: PutPage) -> str:
         """A short outage is waited out. A long one is reported, for the job's message."""

@@ -166,6 +166,9 @@ class Catalog:
         """Pick up new, removed and rewritten files. Only those are sampled afterwards."""
         return await attempt.run(lambda: self.refresher.refresh(name, attempt, forget_absent))
 
+    def are_absent(self, holders: tuple[str, ...]) -> bool:
+        return bool(holders) and self._workers.live.keys().isdisjoint(holders)
+
     async def put_lookup(
         self,
         attempt: Attempt,

@@ -66,6 +66,13 @@ class Moves:
         is_taken = await self._await_change(pin, loss.chunk)
         return is_taken and job.moves < MOST_MOVES and await self._move(job, pin, epoch)
 
+    async def from_retired(self, job: Job, epoch: int) -> bool:
+        """For a job that waits for some files' holders."""
+        for pin in job.pins:
+            if await self._repinning.has_left_holders(job, pin):
+                return await self._move(job, pin, epoch)
+        return False
+
     async def to_rows(self, job: Job, epoch: int) -> bool:
         """For a job that has moved to a version whose rows had yet to be stored, and needs them."""
         if job.whole or len(job.pins) != 1:

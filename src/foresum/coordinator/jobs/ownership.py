@@ -197,6 +197,10 @@ class Ownership:
                     self._drop(tenure)
                     raise
 
+    async def move(self, tenure: Tenure, moving: Callable[[], Awaitable[bool]]) -> None:
+        async with tenure.turn:
+            await self._move(tenure, moving())
+
     def await_commit(self, id: str) -> bool:
         """Note that a client waits on a job. True if its next commit is ours, and yet to begin."""
         if (tenure := self.tenures.get(id)) is None or not tenure.is_recorded:

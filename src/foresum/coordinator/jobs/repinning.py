@@ -42,6 +42,21 @@ class Repinning:
             checked=job.checked if job.lookups or job.others else entry.checked,
         )
 
+    async def has_left_holders(self, job: Job, pin: Pin) -> bool:
+        """Whether its newest version does without the absent holders of some of its chunks.
+
+        A pinned table's must still have the same files.
+        """
+        entry = await self._entry(job, pin)
+        if entry is None or entry.table == pin.table:
+            return False
+        old, new = await self._table(pin.table), await self._table(entry.table)
+        files = [{(c.path, c.fingerprint) for c in table.chunks} for table in (old, new)]
+        are_absent = self._catalog.are_absent
+        needed = {c.path for c in new.chunks if are_absent(c.holders)}
+        is_freed = any(are_absent(c.holders) and c.path not in needed for c in old.chunks)
+        return is_freed and (pin.follows or files[0] == files[1])
+
     async def renewed(self, job: Job) -> Job:
         """With every table as this edition reads it. Raises `TableError` if one cannot be had."""
         await reach.learn(self._blobs, [job], must=True)

@@ -20,11 +20,13 @@ from foresum.coordinator.jobs.changing import Changes, Check, assume_waiting, ha
 from foresum.coordinator.jobs.manifests import Manifests, owner_for
 from foresum.coordinator.jobs.moving import Moves
 from foresum.coordinator.jobs.ownership import Ownership
+from foresum.coordinator.jobs.pages import PageCount
 from foresum.coordinator.jobs.repinning import Repinning
 from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.jobs.stories import Stories
+from foresum.coordinator.jobs.stranded import Stranded
 from foresum.coordinator.jobs.submitting import Submits
 from foresum.coordinator.reach import listed
 from foresum.coordinator.restoring import own_revision
@@ -33,7 +35,7 @@ from foresum.model.access import Caller
 from foresum.model.api import Outline
 from foresum.model.config import Limits
 from foresum.model.control import PutPage, Story
-from foresum.model.errors import Fenced, NotFound, QueryError, Unavailable
+from foresum.model.errors import Fenced, NotFound, Unavailable
 from foresum.model.job import STAGE_MARK, Progress, Request
 from foresum.model.service import Evaluate, Sent, Stowed
 from foresum.model.versions import is_root
@@ -65,10 +67,9 @@ class Jobs:
         parts = catalog, ownership, reuse, admission, named, self.resolver, changes
         self._submits = Submits(limits, store, *parts)
         self._ownership = ownership
-        self._pages: dict[str, dict[str, int]] = {}
-        """For each running job, the sizes of the pages that were stored through here."""
+        self._pages: dict[str, PageCount] = {}
         ownership.moves = Moves(store, catalog.following, Repinning(catalog, blobs, named))
-        store.listeners.append(self._forget_pages)
+        store.listeners += self._forget_pages, Stranded(store, ownership, ownership.moves).follow
 
     @property
     def is_crowded(self) -> bool:
@@ -177,17 +178,13 @@ class Jobs:
 
     async def put_page(self, page: PutPage) -> str:
         """Only a recorded, running job may store one, which is what keeps it from the sweep."""
-        page = PutPage(page.job.partition(STAGE_MARK)[0], page.data)
+        page = PutPage(page.job.partition(STAGE_MARK)[0], page.data, page.place)
         if page.job not in self._store.jobs:
             await self._await_record(page.job)
         if page.job not in self._store.running:
             raise Fenced(f"job {page.job} has ended")
-        sizes = self._pages.setdefault(page.job, {})
-        if sum(sizes.values()) + len(page.data) > self._limits.result_mb << 20:
-            raise QueryError(f"the answer is larger than the limit of {self._limits.result_mb} MB")
-        blob = await self._blobs.put(page.data, owner_for(page.job))
-        sizes[blob] = len(page.data)
-        return blob
+        self._pages.setdefault(page.job, PageCount(self._limits.result_mb)).add(page)
+        return await self._blobs.put(page.data, owner_for(page.job))
 
     async def _end(
         self, id: str, rule: Callable[[View], Change | None], require_caller: Check

@@ -39,7 +39,7 @@ async def put_page(link: Link, job: str, rows: pa.Table, is_wanted: Callable[[],
     data = table_to_bytes(rows)
     while is_wanted():
         try:
-            return Page(await link.call(PutPage(job, data), str), len(rows), len(data))
+            return Page(await link.call(PutPage(job, data, None), str), len(rows), len(data))
         except Unavailable:  # there is no quorum, which a snapshot waits out
             await asyncio.sleep(RETRY_SECONDS)
     raise Fenced(f"job {job} was stopped")

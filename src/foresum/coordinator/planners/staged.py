@@ -15,6 +15,8 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from math import inf
 from typing import Protocol, TypeVar
 
 import pyarrow as pa
@@ -26,11 +28,12 @@ from foresum.estimate.composing import Part, widest_error
 from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config
 from foresum.model.control import Conclude, Keep, Publish, Start
-from foresum.model.errors import Error, Fenced, Overloaded, QueryError, Unavailable
+from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryError, Unavailable
 from foresum.model.job import EDITION, STAGE_MARK, Job
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.table import Table
 from foresum.planner import computations, scripts
+from foresum.planner.budget import Budget
 from foresum.planner.partials import Kept
 from foresum.planner.publisher import Publisher
 from foresum.planner.scripts import Course, Question
@@ -114,7 +117,8 @@ class StagedJob:
             demand = first.demand if self._publisher.is_blank else None
             self._latest[name], self._is_stale = replace(message.manifest, demand=demand), True
             self._born = min(self._born, time.monotonic() - message.manifest.elapsed)
-            self._messages.pop(name, None)
+            if message.manifest.exact:  # it says so itself if it stops waiting before that
+                self._messages.pop(name, None)
         elif message.state == "running":
             self._messages[name] = message.message and f"{name}: {message.message}"
         elif self._ending is None:
@@ -137,6 +141,11 @@ class StagedJob:
                 await self._wait()
         except Fenced:
             pass
+        except JobStopped as late:
+            self._publisher.end(Conclude(job.id, epoch, "stopped", str(late)))
+            with suppress(Fenced):
+                await self._flush()
+            self._host.stop(job.id, epoch)
         except Exception as error:
             if not isinstance(error, Error):
                 log.exception("the job failed", extra={"job": job.id})
@@ -176,13 +185,16 @@ class StagedJob:
             self._said = message
         if ending or is_over:
             self.release()
+        await self._flush()
+        if not (is_over or ending or self._publisher.is_ready or self._news.is_set()):
+            await self._narrow()
+        return is_over or ending is not None
+
+    async def _flush(self) -> None:
         while self._outgoing:
             await self._host.send(sent := self._outgoing.pop(0))
             if isinstance(sent, Publish):
                 self._publisher.acknowledge()
-        if not (is_over or ending or self._publisher.is_ready or self._news.is_set()):
-            await self._narrow()
-        return is_over or ending is not None
 
     async def _narrow(self) -> None:
         names, latest = self._course.early if self._course.script.rest else (), self._latest
@@ -374,8 +386,15 @@ class StagedJob:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def _compute(self, purpose: str, function: Callable[..., T], *args: object) -> T:
-        key = f"{self._job.id}/{self._order.epoch}"
-        return await self._host.compute(key, self._job.user, purpose, function, *args)
+        """Stages heed the deadline by themselves. This has a moment more, for their last news."""
+        job, key = self._job, f"{self._job.id}/{self._order.epoch}"
+        budget, grace = Budget(job.request, self._born, 0.0), self._host.config.tuning.planner
+        left = max(0.0, budget.seconds(time.monotonic())) + 2 * grace.last_estimate
+        try:
+            async with asyncio.timeout(left if job.request.deadline else None):
+                return await self._host.compute(key, job.user, purpose, function, *args)
+        except TimeoutError:
+            raise JobStopped(f"{budget.lateness(inf)}, while {purpose}") from None
 
 
 def _snapshot(stage: Stage, job: Job, manifest: Manifest, is_last: bool) -> StageSnapshot:

@@ -143,6 +143,7 @@ def test_a_worker_is_listed_when_it_joins_or_returns():
         assert answer(db, "SELECT sum(x) FROM t") == (7, "")
 
         late.kill()
+        eventually(lambda: len(db.pool().workers) == 1)
         assert (table.refresh(forget_absent=True).info.chunks, table.info.stale) == (1, "")
 
 

@@ -91,3 +91,17 @@ def test_a_page_whose_coordinator_is_lost_leads_to_another(page, ad_log, true_an
         page.expect("#grade", "Exact")
         assert page.texts(".value") == [f"{n:,}" for n in true_answer(sql)["n"].to_pylist()]
         assert page.find("#sql").get_property("value") == sql
+
+
+@pytest.mark.parametrize("source", ["events, rate", "rate"])
+def test_an_open_answer_says_when_a_joined_table_changes(page, shared_cluster, db, source):
+    table = db.upload("rate", {"r": [1]})
+    (job := db.submit(f"SELECT sum(r) FROM {source}")).result()
+    page.get(f"{shared_cluster.url}/#{job.id}")
+    page.expect("#grade", "Exact")
+    page.execute_script("addEventListener('cluster', () => (window.heard = true))")
+    page.until(lambda: page.execute_script("return window.heard"))
+    assert not any(page.texts("#behind"))
+    db.upload("rate", {"r": [2]}, replace=True)
+    page.expect("#behind", "rate has changed since this answer")
+    table.drop()

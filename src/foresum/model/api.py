@@ -37,6 +37,8 @@ class JobInfo(Struct, frozen=True):
     progress: Progress
     tables: tuple[str, ...] = ()
     """The names of those that it reads."""
+    changed: tuple[str, ...] = ()
+    """Those, besides its first large table, that now have other rows than it read."""
 
 
 class Compiled(Struct, frozen=True):

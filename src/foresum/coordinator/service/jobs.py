@@ -121,7 +121,19 @@ class JobAnswers:
     def _info(self, caller: Caller, status: Status) -> JobInfo:
         job, progress = status.job, self._progress(caller, *status)
         request = job.written or job.request
-        return JobInfo(job.id, job.user, job.submitted, request, progress, names_of(job))
+        return JobInfo(
+            job.id, job.user, job.submitted, request, progress, names_of(job), self._changed(job)
+        )
+
+    def _changed(self, job: Job) -> tuple[str, ...]:
+        read = job.lookups | {name: pin.table for name, pin in job.others.items()}
+        return tuple(
+            entry.name
+            for name, blob in read.items()
+            if name.lower() not in job.visible  # or else it read a copy with fewer columns
+            and (entry := self._access.entry(name))
+            and blob not in (entry.lookup, entry.table)
+        )
 
     def _progress(self, caller: Caller, job: Job, progress: Progress) -> Progress:
         """An error may quote the rows."""

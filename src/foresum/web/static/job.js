@@ -85,7 +85,11 @@ export class OpenJob {
     this.#draw();
     if (this.#isLate) this.#showNewest();
     if (["running", "deleted"].includes(this.job.progress.state)) return;
-    await get(`jobs/${this.job.id}`, { signal: this.#closing.signal }).catch(
+    await get(`jobs/${this.job.id}`, { signal: this.#closing.signal }).then(
+      ({ changed }) => {
+        this.job.changed = changed;
+        this.#draw();
+      },
       (error) => error.name === "NotFound" && this.#markDeleted(),
     );
   }

@@ -47,10 +47,13 @@ export function showFreshness(job, snapshot, tables) {
     .map(({ name, stale }) => `${name} may differ from its files: ${stale}`);
   const warnings = new Set([...(snapshot?.stale ?? []), ...since]);
   say($("stale"), [...warnings].map(visible).join("\n"));
-  const isBehind = own?.length && !own.some(({ version }) => version === snapshot.table_version);
+  const isCounted = ({ version }) => version === snapshot.table_version;
+  const isBehind = own?.length && snapshot.table_version && !own.some(isCounted);
+  const changed = [...(isBehind ? ["The table"] : []), ...(job.changed ?? []).map(visible)];
   const notes = [
     snapshot?.moves && "Files went while this ran, so it started again on the table's new version.",
-    isBehind && "The table has changed since this answer. Run it again to see.",
+    ...changed.map((name) => `${name} has changed since this answer.`),
+    changed.length && "Run it again to see.",
   ];
   say($("behind"), notes.filter(Boolean).join(" "));
 }

@@ -13,3 +13,7 @@ release inspected are not known until the table is added again.
 **Test:** `test_a_parquet_value_must_fit_its_stated_type`,
 `test_a_decimal_of_many_places_is_not_rounded_to_a_double`, `test_durations_of_two_units_are_not_mixed`, in
 `tests/tables/test_odd_text.py`.
+
+**Still open:** Those older units. Inspecting every older file with a BIGINT again was tried, and passed the
+upgrade tests. It was left out because a pinned lake's log is not at hand in `inspect_again`, whose survey needs
+it. `test_durations_that_the_last_release_mixed_are_found`, in `tests/tables/test_stated_values.py`, shows the bug.

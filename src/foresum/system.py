@@ -56,8 +56,13 @@ def drafted(path: Path, *, durable: bool = False) -> Iterator[Path]:
 
 
 def files_under(*folders: Path) -> set[str]:
-    """They may come and go meanwhile."""
-    walks = (found for folder in folders for found in os.walk(folder))
+    """They may come and go meanwhile. Raises if a folder cannot be read."""
+
+    def unless_gone(error: OSError) -> None:
+        if not isinstance(error, FileNotFoundError):
+            raise error
+
+    walks = (found for folder in folders for found in os.walk(folder, onerror=unless_gone))
     return {f"{parent}/{name}" for parent, _, names in walks for name in names}
 
 

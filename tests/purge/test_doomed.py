@@ -1,16 +1,20 @@
-"""A job that a purge is about to delete cannot escape it by moving."""
+"""What a purge takes from the ledger. No job escapes it by moving."""
 
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.moving import Moves
+from foresum.coordinator.purging.beginning import Beginning
+from foresum.coordinator.purging.clearing import blank_receipts
 from foresum.ledger import Record
 from foresum.model.access import Guard
 from foresum.model.codec import encode
-from foresum.model.errors import Fenced
+from foresum.model.entry import Entry, View
+from foresum.model.errors import Fenced, NotFound
 from foresum.model.job import Job, Progress, Request
 from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
 
@@ -46,3 +50,20 @@ async def test_a_job_that_joins_the_table_stays_as_it_was_recorded(
     else:
         with pytest.raises(Fenced, match="purged"):
             await moving
+
+
+def test_a_views_text_leaves_the_receipt_that_an_earlier_release_wrote():
+    entry = Entry(name="people", view=View("SELECT 'ann@example.org'", (), {}))
+    purge = Purge("people", "bob", 0.0, Removed(), frozenset(), frozenset())
+    view = {
+        RECEIPTS + "call": Record(encode(Receipt(entry)), 1),
+        purge_key("people"): Record(encode(purge), 5),
+    }
+    assert b"ann@" not in blank_receipts(view, purge_key("people")).put[RECEIPTS + "call"]
+
+
+async def test_an_old_job_whose_version_is_lost_fails_no_purge_and_goes_with_the_next():
+    job = Job("j", "ann", 0.0, Request(""), "lost", None)
+    entries = Mock(**{"blobs.versions.load": AsyncMock(side_effect=NotFound("no such blob"))})
+    beginning = Beginning(entries, Mock(jobs={"j": (job, None)}), Mock(), frozenset(), Mock())
+    assert await beginning.jobs_on("people") == [job]

@@ -34,6 +34,8 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
     say(f"\nThe packs took {decimal(removed.pack_bytes)}.")
     if info.working:
         say(f"Still being cleaned: {', '.join(info.working)}.")
+    for why in info.waiting:
+        say(f"Waiting: {why}.")
     if info.absent:
         say(f"Absent, and to be cleaned when they return: {', '.join(info.absent)}.")
     if not (info.working or info.absent):

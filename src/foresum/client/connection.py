@@ -33,6 +33,7 @@ from foresum.model.strict import whole
 T = TypeVar("T")
 Params = Sequence[Any] | Mapping[str, Any]
 
+PURGE_QUIET_SECONDS = 20.0
 PURGE_POLL_SECONDS = 0.25
 
 
@@ -227,7 +228,11 @@ class Connection:
         Returns once every node is clean, but for those `absent`, which will be when they return.
         """
         info = self._transport.write("POST", route("tables", table, "purge")).json(PurgeInfo)
+        told, due = set[str](), time.monotonic() + PURGE_QUIET_SECONDS
         while info.working:
+            for why in set(info.waiting) - told if time.monotonic() > due else ():
+                warnings.warn(harmless(f"the purge of {table} is waiting: {why}"), stacklevel=2)
+                told.add(why)
             time.sleep(PURGE_POLL_SECONDS)
             info = self.last_purge(table)
         return info

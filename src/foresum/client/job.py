@@ -35,7 +35,10 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 LONGEST_WAIT = 5.0
-MOVED = "files that it needed have gone, so from here on it counts its table's new version"
+MOVED = (
+    "files have gone or Foresum was upgraded, so from here on it counts its table's new version, "
+    "and its earlier bounds are void"
+)
 
 
 def is_change(sql: str) -> bool:

@@ -130,8 +130,12 @@ class Coordinator:
         )
         self.catalog.columns.describe = self.jobs.describe
         shared = Entries(self.ledger, self.blobs), self.store, self.workers
-        beginning = Beginning(*shared, self.catalog.refresher, frozenset(members))
-        self._cleaner = Cleaner(name, folder, beginning, Inspector(*shared), self._sweep, scrub)
+        catalog = self.catalog
+        beginning = Beginning(
+            *shared[:2], catalog.refresher, frozenset(members), lambda: catalog._enrol(set())
+        )
+        cleaning = Inspector(*shared), self.planners, self._sweep, scrub
+        self._cleaner = Cleaner(name, folder, beginning, *cleaning)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
         self._archive = Archive(config.audit, self.mirror, self.blobs)
         self._door = Door(name, self.store, self.catalog, self._tokens, self._recorder)

@@ -8,6 +8,7 @@ has them `shed`.
 
 import asyncio
 import logging
+import shutil
 import signal
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -23,6 +24,7 @@ from foresum.executors.known import Known
 from foresum.executors.messages import Received, channel
 from foresum.executors.sizes import anonymous_bytes
 from foresum.model.errors import Crashed, Error, OutOfMemory, Unavailable
+from foresum.system import files_under
 
 T = TypeVar("T")
 
@@ -167,6 +169,17 @@ class Executors:
             self._spawn().begin(warming, Engine.warm, (), (), self._readable)
             warming.result.add_done_callback(lambda done: done.cancelled() or done.exception())
 
+    def clear_scratch(self) -> None:
+        """End each executor that has files, once its call is over. DuckDB keeps some for good."""
+        owners = {str(executor.number): executor for executor in self._all}
+        for folder in self._settings.folder.glob("*"):
+            if (owner := owners.get(folder.name)) is None:
+                shutil.rmtree(folder, ignore_errors=True)
+            elif files_under(folder):
+                owner.is_last_call = True
+                if owner.call is None:
+                    owner.end()
+
     def close(self) -> None:
         """Kill every executor. A later call starts afresh."""
         server, self._server = self._server, None
@@ -249,7 +262,7 @@ class _Executor:
         self.call: Call[Any] | None = None
         self.size = self.pid = 0
         """The pid, once it is known, serves only to read the size."""
-        self.is_paused = self._is_ended = False
+        self.is_paused = self.is_last_call = self._is_ended = False
         self._sending: asyncio.Future[None] | None = None
         self._known = Known()
         self._socket, theirs = channel()
@@ -321,7 +334,7 @@ class _Executor:
             log.warning("a call failed in its executor", exc_info=error)
         if isinstance(error, Crashed) and KILLED in str(error):
             self._on_killed()
-        if reply.is_spent:
+        if reply.is_spent or self.is_last_call:
             self.end()
         else:
             self._on_idle(self, reply)

@@ -14,9 +14,11 @@ ChunkSet = FrozenBitMap
 
 
 def table_to_bytes(table: pa.Table) -> memoryview:
+    """Each batch is copied first, as Arrow pads a slice with the values that follow it."""
     sink = pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema) as writer:
-        writer.write_table(table)
+        for batch in table.to_batches():
+            writer.write_batch(pa.concat_batches([batch]))
     return memoryview(sink.getvalue()).cast("B")
 
 

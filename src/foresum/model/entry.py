@@ -48,6 +48,10 @@ class Places(Struct, frozen=True):
     """By holder, the paths at which the table differs from that listing."""
     proving: list[str] = []
     """Those of them where a new copy looks the same as the table's, and is still being hashed."""
+    forgotten: list[str] = []
+    """The holders that were given up as gone for good, and have not been seen since."""
+    barred: dict[str, float] = {}
+    """By forgotten holder, the Unix time of a purge. Its older files may have been erased."""
 
 
 class View(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from foresum.model.codec import ChunkSet
 from foresum.model.entry import TABLES, key_of
 from foresum.model.service import TableWrite, UsersAsk
 
@@ -41,6 +42,13 @@ class Purge(Struct, frozen=True):
     """Of the commit that began it. The record has 0 until it is first rewritten."""
     is_cleared: bool = False
     format: int = 1
+    unlisted: frozenset[str] = frozenset()
+    """The absent workers whose own files it could not look at."""
+    unseen: ChunkSet = ChunkSet()
+    successor: str = ""
+    """These two are the chunks that those workers hold, and the lineage that it began."""
+    waits: dict[str, tuple[str, ...]] = {}
+    """By coordinator, what that has long been waiting for."""
 
 
 class PurgeInfo(Struct, frozen=True):
@@ -52,6 +60,8 @@ class PurgeInfo(Struct, frozen=True):
     """The nodes that are cleaning their disks now."""
     absent: tuple[str, ...]
     """Those that will when they return. With both empty, the purge is complete."""
+    waiting: tuple[str, ...] = ()
+    """A sentence for each thing that it has long been waiting for."""
 
 
 class PurgeTable(TableWrite[PurgeInfo], frozen=True):
@@ -73,6 +83,10 @@ class Inventory(Struct, frozen=True):
     jobs: set[str]
     scratch: set[str]
     """Executors' files, and folders that are being deleted."""
+
+
+class ClearScratch(Struct, frozen=True):
+    """Have a planner's executors let go of their files."""
 
 
 class DropDrafts(Struct, frozen=True):

@@ -160,7 +160,7 @@ class Worker:
         calls = {
             **files.handlers(self),
             **building.handlers(self),
-            **inventory.handlers(self.folder),
+            **inventory.handlers(self.folder, self._executors, self._held, self._core.knows),
             Drain: self._on_drain,
             Recount: lambda _, order: recount(self, order),
         }

@@ -90,6 +90,9 @@ class Tasks:
         for job in self._jobs.pop(origin, {}).values():
             self._forget(job)
 
+    def knows(self, job: str) -> bool:
+        return any(job in jobs for jobs in self._jobs.values())
+
     def has_work(self, origin: int) -> bool:
         return any(job.works for job in self._jobs.get(origin, {}).values())
 
@@ -249,7 +252,7 @@ class Tasks:
 
     def discard(self, job: Job) -> None:
         """Its held runs, unless the job lives on through another link, such as a scheduler's."""
-        if not any(job.name in jobs for jobs in self._jobs.values()):
+        if not self.knows(job.name):
             self._out.append(Discard(job))
 
     def _take_scanned(self, work: Work, chunks: list[Chunk], product: Product) -> None:

@@ -113,6 +113,11 @@ async def resurvey(
         if holder not in seen and (untaken := set(pending).difference(places.proving))
     ]
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
+    erased = {h: _erased(previous, seen[h], at) for h, at in places.barred.items() if h in seen}
+    for holder, barred in erased.items():
+        new = [path for path in changes[holder].new if path not in barred]
+        erased[holder] = barred.intersection(changes[holder].new)
+        changes[holder] = changes[holder]._replace(new=new)
     paths = {path for found in changes.values() for path in chain(*found)}
     may_lose = any(changes[holder].lost or reply.is_whole for holder, reply in seen.items())
     if forget_absent:
@@ -149,7 +154,16 @@ async def resurvey(
         if table := await asyncio.to_thread(amending.splice, previous, basis, after):
             break
     assert table is not None
+    left_out += [
+        f"{in_brief(barred)} on {holder} was not in the table when that was purged: "
+        "delete it, or touch it to have it counted"
+        for holder, barred in erased.items()
+        if barred
+    ]
+    forgotten = {*places.forgotten, *(absent if forget_absent else ())} - seen.keys()
+    bars = {holder: at for holder, at in places.barred.items() if erased.get(holder, True)}
     places = Places() if forget_absent else places
+    places = replace(places, forgotten=sorted(forgotten), barred=bars)
     places = replace(places, listed=sorted({*seen, *listed}), proving=sorted(found.put_off))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
@@ -161,6 +175,12 @@ async def resurvey(
 def expected(source: str, table: Table, places: Places) -> set[str]:
     """The workers whose own disks count. One that held no file may have been given some since."""
     return table.holders | places.digests.keys() if source.startswith(ON_WORKERS) else set()
+
+
+def _erased(table: Table, seen: Seen, purged: float) -> set[str]:
+    """The files from before a purge that the table does not have. They may be what it erased."""
+    sizes = {f.path: chunk.size for f in seen.files if (chunk := table.by_path.get(f.path))}
+    return {f.path for f in seen.files if f.stamp < purged * 1e9 and sizes.get(f.path) != f.size}
 
 
 def _doubts(seen: Mapping[str, Seen]) -> list[str]:

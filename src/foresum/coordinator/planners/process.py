@@ -53,6 +53,7 @@ from foresum.model.groups import Delegation, GroupReport
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
 from foresum.model.machine import Hello
 from foresum.model.plan import Plan
+from foresum.model.purge import ClearScratch
 from foresum.model.service import Evaluate
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
@@ -90,6 +91,7 @@ class PlannerProcess:
         self._loop, self.config = asyncio.get_running_loop(), config
         self._planner = Planner(self, time.monotonic, config.tuning, config.limits, uuid4().hex)
         self._outbox = Outbox(config.planners, config.tuning.planner)
+        self._executors = executors
         self._calls = CallQueue(executors, config.tuning.planner)
         self._background = Background()
         self._starting: set[str] = set()
@@ -125,6 +127,7 @@ class PlannerProcess:
             SpellOut: self._spell_out,
             Describe: self._describe,
             Census: self._census,
+            ClearScratch: lambda *_: self._executors.clear_scratch(),
         }
         client_tls = node_context(config.certificates, server=False)
         self._coordinator = await dial(member.address, orders, client_tls)

@@ -12,6 +12,7 @@ be forked before that work begins, which spares them their imports.
 import asyncio
 import logging
 import os
+import shutil
 import signal
 import socket
 import sys
@@ -30,6 +31,7 @@ from foresum.model.config import Config, Member
 from foresum.model.control import Compile, MentionTables, NameTables, Preload, Sketch, SpellOut
 from foresum.model.errors import Unavailable
 from foresum.model.job import Job
+from foresum.model.purge import ClearScratch
 from foresum.sql import table_names
 from foresum.system import TICK, child, die_with, state_of
 from foresum.wire import Link, Ping
@@ -113,6 +115,14 @@ class Planners:
         if not (choices := self.answering):
             raise Unavailable(f"{self._member.name} has no planner running")
         return min(choices, key=lambda planner: len(planner.jobs))
+
+    async def clear_scratch(self) -> None:
+        """Each planner lets go of its files. Those of planners that are no more are removed."""
+        for planner in self.answering:
+            planner.link.send(ClearScratch())
+        used = {_spill_of(self._spill, number) for number in range(self._config.planners)}
+        for folder in set(self._spill.parent.glob(f"{self._spill.name}-*")) - used:
+            await asyncio.to_thread(shutil.rmtree, folder, ignore_errors=True)
 
     async def table_names(self, user: str, sql: str) -> list[str]:
         """Parsing evaluates nothing, but is slow for a long text, or one with CTEs to expand."""

@@ -4,6 +4,8 @@ import asyncio
 import secrets
 import time
 from collections import Counter
+from collections.abc import Awaitable, Callable, Set
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain
 
@@ -14,16 +16,18 @@ from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.service import ROSTER
-from foresum.coordinator.catalog.surveying import in_brief
+from foresum.coordinator.catalog.surveying import expected, in_brief
+from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.workers import Workers
-from foresum.model.codec import decode, encode
-from foresum.model.entry import FENCE, Entry
+from foresum.coordinator.purging.rewriting import rewritten
+from foresum.ledger import Change
+from foresum.model.codec import ChunkSet, encode
+from foresum.model.entry import FENCE, Entry, Places
 from foresum.model.errors import NotFound, TableError
 from foresum.model.job import Job
 from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
 from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
 from foresum.synopses.census import kind_of
 from foresum.tables import ambiguity
 
@@ -32,9 +36,10 @@ from foresum.tables import ambiguity
 class Beginning:
     entries: Entries
     store: JobStore
-    workers: Workers
     refresher: Refresher
     coordinators: frozenset[str]
+    enrol: Callable[[], Awaitable[set[str]]]
+    """Gives every worker that has been seen and not forgotten, once the ledger lists them."""
 
     async def begin(self, attempt: Attempt, name: str, user: str) -> None:
         """The table may have been dropped, in which case only what it left behind goes."""
@@ -48,38 +53,85 @@ class Beginning:
                 refreshed = old.lineage
                 return
             jobs, view = await self.jobs_on(name), self.store.mirror.records
-            mark = mark_key(name)
-            if not (old or jobs or mark in view or purge_key(name) in view):
+            if not (old or jobs or mark_key(name) in view or purge_key(name) in view):
                 raise NotFound(f"there is no table {name}, and no trace of one")
-            seen = decode(view[ROSTER].value, set[str]) if ROSTER in view else set()
-            nodes = self.coordinators, frozenset(seen | self.workers.live.keys())
-            removed = await self._count(name, old, jobs)
-            purge = Purge(name, user, time.time(), removed, *nodes, old.lineage if old else "")
-            new = await self._afresh(old) if old and old.source else old
-            beside = {purge_key(name): encode(purge), PURGE_BEGUN: b"", FENCE: b""}
-            await attempt.commit(new, revision, beside=beside)
+            new, purge = await self._prepare(name, user, old, jobs)
+            await attempt.commit(new, revision, beside=_records(purge))
 
         await attempt.run(step)
 
+    async def catch_up(self, purge: Purge, has_returned: bool) -> Set[str]:
+        """Gives the holders that are now known to have changed nothing while they were absent.
+
+        If the table has lost any of their files, all that has been built since is purged too.
+        """
+        name, key = purge.table, purge_key(purge.table)
+        old, _ = await self.entries.read(name)
+        if old and old.source and has_returned:
+            await self.refresher.refresh(name)
+        old, revision = await self.entries.read(name)
+        if old and old.lineage == purge.successor:
+            table, places = await self._taken(old)
+            if purge.unseen <= table.everything:
+                return purge.unlisted - _absent(old, table, places)
+        new, again = await self._prepare(name, purge.user, old, await self.jobs_on(name))
+        view = self.store.mirror.records
+        if purge_of(view, key).revision == purge.revision:
+            again = replace(again, removed=purge.removed)
+            change = Change({key: view[key].revision}, _records(again))
+            if new is None:
+                await self.entries.remove(name, revision, change)
+            else:
+                await self.entries.write(new, revision, *change)
+        return set()
+
     async def jobs_on(self, *tables: str) -> list[Job]:
+        """With those that may be, as the version that would name their table is lost for good."""
         jobs, wanted = [job for job, _ in self.store.jobs.values()], set(map(str.lower, tables))
-        await reach.learn(self.entries.blobs, jobs, must=True)
+        for job in jobs:
+            with suppress(NotFound):
+                await reach.learn(self.entries.blobs, [job], must=True)
+        wanted.add(reach.UNKNOWN[0])
         return [job for job in jobs if wanted.intersection(map(str.lower, reach.names_of(job)))]
 
-    async def _afresh(self, old: Entry) -> Entry:
+    async def _prepare(
+        self, name: str, user: str, old: Entry | None, jobs: list[Job]
+    ) -> tuple[Entry | None, Purge]:
+        workers, removed = frozenset(await self.enrol()), await self._count(name, old, jobs)
+        lineage = old.lineage if old else ""
+        purge = Purge(name, user, time.time(), removed, self.coordinators, workers, lineage)
+        if old and old.source:
+            return await self._afresh(old, purge)
+        if old and old.lookup:
+            data = await asyncio.to_thread(rewritten, await self.entries.blobs.get(old.lookup))
+            old = replace(old, lookup=await self.entries.put(data))
+        return old, purge
+
+    async def _taken(self, old: Entry) -> tuple[Table, Places]:
         table, places = await self.refresher.table(old), await self.refresher.places(old)
         if untaken := table.by_path.keys() & chain(*places.pending.values()):
             raise TableError(
                 f"cannot purge {old.name}, as it still has old versions of {in_brief(untaken)}: "
                 f"{old.refresh_problem or 'they are changing. Try again'}"
             )
+        return table, places
+
+    async def _afresh(self, old: Entry, purge: Purge) -> tuple[Entry, Purge]:
+        table, places = await self._taken(old)
+        absent = _absent(old, table, places)
+        unseen = ChunkSet(c.id for c in table.chunks if not absent.isdisjoint(c.holders))
+        barred = places.barred | dict.fromkeys(places.forgotten, purge.began)
+        if barred != places.barred:
+            old = replace(old, places=await self.entries.store(replace(places, barred=barred)))
         notes = await asyncio.to_thread(
             ambiguity.notes, table.layout, table.chunks, table.summaries
         )
         table = replace(table, layout=replace(table.layout, notes=tuple(notes.items())))
         blank = replace(old, lineage=secrets.token_hex(8), table=None, delay=None, drift=(0, ""))
         blank = replace(blank, built=0, reviewed=None, settled_until=0.0)
-        return await self.refresher.with_table(blank, table)
+        purge = replace(purge, workers=purge.workers | absent, unlisted=absent, unseen=unseen)
+        new = await self.refresher.with_table(blank, table)
+        return new, replace(purge, successor=new.lineage)
 
     async def _count(self, name: str, old: Entry | None, jobs: list[Job]) -> Removed:
         """The jobs are counted as they are deleted."""
@@ -89,9 +141,21 @@ class Beginning:
             joined = (blob for table, blob in blobs.items() if table.lower() == name.lower())
             versions.add(next(joined, job.table))
         versions -= {"", old.lookup if old else None}
-        if not (old and old.synopsis):
+        synopsis = None
+        if old and old.synopsis:
+            with suppress(NotFound):
+                synopsis = await self.entries.load(old.synopsis, Synopsis)
+        if synopsis is None:
             return Removed(versions=len(versions))
-        synopsis = await self.entries.load(old.synopsis, Synopsis)
         kinds = Counter(kind_of(synopsis, pack) for pack in synopsis.packs)
         size = sum(pack.size for pack in synopsis.packs)
         return Removed(versions=len(versions), packs=dict(kinds), pack_bytes=size)
+
+
+def _absent(entry: Entry, table: Table, places: Places) -> frozenset[str]:
+    """The holders that its last refresh could not list."""
+    return frozenset(expected(entry.source, table, places).difference(places.listed))
+
+
+def _records(purge: Purge) -> dict[str, bytes]:
+    return {purge_key(purge.table): encode(purge), PURGE_BEGUN: b"", FENCE: b""}

@@ -7,23 +7,30 @@ the record says of it.
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+from foresum.coordinator.catalog.service import ROSTER
+from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.jobs.doomed import QUOTING, is_earlier, purge_of
+from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing
 from foresum.coordinator.purging.beginning import Beginning
-from foresum.coordinator.purging.inspecting import Inspector
+from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.restoring import LEDGER_ID
 from foresum.ledger import revision_of
-from foresum.model.errors import Error
+from foresum.model.codec import decode
+from foresum.model.errors import Error, TableError
 from foresum.model.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.system import drafted, files_under
 
-TICK = 0.5
+TICK, RETRY_SECONDS = 0.5, 1.0
+LONG_SECONDS = 3.0
+"""After so long, a purge's status says what it waits for."""
 MARK = "purged"
 log = logging.getLogger(__name__)
 
@@ -34,6 +41,7 @@ class Cleaner:
     folder: Path
     beginning: Beginning
     inspector: Inspector
+    planners: Planners
     sweep: Callable[[], Awaitable[None]]
     """Removes from this coordinator all blobs that the ledger does not name, and kept results."""
     scrub: Callable[[], Awaitable[None]]
@@ -45,6 +53,8 @@ class Cleaner:
         self._store = self.beginning.store
         self._view = self._store.mirror.records
         self._store.mirror.listeners.append(self._follow)
+        self._waits: dict[object, tuple[float, str]] = {}
+        """By step, since when it has been held up, and by what."""
         self._cleaned = ""
         with suppress(OSError, ValueError):
             self._cleaned = (self.folder / MARK).read_text()
@@ -53,16 +63,26 @@ class Cleaner:
         if any(purge.coordinators for purge in self.purges.values()):
             await _trying(self.sweep)  # it may have copied old blobs from a peer as it started
 
-        async def repeat(step: Callable[[], Awaitable[None]]) -> None:
-            while True:
-                await asyncio.sleep(TICK)
-                await _trying(step)
+        steps = self._clear_ledger, self._list_holders, self._clean_workers, self._clean_self
+        async with asyncio.TaskGroup() as group:
+            for step in *steps, self._tell_waits:
+                group.create_task(self._repeat(step))
 
-        async with asyncio.TaskGroup() as steps:
-            for step in self._clear_ledger, self._clean_workers, self._clean_self:
-                steps.create_task(repeat(step))
+    async def _repeat(self, step: Callable[[Tell], Awaitable[str | None]]) -> None:
+        """A step that is not done gives or raises the reason. It is then taken at a slower pace."""
 
-    async def _clear_ledger(self) -> None:
+        def tell(why: str) -> None:
+            since, _ = self._waits.get(step, (time.monotonic(), ""))
+            self._waits[step] = since, why
+
+        while True:
+            await asyncio.sleep(RETRY_SECONDS if step in self._waits else TICK)
+            if why := await _trying(partial(step, tell)):
+                tell(why)
+            else:
+                self._waits.pop(step, None)
+
+    async def _clear_ledger(self, _: Tell) -> None:
         for key, purge in list(self.purges.items()):
             if purge.is_cleared:
                 continue
@@ -76,19 +96,41 @@ class Cleaner:
                 partial(clearing.mark_cleared, key=key, revision=purge.revision)
             )
 
-    async def _clean_workers(self) -> None:
-        purges, live = self._cleared(), self.inspector.workers.live.keys()
-        if names := {name for purge in purges.values() for name in purge.workers & live}:
-            await self._strike_off(purges, set(), await self.inspector.await_clean(names))
+    async def _list_holders(self, _: Tell) -> str | None:
+        """Those that were absent, once they are back or forgotten. One table holds up no other."""
+        why = None
+        for key, purge in self._cleared().items():
+            has_returned = not purge.unlisted.isdisjoint(self.inspector.workers.live)
+            if has_returned or purge.unlisted & self._forgotten(purge):
+                why = await _trying(partial(self._catch_up, key, purge, has_returned)) or why
+        return why
 
-    async def _clean_self(self) -> None:
+    async def _catch_up(self, key: str, purge: Purge, has_returned: bool) -> None:
+        if holders := await self.beginning.catch_up(purge, has_returned):
+            rule = partial(clearing.mark_listed, key=key, revision=purge.revision, holders=holders)
+            await self._store.settle(rule)
+
+    async def _clean_workers(self, tell: Tell) -> str | None:
+        purges, live = self._cleared(), self.inspector.workers.live.keys()
+        for key, purge in purges.items():
+            await self._strike_off({key: purge}, set(), self._forgotten(purge))
+        names = {name for purge in purges.values() for name in purge.workers & live}
+        clean = await self.inspector.await_clean(names, tell) if names else set()
+        await self._strike_off(purges, set(), clean)
+        silent = names.intersection(live) - clean
+        return f"{in_brief(silent)} does not answer, or cannot read its folder" if silent else None
+
+    async def _clean_self(self, tell: Tell) -> None:
         purges, cleared = self._cleared(), revision_of(self._view, PURGE_CLEARED)
         mark = f"{self._view[LEDGER_ID].value.decode()} {cleared}"
         if cleared and self._cleaned != mark:
+            tell(f"{self.name} is sweeping its blobs and rewriting its ledger's files")
             await self.sweep()
             await self.scrub()
+            tell(f"{self.name} has a query whose temporary files are older than the purge")
             await self._outlast_spills()
-            await self.inspector.await_clean(list(self.inspector.workers.live))  # of its own builds
+            workers = list(self.inspector.workers.live)
+            await self.inspector.await_clean(workers, tell)  # of its own builds
             await self.sweep()  # of copies that were on their way
             with drafted(self.folder / MARK) as draft:
                 draft.write_text(mark)
@@ -100,14 +142,32 @@ class Cleaner:
         folders = list(self.folder.glob("spill-*"))
         left = await asyncio.to_thread(files_under, *folders)
         while left := left & await asyncio.to_thread(files_under, *folders):
+            await self.planners.clear_scratch()
             await asyncio.sleep(TICK)
+
+    async def _tell_waits(self, _: Tell) -> None:
+        due = time.monotonic() - LONG_SECONDS
+        waits = tuple(sorted({why for since, why in self._waits.values() if since < due}))
+        for key, purge in list(self.purges.items()):
+            own = waits if purge.coordinators or purge.workers else ()
+            if own != purge.waits.get(self.name, ()):
+                rule = partial(clearing.tell_waits, coordinator=self.name, waits=own)
+                await self._store.settle(partial(rule, key=key, revision=purge.revision))
+
+    def _forgotten(self, purge: Purge) -> frozenset[str]:
+        """Its workers that an operator has since said are gone for good."""
+        if not (purge.workers and ROSTER in self._view):
+            return frozenset()
+        known = decode(self._view[ROSTER].value, set[str])
+        return purge.workers.difference(known, self.inspector.workers.live)
 
     async def _strike_off(
         self, purges: Mapping[str, Purge], coordinators: Set[str], workers: Set[str]
     ) -> None:
-        rule = partial(clearing.strike_off, coordinators=coordinators, workers=workers)
         for key, purge in purges.items():
-            if purge.coordinators & coordinators or purge.workers & workers:
+            done = purge.workers & workers - purge.unlisted
+            if purge.coordinators & coordinators or done:
+                rule = partial(clearing.strike_off, coordinators=coordinators, workers=done)
                 await self._store.settle(partial(rule, key=key, revision=purge.revision))
 
     def _cleared(self) -> dict[str, Purge]:
@@ -119,8 +179,12 @@ class Cleaner:
                 self.purges[key] = purge_of(self._view, key)
 
 
-async def _trying(step: Callable[[], Awaitable[None]]) -> None:
+async def _trying(step: Callable[[], Awaitable[str | None]]) -> str | None:
     try:
-        await step()
+        return await step()
+    except TableError as error:  # which may quote a file, and the reason is stored
+        log.warning("a step of a purge will be tried again: %s", error)
+        return "a file of a worker that has returned cannot be taken: see the table's status"
     except (Error, OSError) as error:
         log.warning("a step of a purge will be tried again: %s", error)
+        return str(error)

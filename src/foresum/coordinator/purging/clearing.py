@@ -9,7 +9,7 @@ from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.ledger import Change, View
-from foresum.model.codec import decode, encode
+from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.entry import key_of
 from foresum.model.purge import PURGE_CLEARED, Purge
 
@@ -62,15 +62,35 @@ def strike_off(
 ) -> Change | None:
     old = purge_of(view, key)
     new = replace(old, coordinators=old.coordinators - coordinators, workers=old.workers - workers)
-    return (
-        _with(view, key, new, Change({}, {})) if new != old and old.revision == revision else None
-    )
+    if not (new.coordinators or new.workers):
+        new = replace(new, waits={})
+    return _changed(view, key, revision, new)
+
+
+def mark_listed(view: View, key: str, revision: int, holders: Set[str]) -> Change | None:
+    old = purge_of(view, key)
+    unlisted = old.unlisted - holders
+    new = replace(old, unlisted=unlisted, unseen=old.unseen if unlisted else ChunkSet())
+    return _changed(view, key, revision, new)
+
+
+def tell_waits(
+    view: View, key: str, revision: int, coordinator: str, waits: tuple[str, ...]
+) -> Change | None:
+    old = purge_of(view, key)
+    told = {name: why for name, why in (old.waits | {coordinator: waits}).items() if why}
+    return _changed(view, key, revision, replace(old, waits=told))
+
+
+def _changed(view: View, key: str, revision: int, new: Purge) -> Change | None:
+    is_news = new != purge_of(view, key) and new.revision == revision
+    return _with(view, key, new, Change({}, {})) if is_news else None
 
 
 def _blank(receipt: Receipt, table: str) -> Receipt:
     entry, failure = receipt.entry, receipt.failure
     if entry and key_of(entry.name) == key_of(table):
-        entry = replace(entry, warnings=(), drift=(0, ""))
+        entry = replace(entry, warnings=(), drift=(0, ""), view=None, made_from=())
         entry = replace(entry, problem=None, delay=None, refresh_problem=None)
     return replace(receipt, entry=entry, failure=failure and replace(failure, message=PURGED))
 

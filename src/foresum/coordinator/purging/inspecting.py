@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.holding import ask_all, mismatches
+from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.workers import Workers
 from foresum.model.job import STAGE_MARK
@@ -20,6 +21,8 @@ from foresum.synopses.samples import calls
 
 Strays = Callable[[Collection[str]], Awaitable[dict[str, set[str]]]]
 """Given workers, what each that answers has and should not."""
+Tell = Callable[[str], None]
+"""Is given what is being waited for."""
 
 POLL_SECONDS = 1.0
 WORKERS_AT_ONCE = 100
@@ -31,10 +34,23 @@ class Inspector:
     store: JobStore
     workers: Workers
 
-    async def await_clean(self, names: Collection[str]) -> set[str]:
+    async def await_clean(self, names: Collection[str], tell: Tell) -> set[str]:
         """Gives those that are clean. The others have left, or do not answer."""
-        clean = await _outlast(self._packs, await _outlast(self._files, names))
+        names = await self._outlast(self._files, names, tell, "what its builds and tasks wrote")
+        clean = await self._outlast(self._packs, names, tell, "its old packs")
         return set(await ask_all(self.workers, dict.fromkeys(clean, DropDrafts()), type(None)))
+
+    async def _outlast(
+        self, strays: Strays, names: Collection[str], tell: Tell, what: str
+    ) -> set[str]:
+        left, clean = await strays(names), set[str]()
+        while True:
+            clean |= {name for name, things in left.items() if not things}
+            if not (busy := left.keys() - clean):
+                return clean
+            tell(f"{in_brief(busy)} has yet to remove {what}")
+            await asyncio.sleep(POLL_SECONDS)
+            left = {name: now & left[name] for name, now in (await strays(busy)).items()}
 
     async def _files(self, names: Collection[str]) -> dict[str, set[str]]:
         found = await ask_all(self.workers, dict.fromkeys(names, TakeInventory()), Inventory)
@@ -62,13 +78,3 @@ class Inspector:
 def _id_of(job: str) -> str:
     """From its name on a worker, which has its stage and its epoch."""
     return job.partition("/")[0].partition(STAGE_MARK)[0]
-
-
-async def _outlast(strays: Strays, names: Collection[str]) -> set[str]:
-    left, clean = await strays(names), set[str]()
-    while True:
-        clean |= {name for name, things in left.items() if not things}
-        if not left.keys() - clean:
-            return clean
-        await asyncio.sleep(POLL_SECONDS)
-        left = {name: now & left[name] for name, now in (await strays(left.keys() - clean)).items()}

@@ -39,7 +39,9 @@ class PurgeAnswers:
         coordinators, workers = {pool.name, *pool.detector.fit}, pool.workers.live.keys()
         working = *sorted(purge.coordinators & coordinators), *sorted(purge.workers & workers)
         absent = *sorted(purge.coordinators - coordinators), *sorted(purge.workers - workers)
-        return PurgeInfo(purge.table, purge.user, purge.began, purge.removed, working, absent)
+        waits = {why for name in coordinators if working for why in purge.waits.get(name, ())}
+        facts = purge.table, purge.user, purge.began, purge.removed
+        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)))
 
 
 def _require_operator(caller: Caller) -> None:

@@ -1,0 +1,134 @@
+"""What a purge used to miss, or wait on for ever."""
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+
+import foresum
+from foresum.model.codec import table_from_bytes, table_to_bytes
+from foresum.model.config import Limits
+from foresum.system import files_under
+from tests.purge.decoding import files_with
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
+ERASED = "z@erased.org"
+OTHERS = [f"u{n}" for n in range(100)]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with foresum.LocalCluster(workers=2, planners=1, limits=Limits(planner_memory_mb=512)) as made:
+        yield made
+
+
+@pytest.fixture
+def db(cluster):
+    with foresum.connect(cluster.url) as db:
+        yield db
+        for table in db.tables():
+            table.drop()
+
+
+def put(path, emails):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table({"email": emails}), path)
+    return path
+
+
+def is_over(db, name):
+    return not (info := db.last_purge(name)).working + info.absent
+
+
+def purge(db, name):
+    """Without waiting for ever."""
+    db._transport.write("POST", f"/v1/tables/{name}/purge")
+    eventually(lambda: not db.last_purge(name).working)
+    return db.last_purge(name)
+
+
+def stop(db, node):
+    node.kill()
+    eventually(lambda: len(db.pool().workers) == 1)
+
+
+@pytest.mark.parametrize("values", [["a", ERASED], [["a"], [ERASED]], [{"x": "a"}, {"x": ERASED}]])
+def test_a_slice_is_written_without_what_follows_it(values):
+    data = table_to_bytes(first := pa.table({"v": values}).slice(0, 1))
+    assert table_from_bytes(data) == first and ERASED.encode() not in bytes(data)
+
+
+def test_the_new_version_has_nothing_of_the_last_files_summary(cluster, db, tmp_path):
+    for number in range(2):
+        put(tmp_path / f"{number}.parquet", OTHERS)
+    last = put(tmp_path / "2.parquet", [ERASED])
+    db.add_table("people", tmp_path).wait()
+    last.unlink()
+    purge(db, "people")
+    assert files_with(ERASED, cluster.folder) == []
+
+
+def test_an_upload_keeps_nothing_that_its_frame_had_filtered_out(cluster, db):
+    number = int.from_bytes(ERASED[:8].encode(), "little")
+    rows = pa.table(
+        {
+            "kind": pa.array(pd.Categorical(["a", "b", ERASED])),
+            "view": pa.array(["a" * 20, None, ERASED * 2], pa.string_view()),
+            "masked": pc.if_else([True, False, True], pa.array([1, number, 3]), None),
+            "time": pa.array([0, 1, 2], pa.timestamp("s", "UTC")),
+            "span": pa.array([(1, 2, 3000)] * 3, pa.month_day_nano_interval()),
+        }
+    )
+    db.upload("names", rows.slice(0, 2))
+    before = db.submit("FROM names").result()
+    purge(db, "names")
+    assert files_with(ERASED[:8], cluster.folder) == []
+    assert db.submit("FROM names").result() == before
+
+
+def test_files_that_nobody_would_delete_do_not_hold_it_up(cluster, db):
+    coordinator, worker, _ = (node.folder for node in cluster.nodes)
+    wide = "SELECT repeat(md5(i::VARCHAR), 30) AS s FROM range(300000) AS r(i)"
+    db.submit(
+        f"SELECT sum(n) FROM (SELECT row_number() OVER (ORDER BY s) n FROM ({wide}))"
+    ).result()
+    assert files_under(coordinator / "spill-0")
+    living = next((worker / "spill").iterdir())
+    strays = [coordinator / "spill-7/0", worker / "held/late%2F1", worker / "spill/9999", living]
+    for folder in strays:
+        put(folder / "run", [ERASED])
+    db.upload("names", pa.table({"a": [1]}))
+    assert purge(db, "names").absent == ()
+    assert files_with(ERASED, cluster.folder) == []
+
+
+def test_it_says_what_it_waits_for(cluster, db):
+    db.upload("names", pa.table({"a": [1]}))
+    stray = put(cluster.nodes[1].folder / "staging" / ("0" * 32) / "rows", [ERASED])
+    db._transport.write("POST", "/v1/tables/names/purge")
+    eventually(lambda: "worker-0 has yet to remove" in str(db.last_purge("names").waiting))
+    stray.unlink()
+    stray.parent.rmdir()
+    eventually(lambda: is_over(db, "names"))
+    assert db.last_purge("names").waiting == ()
+
+
+@pytest.mark.parametrize(("is_pinned", "is_rewritten"), [(1, 1), (0, 1), (1, 0)])
+def test_an_absent_holders_files_are_looked_at_when_it_returns(
+    cluster, db, is_pinned, is_rewritten
+):
+    name, (_, up, down) = f"t{is_pinned}{is_rewritten}", cluster.nodes
+    put(up.folder / f"chunks/{name}/a.parquet", OTHERS)
+    own = put(down.folder / f"chunks/{name}/b.parquet", OTHERS + [ERASED] * is_rewritten)
+    db.add_table(name, f"workers:{name}", pinned=bool(is_pinned)).wait()
+    stop(db, down)
+    if is_rewritten:
+        put(own, OTHERS)
+    assert purge(db, name).absent == (down.name,)
+    later = db.submit(f"SELECT max(email) FROM {name}")
+    down.start()
+    eventually(lambda: is_over(db, name))
+    assert files_with(ERASED, cluster.folder) == []
+    assert (later.id in [job.id for job in db.jobs()]) != is_rewritten

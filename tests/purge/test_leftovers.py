@@ -1,5 +1,7 @@
 """What a purge used to miss, or wait on for ever."""
 
+import os
+
 import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -132,3 +134,25 @@ def test_an_absent_holders_files_are_looked_at_when_it_returns(
     eventually(lambda: is_over(db, name))
     assert files_with(ERASED, cluster.folder) == []
     assert (later.id in [job.id for job in db.jobs()]) != is_rewritten
+
+
+def test_a_forgotten_worker_holds_up_no_purge_and_brings_back_no_file(cluster, db):
+    _, up, down = cluster.nodes
+    for node in up, down:
+        put(node.folder / "chunks/both/a.parquet", OTHERS)
+        old = put(node.folder / "chunks/both/b.parquet", ["gone"])
+    table, count = db.add_table("both_", "workers:both").wait(), "SELECT count(*) FROM both_"
+    stop(db, down)
+    (up.folder / "chunks/both/b.parquet").unlink()
+    db.upload("names", pa.table({"a": [1]}))
+    assert purge(db, "names").absent == (down.name,)
+    table.refresh(forget_absent=True)
+    eventually(lambda: is_over(db, "names"))
+    assert purge(db, "both_").absent == ()
+    down.start()
+    eventually(lambda: "b.parquet on worker-1" in str(db.submit(count).wait_exact().stale))
+    with pytest.raises(foresum.TableError, match="purged"):
+        table.refresh()
+    assert db.submit(count).result()[0][0].as_py() == len(OTHERS)
+    os.utime(old)
+    assert table.refresh().info.rows == len(OTHERS) + 1

@@ -131,9 +131,7 @@ class Coordinator:
         self.catalog.columns.describe = self.jobs.describe
         shared = Entries(self.ledger, self.blobs), self.store, self.workers
         catalog = self.catalog
-        beginning = Beginning(
-            *shared[:2], catalog.refresher, frozenset(members), lambda: catalog._enrol(set())
-        )
+        beginning = Beginning(*shared[:2], catalog.refresher, frozenset(members), catalog.enrol)
         cleaning = Inspector(*shared), self.planners, self._sweep, scrub
         self._cleaner = Cleaner(name, folder, beginning, *cleaning)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)

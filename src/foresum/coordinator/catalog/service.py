@@ -11,7 +11,7 @@ workers' own disks is about to be listed without some of them.
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
 from contextlib import suppress
 
 import pyarrow as pa
@@ -121,7 +121,7 @@ class Catalog:
             if old and not asked.replace:
                 if not _is_as_asked(old, blank, asked):
                     raise _taken(old)
-                return await self.refresher.refresh(name, attempt, asked.forget_absent)
+                return await self._refresh(attempt, name, asked.forget_absent)
             rival = old.survey if old and old.source == blank.source else None
             if entry is blank:
                 await self._muster(blank.source, asked.forget_absent)
@@ -164,7 +164,7 @@ class Catalog:
 
     async def refresh(self, attempt: Attempt, name: str, forget_absent: bool) -> Entry | None:
         """Pick up new, removed and rewritten files. Only those are sampled afterwards."""
-        return await attempt.run(lambda: self.refresher.refresh(name, attempt, forget_absent))
+        return await attempt.run(lambda: self._refresh(attempt, name, forget_absent))
 
     def are_absent(self, holders: tuple[str, ...]) -> bool:
         return bool(holders) and self._workers.live.keys().isdisjoint(holders)
@@ -294,7 +294,7 @@ class Catalog:
                 self._entries.changed.clear()
                 with suppress(Unavailable, NotFound):
                     if self._workers.live.keys() - self._roster:
-                        await self._enrol(set())
+                        await self.enrol()
                     await self._mirror.sync(within)
                     entries = list(tables.values())
                     await self._upkeep.look_after(entries)
@@ -339,9 +339,14 @@ class Catalog:
                 )
         return {UPLOADS: record.revision if record else 0}
 
+    async def _refresh(self, attempt: Attempt, name: str, forget_absent: bool) -> None:
+        if forget_absent and (entry := (await self._entries.require(name))[0]).source:
+            await self._muster(entry.source, forget_absent)
+        await self.refresher.refresh(name, attempt, forget_absent)
+
     async def _muster(self, source: str, forget_absent: bool) -> None:
         """Make sure that the workers who can list this source are here."""
-        expected = await self._enrol(set()) if source.startswith(ON_WORKERS) else set()
+        expected = await self.enrol() if forget_absent or source.startswith(ON_WORKERS) else set()
         absent = await surveying.await_workers(self._workers, expected)
         if absent and not forget_absent:
             raise TableError(
@@ -350,9 +355,10 @@ class Catalog:
                 "Start them or, if they are gone for good, add it with forget_absent"
             )
         if absent:
-            await self._enrol(absent)
+            await self.enrol(absent)
 
-    async def _enrol(self, forgotten: set[str]) -> set[str]:
+    async def enrol(self, forgotten: Set[str] = frozenset()) -> set[str]:
+        """Gives every worker that has been seen, and not forgotten since."""
         while True:
             record = await self._ledger.get(ROSTER)
             before = decode(record.value, set[str]) if record else set()

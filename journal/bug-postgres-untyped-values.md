@@ -10,7 +10,8 @@ DuckDB as quoted literals.
 
 **Fix:** `gateway/postgres/untyped.py` reads an array where one is called for. For the others it compiles the query with
 the value as `VARCHAR`, and takes the other reading only if that fails. DuckDB lets equality mix any types, so the trial
-has `<` in its place. That costs up to two more compilations for each such parameter. A fraction that is a `WHEN` of a
-simple `CASE` is not covered.
+has `<` in its place. That costs up to four more compilations for each such
+parameter. If no trial settles it, the statement is refused. An independent test of this fix found fractions still
+rounded beside a quantile, in brackets and before `IN`, a date's offset dropped, and two false errors. Those are mended.
 
 **Test:** The first three tests of `tests/postgres/test_values.py`.

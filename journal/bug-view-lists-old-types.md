@@ -10,3 +10,7 @@
 each view once.
 
 **Test:** `test_a_views_columns_are_listed_as_they_now_are` in `tests/stages/test_catalog.py`.
+
+An independent test of this fix found that it waited for workers, so one view hung every listing while none was there.
+A listing now checks no file, and waits 2 s at most for a lookup that has yet to be read. The test is
+`test_views_are_listed_while_no_worker_answers`.

@@ -63,6 +63,13 @@ def test_lists_and_bytes_match_what_they_hold(pg, cursor, condition, value, coun
         ("count(*) FILTER (price IS DISTINCT FROM %s)", "5.5", 4),
         ("count(*) FILTER (price NOT IN (7, %s))", "5.5", 3),
         ("count(nullif(price, %s))", "5.5", 4),
+        ("count(*) FILTER (%s IN (price, 99))", "5.5", 0),
+        ("count(*) FILTER (price = (%s))", "5.5", 0),
+        ("count(CASE price WHEN 7 THEN 1 WHEN %s THEN 1 END)", "5.5", 1),
+        ("count(CASE region WHEN 'eu' THEN 1 WHEN %s THEN 1 END)", "1.50", 2),
+        ("count(*) FILTER (region IN (%s) = false)", "1.50", 3),
+        ("max(position('a' IN %s))", '{"a":1}', 3),
+        ("epoch(max(%s::timestamptz))", "1970-01-02 +09", 15 * 3600),
         ("count(*) FILTER (region = %s)", "1.50", 1),
         ("count(*) FILTER (region IN ('eu', %s))", "1.5", 1),
         ("count(*) FILTER (hash = %s)", "\\x0102", 2),
@@ -74,6 +81,11 @@ def test_lists_and_bytes_match_what_they_hold(pg, cursor, condition, value, coun
 )
 def test_text_of_no_stated_type_is_what_its_place_calls_for(pg, item, text, expected):
     assert pg.execute(f"SELECT {item} FROM sales", [text]).fetchone() == (expected,)
+
+
+def test_a_fraction_is_not_rounded_beside_one_that_may_not_be_null(pg):
+    sql = "SELECT sum(price) * %s, quantile_disc(price, %s) FROM sales WHERE region <> %s"
+    assert pg.execute(sql, ["0.5", "0.5", "1.50"]).fetchone() == (9, 6)
 
 
 def test_a_made_table_takes_such_text_too(pg):

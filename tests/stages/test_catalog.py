@@ -3,10 +3,13 @@
 import subprocess
 
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import foresum
 from foresum import dbapi
+from tests.waiting import eventually
 
 
 def column(db, sql):
@@ -146,3 +149,17 @@ def test_a_views_columns_are_listed_as_they_now_are(db):
     assert len(listed()[0]) == 1
     for view in ("widened", "of_columns"):
         db.table(view).drop()
+
+
+def test_views_are_listed_while_no_worker_answers(tmp_path):
+    for name in "ab":
+        pq.write_table(pa.table({"k": [1], name: [2]}), tmp_path / f"{name}.parquet")
+    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
+        for name in "ab":
+            db.add_table(name, tmp_path / f"{name}.parquet", samples=False)
+        db.submit(
+            "CREATE VIEW v AS SELECT sum(a) AS a, max(b) AS b FROM a JOIN b USING (k)"
+        ).result()
+        cluster.nodes[1].kill()
+        eventually(lambda: not db.pool().workers)
+        assert db.submit("SHOW TABLES").result()[0].to_pylist() == ["a", "b", "v"]

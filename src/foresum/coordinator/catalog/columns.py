@@ -22,7 +22,7 @@ from foresum.model.access import WITHHELD, Caller
 from foresum.model.api import Outline
 from foresum.model.codec import encode, table_from_bytes, table_to_bytes
 from foresum.model.entry import Entry, View
-from foresum.model.errors import Denied, NotFound, QueryError, TableError
+from foresum.model.errors import Error, TableError
 from foresum.model.job import Request
 from foresum.model.service import TableColumns
 from foresum.model.table import Table
@@ -59,7 +59,7 @@ class Columns:
         self._sql_types = alru_cache(1024)(self._load_sql_types)
         self._narrowed: LRUCache[tuple[str, frozenset[str]], str] = LRUCache(1024)
         self._views: LRUCache[bytes, dict[str, str]] = LRUCache(1024)
-        self.describe: Callable[[Caller, Request], Awaitable[Outline]] | None = None
+        self.describe: Callable[[Caller, Request, bool], Awaitable[Outline]] | None = None
         """Given once jobs can be compiled."""
 
     async def visible(self, caller: Caller, entry: Entry) -> dict[str, str]:
@@ -72,7 +72,7 @@ class Columns:
         return {name: kind for name, kind in columns.items() if allowed is None or name in allowed}
 
     async def _of_view(self, caller: Caller, view: View) -> dict[str, str]:
-        """As they now are. One that can no longer be compiled keeps those that it was made with."""
+        """As they now are. One that cannot now be compiled keeps those that it was made with."""
         if self.describe is None or _is_describing.get():
             return view.columns
         beneath = [
@@ -82,8 +82,8 @@ class Columns:
         if (columns := self._views.get(key := encode((view.sql, beneath)))) is None:
             outer = _is_describing.set(True)
             try:
-                outline = await self.describe(caller, Request(view.sql))
-            except (QueryError, TableError, NotFound, Denied):
+                outline = await self.describe(caller, Request(view.sql), True)
+            except (Error, TimeoutError):
                 return view.columns
             finally:
                 _is_describing.reset(outer)

@@ -88,8 +88,8 @@ class Jobs:
         sent = sent._replace(since=own_revision(self._store.mirror.records, sent.since))
         return await self._submits.submit(id, caller, request, require_caller, sent)
 
-    async def describe(self, caller: Caller, request: Request) -> Outline:
-        return await self._submits.describe(caller, request)
+    async def describe(self, caller: Caller, request: Request, is_listed: bool = False) -> Outline:
+        return await self._submits.describe(caller, request, is_listed)
 
     async def evaluate(self, ask: Evaluate) -> pa.Table:
         return await self._ownership.planners.least_busy().link.call(ask, pa.Table)

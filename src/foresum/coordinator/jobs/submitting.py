@@ -55,6 +55,7 @@ from foresum.model.statements import Change, read_statement
 
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 WORD = re.compile(r"\w+")
+LISTING_SECONDS = 2.0
 TRIES = 3
 RECHECK_SECONDS = 0.25
 """A first try asks after its client while it compiles, and again only if that took longer."""
@@ -146,8 +147,12 @@ class Submits:
                     return self._store.jobs[id]
         raise Unavailable(f"job {id} could not be started here")
 
-    async def describe(self, caller: Caller, request: Request) -> Outline:
-        self._admission.require_room()
+    async def describe(self, caller: Caller, request: Request, is_listed: bool = False) -> Outline:
+        """For a listing of columns, no file is checked unless a lookup has yet to be read. That
+        raises `TimeoutError` unless it is soon done."""
+        if not is_listed:
+            self._admission.require_room()
+        seconds = LISTING_SECONDS if is_listed else None
         planners, (query, change) = self._ownership.planners, read_statement(request.sql)
         is_query = change is None or change.tag == "CREATE TABLE"
         request = (
@@ -157,14 +162,15 @@ class Submits:
         await self._store.mirror.sync()
         request, entries = await self._resolver.resolve(caller, request, names)
         try:
-            entries = await self._checked(entries)
+            if not is_listed or (len(entries) > 1 and any(e.is_deferred for e in entries.values())):
+                entries = await asyncio.wait_for(self._checked(entries), seconds)
         except Fenced as error:
             raise Unavailable(str(error)) from error
         with self._resolver.discreetly(caller, entries):
             try:
                 return await planners.outline(await self._pinned("", caller, request, entries))
             except NeedsRows as refusal:
-                entries = await self._with_rows(entries, refusal)
+                entries = await asyncio.wait_for(self._with_rows(entries, refusal), seconds)
                 return await planners.outline(await self._pinned("", caller, request, entries))
 
     async def _carry_out(self, submission: Submission, statement: Statement) -> Status:

@@ -29,6 +29,15 @@ least_layout_rows = 0
 least_block_rows = 0
 cell_rows = 100
 total_budget = 10"""
+HELD = """[tuning.planner]
+sent_rows = 20000
+kept_rows = 2000
+planner_rows = 1000
+[tuning.state]
+sent_pairs = 2000
+task_bytes = 500000
+thinned_rows = 1000
+"""
 FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 data_option = click.option(
     "--data", type=FOLDER, required=True, help="Chunks from `foresum generate`, for the oracle."
@@ -91,6 +100,7 @@ def watch(
 @click.option("--only", type=click.Choice(list(KINDS)), multiple=True, help="Just these kinds.")
 @click.option("--plant", type=click.Choice(PLANTS), help="Give the nodes a bug, to see it caught.")
 @click.option("--layout", is_flag=True, help="Give the tables a layout, however small they are.")
+@click.option("--held", is_flag=True, help="Hold and reduce state on workers, though it is small.")
 @jobs_option
 @seed_option
 def run(
@@ -101,6 +111,7 @@ def run(
     only: tuple[str, ...],
     plant: str | None,
     layout: bool,
+    held: bool,
     jobs: int,
     seed: int,
 ) -> None:
@@ -120,7 +131,7 @@ def run(
         coordinators,
         ["slow", "slow", "cheap", "cheap", "cheap"],
         sandboxed=sandboxed,
-        settings=f"planners = {1 + seed % 2}\naudit.batch = 100\n{LAYOUT * layout}",
+        settings=f"planners = {1 + seed % 2}\naudit.batch = 100\n{HELD * held}{LAYOUT * layout}",
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
     )
     record = Record(out)

@@ -179,6 +179,7 @@ def _ways(job: _Job, record: Record) -> Iterator[str]:
     paths = next((call.paths for call in job.calls if call.op == "story"), {})
     if job.status and job.status.state == "exact":
         yield f"exact by {' and '.join(sorted(paths.keys() - {'pruned'})) or 'pruning'}"
+        yield from next((call.steps for call in job.calls if call.op == "story"), ())
         if "rollup" in paths and job.changing:
             yield "exact by rollups of changing files"
         if "rollup" in paths and job.query == LEARNT:

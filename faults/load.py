@@ -15,6 +15,7 @@ that allows reuse is sent twice by the Python client, on purpose, so that there 
 
 import itertools
 import random
+import re
 import secrets
 import threading
 import time
@@ -29,7 +30,7 @@ import foresum
 from faults import auditing, changes
 from faults.queries import LIGHT, QUERIES
 from faults.raw import Access, Coordinator, Failure
-from faults.record import EXCUSED, GLANCE_ROWS, Call, Record
+from faults.record import EXCUSED, GLANCE_ROWS, STEPS, Call, Record
 from faults.writers import WRITERS, Writer
 
 PATIENCE = 180
@@ -294,3 +295,5 @@ class Load:
                 self._ask("read", "reader", node, job, version)
         with self._call("story", "reader", "python", job=job, last=True) as call:
             call.paths = Counter(db.job(job).story()["access"].to_pylist())
+            log = "\n".join(event.text for event in db.job(job).log())
+            call.steps = [step for step, words in STEPS.items() if re.search(words, log)]

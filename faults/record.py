@@ -22,6 +22,8 @@ import pyarrow.parquet
 import foresum
 from faults.raw import Failure
 
+STEPS = {"reduced on workers": r"rows in \d+ parts", "shrunk on workers": "shrinking the state"}
+"""What a job's log says of each."""
 EXCUSED = {"Silence", "Unavailable", "Refused", "Overloaded"}
 """The errors that a client must expect while faults are on."""
 GLANCE_ROWS = 20
@@ -66,6 +68,8 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     """The seed of each job that a `list` gave."""
     paths: dict[str, int] = {}
     """How many chunks took each access path, by a `story`."""
+    steps: list[str] = []
+    """Which of `STEPS` its log tells of, if a planner still remembers it."""
 
 
 class TableCall(msgspec.Struct, tag=True, omit_defaults=True):

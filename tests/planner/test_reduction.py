@@ -173,6 +173,19 @@ def test_thinning_on_a_stuck_worker_is_given_up(play, meddle, is_sketch):
     assert play(Query(**WIDE, has_quantile=True))[0].state == "exact" and stuck
 
 
+def test_a_stage_of_one_task_is_duplicated_off_a_stuck_worker(play, meddle):
+    def fault(_, task, now):
+        if isinstance(task, Reduce) and task.stage == "answer":
+            began.append(now)
+            return 1000.0 if len(began) == 1 else None
+        return None
+
+    began = []
+    meddle(fault)
+    progress, _, _ = play(Query(**WIDE, stages=("finish", "answer")), chunks=3)
+    assert progress.state == "exact" and len(began) == 2 and began[1] - began[0] < 15
+
+
 def test_a_reduce_that_fails_on_one_worker_is_done_by_another(play):
     def fill_disk(cluster, _, task):
         cluster.world.nodes["w0"].machine.is_full |= isinstance(task, Reduce)

@@ -1,6 +1,5 @@
 """Which table a job moves, and when, after it has failed on a file."""
 
-import threading
 from unittest.mock import Mock
 
 import numpy as np
@@ -54,6 +53,8 @@ def test_a_job_waits_for_a_file_that_is_half_rewritten(cluster, db, name, doomed
         eventually(lambda: job.refresh().version)
         doomed.write_bytes(doomed.read_bytes()[:kept])
     eventually(lambda: any("0.parquet" in event.text for event in job.log()))
+    with pytest.raises(foresum.Unavailable, match="still running"):
+        job.result(2)
     write(doomed, {"day": [0], "x": [7]})
     assert only(job) == 5 * ROWS + 1
 
@@ -67,37 +68,21 @@ def test_a_file_that_stays_unreadable_fails_the_job_by_its_name(cluster, db, nam
         job.result(120)
 
 
-def while_changing(change, ask, times):
-    """The answers that come while the files are changed so many times."""
-    answers, is_due = [], threading.Semaphore(0)
-
-    def keep_changing():
-        for number in range(times):
-            is_due.acquire()
-            change(number)
-
-    (thread := threading.Thread(target=keep_changing, daemon=True)).start()
-    for _ in range(times):
-        job = ask()
-        is_due.release()
-        answers.append(only(job))
-    thread.join()
-    return answers
-
-
 @pytest.mark.parametrize("is_in_place", [False, True])
-def test_no_job_fails_while_a_file_is_written_again_as_it_was(db, name, tmp_path, is_in_place):
-    rows = {"x": np.random.default_rng(0).random(10**6)}
-    data = write(path := tmp_path / "a.parquet", rows).read_bytes()
+def test_a_job_outlives_a_file_that_is_written_again_during_its_scan(
+    db, name, tmp_path, is_in_place
+):
+    data = write(path := tmp_path / "a.parquet", {"x": np.arange(10**6)}).read_bytes()
     db.add_table(name, tmp_path, samples=False)
+    job = db.submit(f"SELECT count(*) FROM {name} WHERE md5(repeat(x::VARCHAR, 30)) > ''")
 
-    def change(_):
-        for _ in range(10):
-            (draft := path if is_in_place else tmp_path / ".draft").write_bytes(data)
-            draft.rename(path)
+    def has_met_a_change():
+        (draft := path if is_in_place else tmp_path / ".draft").write_bytes(data)
+        draft.rename(path)
+        return job.refresh().state != "running" or job.compiled().job.moves
 
-    sql = f"SELECT count(*) FROM {name} WHERE md5(x::VARCHAR) > ''"
-    assert while_changing(change, lambda: db.submit(sql, reuse=False), 5) == [10**6] * 5
+    eventually(has_met_a_change)
+    assert only(job) == 10**6
 
 
 def test_a_window_over_a_small_table_moves_to_its_new_rows(db, name, tmp_path):

@@ -14,3 +14,7 @@ promised. As in Postgres, a `bigint` no longer fits where only an integer does, 
 
 **Test:** `test_jdbc_never_reads_rows_by_an_old_description` in `tests/postgres/test_tools.py`, and
 `test_a_stated_type_is_kept` in `tests/postgres/test_values.py`.
+
+An independent test of this fix found statements that then failed when only a parameter changed. A column with no alias
+is named after the value, and a null had no type. Such names are no longer compared, and a null keeps its stated type.
+The test is `test_a_described_statement_takes_any_value_of_its_parameter` in `tests/postgres/test_portals.py`.

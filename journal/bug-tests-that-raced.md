@@ -13,3 +13,6 @@ double click sets its own clock. The stand-in gives each stream every event. Thr
 their subject: two of deadlines, and one that no worker of a group falls silent.
 
 **Test:** Those tests themselves, run beside a load on every core.
+
+Two tests on real clusters now have their scans wait for the first estimate without limit. An independent reading found
+that weaker, so `test_by_default_even_a_quick_sweep_waits_for_the_first_answer` checks the default in simulated time.

@@ -122,3 +122,10 @@ def test_a_job_that_cannot_pay_for_probes_scans_instead_and_has_a_snapshot():
         cluster.settle(120)
     assert history.progress.state == "stopped"
     assert len(last(history).scanned) > 5 and last(history).cost <= 1.1 * 3e-4
+
+
+def test_by_default_even_a_quick_sweep_waits_for_the_first_answer():
+    quick = Query(cpu=0.0001, share=0.0, is_cheap=True)
+    usual, eager = (run(quick, tuning=t) for t in (None, Tuning(PlannerTuning(head_start=0.0))))
+    assert (first_ready(usual).exact, len(first_ready(usual).scanned)) == (False, 0)
+    assert last(usual).elapsed > last(eager).elapsed

@@ -103,3 +103,20 @@ def test_a_table_made_from_a_stale_one_comes_with_its_warning(pg, db, tmp_path):
     pg.execute("CREATE TABLE pg_copy AS SELECT sum(x) FROM pg_stale; DROP TABLE pg_copy")
     table.drop()
     assert any("may differ" in each for each in said)
+
+
+@pytest.mark.parametrize(
+    ("sql", "oid"),
+    [
+        ("SELECT $1 + 1", 23),
+        ("SELECT $1::int + 1", 0),
+        ("SELECT count(*)::INTEGER + $1 FROM events", 20),
+        ("SELECT count(*)::INTEGER + $1 FROM events", 701),
+    ],
+)
+def test_a_described_statement_takes_any_value_of_its_parameter(wire, sql, oid):
+    parse = message(b"P", "s", sql, struct.pack("!HI", 1, oid))
+    assert wire.ask(parse, message(b"D", b"S", "s"), SYNC) == "1tTZ"
+    for value in (b"\0\0\0\1" + b"2", b"\xff" * 4, b"\0\0\0\1" + b"7"):
+        bind = message(b"B", "p", "s", struct.pack("!HH", 0, 1), value, bytes(2))
+        assert wire.ask(bind, fetch(0)) == "2DCZ"

@@ -79,7 +79,7 @@ def test_jdbc_never_reads_rows_by_an_old_description(shared_cluster, binary):
     assert done.stdout.split() == [
         *["999000"] * 8,
         "4995000000000",
-        *["999"] * 8,
+        *["999.0"] * 8,
         "2.5",
         *["856.143"] * 8,
         "0.00999",

@@ -103,4 +103,5 @@ def test_settings_are_taken_as_drivers_spell_them(pg):
         "n"
     ]
     pg.execute("SET TIME ZONE 'Asia/Tokyo'; SET TIME ZONE LOCAL")
+    pg.execute("RESET SESSION AUTHORIZATION; SET CONSTRAINTS ALL DEFERRED")
     assert zone(pg) == "UTC"

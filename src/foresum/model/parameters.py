@@ -27,9 +27,9 @@ class Typed(Struct, frozen=True):
     """A parameter of a stated SQL type, as `Typed("DECIMAL(3,2)", "0.85")`."""
 
     type: TypeName
-    value: "str | list[Parameter] | dict[str, Parameter]"
+    value: "str | list[Parameter] | dict[str, Parameter] | None"
     """Text to cast. Or the items of a `LIST`, the fields of a `STRUCT`, or for a `MAP` two lists:
-    its keys and its values."""
+    its keys and its values. None is a null of the type."""
 
 
 Parameter: TypeAlias = Scalar | Typed | list[Scalar | Typed]

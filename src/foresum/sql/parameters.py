@@ -132,6 +132,8 @@ def _typed(typed: Typed, is_bare: bool) -> str:
             return text if is_bare else f"CAST({text} AS BIGINT)"
         case kind, str(text):
             return f"CAST({_text(text)} AS {kind})"
+        case kind, None:
+            return "NULL" if is_bare else f"CAST(NULL AS {kind})"
         case "LIST", list(items):
             return _list(items, is_bare)
         case "MAP", [list() as keys, list() as values]:

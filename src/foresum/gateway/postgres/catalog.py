@@ -214,7 +214,9 @@ def _literal(value: Parameter) -> str:
     if isinstance(value, list):
         return f"[{', '.join(map(_literal, value))}]"
     if isinstance(value, Typed):
-        return f"CAST({literal(str(value.value))} AS {value.type})"
+        return (
+            f"CAST({_literal(None if value.value is None else str(value.value))} AS {value.type})"
+        )
     if isinstance(value, float):
         return f"({value!r}::DOUBLE)"
     return literal(value) if isinstance(value, str) else "NULL" if value is None else f"({value})"

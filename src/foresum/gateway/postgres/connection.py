@@ -32,6 +32,7 @@ from foresum.gateway.postgres.messages import (
     Heading,
     Reader,
     SqlError,
+    are_as_told,
     formats_for,
     message,
     read_message,
@@ -268,8 +269,7 @@ class Conversation:
         elif is_query(tokens):
             result = await self._runner.query(tokens, portal.params)
             told = portal.headings or ([] if is_described else portal.statement.promised)
-            is_same = len(told) == len(result.headings)
-            if told and not (is_same and all(map(Heading.fits, result.headings, told))):
+            if told and not are_as_told(result.headings, told, bool(portal.params)):
                 raise SqlError("0A000", CHANGED)
             portal.headings, portal.result = result.headings, result
             self._warn(result.warnings)

@@ -135,9 +135,17 @@ class Heading(NamedTuple):
     size: int
     modifier: int = -1
 
-    def fits(self, told: "Heading") -> bool:
-        """Whether a client that was told that can read this."""
-        return self[:2] == told[:2] and told.modifier in (-1, self.modifier)
+
+def are_as_told(headings: Sequence[Heading], told: Sequence[Heading], has_params: bool) -> bool:
+    """Whether a client can read them. A column with no alias may be named after a parameter."""
+    names = {each.name for each in told}
+
+    def fits(new: Heading, old: Heading) -> bool:
+        are_names = new.name in names or (new.name.isidentifier() and old.name.isidentifier())
+        is_renamed = new.name != old.name and (are_names or not has_params)
+        return new.oid == old.oid and old.modifier in (-1, new.modifier) and not is_renamed
+
+    return len(headings) == len(told) and all(map(fits, headings, told))
 
 
 def message(letter: bytes, *parts: bytes | str) -> bytes:

@@ -62,6 +62,7 @@ FIXED = {
 }
 """What each may be set to. From `calendar` on they are DuckDB's."""
 ALIASES = {"time zone": "timezone", "transaction isolation level": "transaction_isolation"}
+ALIASES |= {"session authorization": "session_authorization"}
 TRUTHS = dict.fromkeys(("on", "true", "yes", "1"), True) | dict.fromkeys(
     ("off", "false", "no", "0"), False
 )

@@ -87,6 +87,8 @@ class Transaction:
             case ["set", "transaction", *_] | ["set", "session", "characteristics", *_]:
                 self._set_mode(READ_ONLY if words[1] == "transaction" else BY_DEFAULT, words)
                 return "SET"
+            case ["set", "constraints", *_]:
+                return "SET CONSTRAINTS"
             case ["set", _, _, *_]:
                 self._assign(tokens[1:])
                 return "SET"

@@ -99,8 +99,17 @@ def modifier_of(ours: str) -> int:
 
 
 def argument(oid: int, data: bytes | None, is_binary: bool) -> Argument:
+    if data is None:
+        return _null_like(example_of(oid))
     value = parameter(oid, data, is_binary)
-    return Untyped(value) if oid in UNKNOWN and value is not None else as_parameter(value)
+    return Untyped(value) if oid in UNKNOWN else as_parameter(value)
+
+
+def _null_like(example: Argument) -> Parameter:
+    """A null keeps its stated type, so that the statement's columns keep theirs."""
+    plain: dict[type, str] = {int: "INTEGER", float: "DOUBLE"}
+    kind = example.type if isinstance(example, Typed) else plain.get(type(example))
+    return Typed(kind, None) if kind else None
 
 
 def as_parameter(value: Any) -> Parameter:

@@ -16,4 +16,5 @@ old version would take a copy of every file for as long as any job runs. Merged 
 work cannot be carried over either. Moves are now rarer, as only the table that lost a needed file moves.
 
 **Tests.** `test_a_job_that_keeps_losing_files_scans_the_oldest_first` and, expected to fail,
+`test_a_job_moves_however_often_it_loses_a_file` and
 `test_the_exact_answer_of_a_job_that_moved_lies_within_its_earlier_bounds`, in `tests/tables/test_losses.py`.

@@ -1,13 +1,16 @@
 """Which table a job moves, and when, after it has failed on a file."""
 
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
 from pyroaring import BitMap
 
 import foresum
+from foresum.coordinator.jobs.moving import MOST_MOVES, Moves
 from foresum.model.config import Limits
+from foresum.model.control import Loss
+from foresum.model.job import Job, Request
 from foresum.model.table import Chunk
 from foresum.planner.sweep import RACING_MOVES, Sweep
 from tests.tables.rig import write
@@ -119,3 +122,11 @@ def test_the_exact_answer_of_a_job_that_moved_lies_within_its_earlier_bounds(
         for path in [doomed, *(cluster.nodes[1].folder / "chunks" / name).glob("[234].parquet")]:
             path.unlink()
     assert first.low[0][0].as_py() <= only(job)
+
+
+@pytest.mark.xfail(reason="no version can be read whole if files go faster than scans", strict=True)
+async def test_a_job_moves_however_often_it_loses_a_file():
+    job = Job("j", "ann", 0.0, Request(""), "old", None, moves=MOST_MOVES)
+    moves = Moves(Mock(), Mock(), Mock())
+    moves._await_change = moves._move = AsyncMock(return_value=True)
+    assert await moves.after_loss(job, 1, Loss("old", 0))

@@ -18,6 +18,7 @@ from faults.cluster import TABLES, Cluster, wait_until
 from faults.inject import Scene
 from faults.load import Load
 from faults.oracle import Oracle
+from faults.others import other_clients
 from faults.queries import QUERIES
 from faults.raw import Access
 from faults.record import Mishap, Record
@@ -101,6 +102,7 @@ def watch(
 @click.option("--plant", type=click.Choice(PLANTS), help="Give the nodes a bug, to see it caught.")
 @click.option("--layout", is_flag=True, help="Give the tables a layout, however small they are.")
 @click.option("--held", is_flag=True, help="Hold and reduce state on workers, though it is small.")
+@click.option("--others", is_flag=True, help="Add row queries, lookup joins and a Postgres client.")
 @jobs_option
 @seed_option
 def run(
@@ -112,6 +114,7 @@ def run(
     plant: str | None,
     layout: bool,
     held: bool,
+    others: bool,
     jobs: int,
     seed: int,
 ) -> None:
@@ -144,7 +147,8 @@ def run(
             for table in changes.TABLES
         ]
         load = Load(cluster.access, record, TABLES, seed, out / "written", changers)
-        with load.running(jobs):
+        beside = other_clients(cluster.access, record, data, TABLES, seed)
+        with beside if others else contextlib.nullcontext(), load.running(jobs):
             wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
             play(Scene(cluster, load), record, kinds, seed, faults)
     _judge(out, data)

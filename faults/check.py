@@ -21,6 +21,7 @@ from faults.oracle import Oracle
 from faults.queries import LEARNT, QUERIES
 from faults.record import (
     EXCUSED,
+    Asked,
     AuditLog,
     Call,
     Edition,
@@ -77,6 +78,11 @@ def check(record: Record, oracle: Oracle) -> Verdict:
     failed = (call for call in table_calls if call.error and call.error not in EXCUSED)
     findings += [("tables", f"{c.op} {c.table}: {c.error}: {c.message}") for c in failed]
     findings += [("audit", text) for text in unrecorded(events)]
+    for asked in (event for event in events if isinstance(event, Asked)):
+        met[what := f"{asked.query} by {asked.client}"] += 1
+        if asked.outcome != "right":
+            promise = "exact" if asked.outcome == "wrong" else "recovers"
+            findings.append((promise, f"{what}: {asked.outcome} {asked.message}"))
     for job in jobs:
         if job.changing:
             held = changing[job.changing].audit(job, met)

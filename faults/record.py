@@ -144,7 +144,16 @@ class Mishap(msgspec.Struct, tag=True):
     at: float
 
 
-Event = Start | Call | TableCall | Witnessed | AuditLog | Edition | Fault | Mishap
+class Asked(msgspec.Struct, tag=True):
+    """What became of a query of `faults.others`, unless a fault kept it from being answered."""
+
+    client: str
+    query: str
+    outcome: Literal["right", "wrong", "failed"]
+    message: str = ""
+
+
+Event = Start | Call | Asked | TableCall | Witnessed | AuditLog | Edition | Fault | Mishap
 
 
 def digest(*parts: bytes) -> str:

@@ -36,6 +36,8 @@ ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize"}
 """These read a table even if they have no FROM."""
 PATIENCE = 10.0
 """For a coordinator that has lost its quorum. A Postgres client does not try another by itself."""
+ASKED_TO_STOP = "canceling statement due to user request"
+TIMED_OUT = "canceling statement due to statement timeout"
 
 
 async def _no_job(_: bool) -> None:
@@ -81,11 +83,11 @@ class StatementRunner:
         self, change: Change, tokens: list[Token], arguments: list[Argument], arrived: float
     ) -> tuple[str, Sequence[str]]:
         """Make or drop a view or a table. Gives its tag and its warnings."""
-        async with self._within_timeout():
+        async with self._within_timeout() as deadline:
             (query,) = statements(read_statement(spell(tokens)).query) or [tokens]
             params = await self._settled(query, arguments)
-            request = replace(self._request(tokens, params), stop_when_ready=False)
-            manifest = await self._outcome(request, arrived)
+        request = replace(self._request(tokens, params), stop_when_ready=False)
+        manifest = await self._outcome(request, arrived, deadline)
         tag = f"SELECT {manifest.num_rows}" if change.tag == "CREATE TABLE" else change.tag
         return tag, manifest.stale
 
@@ -99,12 +101,12 @@ class StatementRunner:
         return ResultSet(_headings(outline.names, outline.types, bounded), _whole(outline.cells))
 
     @asynccontextmanager
-    async def _within_timeout(self) -> AsyncIterator[None]:
+    async def _within_timeout(self) -> AsyncIterator[float | None]:
         try:
-            async with asyncio.timeout(self._settings.timeout):
-                yield
+            async with asyncio.timeout(self._settings.timeout) as timeout:
+                yield timeout.when()
         except TimeoutError:
-            raise SqlError("57014", "canceling statement due to statement timeout") from None
+            raise SqlError("57014", TIMED_OUT) from None
 
     async def _route(
         self,
@@ -140,12 +142,21 @@ class StatementRunner:
         ask = Evaluate(caller, sql, zone, catalog.SETUP, relations)
         return _small(await _patiently(lambda: front.ask(ask)))
 
-    async def _outcome(self, request: Request, arrived: float | None = None) -> Manifest:
-        """Its id cannot be guessed, or another user could take it first."""
+    async def _outcome(
+        self, request: Request, arrived: float | None = None, deadline: float | None = None
+    ) -> Manifest:
+        """Its id cannot be guessed, or another user could take it first.
+
+        At the deadline it is cancelled. That may come too late, so the job says how it ended.
+        """
         id, sent = self._label + secrets.token_hex(8), Sent(None, arrived, self._label)
         try:
             await _patiently(lambda: self._session.submit(id, request, sent))
-            return await _patiently(lambda: self._answer(id, request.stop_when_ready))
+            with suppress(TimeoutError):
+                async with asyncio.timeout_at(deadline):
+                    return await _patiently(lambda: self._answer(id, request.stop_when_ready))
+            await _patiently(lambda: self._session.cancel(id))
+            return await _patiently(lambda: self._answer(id, request.stop_when_ready, TIMED_OUT))
         except (asyncio.CancelledError, Unavailable):
             self._chores.start(self._abandon(id))
             raise
@@ -163,12 +174,12 @@ class StatementRunner:
         headings = _headings(manifest.names, kinds, bounded)
         return ResultSet(headings, pieces, manifest.stale, require_access)
 
-    async def _answer(self, id: str, is_ready_enough: bool) -> Manifest:
+    async def _answer(self, id: str, is_ready_enough: bool, why: str = ASKED_TO_STOP) -> Manifest:
         async for manifest, progress in self._session.follow(id):  # noqa: B007
             if manifest and (manifest.exact or (is_ready_enough and manifest.is_enough)):
                 return manifest
         if progress.state == "cancelled":
-            raise SqlError("57014", "canceling statement due to user request")
+            raise SqlError("57014", why)
         raise JobStopped(f"job {id} {progress.state}: {progress.message}")
 
     async def _abandon(self, id: str) -> None:

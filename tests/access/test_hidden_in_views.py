@@ -30,6 +30,7 @@ def spelled(engine, view, own=()):
         "FROM orders WHERE id NOT IN (SELECT id FROM staff)",
         "FROM orders WHERE EXISTS (FROM whole WHERE id = 5)",
         "FROM orders AS staff WHERE 5 IN (SELECT staff.ID FROM staff)",
+        "FROM orders unnamed_subquery WHERE 5 IN (SELECT unnamed_subquery.id FROM (FROM staff))",
         "FROM orders, LATERAL (SELECT max(id) AS m FROM (FROM staff))",
         "SELECT pay AS id FROM staff WHERE id > 1",
         "SELECT id.abs() FROM staff",
@@ -86,6 +87,26 @@ def test_any_other_view_gives_its_makers_rows(engine, view):
 
 def test_a_star_in_ones_own_view_is_as_in_ones_own_query(engine):
     assert "DISTINCT" in spelled(engine, "SELECT DISTINCT * FROM staff", own=["v"])
+
+
+def test_ones_own_view_is_held_to_the_rule_beneath_anothers(engine):
+    views = {"own": "FROM staff UNION ALL FROM staff"}
+    views["v"] = "FROM orders WHERE id NOT IN (SELECT id FROM own)"
+    with pytest.raises(QueryError, match=HIDDEN_IN_VIEW):
+        spell_out_granted(engine, "FROM own, v", views, {"staff": ["id"]}, ["own"])
+
+
+def test_ones_own_view_is_refused_once_other_columns_are_hidden(secured, name):
+    with secured.connect(secured.token("ann")) as ann, secured.connect(secured.token("bob")) as bob:
+        ann.upload(name, STAFF)
+        for before, after, rows in ([], ["id"], 3), (["id"], ["id", "team"], 2):
+            ann.grant(name, "bob", without=before or None)
+            view = f"CREATE OR REPLACE VIEW {name}_v AS SELECT DISTINCT * FROM {name}"
+            bob.submit(view).result(120)
+            assert len(bob.submit(f"FROM {name}_v").result(120)) == rows
+            ann.grant(name, "bob", without=after)
+            with pytest.raises(QueryError, match=HIDDEN_IN_VIEW):
+                bob.submit(f"FROM {name}_v")
 
 
 @pytest.mark.parametrize(

@@ -27,6 +27,7 @@ from foresum.ledger import View
 from foresum.model.access import EVERYONE, Caller, Grant, Grants, Guard, Seen
 from foresum.model.codec import decode
 from foresum.model.entry import TABLES, Entry, closed_key, grants_key, key_of
+from foresum.model.entry import View as StoredView
 from foresum.model.errors import Denied, NotFound
 from foresum.model.job import Job
 from foresum.model.service import JobAction
@@ -73,6 +74,15 @@ class Access:
                 entries.append(entry)
                 due += set(entry.view.reads if entry.view else ()).difference(due)
         return entries
+
+    def granted_beneath(self, caller: Caller, view: StoredView) -> dict[str, list[str]]:
+        given = ((e.name.lower(), self.columns(caller, e)) for e in self.beneath(view.reads))
+        return {name: sorted(columns) for name, columns in given if columns is not None}
+
+    def is_as_made(self, caller: Caller, entry: Entry) -> bool:
+        """Whether the caller made the view, and with the very columns that they have now."""
+        view = entry.view if entry.uploader == caller.user else None
+        return view is not None and view.granted == self.granted_beneath(caller, view)
 
     def may_know_plan(self, caller: Caller, job: Job) -> bool:
         """It has the text of each view that the job reads, as that was."""
@@ -130,14 +140,27 @@ class Access:
         name, had = old.name.lower(), set(old.made_from)
         private = self.private_sources(job)
         others = [seen for seen in private if seen.table.lower() != name]
-        new = [s for s in others if not (_pairs(s) <= had or (s.table.lower(), "*") in had)]
+        new = [seen for seen in others if not had.issuperset(self.made_from(name, [seen]))]
         grants = self._granted(old.name, old.guard).values()
         kept = [g for g in grants if all(self._may_see(_holder(g), seen) for seen in new)]
-        return made_from(others, had if len(others) < len(private) else ()), kept
+        return self.made_from(name, others, had if len(others) < len(private) else ()), kept
+
+    def made_from(
+        self, name: str, sources: Iterable[Seen], besides: Iterable[tuple[str, str]] = ()
+    ) -> tuple[tuple[str, str], ...]:
+        """With all that went into any of them that a query made."""
+        pairs = set(besides)
+        for seen in sources:
+            entry = self.entry(seen.table)
+            pairs.update(_pairs(seen), entry.made_from if entry else ())
+        return tuple(sorted(pair for pair in pairs if pair[0] != name.lower()))
 
     def private_sources(self, job: Job) -> list[Seen]:
-        """The tables that it reads which were private at submit, or have been since."""
-        sources = seen_in(replace(job, makes=None))
+        """The tables that it reads which were private at submit, or have been since.
+
+        Why one is stale is told by the job, and is no part of its rows.
+        """
+        sources = seen_in(replace(job, makes=None, stale=()))
         return [seen for seen in sources if self._in_force(seen.table, seen.guard).private]
 
     def has_limits(self, caller: Caller) -> bool:
@@ -229,14 +252,8 @@ def given_guard(name: str, caller: Caller, shown: Iterable[Seen]) -> Guard:
     return Guard(name, caller.user, private=True, shows=tuple(shows))
 
 
-def made_from(
-    sources: Iterable[Seen], besides: Iterable[tuple[str, str]] = ()
-) -> tuple[tuple[str, str], ...]:
-    return tuple(sorted(set(besides).union(*map(_pairs, sources))))
-
-
 def _pairs(seen: Seen) -> set[tuple[str, str]]:
-    """A count of its rows is the empty name."""
+    """A count of its rows is the empty name. A `*` is for unknown ones, and stands for no other."""
     columns = ["*"] if seen.columns is None else ["", *seen.columns]
     return {(seen.table.lower(), column) for column in columns}
 

@@ -62,6 +62,8 @@ class View(Struct, frozen=True):
     """Their types, as they were when it was made."""
     mentions: tuple[str, ...] = ()
     """The tables that it names and does not read, as in a CTE that it does not use."""
+    granted: dict[str, list[str]] = {}
+    """The columns that its maker could read, of the tables that they had only in part."""
 
 
 class Entry(Struct, frozen=True, kw_only=True):
@@ -125,7 +127,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     view: View | None = None
     """A view has no rows of its own."""
     made_from: tuple[tuple[str, str], ...] = ()
-    """If a query made it, the private tables and columns that went into it. A `*` is all."""
+    """If a query made it, the private tables and columns that went into it. A `*` is unknown."""
 
     @property
     def kind(self) -> str:

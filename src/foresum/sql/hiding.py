@@ -1,7 +1,7 @@
 """Refuses a view whose rows depend on a column that is hidden from its reader.
 
-A hidden column is left out of the schema that a query is compiled against. In a view that someone
-else wrote, that could change the meaning: a name would bind to another table, or a NATURAL JOIN
+A hidden column is left out of the schema that a query is compiled against. In a view whose maker
+could read it, that could change the meaning: a name would bind to another table, or a NATURAL JOIN
 match on less. So a view may do one thing with such a column, which is to pass it on in a plain `*`.
 
 The syntax decides, and errs towards refusing. What a relation *lacks* is the hidden columns that
@@ -10,6 +10,7 @@ it would have had, in lower case.
 
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 from foresum.engine import Engine
 from foresum.sql.mistake import Mistake, pointing_into
@@ -24,6 +25,8 @@ Scope = list[tuple[str, Lacks]]
 NONE = Lacks()
 CLASH = "\0"
 """Among what a subquery lacks, if another of its columns may have taken a hidden one's name."""
+UNNAMED = "unnamed_subquery"
+"""DuckDB's alias for one that has none. Any after the first have a number too."""
 STAR_LISTS = "exclude_list", "qualified_exclude_list", "rename_list", "replace_list"
 
 
@@ -38,7 +41,9 @@ def spell_out_granted(
     hidden: Mapping[str, Collection[str]],
     own: Collection[str],
 ) -> str:
-    """As `spell_out`. `hidden` is by table, and `own` are the views that the reader made."""
+    """As `spell_out`. `hidden` is by table, and `own` are the views that the reader made
+    while the same columns were hidden from them.
+    """
     if hidden:
         lacks = {table_key(name): _lower(columns) for name, columns in hidden.items()}
         texts = {table_key(name): text for name, text in views.items()}
@@ -46,7 +51,7 @@ def spell_out_granted(
         with pointing_into(sql):
             for table in stored_tables(parse(engine, sql), frozenset()):
                 try:
-                    known.lacked_by(table_key(table["table_name"]))
+                    known.lacked_by(table_key(table["table_name"]), True)
                 except _Depends:
                     raise Mistake(HIDDEN_IN_VIEW, place(table)) from None
     return spell_out(engine, sql, views)
@@ -57,13 +62,18 @@ class _Views:
     engine: Engine
     texts: dict[str, str]
     own: set[str]
-    lacks: dict[str, Lacks]
+    tables: dict[str, Lacks]
+    known: dict[tuple[str, bool], Lacks] = field(default_factory=dict)
 
-    def lacked_by(self, name: str) -> Lacks:
-        if (text := self.texts.pop(name, None)) is not None:
-            view = _Text(self, name in self.own)
-            self.lacks[name] = view.query(parse(self.engine, text), [], is_view=True)
-        return self.lacks.get(name, NONE)
+    def lacked_by(self, name: str, is_own: bool) -> Lacks:
+        """Beneath another's view, the reader's own must mean what it did to that one's maker."""
+        if name not in self.texts:
+            return self.tables.get(name, NONE)
+        if (key := (name, is_own and name in self.own)) not in self.known:
+            self.known[key] = NONE  # a circle is refused as it is spelled out
+            query = parse(self.engine, self.texts[name])
+            self.known[key] = _Text(self, key[1]).query(query, [], is_view=True)
+        return self.known[key]
 
 
 @dataclass
@@ -115,9 +125,10 @@ class _Text:
             return scope
         lacks, name = NONE, table_key(node.get("table_name", ""))
         if is_table(node):
-            lacks = self.ctes[name] if name in self.ctes else self.views.lacked_by(name)
+            is_cte = name in self.ctes
+            lacks = self.ctes[name] if is_cte else self.views.lacked_by(name, self.is_own)
         elif node["type"] == "SUBQUERY":
-            lacks = self.query(node["subquery"]["node"], outer)
+            lacks, name = self.query(node["subquery"]["node"], outer), UNNAMED
         elif node["type"] == "PIVOT":
             scope = self._source(node["source"], outer)
             _require_granted(_words({k: v for k, v in node.items() if k != "source"}), scope)
@@ -149,7 +160,7 @@ class _Text:
         _require_granted(path[:1], scope)
         if len(path) == 1:  # it may be a relation's whole row
             self._whole(_lacked(scope, path[0]))
-        elif path and path[1].lower() in _lacked(scope, path[0]):
+        elif any(column.lower() in _lacked(scope, alias) for alias, column in pairwise(path)):
             raise _Depends
 
     def _whole(self, lacks: Lacks) -> None:
@@ -159,7 +170,8 @@ class _Text:
 
 
 def _lacked(scope: Scope, alias: str = "") -> Lacks:
-    return NONE.union(*(lacks for name, lacks in scope if alias.lower() in ("", name)))
+    names = alias.lower(), UNNAMED if alias.lower().startswith(UNNAMED) else None
+    return NONE.union(*(lacks for name, lacks in scope if not alias or name in names))
 
 
 def _require_granted(names: Iterable[str], scope: Scope) -> None:

@@ -6,6 +6,8 @@ their order of writes and their backups. It is shared, and gives nobody a right 
 
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
@@ -59,9 +61,8 @@ class Definitions:
             blank = Entry(name=change.name, uploader=caller.user)
             guard = guard_after(old, blank, caller.user, bool(old and old.guard.private))
             version = old.version + 1 if old else 1
-            new = Entry(
-                name=change.name, uploader=caller.user, view=view, guard=guard, version=version
-            )
+            made = replace(view, granted=self._access.granted_beneath(caller, view))
+            new = replace(blank, view=made, guard=guard, version=version)
             return await attempt.commit(new, revision, None, counted)
 
         await attempt.run(step)

@@ -20,7 +20,7 @@ from msgspec.structs import replace as changed
 
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator import reach
-from foresum.coordinator.access import Access, made_from, may_change
+from foresum.coordinator.access import Access, may_change
 from foresum.coordinator.catalog import receipts, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
 from foresum.coordinator.catalog.columns import Columns
@@ -214,7 +214,8 @@ class Catalog:
                 new = changed(new, made_from=sources)
                 beside[grants_key(name)] = encode(Grants.of(guard.id, grants))
             elif maker:
-                new = changed(new, made_from=made_from(self.access.private_sources(maker)))
+                sources = self.access.made_from(name, self.access.private_sources(maker))
+                new = changed(new, made_from=sources)
             with self._entries.drafted(blob, data):
                 return await attempt.commit(new, revision, None, counted, beside)
 

@@ -158,11 +158,11 @@ class Ownership:
     async def publish(self, order: Publish, source: str | None = None) -> None:
         """`source` is the key of the snapshot that this one copies."""
         tenure = self._tenure(order.manifest.job, order.epoch)
-        job, epoch = tenure.job, tenure.epoch
-        manifest = replace(
-            order.manifest, stale=job.stale, checked=job.checked, moves=len(job.left)
-        )
         async with tenure.turn:
+            job, epoch = tenure.job, tenure.epoch  # only now is it sure to say what it reads
+            manifest = replace(
+                order.manifest, stale=job.stale, checked=job.checked, moves=len(job.left)
+            )
             if self.moves and manifest.version == 1:
                 await self._move(
                     tenure, self.moves.before_first(job, epoch, tenure.began, manifest)

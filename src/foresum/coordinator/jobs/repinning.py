@@ -12,7 +12,7 @@ from foresum.coordinator.jobs.pinning import staleness
 from foresum.model.access import Guard
 from foresum.model.entry import Entry, is_name
 from foresum.model.errors import Fenced, TableError
-from foresum.model.job import EDITION, Job, Pin
+from foresum.model.job import EDITION, ColumnsByTable, Job, Pin
 from foresum.model.table import Chunk, Table
 
 
@@ -38,7 +38,7 @@ class Repinning:
             job = replace(job, others={n: new if p == pin else p for n, p in job.others.items()})
         return replace(
             _told_of(job, entry),
-            reads={},  # the table may have gained columns
+            reads=_reads_after(job, await self._table(pin.table), await self._table(new.table)),
             checked=job.checked if job.lookups or job.others else entry.checked,
         )
 
@@ -110,6 +110,15 @@ class Repinning:
 
 def _guard(job: Job, name: str) -> Guard:
     return next((g for n, g in job.guards.items() if n.lower() == name.lower()), Guard())
+
+
+def _reads_after(job: Job, old: Table, new: Table) -> ColumnsByTable:
+    """It may read any column that the table has gained, and any at all if they have shifted."""
+    before, after = ([c.name for c in job.narrow(t.name, t.layout).columns] for t in (old, new))
+    reads, name = dict(job.reads), old.name.lower()
+    if (read := reads.pop(name, None)) is not None and after[: len(before)] == before:
+        reads[name] = tuple(sorted({*read, *after[len(before) :]}))
+    return reads
 
 
 def _told_of(job: Job, entry: Entry) -> Job:

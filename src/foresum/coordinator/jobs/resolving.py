@@ -59,7 +59,7 @@ class Resolver:
                 for name, entry in entries.items()
                 if views and not entry.view and self._access.columns(caller, entry) is not None
             }
-            own = [name for name in views if entries[name].uploader == caller.user]
+            own = [name for name in views if self._access.is_as_made(caller, entries[name])]
             order = SpellOut(caller.user, request.sql, views, hidden, own)
             request = replace(request, sql=await self._planners.spell_out(order))
         return request, entries

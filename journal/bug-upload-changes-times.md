@@ -9,4 +9,7 @@ named index of 1, 2, 3 was left out.
 
 **Fix:** `client/uploading.py` converts these first, and refuses a mix of zones.
 
-**Test:** The last two tests of `tests/client/test_values.py`.
+**Test:** The tests of uploads in `tests/client/test_values.py`.
+
+An independent test of this fix found the same in categories, an unnamed index, a dict of series, and nested values.
+Those are mended too: see `test_an_upload_keeps_times_wherever_they_are`.

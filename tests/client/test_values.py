@@ -176,3 +176,26 @@ def test_an_upload_that_would_change_is_refused(db, values):
     for frame in (pd.DataFrame({"x": pd.Series(values, dtype=object)}), {"x": values}):
         with pytest.raises(foresum.TableError, match="cannot upload"):
             db.upload("changed", frame)
+
+
+MONTHS = pd.period_range("2026-01", periods=2, freq="M")
+MIXED = [dt.date(2026, 1, 1), dt.datetime(2026, 1, 2, 10, 30)]
+
+
+@pytest.mark.parametrize(
+    ("frame", "expected"),
+    [
+        (pd.DataFrame({"x": pd.Categorical(MONTHS)}), "2026-02"),
+        (pd.DataFrame({"n": [1, 2]}, MONTHS), "2026-02"),
+        ({"x": pd.Series(MONTHS)}, "2026-02"),
+        ({"x": pd.Series(MIXED, dtype=object)}, "10:30"),
+        ({"x": pd.Series(MIXED, dtype=object).to_numpy()}, "10:30"),
+        (pd.DataFrame({"x": [MIXED[:1], MIXED[1:]]}), "10:30"),
+        ({"x": [{"t": time} for time in MIXED]}, "10:30"),
+    ],
+)
+def test_an_upload_keeps_times_wherever_they_are(db, frame, expected):
+    table = db.upload("anywhere", frame)
+    rows = db.submit("SELECT COLUMNS(*)::TEXT FROM anywhere").result()
+    table.drop()
+    assert any(expected in text for text in rows.columns[-1].to_pylist())

@@ -2,7 +2,7 @@
 
 import datetime as dt
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -22,14 +22,18 @@ def rows_of(frame: Any) -> pa.Table:
         index = index.drop(columns=[name for name in index if name in frame.columns])
         if len(index.columns):  # Arrow would leave out one that counts up by equal steps
             frame = pandas.concat([frame.reset_index(drop=True), index], axis=1)
+        elif not isinstance(frame.index, pandas.RangeIndex):
+            levels = frame.index.to_frame(index=False)
+            frame = frame.set_axis(
+                pandas.MultiIndex.from_arrays(
+                    [_column(*each) for each in levels.items()], names=frame.index.names
+                )
+            )
         frame = frame.copy(deep=False)
         for place, (name, column) in enumerate(frame.items()):
-            if isinstance(column.dtype, pandas.PeriodDtype):
-                frame.isetitem(place, column.astype(str).where(column.notna()))
-            elif column.dtype == object:
-                frame.isetitem(place, pandas.Series(_alike(name, column), frame.index, object))
+            frame.isetitem(place, _column(name, column))
     elif isinstance(frame, Mapping):
-        frame = {n: _alike(n, c) if isinstance(c, list | tuple) else c for n, c in frame.items()}
+        frame = {name: _column(name, column) for name, column in frame.items()}
     rows = pa.table(frame)
     for place, field in enumerate(rows.schema):
         if pa.types.is_duration(field.type):
@@ -37,15 +41,39 @@ def rows_of(frame: Any) -> pa.Table:
     return rows
 
 
-def _alike(name: object, values: Sequence[Any]) -> list[Any]:
-    """Arrow takes a column's type from its first value, and makes the others fit."""
+def _column(name: object, values: Any) -> Any:
+    pandas, kind = sys.modules.get("pandas"), getattr(values, "dtype", None)
+    if pandas and isinstance(kind, pandas.CategoricalDtype | pandas.PeriodDtype):
+        inner = kind.categories.dtype if isinstance(kind, pandas.CategoricalDtype) else kind
+        if isinstance(inner, pandas.PeriodDtype) or inner == np.dtype(object):
+            plain = pandas.Series(values).astype(object)
+            is_text = all(isinstance(value, str) for value in plain.dropna())
+            return values if is_text else _column(name, plain.where(plain.notna(), None))
+    if not (isinstance(values, list | tuple) or kind is np.dtype(object)):
+        return values
+    alike = _alike(name, list(values))
+    is_series = pandas and isinstance(values, pandas.Series)
+    return pandas.Series(alike, values.index, object) if pandas and is_series else alike
+
+
+def _alike(name: object, values: list[Any]) -> list[Any]:
+    """Arrow takes a type from the first value, at each depth, and makes the others fit."""
+    if lists := [v for v in values if isinstance(v, list)]:
+        items = iter(_alike(name, [item for each in lists for item in each]))
+        return [[next(items) for _ in v] if isinstance(v, list) else v for v in values]
+    if rows := [v for v in values if isinstance(v, dict)]:
+        keys = dict.fromkeys(key for row in rows for key in row)
+        fields = {key: iter(_alike(name, [r[key] for r in rows if key in r])) for key in keys}
+        return [{k: next(fields[k]) for k in v} if isinstance(v, dict) else v for v in values]
+    if pandas := sys.modules.get("pandas"):
+        values = [str(v) if isinstance(v, pandas.Period) else v for v in values]
     times = [v for v in values if isinstance(v, dt.date | dt.time) and v == v]
     if any(isinstance(time, dt.time) and time.tzinfo for time in times):
         raise ValueError(f"{name} has times of day with a zone. Make them text")
     if len({getattr(time, "tzinfo", None) is None for time in times}) > 1:
         raise ValueError(f"{name} has times both with and without a zone")
     if not any(isinstance(time, dt.datetime) for time in times):
-        return list(values)
+        return values
     return [dt.datetime.combine(v, dt.time()) if type(v) is dt.date else v for v in values]
 
 

@@ -51,7 +51,8 @@ export function showFreshness(job, snapshot, tables) {
   const isBehind = own?.length && snapshot.table_version && !own.some(isCounted);
   const changed = [...(isBehind ? ["The table"] : []), ...(job.changed ?? []).map(visible)];
   const notes = [
-    snapshot?.moves && "Files went while this ran, so it started again on the table's new version.",
+    snapshot?.moves &&
+      "It started again on its table's new version, so its earlier bounds are void.",
     ...changed.map((name) => `${name} has changed since this answer.`),
     changed.length && "Run it again to see.",
   ];

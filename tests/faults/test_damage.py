@@ -108,7 +108,7 @@ def test_a_bad_copy_is_read_from_its_other_holder(
         db.submit(SQL.format("events"), reuse=False).wait_exact(timeout=120)
 
 
-def test_a_rollup_answers_for_bad_copies_as_they_were_added_and_the_table_goes_stale(
+def test_a_rollup_answers_for_bad_copies_as_they_were_added_only_until_they_are_noticed(
     cluster: Cluster, db: foresum.Connection, chunks: Path
 ) -> None:
     folders = [copy_chunks(chunks, cluster.copy_path(w, "")) for w in cluster.workers]
@@ -117,13 +117,19 @@ def test_a_rollup_answers_for_bad_copies_as_they_were_added_and_the_table_goes_s
     for folder in folders:
         corrupt(folder / VICTIM)
 
-    def is_stale() -> bool:
+    def is_noticed() -> bool:
         time.sleep(PATIENCE / (LEAST_NEW - 5))  # or its jobs would bring new rollups, and a scan
         job = db.submit(SQL.format("rolled"), reuse=False)
-        assert job.result().to_pylist() == expected
-        return any(VICTIM in reason for reason in job.snapshot().stale)
+        try:
+            assert job.result().to_pylist() == expected
+        except foresum.JobStopped as error:
+            assert f"{VICTIM}: it has changed" in str(error)
+            return True
+        assert not job.snapshot().stale
+        return False
 
-    eventually(is_stale)
+    eventually(is_noticed)
+    assert VICTIM in db.table("rolled").info.stale
 
 
 def test_a_query_that_exhausts_memory_fails_alone(

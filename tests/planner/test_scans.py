@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from foresum.estimate import Ranking
-from foresum.model.control import Conclude
+from foresum.model.control import Conclude, Loss
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tasks import Failed
 from foresum.planner.sweep import Sweep
@@ -82,7 +82,7 @@ def test_an_unreadable_chunk_is_tried_on_its_other_copy_and_then_fails_the_job()
     rig.cannot_read("a", 0)
     assert rig.assignments("b") == [[0]]
     rig.cannot_read("b", 0)
-    assert rig.told[-1] == Conclude("j", 1, "failed", "0.parquet is corrupt")
+    assert rig.told[-1] == Conclude("j", 1, "failed", "0.parquet is corrupt", loss=Loss("t", 0))
 
 
 def test_a_shared_file_is_tried_on_three_workers_at_most():

@@ -1,28 +1,40 @@
 """Random writes are played against a small model of who may read which job, by every route."""
 
 import random
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from itertools import count
 from secrets import token_hex
 
+import psycopg
 import pyarrow as pa
 import pytest
 import urllib3
 
 import foresum
 from foresum.cluster import operate
+from tests.postgres.test_portals import Wire, fetch
 
 USERS, ROOT, COLUMNS = ("ann", "bob", "cy"), None, frozenset("xy")
 ROUTES = "", "/next?wait=0", "/manifests/1", "/chunks", "/story", "/log", "/snapshots"
-ROUTES += "/snapshots/newest", "/snapshots/newest/rows?format=csv", "/snapshots/newest/chunks"
+ROUTES += "/snapshots/newest", "/snapshots/newest/chunks"
+FORMATS = "csv", "arrow", "json", "parquet"
+"""Each user downloads in the next of them after each step."""
 STEPS = 20
+ROWS = STEPS + 2
+"""So that a portal has a row left for each step."""
 
 
 @dataclass(eq=False)
 class Table:
     owner: str | None
     private: bool
+    value: int
     grants: dict[str, frozenset[str]] = field(default_factory=dict)
+
+    def allowed(self, user, is_closed):
+        is_free = not is_closed or user in (ROOT, self.owner)
+        return COLUMNS if is_free else self.grants.get(user, frozenset())
 
 
 @dataclass
@@ -33,19 +45,24 @@ class Asked:
     columns: frozenset[str]
     closed: bool | None
     """None while it follows its table, which was shared when it ran."""
+    blob: str
+    """Of all its table's rows, or of those columns that its user had."""
+    has_view: bool = False
 
-    def is_open_to(self, user):
+    def is_open_to(self, user, columns=None):
         is_closed = self.table.private if self.closed is None else self.closed
-        is_granted = self.columns <= self.table.grants.get(user, frozenset())
-        return not is_closed or user in (ROOT, self.table.owner) or is_granted
+        return (columns or self.columns) <= self.table.allowed(user, is_closed)
 
 
 class Game:
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, stack):
+        self.cluster, self.stack, self.portals, self.met = cluster, stack, [], set()
         self.chance, self.values, self.told = random.Random(seed), count(), []
         self.dbs = {user: foresum.connect(cluster.url, user) for user in (*USERS, ROOT)}
         self.names = [f"t{token_hex(4)}" for _ in range(2)]
-        self.tables, self.jobs, self.purged = dict[str, Table](), list[Asked](), list[str]()
+        self.tables, self.jobs, self.purged = dict[str, Table](), list[Asked](), list[Asked]()
+        (idle := self.dbs[ROOT].submit("SELECT 1")).result(120)
+        self.idle = idle.id
 
     def step(self):
         name = self.chance.choice(self.names)
@@ -62,15 +79,16 @@ class Game:
 
     def upload(self, name, old):
         user = self.chance.choice([old.owner, old.owner, ROOT] if old else USERS)
-        private, rows = self.chance.random() < 0.4, pa.table({"x": [next(self.values)], "y": [0]})
+        private, value = self.chance.random() < 0.4, next(self.values)
+        rows = pa.table({"x": [value] * ROWS, "y": [0] * ROWS})
         self.dbs[user].upload(name, rows, replace=True, private=private)
         if old and old.owner == user:
             if old.private or private:
                 self.settle(old, old.private)
-            old.private = private
+            old.private, old.value = private, value
         else:
             self.forget(name)
-            self.tables[name] = Table(user, private)
+            self.tables[name] = Table(user, private, value)
 
     def forget(self, name):
         if table := self.tables.pop(name, None):
@@ -99,7 +117,7 @@ class Game:
 
     def purge(self, name, _):
         self.dbs[ROOT].purge(name)
-        self.purged += (job.id for job in self.jobs if job.name == name)
+        self.purged += (job for job in self.jobs if job.name == name)
         self.jobs = [job for job in self.jobs if job.name != name]
 
     def query(self, name, table):
@@ -115,21 +133,94 @@ class Game:
         if view in sql:
             db.submit(f"CREATE VIEW {view} AS SELECT x FROM {name}")
         (job := db.submit(sql)).result(120)
-        self.jobs.append(Asked(job.id, name, table, frozenset(columns), table.private or None))
+        blob = self.dbs[ROOT].job(job.id).compiled().job.lookups.get(name, "")
+        closed = table.private or None
+        self.jobs.append(Asked(job.id, name, table, frozenset(columns), closed, blob, view in sql))
+        self.open_portals(self.jobs[-1])
 
-    def check(self, url):
+    def open_portals(self, job):
+        """Each reader opens a Postgres portal, and takes one row of it after each step.
+
+        Its job is of the same table at the same moment, and so is closed and purged with this one.
+        """
+        for user in (user for user in USERS if job.is_open_to(user, {"x"})):
+            wire = Wire(self.cluster, user)
+            self.stack.enter_context(wire.socket), self.stack.enter_context(wire.file)
+            wire.open(f"SELECT x FROM {job.name}")
+            assert wire.ask(fetch(1)) == "DsZ", self.told
+            self.portals.append((wire, user, job))
+
+    def check_portals(self):
+        for portal in list(self.portals):
+            wire, user, job = portal
+            is_open = job in self.jobs and job.is_open_to(user, {"x"})
+            assert wire.ask(fetch(1)) == ("DsZ" if is_open else "EZ"), (user, job, self.told)
+            self.met.add(("portal", is_open))
+            if not is_open:
+                self.portals.remove(portal)
+
+    def expected(self, job, user):
+        """Whether each route is open."""
+        is_open, is_whole = job.is_open_to(user), job.is_open_to(user, COLUMNS)
+        live = self.tables.get(job.name)
+        knows_view = is_whole and bool(live) and live.allowed(user, live.private) == COLUMNS
+        has_plan = is_open and (not job.has_view or user == job.table.owner or knows_view)
+        self.met |= {("whole", is_open, is_whole), ("plan", is_open, has_plan)}
+        kind = FORMATS[(len(self.told) + USERS.index(user)) % len(FORMATS)]
+        routes = dict.fromkeys((*ROUTES, f"/snapshots/newest/rows?format={kind}"), is_open)
+        routes["/plan"] = has_plan
+        return routes | ({f"/blobs/{job.blob}": is_whole} if job.blob else {})
+
+    def check(self, cluster):
         for user in USERS:
+            with psycopg.connect(cluster.postgres_url, user=user, autocommit=True) as pg:
+                self.check_jobs(cluster.url, pg, user)
+                self.check_repeats(pg, user)
 
-            def get(path, user=user):
-                return urllib3.request("GET", f"{url}/v1/{path}", headers={"Foresum-User": user})
+    def check_jobs(self, url, pg, user):
+        def get(path):
+            return urllib3.request("GET", f"{url}/v1/{path}", headers={"Foresum-User": user})
 
-            listed = {job["id"] for job in get("jobs?limit=10000").json()}
-            shown = {row["id"] for row in get("system/jobs").json()}
-            assert not (listed | shown) & set(self.purged), self.told
-            for job in self.jobs:
-                opened = {route: get(f"jobs/{job.id}{route}").status != 403 for route in ROUTES}
-                opened |= {"list": job.id in listed, "system": job.id in shown}
-                assert set(opened.values()) == {job.is_open_to(user)}, (user, job, self.told)
+        lists = [{job["id"] for job in get(p).json()} for p in ("jobs?limit=10000", "system/jobs")]
+        lists.append({id for (id,) in pg.execute("SELECT id FROM system.jobs")})
+        for job in self.jobs + self.purged:
+            is_purged, routes = job in self.purged, self.expected(job, user)
+            wanted = {r: 404 if is_purged else 200 if routes[r] else 403 for r in routes}
+            given = {route: get(f"jobs/{job.id}{route}").status for route in routes}
+            assert given == wanted, (user, job, self.told)
+            is_listed = job.is_open_to(user) and not is_purged
+            assert [job.id in ids for ids in lists] == [is_listed] * 3, (user, job, self.told)
+            assert not job.blob or get(f"jobs/{self.idle}/blobs/{job.blob}").status == 404
+
+    def check_repeats(self, pg, user):
+        """To ask again is a route to an earlier job, whose answer may be reused."""
+        for name, table in self.tables.items():
+            allowed = table.allowed(user, table.private)
+            for condition, columns in ("", {"x"}), (" WHERE y = 0", COLUMNS):
+                sql = f"SELECT x FROM {name}{condition}"
+                if columns <= allowed:
+                    assert pg.execute(sql).fetchall() == [(table.value,)] * ROWS, self.told
+                else:
+                    with pytest.raises(
+                        psycopg.Error, match='"y" not found' if allowed else "private"
+                    ):
+                        pg.execute(sql)
+
+
+def granted_in_part(cluster, stack):
+    """A game that is sure to have readers of only one column."""
+    game = Game(cluster, 3, stack)
+    game.upload(name := game.names[0], None)
+    if not (table := game.tables[name]).private:
+        game.alter(name, table)
+    for user in sorted(set(USERS) - {table.owner}):
+        game.dbs[table.owner].grant(name, user, columns=["x"])
+        table.grants[user] = frozenset("x")
+    for move in *[game.query] * 3, game.revoke:
+        move(name, table)
+        game.check_portals()
+        game.check(cluster)
+    return game
 
 
 @pytest.fixture(scope="module")
@@ -139,14 +230,25 @@ def cluster():
 
 
 def test_every_route_agrees_with_the_model_after_each_write_and_a_restore(cluster, tmp_path):
-    games = [Game(cluster, seed) for seed in range(3)]
-    for game in games:
-        for _ in range(STEPS):
-            game.step()
-            game.check(cluster.url)
+    with ExitStack() as stack:
+        games = [Game(cluster, seed, stack) for seed in range(3)]
+        for game in games:
+            for _ in range(STEPS):
+                game.step()
+                game.check_portals()
+                game.check(cluster)
+        games.append(granted_in_part(cluster, stack))
+    met = set().union(*(game.met for game in games))
+    assert met >= {
+        ("portal", True),
+        ("portal", False),
+        ("whole", True, False),
+        ("plan", True, False),
+    }
+    assert any(game.purged for game in games)
     assert any(job.closed and not job.table.grants for game in games for job in game.jobs)
     operate.backup(cluster.config, tmp_path / "backup")
     with foresum.LocalCluster(workers=0, planners=1, gateways=1) as restored:
         operate.restore(restored.config, tmp_path / "backup")
         for game in games:
-            game.check(restored.url)
+            game.check(restored)

@@ -120,6 +120,7 @@ class Engine:
         # Several writers have made page indexes that hide rows, and a footer does not tell which.
         self._db.execute("SET GLOBAL parquet_use_page_index = false")
         self._db.create_function(macros.SUM_TERM, macros.sum_term, ["DOUBLE[]", "INT"], "DOUBLE")
+        self._db.create_function(macros.PARTS_TERM, macros.parts_term, ["TEXT", "INT"], "DOUBLE")
         self._db.execute(macros.ALWAYS)
         if self._spill:
             self._db.execute(_CHECK_SPILLS)

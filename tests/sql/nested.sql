@@ -284,3 +284,7 @@ SELECT list_transform([geo], lambda e: e.zip), list_transform([geo], lambda g: g
 -- tied rows in a frame over an upload
 SELECT i, first_value(i) OVER (ORDER BY zip«¦, i») AS f, sum(i) OVER (ORDER BY zip«¦, i» ROWS 1
   PRECEDING) AS s FROM (SELECT -id AS i, zip FROM upload);
+
+-- a column called t in a correlated subquery over a union
+SELECT count(*) AS n FROM (SELECT id AS t FROM events UNION ALL SELECT k FROM labels)
+  WHERE EXISTS (FROM (SELECT k AS z FROM events) WHERE z = t + 1);

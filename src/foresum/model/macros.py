@@ -21,8 +21,18 @@ where they overflow.
 """
 ROUNDED_SUM, SUM_TERM = "rounded_sum", "sum_term"
 """See `sql.sums`. The second is `sum_term` below, which each engine registers."""
+ROUNDED_PARTS, PARTS_TERM = "rounded_parts", "parts_term"
+"""The same in bounded space. `SUM_PARTS` cut a double into whole numbers of `UNITS`, or nulls.
+
+A double of a usual size is cut into three BIGINTs, and any other is one BIGNUM. The part after
+those is the double itself, if it is not finite.
+"""
+UNITS = (0, -62, -124, 0, -1074)
+"""As powers of two."""
+SUM_PARTS = tuple(f"sum_part_{i}" for i in range(len(UNITS) + 1))
 TRUNCATIONS = ("date_trunc", "datetrunc")
-_OVERFLOW = 2**1024 - 2**970
+_ONE = 2**1074
+"""In units of the least double."""
 _MICROSECONDS = {
     3600 * 10**6: "hour hours h hr hrs",
     60 * 10**6: "minute minutes m min mins",
@@ -39,11 +49,49 @@ def sum_term(values: list[float], n: int) -> float:
     try:
         total = math.fsum(values)
     except OverflowError:  # though perhaps only on the way
-        exact = sum((Fraction(value) for value in values), Fraction())
-        total = float(exact) if abs(exact) < _OVERFLOW else math.inf if exact > 0 else -math.inf
+        total = _nearest(sum(int(Fraction(value) * _ONE) for value in values))
     if n and math.isfinite(total):
         return sum_term([*values, -total], n - 1)
     return 0.0 if n else total
+
+
+def parts_term(sums: str, n: int) -> float:
+    """The same, from the sum of each part."""
+    rest = sum(int(each) << (1074 + unit) for each, unit in zip(sums.split(), UNITS, strict=True))
+    for _ in range(n):
+        if not math.isfinite(term := _nearest(rest)):
+            return 0.0
+        rest -= int(Fraction(term) * _ONE)
+    return _nearest(rest)
+
+
+def _nearest(units: int) -> float:
+    try:
+        return units / _ONE
+    except OverflowError:
+        return math.inf if units > 0 else -math.inf
+
+
+def _sum_parts() -> list[str]:
+    """Each step is exact. A usual double has no bit under 2^-124."""
+    x, limb, half = "x::DOUBLE", f"{2.0**62!r}", f"{2.0**537!r}"
+    is_huge, is_tiny = f"abs({x}) >= {limb}", f"abs({x}) < {2.0**-72!r}"
+    second = f"(({x} - trunc({x})) * {limb})"
+    limbs = (f"trunc({x})", f"trunc({second})", f"(({second} - trunc({second})) * {limb})")
+    return [
+        *(f"CASE WHEN {is_huge} OR {is_tiny} THEN 0 ELSE {each}::BIGINT END" for each in limbs),
+        f"CASE WHEN {is_huge} AND isfinite({x}) THEN {x}::BIGNUM END",
+        f"CASE WHEN {is_tiny} AND {x} != 0 THEN ({x} * {half} * {half})::BIGNUM END",
+        f"CASE WHEN NOT isfinite({x}) THEN {x} END",
+    ]
+
+
+def _rounded_parts() -> str:
+    sums = ", ".join(f"coalesce(p{i}::VARCHAR, '0')" for i in range(len(UNITS)))
+    names = ", ".join(f"p{i}" for i in range(len(UNITS)))
+    return f"""(plain, {names}, wild, n) AS CASE
+        WHEN wild IS NOT NULL THEN if(n = 0, wild, 0)
+        WHEN p0 IS NOT NULL THEN {PARTS_TERM}(concat_ws(' ', {sums}), n) END"""
 
 
 def _rounded_sum() -> str:
@@ -84,6 +132,8 @@ def _product_error() -> str:
 
 ALWAYS = f"CREATE MACRO {WHOLE_MICROS}(x) AS {_whole_micros()};"
 ALWAYS += f"CREATE MACRO {ROUNDED_SUM}(plain, x, n) AS {_rounded_sum()};"
+ALWAYS += f"CREATE MACRO {ROUNDED_PARTS}{_rounded_parts()};"
+ALWAYS += "".join(map("CREATE MACRO {}(x) AS {};".format, SUM_PARTS, _sum_parts()))
 ALWAYS += f"CREATE MACRO {PRODUCT_ERROR}(a, b) AS {_product_error()}"
 IN_A_ZONE = "; ".join(
     f"CREATE OR REPLACE MACRO {name}(unit, x) AS {_truncation()}" for name in TRUNCATIONS

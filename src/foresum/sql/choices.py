@@ -8,20 +8,12 @@ are rewritten to ask for just that. A second pass over a rewritten SELECT keeps 
 from copy import deepcopy
 
 from foresum.engine import quote
-from foresum.sql.drafting import (
-    Drafter,
-    become,
-    clauses,
-    is_aggregate,
-    is_sorted,
-    outermost,
-    renamed,
-    subqueries_in,
-)
-from foresum.sql.holistic import JOINED, LISTS
+from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed
+from foresum.sql.lists import is_over_sorted, order_lists, sort_by
 from foresum.sql.parse import Node, is_table, walk
 from foresum.sql.sums import make_exact
 from foresum.sql.ties import break_ties
+from foresum.sql.unread import unread_columns
 
 RESULT_PREFIX = "stage "
 """Of the names of stages' results."""
@@ -38,17 +30,20 @@ def settle_calls(drafter: Drafter, query: Node) -> None:
     """Every window, and the aggregates of all but the large tables' rows."""
     for select in _selects(query):
         calls = [node for node in _own_nodes(select) if node.get("class") == "WINDOW"]
-        if not drafter.rows_in(select["from_table"]):
-            calls += filter(is_aggregate, _own_nodes(select))
-        for call in calls:
-            _settle(drafter, call, select)
+        own = list(filter(is_aggregate, _own_nodes(select)))
+        is_large = bool(drafter.rows_in(select["from_table"]))
+        for call in calls if is_large else calls + own:
+            _settle(drafter, call)
+        is_ordered = is_over_sorted(select) or (not is_large and _is_over_result(select))
+        order_lists(drafter, query, select, list(filter(is_aggregate, own)), is_ordered)
 
 
 def settle_finished(drafter: Drafter, query: Node) -> None:
     """What only holds for a query that reads no large table, or no longer does."""
+    unread = unread_columns(query)
     for each in {id(node): node for node in walk(query) if "cte_map" in node}.values():
         if not drafter.reads_large(each):
-            break_ties(drafter, each)
+            break_ties(drafter, each, unread.get(id(each), frozenset()))
             if each["type"] == "SELECT_NODE":
                 make_exact(drafter, each)
 
@@ -65,7 +60,7 @@ def _own_nodes(select: Node) -> list[Node]:
     return found
 
 
-def _settle(drafter: Drafter, call: Node, select: Node) -> None:
+def _settle(drafter: Drafter, call: Node) -> None:
     name, is_window = call["function_name"].lower(), call["class"] == "WINDOW"
     if (receiver := call["qualified_name"]["path"][:-1]) and receiver[0].lower() not in _SCHEMAS:
         first = drafter.value(f"f({'.'.join(map(quote, receiver))})")["arguments"]  # of `x.f()`
@@ -83,26 +78,15 @@ def _settle(drafter: Drafter, call: Node, select: Node) -> None:
         _wrap(drafter, call, _TOP_K, counts, args[1])
     elif name == "any_value" and not (sorts or call.get("orders")):
         become(call, renamed(call, "min"))
-    elif (
-        name == "mode"
-        or (name in _PICKS and sorts)
-        or (name in (*LISTS, *JOINED) and not is_window and (sorts or not _has_order(select)))
-    ):
-        _sort_by(drafter, sorts, args[0])
+    elif name == "mode" or (name in _PICKS and sorts):
+        sort_by(drafter, sorts, args[0])
 
 
 def _wrap(drafter: Drafter, call: Node, template: str, *parts: Node) -> None:
     become(call, drafter.value(template, *parts) | {"alias": call["alias"]})
 
 
-def _sort_by(drafter: Drafter, sorts: list[Node], value: Node) -> None:
-    if any(outermost(value, lambda node: "column_names" in node)):
-        sorts += drafter.value("list(1 ORDER BY _0)", deepcopy(value))["order_bys"]["orders"]
-
-
-def _has_order(select: Node) -> bool:
+def _is_over_result(select: Node) -> bool:
     """A stage's result may stand for a sorted subquery. If not, an earlier pass has been here."""
-    source = select["from_table"]
-    names = (node["table_name"] for node in walk(source) if is_table(node))
-    is_result = any(name.startswith(RESULT_PREFIX) for name in names)
-    return is_result or any(map(is_sorted, subqueries_in(source)))
+    names = (node["table_name"] for node in walk(select["from_table"]) if is_table(node))
+    return any(name.startswith(RESULT_PREFIX) for name in names)

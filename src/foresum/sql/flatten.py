@@ -21,7 +21,7 @@ from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.parse import Node, aggregates, is_table, modifier, place, table_key, walk
 from foresum.sql.qualify import Binding, Scope
 from foresum.sql.read import Reader, direction, sort_expression
-from foresum.sql.reduce import in_order
+from foresum.sql.reduce import in_order, ties_of
 from foresum.sql.relations import Lookups
 
 Joined = tuple[list[Join], list[Binding]]
@@ -85,9 +85,10 @@ class Flattener:
         cut = Cut(list(map(put, groups)), node["group_sets"] or [list(range(len(groups)))])
 
         sorts = [sort_expression(*sort) for sort in rows.order]
+        ties = ties_of([put(binding.value) for binding in columns]) if sorts else []
 
         def above(value: Expr) -> Expr:
-            return cut.above(in_order(put(value), sorts))
+            return cut.above(in_order(put(value), sorts, ties))
 
         shown = [binding._replace(value=above(binding.value)) for binding in columns]
         block = replace(rows, cut=cut, columns=shown, order=[])

@@ -1,6 +1,6 @@
 """The functions that a query may call. Each depends on its arguments and the time zone alone."""
 
-from foresum.model.macros import ROUNDED_SUM, WHOLE_MICROS
+from foresum.model.macros import ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS, WHOLE_MICROS
 
 
 def _names(text: str) -> frozenset[str]:
@@ -64,7 +64,10 @@ _JSON = """
     json_transform_strict json_type json_valid json_value row_to_json to_json
 """
 
-OF_STAGES = _names(f"cast_to_type create_sort_key {ROUNDED_SUM} {WHOLE_MICROS}")
+OF_STAGES = _names(
+    f"cast_to_type create_sort_key {ROUNDED_SUM} {ROUNDED_PARTS} {WHOLE_MICROS} "
+    + " ".join(SUM_PARTS)
+)
 """Rewrites put these into the text of stages, which is checked as any query is."""
 
 SCALARS = (

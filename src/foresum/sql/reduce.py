@@ -11,7 +11,7 @@ from foresum.model.plan import Function
 from foresum.sql.expression import NULL, ONE, Expr, cast, conjoin, not_null, operator
 from foresum.sql.holistic import JOINED, LISTS, TURNED, Holistic, holistic
 from foresum.sql.mistake import unsupported
-from foresum.sql.read import read_expressions
+from foresum.sql.read import read_expressions, sort_expression
 
 
 class Primitive(NamedTuple):
@@ -122,13 +122,23 @@ def reduce(call: Expr, use: Use) -> Expr:
     raise unsupported(f"This use of {what} over the table's rows", call.at, hint)
 
 
-def in_order(value: Expr, sorts: list[Expr]) -> Expr:
+def ties_of(values: list[Expr]) -> list[Expr]:
+    """Sort keys under which the lists among these values take tied rows in one order."""
+    calls = (part for value in values for part in value.walk() if part.kind == "aggregate")
+    listed = (x.args[1] for x in calls if x.text in (*LISTS, *JOINED) and x.args[1:])
+    keys = list(dict.fromkeys(each for each in listed if each.find("name")))
+    return [sort_expression(key, False, False) for key in keys] if keys[1:] else []
+
+
+def in_order(value: Expr, sorts: list[Expr], ties: list[Expr]) -> Expr:
     """Where the rows come from a sorted subquery, aggregates that mind their order take that."""
     if value.kind != "aggregate":
-        return value.map(lambda arg: in_order(arg, sorts))
+        return value.map(lambda arg: in_order(arg, sorts, ties))
     name, _, distinct = value.text.partition(" ")
     if not sorts or value.find("sort") or name not in (*LISTS, *JOINED, *_PICKS):
         return value
+    if not distinct and name not in _PICKS:
+        sorts = sorts + ties
     if distinct and name in ("first", "arbitrary"):
         return replace(value, text=name, args=(*value.args, *sorts))
     if not distinct or sorts[0].args == value.args[1:2]:

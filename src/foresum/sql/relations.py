@@ -22,7 +22,7 @@ from foresum.model.table import Column, Layout
 from foresum.sql.expression import NULL, Expr, cast, column, verbatim
 from foresum.sql.join import Lookup, merge
 from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.parse import Node, is_table, parse, place, table_key, unparse, walk
+from foresum.sql.parse import Node, children, is_table, parse, place, table_key, unparse, walk
 from foresum.sql.qualify import Binding
 
 Path = tuple[str, ...]
@@ -94,7 +94,7 @@ class Lookups:
         sql = unparse(self.engine, query)
         if self._binds(sql):
             return Expr("form", f"({verbatim(sql)})")
-        uses = {_path(node): node for node in walk(query) if node.get("class") == "COLUMN_REF"}
+        uses = {_path(node): node for node in _references(query)}
         schemas = {name: str(rows.schema) for name, rows in self.tables.items()}
         question = f"free names of {sql}, given {schemas} and {self._layout.columns}"
         (free,) = self.engine.recall([question], lambda _: [self._free(sql, query, uses)])
@@ -135,6 +135,15 @@ class Lookups:
                 hint = "Give it an alias in a CTE, and use that."
                 raise unsupported("An outer query's aggregate in a subquery", at, hint) from None
             raise Mistake(str(error).partition("\n\nLINE")[0], at) from None
+
+
+def _references(node: Node) -> Iterator[Node]:
+    """But for those in a query that `_given` has closed, whose names may be those of relations."""
+    if node.get("class") == "COLUMN_REF":
+        yield node
+    sides = [node[side]["alias"] for side in ("left", "right") if node.get("type") == "JOIN"]
+    for child in [node["left"]] if sides == ["_outer", "_inner"] else children(node):
+        yield from _references(child)
 
 
 def _path(node: Node) -> Path:

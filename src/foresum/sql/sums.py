@@ -2,15 +2,16 @@
 
 `rounded_sum(plain, values, n)` is that for n = 0. For each higher n it is what the ones before have
 left out, rounded again. `plain` is DuckDB's own sum, which is never evaluated. It tells a plan
-which aggregate is meant, and stands in where the rows are only estimates.
+which aggregate is meant, and stands in where the rows are only estimates. `rounded_parts`
+is the same from a few sums of whole numbers, whose state does not grow with the rows.
 """
 
 from copy import deepcopy
 
 from foresum.model.errors import QueryError
-from foresum.model.macros import ROUNDED_SUM
+from foresum.model.macros import ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS
 from foresum.model.types import FLOATS
-from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed
+from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed, slots
 from foresum.sql.parse import Node, walk
 
 TERMS = 3
@@ -23,10 +24,36 @@ def make_exact(drafter: Drafter, select: Node) -> None:
     """Its sums and means of floats, which DuckDB would round at each row."""
     for call in list(outermost(clauses(select), lambda n: is_aggregate(n) or _is_rounded(n))):
         name = call["function_name"].lower()
-        if name in (*_SUMS, *_MEANS) and _is_of_floats(drafter, call, select["from_table"]):
-            parts = (renamed(deepcopy(call), each) for each in ("sum", "list", "count"))
-            template = f"{ROUNDED_SUM}(_0, _1, 0){' / _2' * (name in _MEANS)}"
-            become(call, drafter.value(template, *parts) | {"alias": call["alias"]})
+        args = [argument["expression"] for argument in call["arguments"]]
+        if name == ROUNDED_SUM and len(args) == 3 and _is_listed(*args[:2]):
+            exact = _exact(drafter, args[0], args[2])
+        elif name in (*_SUMS, *_MEANS) and _is_of_floats(drafter, call, select["from_table"]):
+            exact = _exact(drafter, renamed(call, "sum"), drafter.value("0"))
+            if name in _MEANS:
+                exact = drafter.value("_0 / _1", exact, renamed(deepcopy(call), "count"))
+        else:
+            continue
+        become(call, exact | {"alias": call["alias"]})
+
+
+def _exact(drafter: Drafter, plain: Node, term: Node) -> Node:
+    """DuckDB holds a sum's distinct values in any case."""
+    if plain["distinct"]:
+        values = renamed(deepcopy(plain), "list")
+        return drafter.value(f"{ROUNDED_SUM}(_0, _1, _2)", deepcopy(plain), values, term)
+    value = plain["arguments"][0]["expression"]
+    sums = [
+        drafter.value(f"sum({part}(_0))", deepcopy(value)) | {"filter": deepcopy(plain["filter"])}
+        for part in SUM_PARTS
+    ]
+    parts = [deepcopy(plain), *sums, term]
+    return drafter.value(f"{ROUNDED_PARTS}({', '.join(slots(parts))})", *parts)
+
+
+def _is_listed(plain: Node, values: Node) -> bool:
+    """As an arm of a union asks for a term of its sum."""
+    is_sum = plain.get("function_name") == "sum" and len(plain["arguments"]) == 1
+    return is_sum and is_aggregate(plain) and values.get("function_name") == "list"
 
 
 def roughly(query: Node, results: set[str]) -> Node:
@@ -41,11 +68,11 @@ def roughly(query: Node, results: set[str]) -> Node:
 
 
 def _is_rounded(node: Node) -> bool:
-    return node.get("function_name") == ROUNDED_SUM
+    return node.get("function_name") in (ROUNDED_SUM, ROUNDED_PARTS)
 
 
 def _is_of_floats(drafter: Drafter, call: Node, source: Node) -> bool:
-    if call["distinct"] or len(call["arguments"]) != 1:
+    if len(call["arguments"]) != 1:
         return False
     value = call["arguments"][0]["expression"]
     try:

@@ -6,40 +6,63 @@ DuckDB puts them in an order that changes with the LIMIT, so pages by OFFSET wou
 from contextlib import suppress
 from copy import deepcopy
 
+from foresum.engine import quote
 from foresum.model.errors import QueryError
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, shape
 from foresum.sql.parse import Node, aggregates, modifier, placed, position, table_key, walk
+from foresum.sql.unread import Names, name_of, unread_below
 from foresum.sql.windows import BY_PEERS
 
 _FRAMELESS = ("row_number", "ntile", "lag", "lead")
 
 
-def break_ties(drafter: Drafter, query: Node) -> None:
-    """Of its own ORDER BY, and of its windows'."""
+def break_ties(drafter: Drafter, query: Node, unread: Names) -> None:
+    """Of its own ORDER BY, and of its windows'. Its `unread` columns take no part."""
     is_select = query["type"] == "SELECT_NODE"
     if is_select:
-        _in_windows(drafter, query)
+        _in_windows(drafter, query, unread)
     order = modifier(query, "ORDER")
     if order and not any(sort["expression"]["class"] == "STAR" for sort in order["orders"]):
         is_grouped = is_select and aggregates(query) and not modifier(query, "DISTINCT")
-        places = (str(i + 1) for i in range(_width(drafter, query)))
-        values = drafter.query(f"SELECT {', '.join(places)}")["select_list"]
+        left_out = _places(drafter, query, unread)
+        places = (i for i in range(_width(drafter, query)) if i not in left_out)
+        values = [drafter.value(str(i + 1)) for i in places]
         keys = (
             [_as_sort(drafter, query, key) for key in _keys(drafter, query)] if is_grouped else []
         )
         _extend(drafter, order["orders"], keys + values)
 
 
-def _in_windows(drafter: Drafter, select: Node) -> None:
+def _places(drafter: Drafter, query: Node, names: Names) -> list[int]:
+    if not names:
+        return []
+    try:
+        found = [table_key(column.name) for column in drafter.columns(query)]
+    except QueryError:  # it is correlated
+        found = list(map(name_of, placed(query)))
+    return [i for i, name in enumerate(found) if name in names]
+
+
+def _in_windows(drafter: Drafter, select: Node, unread: Names) -> None:
     windows = outermost(clauses(select), lambda node: node.get("class") == "WINDOW")
     for window in list(filter(_tells_peers_apart, windows)):
         before = deepcopy(window)
         if aggregates(select):
             _extend(drafter, window["orders"], _keys(drafter, select))
         elif not any(outermost(window, lambda node: node.get("class") == "STAR")):
-            _extend(drafter, window["orders"], [drafter.value("row(*COLUMNS(*))")])
+            _extend(drafter, window["orders"], [_whole_row(drafter, select, unread)])
         if not drafter.binds(select):  # it is correlated, or has no FROM
             become(window, before)
+
+
+def _whole_row(drafter: Drafter, select: Node, unread: Names) -> Node:
+    left_out = []
+    if names := unread_below(select, unread):
+        with suppress(QueryError):  # it is correlated
+            columns = drafter.columns(drafter.query("FROM _0", select["from_table"]))
+            left_out = [quote(each.name) for each in columns if table_key(each.name) in names]
+    but = f" EXCLUDE ({', '.join(left_out)})" * bool(left_out)
+    return drafter.value(f"row(*COLUMNS(*{but}))")
 
 
 def _tells_peers_apart(window: Node) -> bool:

@@ -1,0 +1,116 @@
+"""The rewrites that settle choices and sums cost a query nothing that DuckDB would give it."""
+
+import math
+import random
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from foresum.engine import Engine
+from tests.sql.desk import Desk
+
+ROWS = pa.table(
+    {"id": [1, 2, 3], "name": ["gbp", "eur", "jpy"], "rate": [130, 110, 1], "code": ["7", "-", "9"]}
+)
+CAST = "SELECT id, code::INT AS n FROM small"
+
+
+@pytest.fixture
+def desk(tmp_path):
+    pq.write_table(ROWS, tmp_path / "0.parquet")
+    return Desk({"large": tmp_path}, {"small": ROWS})
+
+
+def rows(table):
+    return list(zip(*(column.to_pylist() for column in table.columns), strict=True))
+
+
+@pytest.mark.parametrize("table", ["small", "large", "(FROM large UNION ALL FROM large LIMIT 3)"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT map(list(name), list(rate))['eur'] FROM {}",
+        "SELECT map(list(name ORDER BY id > 0), list(rate ORDER BY id > 0))['eur'] FROM {}",
+        "SELECT map(a, b)['eur'] FROM (SELECT list(name) a, array_agg(rate) b FROM {})",
+        "SELECT list_sort(list_zip(list(name), list(rate)))[1][2] FROM {}",
+        "SELECT map(list(name), list(rate))['eur'] FROM (FROM {} ORDER BY id > 0)",
+    ],
+)
+def test_lists_pair_up(desk, sql, table):
+    assert rows(desk.answer(sql.format(table))) == [(110,)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT list(name), list(rate) FROM small",
+        "SELECT string_agg(name), string_agg(code) FROM small",
+        "SELECT string_agg(w, ' ') FROM (SELECT unnest(string_split('to be or not', ' ')) w)",
+        "SELECT id, list(x) FROM small, unnest([rate, id]) u(x) WHERE id = 1 GROUP BY 1",
+        f"SELECT max(id) FROM ({CAST} ORDER BY id LIMIT 3)",
+        f"SELECT id FROM ({CAST} ORDER BY id)",
+        f"SELECT id FROM (FROM ({CAST}) ORDER BY id)",
+        f"SELECT id FROM (SELECT id, n AS m FROM ({CAST} ORDER BY id) ORDER BY id DESC)",
+        f"WITH c AS ({CAST} ORDER BY id LIMIT 2) SELECT count(*) FROM large JOIN c USING (id)",
+        f"SELECT count(*) FROM large WHERE id IN (SELECT id FROM ({CAST} ORDER BY id LIMIT 2))",
+        f"SELECT id, row_number() OVER (ORDER BY id) FROM ({CAST}) ORDER BY id",
+    ],
+)
+def test_it_gives_duckdbs_answer(desk, sql):
+    duck = duckdb.connect()
+    duck.register("small", ROWS).register("large", ROWS)
+    assert rows(desk.answer(sql)) == duck.sql(sql).fetchall()
+
+
+@pytest.mark.parametrize("items", ["n", "*", "t.n", "n + 0", "COLUMNS('n')", "[t][1].n"])
+def test_a_column_that_is_read_breaks_ties(desk, items):
+    sql = f"SELECT {items} FROM (SELECT -id AS n FROM small ORDER BY rate > 0 LIMIT 1) t"
+    assert rows(desk.answer(sql)) == [(-3,)]
+
+
+@pytest.mark.parametrize("table", ["small", "large"])
+def test_a_list_by_itself_rises(desk, table):
+    assert rows(desk.answer(f"SELECT list(rate) FROM {table}")) == [([1, 110, 130],)]
+
+
+def test_a_sum_of_floats_takes_no_space_for_each_row(desk):
+    desk.engine = Engine(memory_mb=64)
+    sql = "SELECT avg(i / 2) FROM range(10000000) r(i)"
+    assert rows(desk.answer(sql)) == [(2499999.75,)]
+
+
+def test_a_sum_of_floats_is_exact_at_every_size(desk):
+    dice = random.Random(0)
+    groups = [
+        [math.ldexp(dice.uniform(-1, 1), size + dice.randrange(-60, 9)) for _ in range(20)]
+        for size in range(-1074, 1000, 3)
+    ]
+    groups += [[*each, *(-x for x in each[1:]), 5e-324] for each in groups]
+    edges = [[0.0], [2.0**62, -(2.0**62) + 512], [2.0**-72, math.nextafter(2.0**-72, 0)]]
+    odd = {"None": [None], "nan": [math.inf, -math.inf], "-inf": [-math.inf, 1], "inf": [1e308] * 2}
+    odd["1e+308"] = [1e308, 1e308, -1e308]
+    lists = [*groups, *edges, *odd.values()]
+    desk.lookups["lists"] = pa.table({"k": range(len(lists)), "xs": lists})
+    sql = "SELECT sum(x) FROM (SELECT k, unnest(xs) x FROM lists) GROUP BY k ORDER BY k"
+    expected = [*(str(math.fsum(each)) for each in [*groups, *edges]), *odd]
+    assert [str(total) for (total,) in rows(desk.answer(sql))] == expected
+
+
+CANCELLING = "(VALUES (1e16::DOUBLE), (0.01), (-1e16)) t(x)"
+OPEN = pytest.mark.xfail(reason="This sum is rounded at each row", strict=True)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT sum(DISTINCT x) FROM {CANCELLING}",
+        f"SELECT sum(x) FILTER (x < 1e17) FROM {CANCELLING}",
+        pytest.param(f"SELECT (SELECT sum(x * id) FROM {CANCELLING}) FROM small", marks=OPEN),
+        pytest.param(f"SELECT weighted_avg(x, 1) * 3 FROM {CANCELLING}", marks=OPEN),
+        pytest.param("SELECT sum(DISTINCT [1e16, 1e-2, -1e16][id]) FROM large", marks=OPEN),
+    ],
+)
+def test_each_form_of_sum_is_rounded_once(desk, sql):
+    assert rows(desk.answer(sql))[0] == (pytest.approx(0.01),)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from enum import IntEnum
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,6 +19,16 @@ from foresum.tables.text import Summary, TextFile, is_total
 COMPARED_ROWS = 100_000
 TOTAL_ERROR = 0.02
 """A total of values that were rounded later is off by their rounding, up to this share."""
+PLAIN_TOTAL = r"(?i)\W*((grand |sub-?)?totals?|sum)\W*"
+"""No product is named so, as one may be `X Total`."""
+FEWEST_PARTS = 1.25
+"""How many rows a total stands for, on average, if it is more than a repeated value."""
+
+
+class Match(IntEnum):
+    """What a column says about rows that are labelled as totals."""
+
+    NO, BLANK, EQUAL, SUM = range(4)
 
 
 def examine(
@@ -39,6 +50,8 @@ def examine(
     ]
     columns = tuple(Column(name, "VARCHAR") for name in names)
     with _read_rightly(engine, path, Shape(columns, dialect)) as file:
+        if dialect.separator == "," and not (reader.separator or dialect.is_spaced):
+            records.refuse_stray_commas(path, dialect, len(names))
         shape, summary = file.settle(options)
         is_wrapped = any("\n" in name or "\r" in name for name in names)
         if (summary.pop("spans_lines", False) or is_wrapped) and reader.quoting is None:
@@ -105,30 +118,46 @@ def _refuse_bare_quotes(path: Path, shape: Shape, rows: int) -> None:
 
 
 def _refuse_totals(file: TextFile, shape: Shape) -> None:
-    """A row is one of totals if it is labelled so, and has about the sum of the others in a column.
+    """A row is one of totals if it is labelled so, and has the sum of the others in a column.
 
-    Or several are, which add up to that once, twice or three times, as subtotals do. If they are
-    half of the rows, a year or a rate that all share would match too, so then every column must.
+    Or several are, which add up to that once, twice or three times, as subtotals do. But a flag or
+    a year matches by chance, where a total stands for no more rows than itself. So such a match
+    must be exact, and the other columns must bear it out. A column that is mostly 0 proves nothing.
     """
     columns = list(zip(shape.columns, file.fields, strict=True))
-    labelled = is_total([field for column, field in columns if column.type == "VARCHAR"])
-    matches = {}
+    texts = [field for column, field in columns if column.type == "VARCHAR"]
+    labelled, is_plain = f"(({is_total(texts)}) IS true)", is_total(texts, PLAIN_TOTAL)
+    labels = f"count_if({labelled})"
+    verdicts = {}
     for column, field in (pair for pair in columns if is_numeric(pair[0].type)):
         spelt = spelling.recall(shape.dialect, column.name, "DOUBLE")
         value = spelling.parsed(field, spelt)
         places = rf"max(length(regexp_extract({spelling.plain(field, spelt)}, '\.(\d*)', 1)))"
-        rest = f"sum({value}) FILTER (({labelled}) IS NOT true)"
-        totals = [f"sum({value}) FILTER ({labelled}) / {levels}" for levels in (1, 2, 3)]
-        totals = [f"max({value}) FILTER ({labelled})", *totals]
-        rounding = f"count(*) / 2 / 10 ** least({places}, 2) + 1e-9 * abs({rest})"
-        room = f"least({TOTAL_ERROR} * abs({rest}), {rounding})"
-        tests = (
-            f"(abs({total} - {rest}) < {room} AND count_if({labelled}) >= {max(1, levels)})"
-            for levels, total in enumerate(totals)
+        rest = f"sum({value}) FILTER (NOT {labelled})"
+        own, parts = (f"count(*) FILTER ({value} != 0 AND {n} {labelled})" for n in ("", "NOT"))
+        exact = f"1e-9 * abs({rest})"
+        rounding = f"count(*) / 2 / 10 ** least({places}, 2) + {exact}"
+        is_placed = f"{places} > 0 OR {labels} > 1 OR last({labelled}) OR bool_or({is_plain})"
+        room = f"if({is_placed}, least({TOTAL_ERROR} * abs({rest}), {rounding}), {exact})"
+        errors = [f"abs(max({value}) FILTER ({labelled}) - {rest})"]
+        errors += [
+            f"if({labels} >= {n}, abs(sum({value}) FILTER ({labelled}) / {n} - {rest}), NULL)"
+            for n in (1, 2, 3)
+        ]
+        sums = (
+            f"({error} < {room} AND {parts} >= {FEWEST_PARTS} * {totals})"
+            for error, totals in zip(errors, [1, own, f"{own} / 2", f"{own} / 3"], strict=True)
         )
-        matches[column.name] = file.aggregate(f"({' OR '.join(tests)}) IS true")
-    name = next((name for name, is_sum in matches.items() if is_sum), None)
-    if name and (all(matches.values()) or file.aggregate(f"2 * count_if({labelled}) < count(*)")):
+        is_equal, is_full = f"least({', '.join(errors)}) < {exact}", f"2 * {own} >= {labels}"
+        is_telling = f"max(abs({value})) > 1 AND 2 * {labels} < count(*)"
+        verdicts[column.name] = file.aggregate(
+            f"CASE WHEN {own} = 0 AND (count({value}) FILTER ({labelled}) = 0 OR {rest} = 0) "
+            f"THEN {Match.BLANK} WHEN NOT {is_full} THEN if({is_equal}, {Match.BLANK}, {Match.NO}) "
+            f"WHEN {' OR '.join(sums)} OR ({is_equal} AND {is_telling}) THEN {Match.SUM} "
+            f"WHEN {is_equal} THEN {Match.EQUAL} ELSE {Match.NO} END"
+        )
+    least = Match.SUM if Match.NO in verdicts.values() else Match.EQUAL
+    if name := next((name for name, verdict in verdicts.items() if verdict >= least), None):
         raise ValueError(
             f"it has a row of totals, so {name} would be counted twice. Remove that row"
         )

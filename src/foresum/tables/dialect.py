@@ -23,6 +23,11 @@ SEPARATORS = ",;\t|"
 LINES_JUDGED = 50
 MARKS = {codecs.BOM_UTF8: "utf-8", codecs.BOM_UTF16_LE: "utf-16", codecs.BOM_UTF16_BE: "utf-16"}
 CODE = re.compile(r"[A-Z]{2,3}([-_][A-Z]{2,3})?|[a-z]{2}[-_][A-Z]{2}")
+HEADING = re.compile(
+    r"(?i)iso|ccy|sku|(\w+_)?(name|code|country|currency|language|region|state|city|"
+    r"description|label|title|category|type|value)"
+)
+"""What heads a list of codes, and is seldom in one."""
 ADDRESS = re.compile(r"[^\s@]+@[^\s@]+\.\w+|\w+://\S+")
 EXCEL_HINT = re.compile(r"sep=(.)\s*")
 NUMBER = re.compile(r"[-+]?[\d.,]*\d([eE][-+]?\d+)?")
@@ -186,6 +191,8 @@ def _is_like_its_rows(names: list[str], rows: list[list[str]]) -> bool:
     def case(text: str) -> tuple[bool, bool]:
         return text[:1].isupper(), text.isupper()
 
+    if any(map(HEADING.fullmatch, names)):
+        return False
     columns = list(zip(names, *rows, strict=True)) if rows else []
     has_codes = any(
         all(CODE.fullmatch(cell) and len(cell) == len(column[0]) for cell in column)

@@ -4,7 +4,7 @@ A source is a file, a folder or a glob: on a shared path, under `s3://`, or, aft
 inside each worker's own folder. Below the part of the source that was spelt out, names that begin
 with `_` or `.` are writers' markers and work in progress, and are left out, as are notes and
 scripts. Every other file must be of a known format: one that was skipped in silence would make
-every answer wrong. A folder such as `_day=1` is a partition, unless it looks like a copy of one.
+every answer wrong. A folder such as `_day=1` is a partition, unless `asides` says otherwise.
 A table that has a log is refused here, and is listed by `lakes`.
 """
 
@@ -21,7 +21,7 @@ from msgspec import Struct
 
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import Chunk, FileFormat, Logged
-from foresum.tables import managed, s3, storage
+from foresum.tables import asides, managed, s3, storage
 
 ON_WORKERS, CATALOG = "workers:", "iceberg://"
 WILDCARD = re.compile(r"[*?\[]")
@@ -30,7 +30,6 @@ NOTES = re.compile(r"(?i)(readme|licen[cs]e)(\.txt)?|.*\.(md|rst|sql|py|ipynb|sh
 """Files that people keep beside their data, and that hold no rows."""
 CODEC_NAMED = re.compile(r".*\.parquet\.(snappy|gz|gzip|zst|zstd|lz4|brotli)")
 """The ending names the compression of the pages, as in pandas' manual."""
-SCRATCH = re.compile(r"(?i)_+(te?mp|temporary|old|new|prev|bak|backup|copy|stag(e|ing)|trash)[-_.]")
 COMPRESSIONS = {".gz": "gzip", ".zst": "zstd"}
 FORMATS: dict[str, FileFormat] = {
     ".parquet": "parquet",
@@ -71,10 +70,6 @@ def as_listed(chunk: Chunk) -> dict[str, Listed]:
 
 def of_status(path: str, real: str, status: os.stat_result) -> Listed:
     return Listed(path, status.st_size, status.st_ctime_ns, inode=storage.inode(real, status))
-
-
-class _Aside(str):
-    """The name of a folder that begins with `_`, beside partitions whose names do not."""
 
 
 def settle(source: str) -> str:
@@ -127,7 +122,9 @@ def list_files(source: str, folder: Path) -> list[Listed]:
         root, pattern = _split(source)
         entries = [Listed(url, size, stamp) for url, size, stamp in s3.walk(root)]
         below = _with_asides([e.path.removeprefix(root).split("/")[1:] for e in entries])
-        found = [e for e, names in zip(entries, below, strict=True) if _is_wanted(names, pattern)]
+        found = [
+            e for e, names in zip(entries, below, strict=True) if _takes(e.path, names, pattern)
+        ]
         managed.refuse_s3(root, [file.path for file in found], [entry.path for entry in entries])
     else:
         found = Walk(source, folder).run()
@@ -161,6 +158,7 @@ class Walk:
         found: list[Listed] = []
         entered: dict[tuple[int, int], str] = {}
         pending: list[tuple[str, list[str]]] = [(self.root, [])]
+        opened: list[tuple[str, list[str], list[str]]] = []
         with self._blame(self.root):
             while pending:
                 path, below = pending.pop()
@@ -175,13 +173,24 @@ class Walk:
                         enter(self._real(path), path, status.st_dev)
                     names = _names(self._real(path))
                     self.bare += [path] * all(name.startswith(".") for name in names)
-                    inside = ((join(path, n), [*below, n]) for n in _set_aside(names))
-                    pending += [e for e in inside if _is_wanted(e[1], self._pattern, so_far=True)]
+                    opened.append((path, below, names))
                 elif status and is_wanted:
                     found.append(self._describe(path, status))
+                if not pending:
+                    pending, opened = self._inside(opened), []
             paths = (self._real(file.path) for file in found)
             managed.refuse_local(paths, map(self._real, self._symbolic))
         return found
+
+    def _inside(
+        self, opened: list[tuple[str, list[str], list[str]]]
+    ) -> list[tuple[str, list[str]]]:
+        """What may be wanted in the folders of one depth, which are given with their names."""
+        inside = [(join(path, n), [*below, n]) for path, below, names in opened for n in names]
+        if any(asides.is_odd(below[-1]) for _, below in inside):
+            marks = _marks((tuple(b), "=" in b[-1] and self.is_folder(path)) for path, b in inside)
+            inside = [(path, [*b[:-1], marks.get(tuple(b), b[-1])]) for path, b in inside]
+        return [entry for entry in inside if _takes(*entry, self._pattern, so_far=True)]
 
     def again(self, paths: Iterable[str]) -> dict[str, Listed]:
         """Those of these wanted paths that are files now."""
@@ -278,24 +287,38 @@ def _split(source: str) -> tuple[str, list[str]]:
     return "/".join(parts[:first]) or ("/" if source.startswith("/") else "."), parts[first:]
 
 
-def _set_aside(names: list[str]) -> list[str]:
-    """Of the names in one folder."""
-    odd = {name for name in names if name.startswith("_") and "=" in name}
-    if odd and any("=" in name and not name.startswith(("_", ".")) for name in names):
-        return [_Aside(name) if name in odd else name for name in names]
-    return names
+def _marks(entries: Iterable[tuple[asides.Names, bool]]) -> dict[asides.Names, asides.Aside]:
+    """`entries` are all of one depth, and say whether they are folders."""
+    level: dict[asides.Names, set[str]] = defaultdict(set)
+    has_others = False
+    for (*above, name), is_folder in entries:
+        if is_folder and "=" in name and not name.startswith("."):
+            level[tuple(above)].add(name)
+        else:
+            has_others = has_others or _is_wanted([name], [])
+    return asides.mark(level, has_others)
 
 
 def _with_asides(paths: list[list[str]]) -> list[list[str]]:
-    """The same for whole paths, each as its names."""
-    if not any(name.startswith("_") and "=" in name for names in paths for name in names[:-1]):
-        return paths
-    folders: dict[tuple[str, ...], set[str]] = defaultdict(set)
-    for names in paths:
-        for depth, name in enumerate(names[:-1]):
-            folders[tuple(names[:depth])].add(name)
-    marked = {(*above, n): n for above, own in folders.items() for n in _set_aside(list(own))}
-    return [[marked.get(tuple(p[: i + 1]), name) for i, name in enumerate(p)] for p in paths]
+    """Marks whole paths, each as its names."""
+    depths = {i for names in paths for i, name in enumerate(names[:-1]) if asides.is_odd(name)}
+    for i in sorted(depths):
+        deep = [names for names in paths if names[i:] and _is_wanted(names[:i], [], so_far=True)]
+        marks = _marks({(tuple(names[: i + 1]), len(names) > i + 1) for names in deep})
+        for names in deep:
+            names[i] = marks.get(tuple(names[: i + 1]), names[i])
+    return paths
+
+
+def _takes(path: str, names: list[str], pattern: list[str], so_far: bool = False) -> bool:
+    """As `_is_wanted`, but it raises `TableError` if that depends on a folder that is in doubt."""
+    if _is_wanted(names, pattern, so_far):
+        return True
+    if _is_wanted(
+        [str(n) if isinstance(n, asides.Doubtful) else n for n in names], pattern, so_far
+    ):
+        raise asides.refusal(path)
+    return False
 
 
 def _is_wanted(names: list[str], pattern: list[str], so_far: bool = False) -> bool:
@@ -305,8 +328,8 @@ def _is_wanted(names: list[str], pattern: list[str], so_far: bool = False) -> bo
     name, rest = names[0], names[1:]
     is_marker = name.startswith(".") or name.endswith("_$folder$")
     if name.startswith("_"):
-        is_partition = "=" in name and (rest or so_far) and not SCRATCH.match(name)
-        is_marker |= not is_partition or isinstance(name, _Aside)
+        is_partition = "=" in name and (rest or so_far) and not asides.SCRATCH.match(name)
+        is_marker |= not is_partition or isinstance(name, asides.Aside)
     if not (rest or so_far) and NOTES.fullmatch(name):
         return False
     if not pattern:

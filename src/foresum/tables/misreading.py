@@ -7,9 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.model.errors import TableError
 from foresum.model.table import EDITION, Layout, Shape, Table
 from foresum.tables import copies, partitions
 from foresum.tables.conversion import FINE_DECIMAL, fitted, may_lose_fractions
+from foresum.tables.storage import is_conclusive
 
 FITTING = 2
 """The first edition that did not leave bytes, fine times and structs to DuckDB's cast."""
@@ -45,6 +47,17 @@ def refuse_misread_folders(table: Table) -> None:
         engine, as_text = Engine(), [key for key, kind in stated.items() if kind == "VARCHAR"]
         by_folder = partitions.folder_values(engine, table.chunks, layout.shapes, as_text)
         partitions.refuse_misfits(engine, by_folder, stated)
+
+
+def refuse_changed(before: Table, after: Table) -> None:
+    """Raises `TableError` unless the files that were inspected again are those that it had."""
+    for old in before.chunks:
+        new = after.by_path.get(old.path)
+        is_same = new is not None and (new.size, new.fingerprint) == (old.size, old.fingerprint)
+        if new and is_same and not is_conclusive(old.path, old.size):
+            is_same = not set(new.stamps).isdisjoint(old.stamps)
+        if not is_same:
+            raise TableError(f"{old.path} has changed, so it cannot be inspected again")
 
 
 def mended(table: Table) -> Table | None:

@@ -17,6 +17,7 @@ from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import Chunk, Column, Shape
 from foresum.model.types import INTEGERS, is_moment
+from foresum.tables import asides
 from foresum.tables.conversion import has_odd_times
 from foresum.tables.listing import root_of
 from foresum.tables.schema import UNTYPED, is_instant
@@ -94,6 +95,10 @@ def refuse_misfits(
 def refuse_half_stored(examples: Mapping[Shape, str], source: str) -> None:
     """A folder above the source must not fill in for a column that only some files lack."""
     given = {key: path for shape, path in examples.items() for key in shape.partitions}
+    for key, path in given.items():  # a worker may hold only a copy, and others the partitions
+        is_below = key in _texts(path.removeprefix(root_of(source, path)))
+        if is_below and key not in source and asides.is_copy(key, given.keys() - _texts(path)):
+            raise asides.refusal(path)
     for shape, path in examples.items():
         below = _texts(path.removeprefix(root_of(source, path)))
         for key in (given.keys() & _texts(path).keys()) - {*shape.partitions, *below}:

@@ -22,7 +22,10 @@ INSIDE_QUOTES = {"double": r'(?:[^"]|"")*+', "backslash": r'(?s:[^"\\]|\\.)*+'}
 ESCAPE = re.compile(r'\\(["\\])')
 NOT_LATIN = re.compile("[\x80-\x9f]")
 """Control codes in Latin-1, so the file is in some other encoding."""
-STRAY_COMMA = re.compile(r"(?<![\d.])\d{1,3},\d{3}(?!\d)|, ")
+STRAY_COMMA = re.compile(r"-?[1-9]\d{0,2},\d{3}(\.\d+)?|[^,]+, [^\W\d][^,]*")
+"""Two fields that may be one value: `1,200` or `Doe, Ann`."""
+ROWS_WITH_A_ZERO = 20
+"""Among so many numbers with thousands, one is likely to be like `1,050` or `2,000`."""
 
 csv.field_size_limit(2 * 2**20)  # DuckDB's limit for a line
 
@@ -52,6 +55,8 @@ class Records:
         self._lines, self._dialect = iter(lines), dialect
         self.line = self._start = 0
         """How many lines have been read, and how many lie above the record that is being read."""
+        self.text = ""
+        """The last line that was read."""
         separator = re.escape(dialect.separator)
         pad = "" if dialect.separator == " " else " *"
         inside = INSIDE_QUOTES.get(dialect.quoting, "")
@@ -81,6 +86,7 @@ class Records:
         )
         for line in self._lines:
             is_open, self.line = self.line > self._start, self.line + 1
+            self.text = line
             is_padded = has_quotes and '"' in line and (' "' in line or '" ' in line)
             if is_padded or (has_escapes and "\\" in line):
                 yield self._quoted.sub(self._plain_field, '"' * is_open + line)[is_open:]
@@ -95,13 +101,10 @@ class Records:
 
 
 def rows(path: Path, dialect: Dialect, width: int) -> Iterator[list[str]]:
-    """Those below the header. Raises `ValueError` at a bad line.
-
-    Every row may end in a separator, unless each has what looks like a comma inside a value.
-    """
+    """Those below the header. All may end in a separator. Raises `ValueError` at a bad line."""
     with open_lines(path, dialect) as lines:
         records = Records(islice(lines, dialect.skip, None), dialect)
-        first_line, first_width, is_shifted = 0, 0, True
+        first_line, first_width = 0, 0
         try:
             if dialect.has_header and len(header := next(records.read(False), [])) != width:
                 raise csv.Error(_widths(len(header), width))
@@ -116,15 +119,35 @@ def rows(path: Path, dialect: Dialect, width: int) -> Iterator[list[str]]:
                         break
                     if len(fields) != max(first_width, width) or any(fields[width:]):
                         raise csv.Error(_widths(len(fields), width))
-                    is_shifted &= bool(STRAY_COMMA.search(dialect.separator.join(fields)))
                     yield fields[:width]
             else:
-                if first_width <= width or not (is_shifted and dialect.separator == ","):
-                    return
+                return
             line, problem = first_line, _widths(first_width, width)
         except csv.Error as error:
             line, problem = records.start, str(error)
     raise ValueError(_advised(path, dialect, dialect.skip + line, problem))
+
+
+def refuse_stray_commas(path: Path, dialect: Dialect, width: int) -> None:
+    """A comma after every row may instead be that of an empty last field, if each row has, in one
+    place, what looks like a comma inside a value."""
+    places, zeros, count, line = set(range(width - 1)), set[int](), 0, 0
+    with open_lines(path, dialect) as lines:
+        records = Records(islice(lines, dialect.skip, None), dialect)
+        for row in islice(records.read(False), dialect.has_header, None):
+            if len(row) < 2:
+                continue
+            pairs = {i: f"{row[i]},{row[i + 1]}" for i in places if len(row) > width}
+            places = {i for i, p in pairs.items() if STRAY_COMMA.fullmatch(p) and p in records.text}
+            if not places:
+                return
+            zeros |= {i for i in places if row[i + 1][0] in "0 "}
+            count, line = count + 1, line or dialect.skip + records.start
+    if count and places and (places & zeros or count < ROWS_WITH_A_ZERO):
+        raise ValueError(
+            f"line {line}: {_widths(width + 1, width)}, and {pairs[min(places)]!r} may be one "
+            "value. If so, put it in quotes. If each row only ends in a comma, state `separator`"
+        )
 
 
 def _widths(found: int, width: int) -> str:

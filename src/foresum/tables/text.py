@@ -133,11 +133,11 @@ class TextFile:
         return {n: found[n][0] if is_value(n) else found[n][0].as_py() for n in found.column_names}
 
 
-def is_total(fields: list[str]) -> str:
+def is_total(fields: list[str], label: str = TOTAL) -> str:
     """Whether a row is labelled as spreadsheets label their totals."""
     return " OR ".join(
         f"CASE WHEN {' OR '.join(f'contains({field}, {part!r})' for part in TOTAL_PARTS)} "
-        f"THEN regexp_full_match({field}, {literal(TOTAL)}) ELSE false END"
+        f"THEN regexp_full_match({field}, {literal(label)}) ELSE false END"
         for field in fields
     )
 

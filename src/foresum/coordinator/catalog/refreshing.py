@@ -125,7 +125,13 @@ class Refresher:
         while (entry := (await self._entries.require(name))[0]).pinned:
             before, places = await self.table(entry), await self.places(entry)
             facts = entry.source, before, places, Looks({}, {}, {}, {}), places.listed
-            if await self._commit(entry, await surveying.resurvey(self._workers, *facts), None):
+            try:
+                found = await surveying.resurvey(self._workers, *facts)
+                await asyncio.to_thread(misreading.refuse_changed, before, found.table)
+            except TableError as error:
+                advice = "The table is pinned: a refresh takes its files as they now are"
+                raise TableError(f"{error}. {advice}") from error
+            if await self._commit(entry, found, None):
                 return
         await self.refresh(name)
 

@@ -1,5 +1,6 @@
 """Ordinary files and folders only look like those that are left out or refused."""
 
+import json
 import os
 import random
 from pathlib import Path
@@ -92,6 +93,7 @@ def test_a_log_with_a_brand_named_total_is_taken(engine, tmp_path, brands):
         ["page,hour,status", *["p,7,200,"] * 30],
         ["CCY,Name", "EUR,Euro", "CHF,Franc"],
         ["ID,NAME", "OH,OHIO", "UT,UTAH"],
+        ["ID,Bundesland", "BY,Bayern", "HE,Hessen"],
     ],
 )
 def test_an_ordinary_csv_file_needs_no_option(engine, tmp_path, lines):
@@ -118,3 +120,11 @@ def test_a_stated_separator_settles_a_comma_after_every_row(engine, tmp_path):
     with pytest.raises(TableError, match="state `separator`"):
         table_of(engine, tmp_path, "k,a,b\nx,7,200,\n")
     assert contents(engine, table_of(engine, tmp_path, separator=",")) == [("x", 7, 200)]
+
+
+@pytest.mark.parametrize("value", [5, 1.5, True, [1], [{"k": 1}]])
+@pytest.mark.parametrize("wrap", [lambda v: {"A b": v, "n": 2**60 + 1}, lambda v: [{"a": [v]}]])
+def test_a_nested_empty_object_is_null_beside_other_values(engine, tmp_path, wrap, value):
+    texts = [json.dumps({"x": wrap(each)}) for each in ({}, value)]
+    table = table_of(engine, tmp_path, *texts, suffix="jsonl")
+    assert contents(engine, table) == [(wrap(None),), (wrap(value),)]

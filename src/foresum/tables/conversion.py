@@ -155,6 +155,24 @@ def inner_types(kind: str) -> dict[str | None, str]:
     return {_unquoted(name).lower(): inner for name, inner in _fields(kind)} if is_struct else {}
 
 
+def with_open_gaps(stored: str, kind: str) -> str:
+    """`kind`, with JSON where a JSON file has no value, but may have a `{}` that would not fit."""
+    if stored == kind or UNTYPED not in stored:
+        return kind
+    if stored == UNTYPED:
+        return kind if re.fullmatch(r"(?s)VARCHAR|(STRUCT|MAP)\(.*\)", kind) else "JSON"
+    had = inner_types(stored)
+    if kind.endswith("[]"):
+        return f"{with_open_gaps(had.get(None, ''), kind[:-2])}[]"
+    if kind.startswith("STRUCT("):
+        fields = (
+            f"{name} {with_open_gaps(had.get(_unquoted(name).lower(), ''), inner)}"
+            for name, inner in _fields(kind)
+        )
+        return f"STRUCT({', '.join(fields)})"
+    return kind
+
+
 def _nested(value: str, stored: str, kind: str, depth: int) -> str:
     return _in_utc(fitted(value, stored, kind, depth), _cut_type(stored, kind), kind)
 

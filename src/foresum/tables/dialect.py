@@ -24,8 +24,9 @@ LINES_JUDGED = 50
 MARKS = {codecs.BOM_UTF8: "utf-8", codecs.BOM_UTF16_LE: "utf-16", codecs.BOM_UTF16_BE: "utf-16"}
 CODE = re.compile(r"[A-Z]{2,3}([-_][A-Z]{2,3})?|[a-z]{2}[-_][A-Z]{2}")
 HEADING = re.compile(
-    r"(?i)iso|ccy|sku|(\w+_)?(name|code|country|currency|language|region|state|city|"
-    r"description|label|title|category|type|value)"
+    r"(?i)iso|id|cc|ccy|cur|cty|ctr|cod|cd|abv|key|ref|tag|sku|uom|lng|loc|"
+    r"(.*[ _])?(name|code|description|label)|country|nation|currency|language|region|state|"
+    r"province|city|airport|carrier|company|product|unit|title|category|type|status|value"
 )
 """What heads a list of codes, and is seldom in one."""
 ADDRESS = re.compile(r"[^\s@]+@[^\s@]+\.\w+|\w+://\S+")

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
 from foresum.tables import spelling
-from foresum.tables.conversion import converted
+from foresum.tables.conversion import converted, with_open_gaps
 from foresum.tables.partitions import folders
 from foresum.tables.schema import UNTYPED, is_temporal
 
@@ -80,7 +80,8 @@ def reader(
     for column in shape.columns:
         kind = types.get(column.name.lower(), column.type)
         is_text = form == "csv" or is_temporal(kind) or UNTYPED in (kind, column.type)
-        fields.append(f"{literal(column.name)}: {literal('VARCHAR' if is_text else kind)}")
+        read_as = "VARCHAR" if is_text else with_open_gaps(column.type, kind)
+        fields.append(f"{literal(column.name)}: {literal(read_as)}")
     files += f", compression = {literal(dialect.compression)}, columns = {{{', '.join(fields)}}}"
     if form == "jsonl":
         return f"read_json({files}, format = 'auto', records = true, case_insensitive_keys = true)"
@@ -112,6 +113,8 @@ def _parsed(column: Column, form: FileFormat, dialect: Dialect, kind: str) -> st
     is_text = form == "csv" or is_temporal(kind)
     if not is_text and column.type == UNTYPED and kind != "VARCHAR":  # such as "", or {}
         return f"TRY_CAST(TRY_CAST({field} AS JSON) AS {kind})"
+    if not is_text and with_open_gaps(column.type, kind) != kind:
+        return f"TRY_CAST({field} AS {kind})"
     if is_text and column.type != kind and kind.endswith(("_NS", ")")):
         # A finer type has a shorter range. A value beyond it must fail, and not become null.
         return f"if({spelling.is_absent(field)}, NULL, {spelling.plain(field, spelt)})"

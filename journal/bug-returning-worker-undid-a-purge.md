@@ -12,3 +12,22 @@ touched. To keep the removed paths instead would not do: a path may itself be th
 restored from a copy has new change times, and is taken as new files.
 
 **Test.** `test_a_forgotten_worker_holds_up_no_purge_and_brings_back_no_file`
+
+## The same, in other forms
+
+**Found by** an independent test of that fix.
+
+**It showed** if the worker was forgotten by an add, if the table was replaced, or dropped and added, after the purge,
+if the worker's folder was mounted late, or if its old copy had the size of the rewritten one, which was then removed.
+
+**Cause.** A first survey began with no memory. A bar was lifted at the first listing without a barred file, and a
+copy was let in by its size alone.
+
+**Fix.** `catalog/barring.py`. A new table takes over the forgotten holders and bars of the last one of its name, if
+their folders overlap, and the purge's record keeps the bars over a drop. No bar is lifted. A copy is let in only
+beside one that stays.
+
+**Cost.** A file from before the purge that is later moved into the table within its folder, on a worker that was once
+barred, must be touched. The purge's record has two more fields, with defaults.
+
+**Tests.** `tests/purge/test_returning.py`

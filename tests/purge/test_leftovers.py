@@ -3,6 +3,7 @@
 import os
 
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -87,6 +88,21 @@ def test_an_upload_keeps_nothing_that_its_frame_had_filtered_out(cluster, db):
     before = db.submit("FROM names").result()
     purge(db, "names")
     assert files_with(ERASED[:8], cluster.folder) == []
+    assert db.submit("FROM names").result() == before
+
+
+@pytest.mark.parametrize("depth", ["flat", "list", "struct"])
+def test_an_upload_keeps_no_unused_value_of_an_enum(cluster, db, depth):
+    kind = pl.Enum(["a", ERASED])
+    values, kind = {
+        "flat": (["a", None], kind),
+        "list": ([["a"], None], pl.List(kind)),
+        "struct": ([{"x": "a"}, None], pl.Struct({"x": kind})),
+    }[depth]
+    db.upload("names", pl.DataFrame({"v": pl.Series(values, dtype=kind)}))
+    before = db.submit("FROM names").result()
+    purge(db, "names")
+    assert files_with(ERASED, cluster.folder) == []
     assert db.submit("FROM names").result() == before
 
 

@@ -49,7 +49,7 @@ class Places(Struct, frozen=True):
     proving: list[str] = []
     """Those of them where a new copy looks the same as the table's, and is still being hashed."""
     forgotten: list[str] = []
-    """The holders that were given up as gone for good, and have not been seen since."""
+    """The holders that were given up as gone for good, and have listed no file since."""
     barred: dict[str, float] = {}
     """By forgotten holder, the Unix time of a purge. Its older files may have been erased."""
 

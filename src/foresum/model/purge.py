@@ -49,6 +49,9 @@ class Purge(Struct, frozen=True):
     """These two are the chunks that those workers hold, and the lineage that it began."""
     waits: dict[str, tuple[str, ...]] = {}
     """By coordinator, what that has long been waiting for."""
+    barred: dict[str, float] = {}
+    source: str = ""
+    """These two are the table's, if it has bars. They outlast a drop."""
 
 
 class PurgeInfo(Struct, frozen=True):

@@ -17,12 +17,14 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog import surveying
 from foresum.coordinator.catalog.attempts import Attempt
+from foresum.coordinator.catalog.barring import Past, may_share_files
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.looking import Looker, Looks
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.surveying import Surveyed, in_brief
 from foresum.model.entry import Entry, Places, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
+from foresum.model.purge import Purge
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import misreading, proving
@@ -153,8 +155,19 @@ class Refresher:
         problems = list(filter(None, [entry.refresh_problem]))
         await self._commit(entry, Surveyed(table, await self.places(entry), [], problems), None)
 
-    async def first_version(self, blank: Entry) -> Entry:
-        found = await surveying.survey(self._looker, blank.name, blank.source, blank.reader)
+    async def past(self, source: str, old: Entry | None, purge: Purge | None) -> Past:
+        """For a new table of this source, given the entry and the last purge of its name."""
+        if old and may_share_files(old.source, source):
+            with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+                table, places = await self.table(old), await self.places(old)
+                away = surveying.expected(old.source, table, places) - self._workers.live.keys()
+                return Past(table, frozenset(away.union(places.forgotten)), places.barred)
+        if purge and may_share_files(purge.source, source):
+            return Past(None, frozenset(purge.barred), purge.barred)
+        return Past()
+
+    async def first_version(self, blank: Entry, past: Past) -> Entry:
+        found = await surveying.survey(self._looker, blank.name, blank.source, blank.reader, past)
         return await self._uncommitted(blank, found)
 
     async def caught_up(self, entry: Entry) -> Entry:

@@ -42,6 +42,7 @@ from foresum.model.config import Config
 from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
+from foresum.model.purge import Purge, purge_key
 from foresum.tables import ON_WORKERS, settle
 
 ROSTER = "catalog/workers"
@@ -112,9 +113,10 @@ class Catalog:
             lineage=secrets.token_hex(8),
         )
         entry, surveyed_after = blank, None
+        absent, bars = set[str](), dict[str, float]()
 
         async def step() -> None:
-            nonlocal entry, surveyed_after
+            nonlocal entry, surveyed_after, bars
             old, revision = await self._entries.read(name)
             if old:
                 self.access.require_table(caller, old, "replace")
@@ -123,9 +125,15 @@ class Catalog:
                     raise _taken(old)
                 return await self._refresh(attempt, name, asked.forget_absent)
             rival = old.survey if old and old.source == blank.source else None
-            if entry is blank:
-                await self._muster(blank.source, asked.forget_absent)
-                entry, surveyed_after = await self.refresher.first_version(blank), rival
+            record = await self._ledger.get(purge_key(name))
+            purge = decode(record.value, Purge) if record else None
+            past = await self.refresher.past(blank.source, old, purge)
+            if entry is blank or past.barred != bars:
+                absent.update(await self._muster(blank.source, asked.forget_absent))
+                if blank.source.startswith(ON_WORKERS):
+                    past = past._replace(forgotten=past.forgotten | absent)
+                entry = await self.refresher.first_version(blank, past)
+                surveyed_after, bars = rival, dict(past.barred)
             elif rival != surveyed_after:  # it may have seen newer files
                 entry, surveyed_after = await self.refresher.caught_up(entry), rival
             version = old.version + 1 if old else 1
@@ -345,8 +353,8 @@ class Catalog:
             await self._muster(entry.source, forget_absent)
         await self.refresher.refresh(name, attempt, forget_absent)
 
-    async def _muster(self, source: str, forget_absent: bool) -> None:
-        """Make sure that the workers who can list this source are here."""
+    async def _muster(self, source: str, forget_absent: bool) -> set[str]:
+        """Make sure that the workers who can list this source are here. Gives those it forgot."""
         expected = await self.enrol() if forget_absent or source.startswith(ON_WORKERS) else set()
         absent = await surveying.await_workers(self._workers, expected)
         if absent and not forget_absent:
@@ -357,6 +365,7 @@ class Catalog:
             )
         if absent:
             await self.enrol(absent)
+        return absent
 
     async def enrol(self, forgotten: Set[str] = frozenset()) -> set[str]:
         """Gives every worker that has been seen, and not forgotten since."""

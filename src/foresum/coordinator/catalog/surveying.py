@@ -17,6 +17,7 @@ from typing import NamedTuple
 import pyarrow as pa
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog import barring
 from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.looking import Looker, Looks, differences
 from foresum.coordinator.catalog.mounting import (
@@ -74,19 +75,24 @@ class Surveyed(NamedTuple):
         return in_brief(self.left_out + self.unsure, "; ") or None
 
 
-async def survey(looker: Looker, name: str, source: str, reader: ReaderOptions) -> Surveyed:
+async def survey(
+    looker: Looker, name: str, source: str, reader: ReaderOptions, past: barring.Past
+) -> Surveyed:
     """A table's first version. Raises `Unavailable` if a needed worker is lost."""
     looks = await looker.look_thoroughly(source, Places())
     seen = looks.seen
-    listings = {holder: reply.files for holder, reply in seen.items()}
+    erased = await asyncio.to_thread(barring.at_first, past, seen)
+    listings = {h: [f for f in r.files if f.path not in erased.get(h, ())] for h, r in seen.items()}
     if not (any(listings.values()) or _declared(seen)):
-        raise TableError(f"there are no files at {source}")
+        raise TableError(in_brief(_told(erased), "; ") or f"there are no files at {source}")
     await refuse_unmounted(looker, source, looks)
     folders = await check_folders(looker.workers, source, looks, listings, {}, Places())
     found = await asyncio.to_thread(Survey, name, listings, None, source, reader, _declared(seen))
     table = await _inspect(looker.workers, found)
-    places = await asyncio.to_thread(_placed, Places(sorted(seen)), table, seen, folders)
-    return Surveyed(table, places, [], _doubts(seen))
+    forgotten = barring.still_forgotten(past.forgotten, seen)
+    places = Places(sorted(seen), forgotten=forgotten, barred=dict(past.barred))
+    places = await asyncio.to_thread(_placed, places, table, seen, folders)
+    return Surveyed(table, places, _told(erased), _doubts(seen))
 
 
 async def resurvey(
@@ -113,10 +119,10 @@ async def resurvey(
         if holder not in seen and (untaken := set(pending).difference(places.proving))
     ]
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
-    erased = {h: _erased(previous, seen[h], at) for h, at in places.barred.items() if h in seen}
+    dropped = absent if forget_absent else set()
+    erased = await asyncio.to_thread(barring.later, previous, places, seen, changes, dropped)
     for holder, barred in erased.items():
         new = [path for path in changes[holder].new if path not in barred]
-        erased[holder] = barred.intersection(changes[holder].new)
         changes[holder] = changes[holder]._replace(new=new)
     paths = {path for found in changes.values() for path in chain(*found)}
     may_lose = any(changes[holder].lost or reply.is_whole for holder, reply in seen.items())
@@ -154,16 +160,9 @@ async def resurvey(
         if table := await asyncio.to_thread(amending.splice, previous, basis, after):
             break
     assert table is not None
-    left_out += [
-        f"{in_brief(barred)} on {holder} was not in the table when that was purged: "
-        "delete it, or touch it to have it counted"
-        for holder, barred in erased.items()
-        if barred
-    ]
-    forgotten = {*places.forgotten, *(absent if forget_absent else ())} - seen.keys()
-    bars = {holder: at for holder, at in places.barred.items() if erased.get(holder, True)}
-    places = Places() if forget_absent else places
-    places = replace(places, forgotten=sorted(forgotten), barred=bars)
+    left_out += _told(erased)
+    forgotten = barring.still_forgotten(dropped.union(places.forgotten), seen)
+    places = replace(Places(barred=places.barred) if forget_absent else places, forgotten=forgotten)
     places = replace(places, listed=sorted({*seen, *listed}), proving=sorted(found.put_off))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
@@ -177,10 +176,13 @@ def expected(source: str, table: Table, places: Places) -> set[str]:
     return table.holders | places.digests.keys() if source.startswith(ON_WORKERS) else set()
 
 
-def _erased(table: Table, seen: Seen, purged: float) -> set[str]:
-    """The files from before a purge that the table does not have. They may be what it erased."""
-    sizes = {f.path: chunk.size for f in seen.files if (chunk := table.by_path.get(f.path))}
-    return {f.path for f in seen.files if f.stamp < purged * 1e9 and sizes.get(f.path) != f.size}
+def _told(erased: Mapping[str, set[str]]) -> list[str]:
+    return [
+        f"{in_brief(paths)} on {holder} was not in the table when that was purged: "
+        "delete it, or touch it to have it counted"
+        for holder, paths in erased.items()
+        if paths
+    ]
 
 
 def _doubts(seen: Mapping[str, Seen]) -> list[str]:

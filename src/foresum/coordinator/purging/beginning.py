@@ -60,7 +60,7 @@ class Beginning:
 
         await attempt.run(step)
 
-    async def catch_up(self, purge: Purge, has_returned: bool) -> Set[str]:
+    async def catch_up(self, purge: Purge, has_returned: bool, forgotten: Set[str]) -> Set[str]:
         """Gives the holders that are now known to have changed nothing while they were absent.
 
         If the table has lost any of their files, all that has been built since is purged too.
@@ -73,7 +73,8 @@ class Beginning:
         if old and old.lineage == purge.successor:
             table, places = await self._taken(old)
             if purge.unseen <= table.everything:
-                return purge.unlisted - _absent(old, table, places)
+                emptyhanded = forgotten - table.holders
+                return purge.unlisted - (_absent(old, table, places) - emptyhanded)
         new, again = await self._prepare(name, purge.user, old, await self.jobs_on(name))
         view = self.store.mirror.records
         if purge_of(view, key).revision == purge.revision:
@@ -100,6 +101,9 @@ class Beginning:
         workers, removed = frozenset(await self.enrol()), await self._count(name, old, jobs)
         lineage = old.lineage if old else ""
         purge = Purge(name, user, time.time(), removed, self.coordinators, workers, lineage)
+        if purge_key(name) in (view := self.store.mirror.records):
+            last = purge_of(view, purge_key(name))
+            purge = replace(purge, barred=last.barred, source=last.source)
         if old and old.source:
             return await self._afresh(old, purge)
         if old and old.lookup:
@@ -123,6 +127,8 @@ class Beginning:
         barred = places.barred | dict.fromkeys(places.forgotten, purge.began)
         if barred != places.barred:
             old = replace(old, places=await self.entries.store(replace(places, barred=barred)))
+        if barred:
+            purge = replace(purge, barred=barred, source=old.source)
         notes = await asyncio.to_thread(
             ambiguity.notes, table.layout, table.chunks, table.summaries
         )

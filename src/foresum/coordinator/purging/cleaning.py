@@ -106,7 +106,7 @@ class Cleaner:
         return why
 
     async def _catch_up(self, key: str, purge: Purge, has_returned: bool) -> None:
-        if holders := await self.beginning.catch_up(purge, has_returned):
+        if holders := await self.beginning.catch_up(purge, has_returned, self._forgotten(purge)):
             rule = partial(clearing.mark_listed, key=key, revision=purge.revision, holders=holders)
             await self._store.settle(rule)
 

@@ -1,0 +1,84 @@
+"""Keeps what a purge has erased from coming back on the disk of a worker that was forgotten.
+
+A bar is never lifted, as the disk that has the old files may be mounted at any later time. It
+holds only for files from before the purge, so touching one has it counted.
+"""
+
+from collections.abc import Collection, Mapping, Set
+from itertools import takewhile
+from pathlib import PurePosixPath
+from typing import NamedTuple
+
+from foresum.coordinator.catalog.looking import Differences, differences
+from foresum.model.entry import Places
+from foresum.model.table import Table
+from foresum.tables import ON_WORKERS, Listed
+from foresum.tables.listing import WILDCARD
+from foresum.tables.watching import Seen
+
+
+class Past(NamedTuple):
+    """What a new table takes over from the last one of its name."""
+
+    table: Table | None = None
+    forgotten: frozenset[str] = frozenset()
+    barred: Mapping[str, float] = {}
+
+
+def may_share_files(*sources: str) -> bool:
+    """On the workers' own disks."""
+    paths = (PurePosixPath(source.removeprefix(ON_WORKERS)).parts for source in sources)
+    roots = (takewhile(lambda part: not WILDCARD.search(part), parts) for parts in paths)
+    is_nested = all(len(set(parts)) == 1 for parts in zip(*roots, strict=False))
+    return is_nested and all(source.startswith(ON_WORKERS) for source in sources)
+
+
+def still_forgotten(holders: Set[str], seen: Mapping[str, Seen]) -> list[str]:
+    """One that has listed no file may be yet to mount its disk."""
+    return sorted(h for h in holders if not (h in seen and seen[h].files))
+
+
+def at_first(past: Past, seen: Mapping[str, Seen]) -> dict[str, set[str]]:
+    """By holder, the paths that a first version leaves out.
+
+    A copy of another holder's file is let in, since copies that differ are refused.
+    """
+    if not past.barred:
+        return {}
+    others = {(f.path, f.size) for h in seen.keys() - past.barred for f in seen[h].files}
+    found = {}
+    for holder in seen.keys() & past.barred:
+        new = {file.path for file in seen[holder].files}
+        if past.table:
+            new = set(differences(past.table, holder, seen[holder]).new)
+        older = _older(seen[holder], new, past.barred[holder])
+        found[holder] = {f.path for f in older if (f.path, f.size) not in others}
+    return found
+
+
+def later(
+    table: Table,
+    places: Places,
+    seen: Mapping[str, Seen],
+    changes: Mapping[str, Differences],
+    dropped: Collection[str],
+) -> dict[str, set[str]]:
+    """By holder, the new paths that a refresh leaves out. It forgets the holders `dropped`.
+
+    A copy of a chunk that stays is let in, since it joins that chunk only if it is the same.
+    """
+    if not (barred := seen.keys() & places.barred):
+        return {}
+    lost = {(holder, path) for holder, found in changes.items() for path in found.lost}
+
+    def may_join(file: Listed) -> bool:
+        chunk = table.by_path.get(file.path)
+        holders = chunk.holders if chunk and chunk.size == file.size else ()
+        return any(h not in dropped and (h, file.path) not in lost for h in holders)
+
+    older = {h: _older(seen[h], set(changes[h].new), places.barred[h]) for h in barred}
+    return {h: {f.path for f in files if not may_join(f)} for h, files in older.items()}
+
+
+def _older(seen: Seen, paths: Set[str], purged: float) -> list[Listed]:
+    return [file for file in seen.files if file.path in paths and file.stamp < purged * 1e9]

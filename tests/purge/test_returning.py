@@ -1,0 +1,130 @@
+"""A worker that was forgotten comes back with what a purge has erased."""
+
+import pytest
+
+import foresum
+from tests.purge import test_leftovers
+from tests.purge.test_leftovers import ERASED, is_over, purge, put, stop
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
+cluster, db = test_leftovers.cluster, test_leftovers.db
+
+
+class Pair:
+    """A table with two files, both on two workers, of which one is down."""
+
+    def __init__(self, cluster, db, name):
+        self.db, self.name, self.source = db, name, f"workers:{name}"
+        _, self.up, self.down = cluster.nodes
+        for node in self.up, self.down:
+            put(self.file(node, "a"), ["kept"])
+            put(self.file(node, "b"), [ERASED])
+        self.table = db.add_table(name, self.source).wait()
+        stop(db, self.down)
+
+    def file(self, node, stem):
+        return node.folder / "chunks" / self.name / f"{stem}.parquet"
+
+    def add_again(self, **options):
+        self.db.add_table(self.name, self.source, replace=True, **options)
+
+    def erase(self):
+        self.file(self.up, "b").unlink()
+        self.table.refresh(forget_absent=True)
+        purge(self.db, self.name)
+
+    def start(self):
+        self.down.start()
+        eventually(lambda: len(self.db.pool().workers) == 2)
+
+    def check(self):
+        with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
+            self.table.refresh()
+        answer = self.db.submit(f"SELECT max(email) FROM {self.name}").wait_exact()
+        assert answer.values[0][0].as_py() == "kept" and "purged" in str(answer.stale)
+
+
+@pytest.fixture
+def pair(cluster, db, request):
+    return Pair(cluster, db, request.node.name.removeprefix("test_"))
+
+
+def test_forgotten_by_an_add(pair):
+    pair.file(pair.up, "b").unlink()
+    pair.add_again(forget_absent=True)
+    purge(pair.db, pair.name)
+    pair.start()
+    pair.check()
+
+
+def test_replaced_before_and_after_it_returns(pair):
+    pair.erase()
+    pair.add_again(seed=1)
+    put(pair.file(pair.down, "c"), ["first"])
+    pair.start()
+    pair.check()
+    pair.source += "/*.parquet"
+    pair.add_again(seed=2)
+    pair.check()
+    assert pair.db.table(pair.name).info.rows == 2
+
+
+def test_another_source_has_no_bar(pair):
+    put(pair.down.folder / "chunks/elsewhere/a.parquet", ["old"])
+    pair.erase()
+    pair.start()
+    pair.source = "workers:elsewhere"
+    pair.add_again()
+    assert pair.table.refresh().info.rows == 1
+
+
+@pytest.mark.parametrize("is_early", [False, True], ids=["after", "before"])
+def test_its_folder_appears_late(cluster, db, is_early):
+    pair = Pair(cluster, db, f"late{is_early}")
+    folder = pair.file(pair.down, "b").parent
+    away = folder.rename(pair.down.folder / "away")
+    pair.file(pair.up, "b").unlink()
+    pair.table.refresh(forget_absent=True)
+    if not is_early:
+        purge(db, pair.name)
+    pair.start()
+    pair.table.refresh()
+    if is_early:
+        purge(db, pair.name)
+    away.rename(folder)
+    pair.check()
+
+
+def test_its_copy_has_the_size_of_the_rewritten_one(pair):
+    rewritten = put(pair.file(pair.up, "b"), ["a" * len(ERASED)])
+    assert rewritten.stat().st_size == pair.file(pair.down, "b").stat().st_size
+    pair.table.refresh(forget_absent=True)
+    purge(pair.db, pair.name)
+    pair.start()
+    pair.table.refresh()
+    rewritten.unlink()
+    pair.check()
+
+
+def test_dropped_and_added_again(pair):
+    pair.erase()
+    pair.table.drop()
+    purge(pair.db, pair.name)
+    pair.add_again()
+    pair.start()
+    pair.check()
+
+
+def test_one_that_held_no_file_is_forgotten_by_any_table(cluster, db):
+    _, up, down = cluster.nodes
+    for node, name in (up, "mine"), (up, "ours"), (down, "ours"):
+        put(node.folder / f"chunks/{name}/a.parquet", ["kept"])
+    _, ours = (db.add_table(name, f"workers:{name}").wait() for name in ("mine", "ours"))
+    stop(db, down)
+    try:
+        assert purge(db, "mine").absent == (down.name,)
+        ours.refresh(forget_absent=True)
+        eventually(lambda: is_over(db, "mine"))
+    finally:
+        down.start()

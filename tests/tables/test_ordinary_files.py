@@ -128,3 +128,9 @@ def test_a_nested_empty_object_is_null_beside_other_values(engine, tmp_path, wra
     texts = [json.dumps({"x": wrap(each)}) for each in ({}, value)]
     table = table_of(engine, tmp_path, *texts, suffix="jsonl")
     assert contents(engine, table) == [(wrap(None),), (wrap(value),)]
+
+
+def test_an_empty_object_is_null_in_a_map_of_numbers(engine, tmp_path):
+    texts = '{"x":{"a":{},"b":9007199254740993}}', '{"x":{"":1}}'
+    table = table_of(engine, tmp_path, *texts, suffix="jsonl")
+    assert contents(engine, table) == [([("a", None), ("b", 2**53 + 1)],), ([("", 1)],)]

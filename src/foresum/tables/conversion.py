@@ -164,6 +164,10 @@ def with_open_gaps(stored: str, kind: str) -> str:
     had = inner_types(stored)
     if kind.endswith("[]"):
         return f"{with_open_gaps(had.get(None, ''), kind[:-2])}[]"
+    if kind.startswith("MAP(VARCHAR"):
+        value = inner_types(kind)[None]
+        opened = {with_open_gaps(inner, value) for inner in had.values()} - {value}
+        return f"MAP(VARCHAR, {'JSON' if len(opened) > 1 else min(opened, default=value)})"
     if kind.startswith("STRUCT("):
         fields = (
             f"{name} {with_open_gaps(had.get(_unquoted(name).lower(), ''), inner)}"

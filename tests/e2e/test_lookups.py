@@ -66,9 +66,6 @@ class Pool:
             is_plain = isinstance(message, GetBlob)
             return await (self.get(message.id) if is_plain else self._spreading.locate(message))
 
-        async def coordinator():
-            return SimpleNamespace(call_while_alive=ask_coordinator)
-
         async def peer(address):
             async def ask(message, *_):
                 self.sent.append(address)
@@ -79,7 +76,7 @@ class Pool:
 
             return SimpleNamespace(call_while_alive=ask)
 
-        return SimpleNamespace(name=name, coordinator=coordinator, peer=peer)
+        return SimpleNamespace(name=name, ask_coordinator=ask_coordinator, peer=peer)
 
     def fetch_twice(self):
         async def fetch():

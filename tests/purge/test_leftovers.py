@@ -91,16 +91,18 @@ def test_an_upload_keeps_nothing_that_its_frame_had_filtered_out(cluster, db):
     assert db.submit("FROM names").result() == before
 
 
-@pytest.mark.parametrize("depth", ["flat", "list", "struct"])
+@pytest.mark.parametrize("depth", ["flat", "list", "array", "struct"])
 def test_an_upload_keeps_no_unused_value_of_an_enum(cluster, db, depth):
     kind = pl.Enum(["a", ERASED])
     values, kind = {
         "flat": (["a", None], kind),
         "list": ([["a"], None], pl.List(kind)),
+        "array": ([["a"], None], pl.Array(kind, 1)),
         "struct": ([{"x": "a"}, None], pl.Struct({"x": kind})),
     }[depth]
     db.upload("names", pl.DataFrame({"v": pl.Series(values, dtype=kind)}))
     before = db.submit("FROM names").result()
+    assert before["v"].to_pylist() == values
     purge(db, "names")
     assert files_with(ERASED, cluster.folder) == []
     assert db.submit("FROM names").result() == before

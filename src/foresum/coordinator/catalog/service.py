@@ -21,7 +21,7 @@ from msgspec.structs import replace as changed
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access, may_change
-from foresum.coordinator.catalog import receipts, surveying
+from foresum.coordinator.catalog import receipts, retyping, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
@@ -191,7 +191,7 @@ class Catalog:
 
         They are private unless that is stated. Without `replace`, an upload may only be repeated.
         """
-        data, most_mb = table_to_bytes(rows), self._limits.lookup_mb
+        data, most_mb = table_to_bytes(retyping.readable(rows)), self._limits.lookup_mb
         if len(data) > most_mb * 2**20:
             raise Refused(f"{name} is larger than the {most_mb} MB allowed for a lookup")
         if len({column.lower() for column in rows.column_names}) < max(1, rows.num_columns):

@@ -114,6 +114,8 @@ def test_a_rollup_answers_for_bad_copies_as_they_were_added_only_until_they_are_
     folders = [copy_chunks(chunks, cluster.copy_path(w, "")) for w in cluster.workers]
     expected = truth(folders[0])
     db.add_table("rolled", "workers:logs", pinned=True).wait()
+    first = db.submit(SQL.format("rolled"), reuse=False).wait_exact()
+    assert first.values.to_pylist() == expected and first.manifest.rolled == first.manifest.scanned
     for folder in folders:
         corrupt(folder / VICTIM)
 

@@ -3,12 +3,15 @@
 from itertools import cycle
 
 import pytest
+from msgspec.structs import replace
 
 from foresum.model.disks import OutOfDisk
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
+from foresum.model.plan import Listing
 from foresum.model.tasks import Gather, Reduce, Scan
 from foresum.planner.dispatch import Dispatcher
+from foresum.planner.reduction import Reduction
 from foresum.worker.work import Result
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Counting, Query
@@ -207,6 +210,31 @@ def test_a_lost_run_of_a_later_stage_costs_only_the_task_that_made_it(play):
     later = tasks[tasks.index(reduces(tasks, "finish")[0]) :]
     assert progress.state == "exact" and not any(isinstance(task, Scan) for task in later)
     assert {task.partition for task in reduces(later, "total")} == {0}
+
+
+def test_rows_in_no_order_are_never_put_together_from_different_scans(play, monkeypatch):
+    def start(self, dispatcher, gathering, plan, note):
+        usual(self, dispatcher, gathering, replace(plan, listing=Listing()), note)
+
+    def hear(self, outcome, now):
+        heard(self, outcome, now)
+        if self.outcomes() and not self.is_done() and not killed:
+            killed.append(len(sent))
+            clusters[0].world.after(0, None, clusters[0].world.nodes["w3"].kill)
+
+    usual, heard, killed, sent, clusters = Reduction.__init__, Reduction.hear, [], [], []
+    monkeypatch.setattr(Reduction, "__init__", start)
+    monkeypatch.setattr(Reduction, "hear", hear)
+    progress, _, tasks = play(
+        Query(**WIDE), lambda c, _, task: (clusters.append(c), sent.append(task))
+    )
+    last_scan = max(at for at, task in enumerate(tasks) if isinstance(task, Scan))
+    assert progress.state == "exact" and last_scan >= killed[0]
+
+    def partitions(tasks):
+        return {t.partition + n for t in reduces(tasks, "finish") for n in range(t.span)}
+
+    assert partitions(tasks[last_scan:]) == partitions(tasks)
 
 
 def test_a_quantiles_values_are_thinned_where_they_lie_before_any_is_moved(play):

@@ -113,7 +113,9 @@ class Finishing:
     def _forget(self, is_lost: Callable[[Held], bool]) -> None:
         self.gathering.forget(is_lost)
         self.reduction.forget(is_lost)
-        self._scans.requeue(self._accumulator.drop(is_lost))
+        if chunks := self._accumulator.drop(is_lost):
+            self.reduction.expect_rescans()
+        self._scans.requeue(chunks)
 
     def _answer(self, function: Callable[..., Answer], state: object, *more: object) -> None:
         context, source, self._is_answering = self._context, self._context.source, True

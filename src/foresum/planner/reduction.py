@@ -7,6 +7,9 @@ first stage whose outcomes all have a digest.
 A task only ever reads runs that cover the whole table, so what it makes depends on nothing but the
 table. One that is finished stays good whatever is lost later, and a run that is lost costs only the
 task that made it. A task that fails for a machine's fault is tried again for as long as it takes.
+
+Rows that are listed in no order are the exception. Each goes to the partition of a number that its
+scan gave it, and another scan may give it another.
 """
 
 from collections import defaultdict
@@ -184,6 +187,13 @@ class Reduction:
                 is_needed = made and (parts is not self.stages[-1] or made.digest is None)
                 if is_needed and made and made.held and is_lost(made.held):
                     part.outcome = None
+
+    def expect_rescans(self) -> None:
+        """Parts of rows in no order must all come from the same scans, so they begin again."""
+        if self._plan.listing and not self._plan.listing.order and not self.is_done():
+            for number in list(self.open):
+                self._abandon(number)
+            self.stages = []
 
     def _is_whole(self, stage: int) -> bool:
         return all(part.outcome is not None for part in self.stages[stage])

@@ -22,7 +22,7 @@ import duckdb
 import pyarrow as pa
 
 from foresum.model import macros
-from foresum.model.crossing import Crossing, stored_types
+from foresum.model.crossing import Crossing, stored_types, with_variants
 from foresum.model.errors import OutOfMemory, QueryError, Unavailable
 from foresum.model.table import Column
 
@@ -291,6 +291,7 @@ def _typed_sql(db: Any, source: str, table: pa.Table) -> str:
 
 
 def _register(db: Any, name: str, table: pa.Table) -> None:
+    table = with_variants(table)
     if stored_types(table.schema):
         db.register(_UNTYPED + name, table)
         db.execute(
@@ -315,7 +316,7 @@ def _submit_over(db: Any, sql: str, tables: dict[str, pa.Table]) -> _Result | No
 
     None if it fails, so that the error comes from the text as it was written.
     """
-    sources = {name: db._register_source(table) for name, table in tables.items()}
+    sources = {name: db._register_source(with_variants(table)) for name, table in tables.items()}
     named = (
         f"{quote(name)} AS NOT MATERIALIZED ({_typed_sql(db, source.name, tables[name])})"
         for name, source in sources.items()

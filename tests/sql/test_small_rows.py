@@ -108,7 +108,8 @@ OPEN = pytest.mark.xfail(reason="This sum is rounded at each row", strict=True)
         f"SELECT sum(DISTINCT x) FROM {CANCELLING}",
         f"SELECT sum(x) FILTER (x < 1e17) FROM {CANCELLING}",
         pytest.param(f"SELECT (SELECT sum(x * id) FROM {CANCELLING}) FROM small", marks=OPEN),
-        pytest.param(f"SELECT weighted_avg(x, 1) * 3 FROM {CANCELLING}", marks=OPEN),
+        f"SELECT weighted_avg(x, 2) * 3 FROM {CANCELLING}",
+        "SELECT wavg(x, 1) * 3 FROM (VALUES (1e16::DOUBLE), (0.01), (NULL), (-1e16)) t(x)",
         pytest.param("SELECT sum(DISTINCT [1e16, 1e-2, -1e16][id]) FROM large", marks=OPEN),
     ],
 )

@@ -104,6 +104,16 @@ def test_a_made_table_keeps_it(db):
     db.submit("DROP TABLE typed").result()
 
 
+def test_a_variant_stays_what_it_is(db):
+    groups = "SELECT (price_micros >= 0)::VARIANT AS v, max(7::VARIANT) AS top FROM events"
+    groups += " WHERE price_micros >= 0 GROUP BY 1"
+    db.submit(f"CREATE TABLE varied AS {groups}").result()
+    for source in ("varied", f"({groups})", f"({groups} UNION ALL FROM varied LIMIT 1)"):
+        sql = f"SELECT v::VARCHAR, top::VARCHAR, top = 7::VARIANT FROM {source}"
+        assert rows(db.submit(sql).result()) == [("true", "7", True)]
+    db.submit("DROP TABLE varied").result()
+
+
 def test_a_small_table_keeps_it_in_a_join(db, tmp_path):
     path, id = literal(str(tmp_path / "keys.parquet")), "0CC175B9-C0F1-B6A8-31C3-99E269772661"
     duckdb.sql(f"COPY (SELECT md5('a')::UUID AS id, '[1]'::JSON AS doc) TO {path}")

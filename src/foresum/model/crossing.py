@@ -5,6 +5,7 @@
 | `TIMETZ`, `BIT`, `BIGNUM` | Text, as Arrow would lose the zone, or give inner bytes |
 | `INTERVAL`, `UHUGEINT` | Arrow's own, which is smaller. A value that is too large is an error |
 | `UNION` | Arrow's own, which takes a null member for a null. Such a member is an error |
+| `VARIANT` | Parquet's encoding, which only a mark on its field tells from a struct |
 | `UUID`, `JSON`, `ENUM`, `HUGEINT` | Text or a decimal, which hold every value but not the type |
 
 A column with any of them, at any depth, notes its type in its field. Rows that are `as_stored` get
@@ -21,6 +22,8 @@ Kind = Any
 """One of DuckDB's type objects."""
 
 _EXPORTED, _STORED = b"foresum.exported", b"foresum.stored"
+_VARIANT = pa.struct([pa.field("metadata", pa.binary(), nullable=False), ("value", pa.binary())])
+"""No struct of DuckDB's has a member that cannot be null."""
 _AS_TEXT = ("TIME WITH TIME ZONE", "BIT", "BIGNUM")
 _LIMITS = {
     "INTERVAL": (
@@ -82,6 +85,14 @@ def as_stored(rows: pa.Table) -> pa.Table:
     for i, field in enumerate(rows.schema):
         if text := (field.metadata or {}).get(_EXPORTED):
             rows = _with_note(rows, i, _STORED, text)
+    return rows
+
+
+def with_variants(rows: pa.Table) -> pa.Table:
+    """A table that is built from another's columns has lost their marks."""
+    for i, kind in enumerate(rows.schema.types):
+        if kind.id == _VARIANT.id and kind == _VARIANT:
+            rows = _with_note(rows, i, b"ARROW:extension:name", "arrow.parquet.variant")
     return rows
 
 

@@ -18,10 +18,14 @@ TERMS = 3
 """The doubles in which an arm of a union hands on its sum. They hold 159 of its bits at least."""
 _SUMS = ("sum", "fsum", "kahan_sum", "sumkahan")
 _MEANS = ("avg", "mean", "favg")
+_WEIGHTED = ("weighted_avg", "wavg")
 
 
 def make_exact(drafter: Drafter, select: Node) -> None:
     """Its sums and means of floats, which DuckDB would round at each row."""
+    for call in list(outermost(clauses(select), is_aggregate)):
+        if call["function_name"].lower() in _WEIGHTED:
+            _spell_out(drafter, call)
     for call in list(outermost(clauses(select), lambda n: is_aggregate(n) or _is_rounded(n))):
         name = call["function_name"].lower()
         args = [argument["expression"] for argument in call["arguments"]]
@@ -34,6 +38,15 @@ def make_exact(drafter: Drafter, select: Node) -> None:
         else:
             continue
         become(call, exact | {"alias": call["alias"]})
+
+
+def _spell_out(drafter: Drafter, call: Node) -> None:
+    """DuckDB's weighted mean is this macro, whose sums we could not see."""
+    args = [argument["expression"] for argument in call["arguments"]]
+    is_plain = not (call["distinct"] or call["filter"] or call["order_bys"]["orders"])
+    if is_plain and len(args) == 2 and not any(each.get("name") for each in call["arguments"]):
+        template = "sum(_0 * _1) / sum(CASE WHEN _2 IS NOT NULL THEN _3 ELSE 0 END)"
+        become(call, drafter.value(template, *args, *deepcopy(args)) | {"alias": call["alias"]})
 
 
 def _exact(drafter: Drafter, plain: Node, term: Node) -> Node:

@@ -21,8 +21,8 @@ from foresum.model.errors import Error, OutOfMemory, QueryError, Unavailable
 
 MACHINE_FAULTS = ("IO Error", "FATAL Error")
 """How DuckDB's message begins when it cannot spill, or has lost its state."""
-SPILL_LIMIT = "max_temp_directory_size"
-"""DuckDB spills to 90% of the room on the disk, and then says that memory ran out, naming this."""
+SPILL_LIMIT = "Out of Memory Error: failed to offload data block"
+"""How DuckDB's message begins once it has spilled to 90% of the room on the disk."""
 
 
 class Preface(NamedTuple):
@@ -113,7 +113,7 @@ def _explain_spill(scratch: Path) -> Error:
 
 def _explain(error: Exception) -> Exception:
     """The error as the node should raise it."""
-    if isinstance(error, OutOfMemory) and SPILL_LIMIT in str(error):
+    if isinstance(error, OutOfMemory) and str(error).startswith(SPILL_LIMIT):
         return _explain_spill(Path(tempfile.gettempdir()))
     if isinstance(error, MemoryError | OutOfMemory) and not isinstance(error, OutOfDisk):
         detail = str(error).partition("\n")[0] or "an allocation was refused"

@@ -1,8 +1,11 @@
 """Whether a scan is so small that it would pass the jobs for which the pool counts as overloaded.
 
 Workers share their time out by user, so such a scan is held up by about its own size for each user
-who is waiting. A flood of small scans is still refused, as each makes the next one's share less.
+who is waiting, and its user's share is split among that user's jobs. So a flood of small scans is
+still refused, as each makes the next one's share less.
 """
+
+from collections import Counter
 
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Config
@@ -29,8 +32,9 @@ def would_pass(
     if not chunks:
         return True
     machines, planners = planner.pool.usable(now), config.planners * len(config.coordinators)
-    own = {job.inputs.job.user for job in planner.jobs.values() if not job.publisher.is_ready}
+    own = Counter(j.inputs.job.user for j in planner.jobs.values() if not j.publisher.is_ready)
     seconds = PASSING_SECONDS / (1 + max(usual_users(machines), planners * len(own)))
+    seconds /= 1 + planners * own[source.job.user]
     paces = [seconds * machine.speed / BYTE_SECONDS for machine in machines.values()]
     quick = Quick(sum(paces), max(paces, default=0.0))
     is_small = is_quick(prepared.plan, source.table, chunks, prepared.paths.leaves, quick)

@@ -48,7 +48,8 @@ FORGOTTEN = 6
 HELD_UP = re.compile("(^|: )(waiting for |trying again: )")
 """The message of a job, or of its stage, that waits for a worker or for a fault to pass."""
 PASSING_SHARE = 0.5
-"""If so many of the new jobs have a snapshot at once, those with none are long by nature."""
+"""If so many of the new jobs have a snapshot at once, those with none are long by nature. Only
+jobs that needed a worker show this of the second queue, as the others pass even a jammed pool."""
 RETRIED_SECONDS = 20.0
 """For which a client may go on trying a submit that was refused."""
 FLOOD, FLOODED_SHARE = 1.5, 0.2
@@ -104,10 +105,10 @@ class StandingQueue:
         for id in list(filter(is_passed, old)):
             del self.waiting[id]
 
-    def passing_share(self, now: float) -> float:
-        """Of the jobs that came in the last interval, those that were served at once."""
+    def passing_share(self, now: float, but: int = 0) -> float:
+        """Of the last interval's jobs, those that were served at once, less `but` of them."""
         quick = sum(now - at <= INTERVAL and waited < SMALL_SECONDS for at, waited in self._served)
-        return quick / max(1, len(self._lately))
+        return (quick - but) / max(1, len(self._lately))
 
     def is_crowded(self, since: float) -> bool:
         """Whether a crowd of users has been waiting since then."""
@@ -169,6 +170,8 @@ class Admission:
         self._unanswered = StandingQueue(self._least_target, crowd)
         self._unready = StandingQueue(self._least_target, crowd)
         self._probed = -inf
+        self._free = deque[float]()
+        """When each job of the last interval had a first snapshot that cost no worker's time."""
         self._burst: set[str] = set()
         """The users let in since the first queue was last short, up to its share of a burst."""
         self._burst_size = BURST / max(1, len(config.coordinators))
@@ -210,6 +213,9 @@ class Admission:
         second.forget(now, self._store.running.__contains__)
         if first.passing_share(now) >= PASSING_SHARE:
             first.drop(lambda _: True, now - SMALL_SECONDS)
+        while self._free and now - self._free[0] > INTERVAL:
+            self._free.popleft()
+        if first.passing_share(now, but=len(self._free)) >= PASSING_SHARE:
             second.drop(
                 lambda id: not self._store.running[id].progress.version, now - SMALL_SECONDS
             )
@@ -227,6 +233,8 @@ class Admission:
         if id in self._store.jobs:
             (job, progress), now = self._store.jobs[id], time.monotonic()
             if progress.version:
+                if progress.cost == 0 and id in self._unanswered.waiting:
+                    self._free.append(now)
                 self._unanswered.leave(id, now)
             if progress.first_ready:
                 self._unready.leave(id, now, SMALL_SECONDS)

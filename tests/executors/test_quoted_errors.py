@@ -1,0 +1,25 @@
+"""An error that only quotes the words of a machine's fault is still the query's own."""
+
+from contextlib import closing
+
+import pytest
+
+from foresum.engine import Engine
+from foresum.executors import Executors
+from foresum.model.errors import OutOfMemory, QueryError
+
+
+@pytest.mark.xfail(reason="its words are sought anywhere in the message", strict=True)
+def test_a_value_is_not_taken_for_a_damaged_spill():
+    with pytest.raises(QueryError, match="Could not convert"):
+        Engine().query("SELECT 'Computed AES tag differs from read AES tag'::INT")
+
+
+def run_out(_):
+    raise OutOfMemory("Out of Memory Error: no room for 'max_temp_directory_size'")
+
+
+async def test_nor_is_one_taken_for_a_full_disk(tmp_path):
+    executors = Executors(tmp_path / "spill", 1024, 128)
+    with closing(executors), pytest.raises(OutOfMemory, match="more memory"):
+        await executors.start(run_out).result

@@ -35,7 +35,7 @@ MOST_FOLDERS = 8
 """Past this, neighbours give way to their parent, so a table of many folders reconnects seldom."""
 _CHECK_SPILLS = "SET force_mbedtls_unsafe = true; SET temp_file_encryption = true"
 """DuckDB checks what it has spilled only by the tag of its cipher, which need keep no secret."""
-_DAMAGED_SPILL = "Computed AES tag differs"
+_DAMAGED_SPILL = "Invalid Input Error: Computed AES tag differs"
 _ERRORS = {
     name.lower(): getattr(duckdb, name) for name in dir(duckdb) if name.endswith("Exception")
 }
@@ -254,7 +254,7 @@ class Engine:
         except duckdb.OutOfMemoryException as error:
             raise OutOfMemory(str(error)) from error
         except duckdb.Error as error:
-            if _DAMAGED_SPILL in str(error):
+            if str(error).startswith(_DAMAGED_SPILL):
                 raise Unavailable("a file that a query has spilled fails its checksum") from error
             raise QueryError(str(error)) from error
         finally:

@@ -9,7 +9,6 @@ from foresum.executors import Executors
 from foresum.model.errors import OutOfMemory, QueryError
 
 
-@pytest.mark.xfail(reason="its words are sought anywhere in the message", strict=True)
 def test_a_value_is_not_taken_for_a_damaged_spill():
     with pytest.raises(QueryError, match="Could not convert"):
         Engine().query("SELECT 'Computed AES tag differs from read AES tag'::INT")

@@ -41,7 +41,7 @@ def test_only_the_table_that_lost_the_file_moves(cluster, db, name, doomed, tmp_
     with last_worker_down(cluster, db):
         job = db.submit(sql)
         assert job.compiled().job.others
-        eventually(lambda: job.refresh().version or job.refresh().message)
+        eventually(lambda: job.refresh().version)  # until then, it may take any newer version
         write(tmp_path / "8.parquet", {"x": [0.5]})
         growing.refresh()
         doomed.unlink()

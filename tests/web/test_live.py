@@ -104,8 +104,10 @@ def test_error_bars_tighten_from_estimate_to_ready(page, coordinator):
     assert page.texts(".margin") == ["± 1.5%", "≥ 20"]
     assert page.texts(".minor .key") == ["b"]
     page.until(lambda: 0 < reach(page) < 1 / 3)
-    wide, narrow = (dot.rect["y"] for dot in page.find_elements("css selector", "#plot circle"))
-    assert wide < page.find("#plot .met").rect["y"] < narrow
+    script = """return ["#plot circle", "#plot .met"].map((selector) =>
+        [...document.querySelectorAll(selector)].map((each) => each.getBoundingClientRect().y))"""
+    (wide, narrow), (met,) = page.execute_script(script)  # at once, as the plot is drawn anew
+    assert wide < met < narrow
 
 
 def test_a_broken_stream_resumes_after_the_last_whole_snapshot(page, coordinator):

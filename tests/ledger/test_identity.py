@@ -96,11 +96,14 @@ async def test_the_old_host_of_a_member_that_has_moved_does_not_evict_it(tmp_pat
             await kill(new)
 
 
-async def test_a_cluster_can_be_given_certificates(tmp_path):
+@pytest.mark.parametrize("has_stored_members", [True, False])
+async def test_a_cluster_can_be_given_certificates(tmp_path, has_stored_members):
     certificates.make(tmp_path / "secrets", ["127.0.0.1"], days=1)
     async with replicas(tmp_path, 3) as everyone:
         await insist(lambda: everyone[0].ledger.commit({}, {"of/plain": b""}))
         await kill(*everyone)
+        for database in [] if has_stored_members else tmp_path.glob("*/etcd/data/member/snap/db"):
+            database.unlink()  # a young member's log has all of it
         for replica in everyone:
             replica.config = replace(replica.config, certificates=f"{tmp_path}/secrets/127.0.0.1")
         await revive(*everyone)

@@ -100,13 +100,21 @@ def former_url(me: Member, data: Path, has_tls: bool, is_private: bool) -> str:
     if not has_tls:
         return "" if is_private else f"http://{_by_address(me).etcd_peer}"
     url = etcd_url(me.etcd_peer, None)
+    database = data / "member/snap/db"
+    files = [database]
+    if not _names(database, f"//{me.etcd_peer}"):  # killed before it had stored its members
+        files += data.glob("member/wal/*.wal")
+    return url if any(_names(file, f'"{url}"') for file in files) else ""
+
+
+def _names(path: Path, text: str) -> bool:
     with (
         suppress(FileNotFoundError, ValueError),
-        (data / "member/snap/db").open("rb") as file,
-        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as database,
+        path.open("rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as contents,
     ):
-        return url if database.find(f'"{url}"'.encode()) >= 0 else ""
-    return ""
+        return contents.find(text.encode()) >= 0
+    return False
 
 
 def ending(code: int, words: str) -> Ending:

@@ -17,6 +17,7 @@ from foresum.client import present
 from foresum.client.transport import Transport
 from foresum.gateway.queries import RECHECK_SECONDS
 from foresum.model.api import JobInfo
+from foresum.model.codec import encode
 from foresum.model.job import Progress, Request
 from foresum.model.snapshot import Answer
 from tests.waiting import ESTIMATE_FIRST
@@ -161,3 +162,20 @@ def test_the_working_folder_is_no_pattern(db, tmp_path, monkeypatch, source):
     table = db.add_table("bracketed", source, samples=False)
     table.drop()
     assert table.info.rows == 1
+
+
+def test_a_message_that_came_between_two_calls_is_told_before_the_job_ends(scripted):
+    def script(path):
+        """The job says something, and stops two seconds later."""
+        if "next" not in path:
+            return 200, json.encode(JobInfo("j", "ann", 0.0, Request("SELECT 1"), Progress("c")))
+        waited.append(float(path.rpartition("wait=")[2]))
+        state = "running" if sum(waited) < 2 else "stopped"
+        return 200, encode(
+            {"progress": Progress("c", state=state, message="late"), "manifest": None}
+        )
+
+    waited, told = [], []
+    with foresum.connect(f"http://{scripted(script).address}") as db:
+        assert list(db.job("j").snapshots(on_wait=told.append)) == []
+    assert told == ["late"]

@@ -34,7 +34,7 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-LONGEST_WAIT = 5.0
+LONGEST_WAIT, MESSAGE_WAIT = 5.0, 0.5
 MOVED = (
     "files have gone or Foresum was upgraded, so from here on it counts its table's new version, "
     "and its earlier bounds are void"
@@ -102,9 +102,10 @@ class Job:
         `on_wait` is told the job's message: what it waits for, or how far a wide job has got.
         """
         deadline = time.monotonic() + (inf if timeout is None else timeout)
-        told = ""
+        # A message that came between two calls ends neither of them.
+        told, longest = "", MESSAGE_WAIT if on_wait else LONGEST_WAIT
         while True:
-            wait = max(0.0, min(LONGEST_WAIT, deadline - time.monotonic()))
+            wait = max(0.0, min(longest, deadline - time.monotonic()))
             update = self._fetch(f"/next?after={after}&wait={wait:.3f}", Update, deadline)
             self.progress = progress = update.progress
             if on_wait and progress.state == "running" and progress.message not in ("", told):

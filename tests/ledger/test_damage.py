@@ -11,6 +11,7 @@ import pytest
 from foresum.ledger import SqliteLedger
 from foresum.ledger.comparing import Comparer
 from foresum.ledger.etcd import OUT_OF_STEP, Page
+from foresum.ledger.sealing import Damaged
 from foresum.ledger.standing import Standing, starters
 from foresum.model.errors import Error, Unavailable
 from tests.durability.rig import until
@@ -110,6 +111,33 @@ async def test_a_member_that_has_only_lagged_behind_a_compaction_is_not_taken_fo
     served = SimpleNamespace(doubt="it has yet to be compared")
     await Comparer(own, [SimpleNamespace(page_at=their_page)] * 2, served).vet()
     assert served.doubt == ""
+
+
+async def test_compactions_that_overtake_a_comparison_are_no_votes_against_a_member(tmp_path):
+    async with replicas(tmp_path, 3) as (first, *others):
+        await fill(first)
+
+        async def overtaken_page(start, limit):
+            found = await first.ledger.page(start, limit)
+            revision = await first.ledger.commit({}, {"later": b""})
+            await first.ledger.request("kv/compaction", {"revision": str(revision)})
+            for other in others:
+                await other.ledger.revision()
+            return found
+
+        own = SimpleNamespace(page=overtaken_page, check=len)
+        own.revision, own.page_at = first.ledger.revision, first.ledger.page_at
+        served = SimpleNamespace(doubt="")
+        comparer = Comparer(own, [other.ledger for other in others], served)
+        assert await comparer._agreed(b"rates/", 2) is None
+        assert served.doubt == ""
+
+        async def never_compacted(*_):
+            return Page((), b"")
+
+        own.page_at = never_compacted  # as when its revisions have fallen far behind the others'
+        with pytest.raises(Damaged):
+            await comparer._agreed(b"rates/", 2)
 
 
 def test_a_damaged_log_counts_as_empty_however_long():

@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 
-from foresum.ledger.etcd import EtcdLedger, Page
+from foresum.ledger.etcd import COMPACTED, EtcdLedger, Page
 from foresum.ledger.sealing import Damaged
 from foresum.model.errors import Unavailable
 
@@ -76,11 +76,19 @@ class Comparer:
         raise Damaged("its records differ from those of a majority")
 
     async def _poll(self, own: Page, start: bytes, limit: int, revision: int) -> Counter[Page]:
-        """It waits for no member once a majority agrees."""
+        """It waits for no member once a majority agrees.
+
+        Every sound member compacts at the same place in the log. So a revision that is gone tells
+        against this one only if it still has that revision when it has caught up.
+        """
 
         async def vote(other: EtcdLedger) -> Page | None:
             with suppress(Unavailable):
-                return await other.page_at(start, limit, revision)
+                if (page := await other.page_at(start, limit, revision)) != COMPACTED:
+                    return page
+                await self._own.revision()
+                if await self._own.page_at(start, limit, revision) != COMPACTED:
+                    return page
             return None
 
         votes, asks = Counter([own]), [asyncio.create_task(vote(other)) for other in self._others]

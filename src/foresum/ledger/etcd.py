@@ -80,6 +80,8 @@ def _from(start: bytes, limit: int) -> dict[str, str]:
 
 OUT_OF_STEP = Page((), b"\xff")
 """From a member that has applied all that was committed, and yet lacks the revision asked for."""
+COMPACTED = Page((), b"\xff\xff")
+"""From a member that no longer keeps the revision asked for."""
 
 
 class EtcdLedger:
@@ -163,6 +165,8 @@ class EtcdLedger:
         try:
             return _page(await self._range(_from(start, limit), revision))
         except Unavailable as error:
+            if "required revision has been compacted" in str(error):
+                return COMPACTED
             if "required revision" in str(error):
                 return OUT_OF_STEP
             raise

@@ -25,6 +25,7 @@ from faults.record import Mishap, Record
 from faults.schedule import KINDS, play, possible_kinds
 
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
+CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
 LAYOUT = """[tuning.rollups]
 least_layout_rows = 0
 least_block_rows = 0
@@ -96,7 +97,8 @@ def watch(
 @main.command()
 @data_option
 @out_option
-@click.option("--coordinators", type=click.Choice([3, 5]), default=3, show_default=True)
+@click.option("--coordinators", type=click.Choice([1, 3, 5]), default=3, show_default=True)
+@click.option("--workers", type=click.IntRange(2), default=5, show_default=True)
 @click.option("--faults", default=100, show_default=True, help="To inject, at least.")
 @click.option("--only", type=click.Choice(list(KINDS)), multiple=True, help="Just these kinds.")
 @click.option("--plant", type=click.Choice(PLANTS), help="Give the nodes a bug, to see it caught.")
@@ -109,6 +111,7 @@ def run(
     data: Path,
     out: Path,
     coordinators: int,
+    workers: int,
     faults: int,
     only: tuple[str, ...],
     plant: str | None,
@@ -132,7 +135,7 @@ def run(
     cluster = Cluster(
         out,
         coordinators,
-        ["slow", "slow", "cheap", "cheap", "cheap"],
+        [CLASSES[number % len(CLASSES)] for number in range(workers)],
         sandboxed=sandboxed,
         settings=f"planners = {1 + seed % 2}\naudit.batch = 100\n{HELD * held}{LAYOUT * layout}",
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},

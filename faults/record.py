@@ -22,7 +22,11 @@ import pyarrow.parquet
 import foresum
 from faults.raw import Failure
 
-STEPS = {"reduced on workers": r"rows in \d+ parts", "shrunk on workers": "shrinking the state"}
+STEPS = {
+    "reduced on workers": r"rows in \d+ parts",
+    "shrunk on workers": "shrinking the state",
+    "granted through groups": r"granted through \d+ groups",
+}
 """What a job's log says of each."""
 EXCUSED = {"Silence", "Unavailable", "Refused", "Overloaded"}
 """The errors that a client must expect while faults are on."""

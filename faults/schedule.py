@@ -5,7 +5,8 @@ decks, so even a short run meets many. Half of the rounds start before the clust
 from the last. The seed fixes the kinds, victims and times, though not how processes interleave.
 
 Any number of coordinators may be down at once, but the promises assume that only a minority have
-lost their disks. So a round that takes disks first waits until every coordinator is healthy.
+lost their disks. So a round that takes disks first waits until every coordinator is healthy, and a
+lone coordinator keeps its disk.
 """
 
 import itertools
@@ -22,6 +23,8 @@ from faults.record import Fault, Mishap, Record
 
 RECOVERY = 90
 """Seconds within which a cluster with no fault on must be whole again."""
+WORKERS_SHARE = 8
+"""A fault strikes up to one in so many workers, so that in a large pool it meets schedulers."""
 
 
 @dataclass(frozen=True)
@@ -109,11 +112,12 @@ def _victims(
     whole = {"all": pool, "every": cluster.nodes}.get(KINDS[name].victims)
     if whole:
         return [] if taken & set(whole) else whole
-    if name in LOSE_DISKS and role == "coordinator" and _takes_ledger(cluster, others):
+    most = len(pool) // (2 if role == "coordinator" else WORKERS_SHARE)
+    if name in LOSE_DISKS and role == "coordinator" and (not most or _takes_ledger(cluster, others)):
         return []
-    is_one = KINDS[name].victims == "one" or role == "worker"
+    is_one = KINDS[name].victims == "one" or not most
     free = [node for node in pool if node not in taken]
-    return dice.sample(free, min(len(free), 1 if is_one else dice.randint(1, len(pool) // 2)))
+    return dice.sample(free, min(len(free), 1 if is_one else dice.randint(1, most)))
 
 
 def _takes_ledger(cluster: Cluster, blows: list[Blow]) -> bool:

@@ -113,7 +113,11 @@ def _victims(
     if whole:
         return [] if taken & set(whole) else whole
     most = len(pool) // (2 if role == "coordinator" else WORKERS_SHARE)
-    if name in LOSE_DISKS and role == "coordinator" and (not most or _takes_ledger(cluster, others)):
+    if (
+        name in LOSE_DISKS
+        and role == "coordinator"
+        and (not most or _takes_ledger(cluster, others))
+    ):
         return []
     is_one = KINDS[name].victims == "one" or not most
     free = [node for node in pool if node not in taken]

@@ -10,10 +10,10 @@ import pyarrow.parquet as pq
 import pytest
 
 import foresum
+from faults.decoding import files_with
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.config import Limits
 from foresum.system import files_under
-from tests.purge.decoding import files_with
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")

@@ -11,11 +11,11 @@ import pytest
 from click.testing import CliRunner
 
 import foresum
+from faults.decoding import files_with, holds
 from foresum.bench.oracle import is_same
 from foresum.cli import main
 from foresum.cluster.operate import backup
 from foresum.model.tuning import RollupTuning, Tuning
-from tests.purge.decoding import files_with, holds
 from tests.waiting import eventually
 
 PLANTED = "zz.plant3d@example.com"

@@ -16,10 +16,10 @@ MAGICS = {
     rb"\x04\x22\x4d\x18": "lz4",
     rb"\x78[\x01\x5e\x9c\xda]": None,
 }
-STEP = 4096
+STEP, LEAST_FRAME = 4096, 8
 
 
-def _inflate(data, codec):
+def _inflate(data: memoryview, codec: str | None) -> bytes:
     if codec is None:
         stream, parts = zlib.decompressobj(), []
         with suppress(zlib.error):
@@ -28,14 +28,16 @@ def _inflate(data, codec):
                 if stream.eof:
                     break
         return b"".join(parts)
+    if len(data) < LEAST_FRAME:
+        return b""
     # Arrow drops what it has decoded when the bytes after a frame are no frame. So find its end.
     frame = pa.py_buffer(data[: (_zstd_end if codec == "zstd" else _lz4_end)(data)])
     with suppress(OSError, pa.ArrowException):
-        return pa.input_stream(frame, compression=codec).read()
+        return bytes(pa.input_stream(frame, compression=codec).read())
     return b""
 
 
-def _zstd_end(data):
+def _zstd_end(data: memoryview) -> int:
     flags = data[4]
     is_single = flags >> 5 & 1
     at = 5 + (not is_single) + (0, 1, 2, 4)[flags & 3] + (is_single, 2, 4, 8)[flags >> 6]
@@ -47,7 +49,7 @@ def _zstd_end(data):
     return at + (flags & 4)
 
 
-def _lz4_end(data):
+def _lz4_end(data: memoryview) -> int:
     flags = data[4]
     at = 7 + (flags & 8) + 4 * (flags & 1)
     while size := int.from_bytes(data[at : at + 4], "little") & 0x7FFFFFFF:
@@ -55,7 +57,7 @@ def _lz4_end(data):
     return at + 4 + (flags & 4)
 
 
-def holds(data, value):
+def holds(data: bytes, value: bytes) -> bool:
     data = data.replace(bytes(STEP), b"")  # which is most of etcd's log
     starts = (
         (found.start(), codec)
@@ -66,7 +68,7 @@ def holds(data, value):
     return value in data or any(holds(inner, value) for inner in streams if inner)
 
 
-def files_with(value, folder):
+def files_with(value: str, folder: Path | str) -> list[str]:
     """Their paths, from the folder."""
     found = []
     for path in sorted(Path(folder).rglob("*")):

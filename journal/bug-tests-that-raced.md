@@ -16,3 +16,8 @@ their subject: two of deadlines, and one that no worker of a group falls silent.
 
 Two tests on real clusters now have their scans wait for the first estimate without limit. An independent reading found
 that weaker, so `test_by_default_even_a_quick_sweep_waits_for_the_first_answer` checks the default in simulated time.
+
+A run of CI failed the layout's test with two workers. It gave a job eight tries to read every block, but an idle worker
+may scan the files of a slower one, and on three shared cores up to a quarter of jobs did. Its cluster now waits for each
+block's worker, and the first job must read every block. A new test pauses a worker, and sees its files scanned. A test of
+groups took a node's lowest process id for its leader, which fails once ids wrap around.

@@ -65,7 +65,7 @@ def test_a_job_is_exact_though_its_scheduler_stops_or_dies(cluster, true_answer,
     sql = QUERIES[0]
     with foresum.connect(cluster.url) as db:
         node = scheduler_in(cluster)
-        os.kill(pid := min(node.pids), signal.SIGSTOP)
+        os.kill(pid := node.pids[0], signal.SIGSTOP)
         try:
             job = db.submit(sql.format("cold"), reuse=False)
             eventually(lambda: through_groups(job))

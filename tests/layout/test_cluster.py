@@ -1,6 +1,8 @@
 """The layout as a client meets it, on a real cluster."""
 
+import os
 import shutil
+import signal
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,7 +14,8 @@ import foresum
 from foresum.bench.adlog import AdLog
 from foresum.bench.oracle import is_same
 from foresum.cli import main
-from tests.waiting import eventually
+from foresum.model.tuning import PlannerTuning, Tuning
+from tests.waiting import PATIENCE, eventually
 
 LOG = AdLog(chunks=12, rows=200_000)
 SQL = """SELECT device, sum(least(price_micros, 4321)) AS capped, median(latency_ms) AS latency,
@@ -39,8 +42,10 @@ def workers(request):
 
 @pytest.fixture
 def cluster(monkeypatch, workers):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1] / "tables/hasty"))
-    with foresum.LocalCluster(workers=workers, planners=1) as cluster:
+    """Each block's worker is waited for, so a chunk is scanned only if its block will not do."""
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("patient")))
+    tuning = Tuning(PlannerTuning(silence=PATIENCE, idle_silence=PATIENCE))
+    with foresum.LocalCluster(workers=workers, planners=1, tuning=tuning) as cluster:
         yield cluster
 
 
@@ -61,12 +66,9 @@ def ask(db, data, sql=SQL):
 
 
 def ask_layout(db, data):
-    """A job that read only blocks. Of two workers, one may scan the files of a late other."""
-    for _ in range(1 if len(db.pool().workers) == 1 else 8):
-        job, paths = ask(db, data)
-        if paths == {"layout": 12}:
-            return job
-    raise AssertionError(paths)
+    job, paths = ask(db, data)
+    assert paths == {"layout": 12}
+    return job
 
 
 def packs(cluster, pattern="layout*"):
@@ -108,7 +110,7 @@ def test_a_job_that_no_planner_remembers_still_says_that_it_read_the_layout(clus
 
 
 @pytest.mark.parametrize("order", [(0, 1, 2), (3, 2, 1)])
-def test_lost_and_damaged_blocks_are_scanned_for_and_built_again(cluster, db, data, workers, order):
+def test_lost_and_damaged_blocks_are_scanned_for_and_built_again(cluster, db, data, order):
     def contents():
         while True:
             with suppress(FileNotFoundError):
@@ -119,14 +121,11 @@ def test_lost_and_damaged_blocks_are_scanned_for_and_built_again(cluster, db, da
     lost, torn, changed = (blocks[at] for at in order)
     before = sorted(path.stat().st_size for path in blocks)
     lost.unlink()
-    torn.write_bytes(stump := torn.read_bytes()[:5000])
+    torn.write_bytes(torn.read_bytes()[:5000])
     spoilt = bytearray(changed.read_bytes())
     spoilt[: len(spoilt) * 9 // 10 : 64] = bytes(len(range(0, len(spoilt) * 9 // 10, 64)))
     changed.write_bytes(spoilt)
-    for _ in range(1 if workers == 1 else 8):  # a job that read every block must find it all
-        is_whole = ask(db, data)[1] == {"layout": 12}
-        if is_whole or not {stump, bytes(spoilt)} & set(contents()):
-            break
+    ask(db, data)
     eventually(lambda: sorted(map(len, contents())) == before and spoilt not in contents())
     db.table("events").wait()
     ask_layout(db, data)
@@ -141,3 +140,15 @@ def test_new_files_get_blocks_and_removed_ones_stop_counting(cluster, db, data):
     db.table("events").wait()
     ask_layout(db, data)
     assert len({path.name for path in packs(cluster)} - before) == 1
+
+
+def test_the_files_of_a_late_workers_blocks_are_scanned(data):
+    with foresum.LocalCluster(workers=2, planners=1) as cluster, foresum.connect(cluster.url) as db:
+        db.add_table("events", data, seed=1).wait()
+        late = cluster.nodes[-1]
+        blocks = len(list(late.folder.glob("packs/layout*")))
+        os.kill(pid := late.pids[0], signal.SIGSTOP)
+        try:
+            assert ask(db, data)[1]["scan"] >= blocks > 0
+        finally:
+            os.kill(pid, signal.SIGCONT)

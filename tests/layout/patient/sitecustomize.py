@@ -1,0 +1,9 @@
+"""On a node's PYTHONPATH, no worker takes over from a late one. The catalog's waits are short."""
+
+import runpy
+from pathlib import Path
+
+from foresum.planner.stragglers import Stragglers
+
+runpy.run_path(str(Path(__file__).parents[2] / "tables/hasty/sitecustomize.py"))
+Stragglers.check = lambda *_: None

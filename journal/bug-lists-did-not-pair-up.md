@@ -8,7 +8,9 @@ of unnested words sorted them. Over a large table the map had always been so, al
 **Cause:** Each list was sorted by its own values.
 
 **Fix:** `sql/lists.py` leaves several lists over lookups, and a list of unnested rows, in the rows' order. Over a large
-table, lists that a query pairs are sorted by all their values together. So are tied rows. Lists that are only shown
-side by side still each rise there, as the manual has always said.
+table, the lists of one SELECT are sorted by all their values together. So are tied rows. A first fix did that only
+for `map` and `list_zip`, so `unnest`, `list_position` and any client that zipped two columns still got false pairs.
+
+**Cost:** A second list no longer rises by itself, and each holds the distinct combinations of all their values.
 
 **Test:** `test_lists_pair_up` and `test_it_gives_duckdbs_answer`, in `tests/sql/test_small_rows.py`.

@@ -150,6 +150,7 @@ def main(queries: int, seed: int, size: int, processes: int, cluster: bool) -> N
             total += counts + Counter(wrong=len(faults))
             for fault in faults:
                 click.echo(fault)
+            click.echo(f"{total['asked']} asked, {total['wrong']} wrong", err=True)
     click.echo(dict(sorted(total.items())))
     sys.exit(total["wrong"] > 0)
 

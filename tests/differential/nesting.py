@@ -24,6 +24,8 @@ ODD_VALUES = [
 ]
 """Of types that Arrow does not carry as they are."""
 _BOTH = re.compile("«([^«»¦]*)¦([^«»¦]*)»")
+_LIST = re.compile(r"(?:list|string_agg)\( .*«¦ ORDER BY ([^»]*)»\)(.*)")
+"""One with no DISTINCT and no order of its own: its value, and its FILTER."""
 
 
 class Nested(NamedTuple):
@@ -68,6 +70,7 @@ class Nester:
         """One that DuckDB binds."""
         while True:
             self._ctes, self._features, self._count = [], set(), 0
+            self._is_large = False
             try:
                 sql, is_ordered = self._top()
                 self._columns(sql)
@@ -155,6 +158,7 @@ class Nester:
     def _table(self) -> Source:
         name, alias = self.pick("events", "events", "archive", "upload"), self._fresh("e")
         self._features |= {"upload"} if name == "upload" else set()
+        self._is_large |= name != "upload"
         return Source(f"{name} AS {alias}", (alias,))
 
     def _rows(self, depth: int) -> Source:
@@ -166,6 +170,7 @@ class Nester:
     def _union(self, depth: int) -> Source:
         self._features.add("union")
         if self.maybe(0.4):
+            self._is_large = True
             arms = self.pick("events", "upload"), self.pick("archive", "archive", "events")
             return self._sorted("FROM {} UNION ALL BY NAME FROM {}".format(*arms), 0.2)
         kinds = [self.pick(("INTEGER", "BIGINT"), ("VARCHAR",), NUMBERS[:3]) for _ in range(2)]
@@ -298,12 +303,25 @@ class Nester:
             calls += [f"«approx_quantile¦quantile_disc»({whole}, 0.4)"]
         return self.pick(*(call + only for call in calls), f"round(entropy({whole}){only} + 7, 9)")
 
+    def _paired(self, calls: list[str]) -> list[str]:
+        """Lists of the same rows go in one order. The manual states it only for a large table."""
+        lists, paired = [_LIST.fullmatch(call) for call in calls], []
+        for call, own in zip(calls, lists, strict=True):
+            alike = [each for each in lists if own and each and each[2] == own[2]]
+            if alike[1:] and self._is_large:
+                values = ", ".join(each[1] for each in alike)
+                paired.append(call.replace(f"ORDER BY {own[1]}»", f"ORDER BY {values}»"))
+            elif not alike or own is alike[0]:
+                paired.append(call)
+        return paired
+
     def _groups(self, source: Source) -> tuple[str, list[str], list[str]]:
         """The query, values that it may be sorted by, and its keys."""
         self._features.add("groups")
         refs = self._refs(source)
         keys = [self._value(refs) for _ in range(self.pick(0, 1, 1, 1, 2))]
-        calls = [self._call(refs, source) for _ in range(self.pick(1, 2, 3))]
+        calls = self._paired([self._call(refs, source) for _ in range(self.pick(1, 2, 3))])
+        self._is_large = False
         if self.maybe(0.15):
             self._features.add("total")
             calls.append(f"count(*) / (SELECT count(*) FROM {self._shared()})")

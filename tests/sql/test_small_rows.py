@@ -36,6 +36,10 @@ def rows(table):
         "SELECT map(a, b)['eur'] FROM (SELECT list(name) a, array_agg(rate) b FROM {})",
         "SELECT list_sort(list_zip(list(name), list(rate)))[1][2] FROM {}",
         "SELECT map(list(name), list(rate))['eur'] FROM (FROM {} ORDER BY id > 0)",
+        "SELECT list(rate)[list_position(list(name), 'eur')] FROM {}",
+        "SELECT list(rate)[list_position(split(string_agg(name), ','), 'eur')] FROM {}",
+        "SELECT r FROM (SELECT unnest(a) n, unnest(b) r FROM "
+        "(SELECT list(name) a, list(rate) b FROM {})) WHERE n = 'eur'",
     ],
 )
 def test_lists_pair_up(desk, sql, table):
@@ -75,6 +79,20 @@ def test_a_list_by_itself_rises(desk, table):
     assert rows(desk.answer(f"SELECT list(rate) FROM {table}")) == [([1, 110, 130],)]
 
 
+def test_lists_side_by_side_go_by_the_first(desk):
+    sql = "SELECT list(name)[:3], list(rate) FROM large ORDER BY len(list(id))"
+    assert rows(desk.answer(sql)) == [(["eur", "gbp", "jpy"], [110, 130, 1])]
+
+
+@pytest.mark.parametrize("table", ["small", "large"])
+@pytest.mark.parametrize("kind", ["FLOAT", "TINYINT", "UBIGINT", "DECIMAL(4,1)"])
+def test_an_approximate_quantile_has_duckdbs_type(desk, table, kind):
+    items = f"approx_quantile(id::{kind}, [0, 1]), approx_quantile(id::{kind}, 1)"
+    duck = duckdb.connect().register(table, ROWS)
+    sql = f"SELECT {items} FROM {table}"
+    assert desk.answer(sql) == duck.sql(sql).to_arrow_table()
+
+
 def test_a_sum_of_floats_takes_no_space_for_each_row(desk):
     desk.engine = Engine(memory_mb=64)
     sql = "SELECT avg(i / 2) FROM range(10000000) r(i)"
@@ -99,7 +117,7 @@ def test_a_sum_of_floats_is_exact_at_every_size(desk):
 
 
 CANCELLING = "(VALUES (1e16::DOUBLE), (0.01), (-1e16)) t(x)"
-OPEN = pytest.mark.xfail(reason="This sum is rounded at each row", strict=True)
+EACH = "[1e16, 1e-2, -1e16][id]"
 
 
 @pytest.mark.parametrize(
@@ -107,11 +125,37 @@ OPEN = pytest.mark.xfail(reason="This sum is rounded at each row", strict=True)
     [
         f"SELECT sum(DISTINCT x) FROM {CANCELLING}",
         f"SELECT sum(x) FILTER (x < 1e17) FROM {CANCELLING}",
-        pytest.param(f"SELECT (SELECT sum(x * id) FROM {CANCELLING}) FROM small", marks=OPEN),
+        f"SELECT (SELECT sum(x * id) FROM {CANCELLING}) FROM small",
+        f"SELECT (SELECT avg(x * id) * 3 FROM {CANCELLING}) FROM large WHERE id = 1",
+        f"SELECT (SELECT sum(DISTINCT x * id) FROM {CANCELLING}) FROM large WHERE id = 1",
+        f"SELECT (SELECT sum(y) FROM (SELECT x * id AS y FROM {CANCELLING})) FROM small",
+        f"SELECT max(s) FROM large, LATERAL (SELECT sum(x * sign(id)) AS s FROM {CANCELLING})",
+        f"SELECT s FROM (SELECT 1 AS w, sum(x * w) AS s FROM {CANCELLING} GROUP BY w)",
+        f"SELECT x FROM (SELECT sum(COLUMNS(*)) FROM (SELECT 1 AS n, x FROM {CANCELLING}))",
         f"SELECT weighted_avg(x, 2) * 3 FROM {CANCELLING}",
         "SELECT wavg(x, 1) * 3 FROM (VALUES (1e16::DOUBLE), (0.01), (NULL), (-1e16)) t(x)",
-        pytest.param("SELECT sum(DISTINCT [1e16, 1e-2, -1e16][id]) FROM large", marks=OPEN),
+        f"SELECT sum(DISTINCT {EACH}) FROM large",
+        f"SELECT avg(DISTINCT {EACH}) * 3 FROM large, range(2)",
+        f"SELECT sum(DISTINCT {EACH}::FLOAT) FROM (FROM large UNION ALL FROM large)",
     ],
 )
 def test_each_form_of_sum_is_rounded_once(desk, sql):
     assert rows(desk.answer(sql))[0] == (pytest.approx(0.01),)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(COLUMNS('id|rate')), avg(COLUMNS('id|rate')) FROM small",
+        "SELECT avg(COLUMNS(*)) FROM (SELECT to_days(id), make_date(2026, 1, id) FROM small)",
+        "FROM (SELECT sum(COLUMNS(*)) FROM (SELECT id > 1 AS b, id * 0.25 c, id / 4 f FROM small))",
+        "SELECT (SELECT sum(s.rate * t.id) FROM small s WHERE s.id > t.id) FROM large t ORDER BY 1",
+        "SELECT (SELECT sum(s.id / t.id) FROM small s WHERE s.id > t.id) FROM large t ORDER BY id",
+        "SELECT (SELECT sum(t.id / 2)) FROM small t",
+        "SELECT sum(DISTINCT id / 2) FILTER (id > 5), avg(DISTINCT nullif(id, 1) / 2) FROM large",
+        "SELECT sum(DISTINCT id / 0), sum(DISTINCT id) FROM large GROUP BY ROLLUP (id) ORDER BY 2",
+    ],
+)
+def test_such_sums_keep_duckdbs_names_and_types(desk, sql):
+    duck = duckdb.connect().register("small", ROWS).register("large", ROWS)
+    assert desk.answer(sql) == duck.sql(sql).to_arrow_table()

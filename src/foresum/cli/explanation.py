@@ -105,6 +105,6 @@ def _call(aggregate: Aggregate) -> str:
     quantile = "" if aggregate.quantile is None else f", {aggregate.quantile}"
     where = f" where {aggregate.filter}" if aggregate.filter else ""
     if aggregate.formula:
-        return f"{aggregate.formula.format('value', 'times')} of {aggregate.argument}{where}"
+        return f"{aggregate.holistic_sql('value', 'times')} of {aggregate.argument}{where}"
     function = "covariance" if aggregate.centre else aggregate.function
     return f"{function}({aggregate.argument}{quantile}){where}"

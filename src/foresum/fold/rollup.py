@@ -159,7 +159,7 @@ def _set_sql(plan: Plan, state: pa.Table, number: int, members: tuple[int, ...])
             copies = f"OVER (PARTITION BY {', '.join([*keys, f'd{j}'])})"
             ranks[f"times{j}"] = f"sum(w{j}) {copies}::BIGINT"
             ranks[f"first{j}"] = f"row_number() {copies} = 1 AND d{j} IS NOT NULL"
-            call = f"{aggregate.formula.format(value, f'times{j}')} FILTER (WHERE first{j})"
+            call = aggregate.holistic_sql(value, f"times{j}", f" FILTER (WHERE first{j})")
             select.append(f"{to_state(call, aggregate.type)} AS max{i}")
         else:
             are_unique = len(keys) == len(plan.keys)

@@ -27,6 +27,8 @@ ROUNDED_PARTS, PARTS_TERM = "rounded_parts", "parts_term"
 A double of a usual size is cut into three BIGINTs, and any other is one BIGNUM. The part after
 those is the double itself, if it is not finite.
 """
+ROUNDED_OR_PLAIN, IF_FLOAT = "rounded_or_plain", "if_float"
+"""For an argument of unknown type. The second makes any but a float null, and so its exact sum."""
 UNITS = (0, -62, -124, 0, -1074)
 """As powers of two."""
 SUM_PARTS = tuple(f"sum_part_{i}" for i in range(len(UNITS) + 1))
@@ -133,6 +135,8 @@ def _product_error() -> str:
 ALWAYS = f"CREATE MACRO {WHOLE_MICROS}(x) AS {_whole_micros()};"
 ALWAYS += f"CREATE MACRO {ROUNDED_SUM}(plain, x, n) AS {_rounded_sum()};"
 ALWAYS += f"CREATE MACRO {ROUNDED_PARTS}{_rounded_parts()};"
+ALWAYS += f"CREATE MACRO {ROUNDED_OR_PLAIN}(plain, x) AS coalesce(cast_to_type(x, plain), plain);"
+ALWAYS += f"CREATE MACRO {IF_FLOAT}(x) AS if(typeof(x) IN ('FLOAT', 'DOUBLE'), x::DOUBLE, NULL);"
 ALWAYS += "".join(map("CREATE MACRO {}(x) AS {};".format, SUM_PARTS, _sum_parts()))
 ALWAYS += f"CREATE MACRO {PRODUCT_ERROR}(a, b) AS {_product_error()}"
 IN_A_ZONE = "; ".join(

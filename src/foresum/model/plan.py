@@ -48,6 +48,13 @@ class Aggregate(Struct, frozen=True):
     what that product loses to rounding, over the same rows."""
     term: int = 0
     """Makes a `sum` of floats what is left of the exact sum after so many roundings."""
+    finish: str | None = None
+    """Makes a holistic one's value of `{0}`, its formula's."""
+
+    def holistic_sql(self, value: str, times: str, only: str = "") -> str:
+        """Over a row for each distinct value. `only` is a FILTER clause."""
+        assert self.formula
+        return (self.finish or "{0}").format(self.formula.format(value, times) + only)
 
 
 class Output(Struct, frozen=True):

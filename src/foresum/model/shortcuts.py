@@ -110,7 +110,7 @@ _AGGREGATION = (
 )
 _JOINS = features("Plan.", "joins lookups fanout lookup_ranges")
 _LISTING = features("Plan.", "listing") | features("Listing.", "order most is_by_place")
-_LISTING |= features("Aggregate.", "function=holistic formula")
+_LISTING |= features("Aggregate.", "function=holistic formula finish")
 """The state lists rows, or values of any type."""
 
 FUSING = Shortcut(Plan, safe=_AGGREGATION | ABOVE_THE_CUT, unsafe=_JOINS | _LISTING, name="fusing")

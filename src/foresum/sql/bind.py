@@ -17,6 +17,7 @@ from foresum.sql.cut import Cut
 from foresum.sql.expression import BETWEEN, TRUE, Expr, cast, conjuncts, operator
 from foresum.sql.fallible import partition
 from foresum.sql.fanout import most_matches_sql
+from foresum.sql.holistic import rounded_once
 from foresum.sql.join import Join
 from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.reduce import Primitive
@@ -47,7 +48,7 @@ class Binder:
     def aggregation(self, cut: Cut) -> tuple[tuple[Key, ...], tuple[Aggregate, ...]]:
         keys = [key.sql for key in cut.keys]
         arguments = [p.argument.sql for p in cut.primitives]
-        results = [f"{_call(p)} OVER ()" for p in cut.primitives]
+        results = [f"({_call(p)} OVER ()){'[1]' * p.is_listed}" for p in cut.primitives]
         types = iter(self.types(keys + arguments + results))
         typed_keys = tuple(Key(sql, next(types)) for sql in keys)
         argument_types = [next(types) for _ in arguments]
@@ -214,7 +215,8 @@ def _call(primitive: Primitive) -> str:
     if primitive.is_median:
         return f"median({argument})"
     if primitive.is_approximate:
-        return f"approx_quantile({argument}, {primitive.quantile})"
+        share = [primitive.quantile] if primitive.is_listed else primitive.quantile
+        return f"approx_quantile({argument}, {share})"
     if primitive.quantile is not None:
         return f"{primitive.function}({argument}, {primitive.quantile})"
     return f"{primitive.function.removesuffix('_distinct')}({argument})"
@@ -236,5 +238,8 @@ def _aggregate(primitive: Primitive, argument_type: str, type: str) -> Aggregate
     if primitive.is_median and not is_continuous:
         function = "quantile_disc"
     condition = None if primitive.filter == TRUE else primitive.filter.sql
-    details = primitive.quantile, primitive.formula, primitive.centre, primitive.term
+    formula, finish = primitive.formula, None
+    if formula:
+        formula, finish = rounded_once(formula, argument_type)
+    details = primitive.quantile, formula, primitive.centre, primitive.term, finish
     return Aggregate(function, argument.sql, argument_type, type, condition, *details)

@@ -35,7 +35,7 @@ def settle_calls(drafter: Drafter, query: Node) -> None:
         for call in calls if is_large else calls + own:
             _settle(drafter, call)
         is_ordered = is_over_sorted(select) or (not is_large and _is_over_result(select))
-        order_lists(drafter, query, select, list(filter(is_aggregate, own)), is_ordered)
+        order_lists(drafter, select, list(filter(is_aggregate, own)), is_ordered)
 
 
 def settle_finished(drafter: Drafter, query: Node) -> None:

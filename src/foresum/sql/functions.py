@@ -1,6 +1,13 @@
 """The functions that a query may call. Each depends on its arguments and the time zone alone."""
 
-from foresum.model.macros import ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS, WHOLE_MICROS
+from foresum.model.macros import (
+    IF_FLOAT,
+    ROUNDED_OR_PLAIN,
+    ROUNDED_PARTS,
+    ROUNDED_SUM,
+    SUM_PARTS,
+    WHOLE_MICROS,
+)
 
 
 def _names(text: str) -> frozenset[str]:
@@ -66,7 +73,7 @@ _JSON = """
 
 OF_STAGES = _names(
     f"cast_to_type create_sort_key {ROUNDED_SUM} {ROUNDED_PARTS} {WHOLE_MICROS} "
-    + " ".join(SUM_PARTS)
+    + " ".join([*SUM_PARTS, ROUNDED_OR_PLAIN, IF_FLOAT])
 )
 """Rewrites put these into the text of stages, which is checked as any query is."""
 

@@ -8,6 +8,8 @@ result does not depend on how the rows were read.
 
 from typing import NamedTuple
 
+from foresum.model.macros import ROUNDED_PARTS, SUM_PARTS
+from foresum.model.types import FLOATS
 from foresum.sql.expression import Expr, verbatim
 
 _SAME_WITH_REPEATS = ("bit_and", "bit_or")
@@ -17,6 +19,8 @@ _COUNTING = {
     "histogram": "list(struct_pack(key := {x}, value := {{1}}::UBIGINT) ORDER BY {x})",
     "entropy": "sum({{1}} * log2({{1}}) ORDER BY {{1}})",
 }
+SUMS = ("sum", "fsum", "kahan_sum", "sumkahan")
+MEANS = ("avg", "mean", "favg")
 LISTS = ("list", "array_agg")
 JOINED = ("string_agg", "group_concat", "listagg")
 TURNED = ("quantile_cont", "quantile_disc")
@@ -53,3 +57,14 @@ def holistic(name: str, args: list[Expr], sorts: list[Expr]) -> Holistic | None:
     if name in _COUNTING and not (sorts or varying[1:]) and len(rest) == (name == "approx_top_k"):
         return Holistic(value, _COUNTING[name].format(x=x), skips_nulls=True)
     return None
+
+
+def rounded_once(formula: str, value_type: str) -> tuple[str, str | None]:
+    """A sum or mean of distinct floats gives way to their list, and what makes it of that."""
+    name = formula.partition("(")[0]
+    is_summed = name in (*SUMS, *MEANS) and formula == f"{name}(({{0}}).f0 ORDER BY {{0}})"
+    if not (is_summed and value_type in (f"STRUCT(f0 {kind})" for kind in FLOATS)):
+        return formula, None
+    sums = (f"list_sum(list_transform({{0}}, lambda _x: {part}(_x)))" for part in SUM_PARTS)
+    total = f"{ROUNDED_PARTS}(NULL, {', '.join(sums)}, 0)"
+    return "list(({0}).f0)", total + " / list_count({0})" * (name in MEANS)

@@ -16,22 +16,17 @@ from foresum.sql.drafting import (
     subqueries_in,
 )
 from foresum.sql.holistic import JOINED, LISTS
-from foresum.sql.parse import Node, walk
-
-_PAIRING = ("map", "list_zip", "array_zip")
+from foresum.sql.parse import Node, place
 
 
-def order_lists(
-    drafter: Drafter, query: Node, select: Node, calls: list[Node], is_ordered: bool
-) -> None:
+def order_lists(drafter: Drafter, select: Node, calls: list[Node], is_ordered: bool) -> None:
     """`calls` are a SELECT's aggregates. `is_ordered` if a subquery beneath orders its rows."""
     source = select["from_table"]
     is_large = bool(drafter.rows_in(source))
     for alike in _alike(calls):
         values = list({shape(_value(call)): _value(call) for call in alike}.values())
         if is_large:  # the fold settles the rest
-            is_open = _sorts(alike[0]) or not is_ordered
-            is_sorted_here = is_open and len(values) > 1 and any(map(_pairs, walk(query)))
+            is_sorted_here = len(values) > 1 and bool(_sorts(alike[0]) or not is_ordered)
         elif _sorts(alike[0]):
             is_sorted_here = True
         else:
@@ -52,14 +47,13 @@ def is_over_sorted(select: Node) -> bool:
 
 
 def _alike(calls: list[Node]) -> list[list[Node]]:
-    """In sets that are of one kind, and take the same rows in the same order."""
+    """In sets that take the same rows in the same order, each as it is written."""
     found: dict[object, list[Node]] = {}
-    for call in calls:
-        name = call["function_name"].lower()
-        if name in (*LISTS, *JOINED) and call["arguments"]:
+    for call in sorted(calls, key=lambda call: place(call) or 0):
+        if call["function_name"].lower() in (*LISTS, *JOINED) and call["arguments"]:
             rows = shape({"filter": call["filter"], "sorts": _sorts(call)})
             is_alone = call["distinct"] or not _varies(_value(call))
-            found.setdefault(id(call) if is_alone else (name in LISTS, rows), []).append(call)
+            found.setdefault(id(call) if is_alone else rows, []).append(call)
     return list(found.values())
 
 
@@ -75,11 +69,6 @@ def _sorts(call: Node) -> list[Node]:
 
 def _varies(value: Node) -> bool:
     return any(outermost(value, lambda node: "column_names" in node))
-
-
-def _pairs(node: Node) -> bool:
-    is_pairing = node.get("function_name", "").lower() in _PAIRING
-    return is_pairing and sum(map(_varies, node["arguments"])) > 1
 
 
 def _is_unnested(source: Node) -> bool:

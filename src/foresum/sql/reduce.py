@@ -28,6 +28,8 @@ class Primitive(NamedTuple):
     term: int = 0
     is_approximate: bool = False
     """It is exact all the same, but has the type of `approx_quantile`."""
+    is_listed: bool = False
+    """Whether that was given a list of shares, for which DuckDB has other types."""
     is_mirrored: bool = False
     """Whether its share was given from the top."""
 
@@ -174,8 +176,9 @@ def _quantiles(
     def quantile(written: Expr) -> Expr:
         share = _share(written)
         if not is_descending:
-            is_approximate = name == "approx_quantile"
-            return use(Primitive(function, x, condition, share, is_approximate=is_approximate))
+            exact = Primitive(function, x, condition, share)
+            rough = exact._replace(is_approximate=True, is_listed=written is not shares)
+            return use(rough if name == "approx_quantile" else exact)
         if function == "quantile_cont":
             return use(Primitive(function, x, condition, 1 - share, is_mirrored=True))
         pair = _pair(_sort_key([replace(sorts[0], args=(x,))]), x)

@@ -128,7 +128,7 @@ def _aggregated(plan: Plan, select: Node) -> tuple[str, str]:
     grouping = ", ".join(f"({', '.join(own[i] for i in each)})" for each in sets)
     above = f"SELECT {', '.join(items or ['true'])} FROM _0 GROUP BY GROUPING SETS ({grouping})"
     if formulas := [
-        f"{_OF_VALUES.format(formula=each.formula.format('_v', '_n'), pairs=f'a{i}')} AS a{i}"
+        f"{_OF_VALUES.format(formula=each.holistic_sql('_v', '_n'), pairs=f'a{i}')} AS a{i}"
         for i, each in enumerate(plan.aggregates)
         if each.formula
     ]:

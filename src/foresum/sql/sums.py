@@ -9,15 +9,14 @@ is the same from a few sums of whole numbers, whose state does not grow with the
 from copy import deepcopy
 
 from foresum.model.errors import QueryError
-from foresum.model.macros import ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS
+from foresum.model.macros import IF_FLOAT, ROUNDED_OR_PLAIN, ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS
 from foresum.model.types import FLOATS
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed, slots
+from foresum.sql.holistic import MEANS, SUMS
 from foresum.sql.parse import Node, walk
 
 TERMS = 3
 """The doubles in which an arm of a union hands on its sum. They hold 159 of its bits at least."""
-_SUMS = ("sum", "fsum", "kahan_sum", "sumkahan")
-_MEANS = ("avg", "mean", "favg")
 _WEIGHTED = ("weighted_avg", "wavg")
 
 
@@ -31,13 +30,24 @@ def make_exact(drafter: Drafter, select: Node) -> None:
         args = [argument["expression"] for argument in call["arguments"]]
         if name == ROUNDED_SUM and len(args) == 3 and _is_listed(*args[:2]):
             exact = _exact(drafter, args[0], args[2])
-        elif name in (*_SUMS, *_MEANS) and _is_of_floats(drafter, call, select["from_table"]):
-            exact = _exact(drafter, renamed(call, "sum"), drafter.value("0"))
-            if name in _MEANS:
-                exact = drafter.value("_0 / _1", exact, renamed(deepcopy(call), "count"))
+        elif name not in (*SUMS, *MEANS) or len(args) != 1:
+            continue
+        elif (kind := _type_of(drafter, args[0], select["from_table"])) in FLOATS:
+            exact = _rounded_once(drafter, call)
+        elif kind is None:
+            floats = drafter.value(f"f({IF_FLOAT}(_0))", deepcopy(args[0]))["arguments"]
+            rounded = _rounded_once(drafter, call | {"arguments": floats})
+            exact = drafter.value(f"{ROUNDED_OR_PLAIN}(_0, _1)", call | {"alias": ""}, rounded)
         else:
             continue
         become(call, exact | {"alias": call["alias"]})
+
+
+def _rounded_once(drafter: Drafter, call: Node) -> Node:
+    exact = _exact(drafter, renamed(call, "sum"), drafter.value("0"))
+    if call["function_name"].lower() in MEANS:
+        return drafter.value("_0 / _1", exact, renamed(deepcopy(call), "count"))
+    return exact
 
 
 def _spell_out(drafter: Drafter, call: Node) -> None:
@@ -81,15 +91,13 @@ def roughly(query: Node, results: set[str]) -> Node:
 
 
 def _is_rounded(node: Node) -> bool:
-    return node.get("function_name") in (ROUNDED_SUM, ROUNDED_PARTS)
+    return node.get("function_name") in (ROUNDED_SUM, ROUNDED_PARTS, ROUNDED_OR_PLAIN)
 
 
-def _is_of_floats(drafter: Drafter, call: Node, source: Node) -> bool:
-    if len(call["arguments"]) != 1:
-        return False
-    value = call["arguments"][0]["expression"]
+def _type_of(drafter: Drafter, value: Node, source: Node) -> str | None:
+    """None if it uses an alias or an outer query's column, or stands for several columns."""
     try:
         columns = drafter.columns(drafter.query("SELECT _0 FROM _1", value, source))
-    except QueryError:  # it is of a query around this one
-        return False
-    return len(columns) == 1 and columns[0].type in FLOATS
+    except QueryError:
+        return None
+    return columns[0].type if len(columns) == 1 else None

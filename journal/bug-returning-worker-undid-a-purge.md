@@ -31,3 +31,20 @@ beside one that stays.
 barred, must be touched. The purge's record has two more fields, with defaults.
 
 **Tests.** `tests/purge/test_returning.py`
+
+## Forgotten later, or dropped first
+
+**Found by** a reading of the second fix, and shown on a cluster.
+
+**It showed** if the worker was forgotten only after a purge that it had missed, or if the table was dropped between
+the forgetting and its first purge.
+
+**Cause.** Only a table's own list of forgotten holders was barred, as it stood when the purge began.
+
+**Fix.** A purge bars every worker that the cluster has ever named and has since forgotten. One that misses a purge is
+barred, from that purge's time, by whatever add, refresh or striking off forgets it.
+
+**Cost.** The folders of a dropped table are not known, so its bars hold for any later table of that name on workers'
+disks.
+
+**Tests.** `test_forgotten_only_after_it_was_dropped_and_purged` and the next two, in `tests/purge/test_returning.py`.

@@ -116,6 +116,50 @@ def test_dropped_and_added_again(pair):
     pair.check()
 
 
+@pytest.mark.parametrize("by", ["itself", "another"])
+def test_forgotten_only_after_it_was_dropped_and_purged(cluster, db, by):
+    other = put(cluster.nodes[1].folder / "chunks/other/a.parquet", ["kept"])
+    other = db.add_table("other", other)
+    pair = Pair(cluster, db, f"after_{by}")
+    pair.file(pair.up, "b").unlink()
+    pair.table.drop()
+    purge(db, pair.name)
+    if by == "another":
+        other.refresh(forget_absent=True)
+        eventually(lambda: is_over(db, pair.name))
+    pair.add_again(forget_absent=by == "itself")
+    pair.start()
+    pair.check()
+
+
+def test_forgotten_after_a_purge_that_found_no_file_of_its_own(cluster, db):
+    _, up, down = cluster.nodes
+    put(up.folder / "chunks/none/a.parquet", ["kept"])
+    table = db.add_table("none", "workers:none").wait()
+    stop(db, down)
+    put(down.folder / "chunks/none/b.parquet", [ERASED])  # a copy of one that came and went
+    purge(db, "none")
+    table.refresh(forget_absent=True)
+    down.start()
+    eventually(lambda: len(db.pool().workers) == 2)
+    with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
+        table.refresh()
+
+
+@pytest.mark.parametrize("is_added_first", [False, True])
+def test_dropped_before_its_first_purge(cluster, db, is_added_first):
+    pair = Pair(cluster, db, f"dropped{is_added_first}")
+    pair.file(pair.up, "b").unlink()
+    pair.table.refresh(forget_absent=True)
+    pair.table.drop()
+    if is_added_first:
+        pair.add_again()
+    purge(db, pair.name)
+    pair.add_again()
+    pair.start()
+    pair.check()
+
+
 def test_one_that_held_no_file_is_forgotten_by_any_table(cluster, db):
     _, up, down = cluster.nodes
     for node, name in (up, "mine"), (up, "ours"), (down, "ours"):

@@ -35,6 +35,11 @@ class Binding(Struct, frozen=True):
     """The folders that have asked for the name while its holder answered."""
 
 
+def ever_seen(view: View) -> set[str]:
+    """With the workers that have been forgotten."""
+    return {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)}
+
+
 def _binding(view: View, name: str) -> Binding | None:
     return decode(view[NAMES + name].value, Binding) if NAMES + name in view else None
 

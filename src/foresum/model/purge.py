@@ -1,5 +1,7 @@
 """What a purge keeps in the ledger, tells its caller, and asks of workers."""
 
+from collections.abc import Set
+
 from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
@@ -51,7 +53,12 @@ class Purge(Struct, frozen=True):
     """By coordinator, what that has long been waiting for."""
     barred: dict[str, float] = {}
     source: str = ""
-    """These two are the table's, if it has bars. They outlast a drop."""
+    """These two are the forgotten workers whose older files may have been erased, each with the
+    time of a purge, and where on their disks those lie. They outlast a drop."""
+
+    def bars(self, forgotten: Set[str]) -> dict[str, float]:
+        """With those that are now forgotten, and have not been back since it began."""
+        return self.barred | dict.fromkeys(self.workers & forgotten, self.began)
 
 
 class PurgeInfo(Struct, frozen=True):

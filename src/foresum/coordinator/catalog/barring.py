@@ -9,8 +9,11 @@ from itertools import takewhile
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from foresum.coordinator.catalog.looking import Differences, differences
 from foresum.model.entry import Places
+from foresum.model.purge import Purge
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, Listed
 from foresum.tables.listing import WILDCARD
@@ -31,6 +34,21 @@ def may_share_files(*sources: str) -> bool:
     roots = (takewhile(lambda part: not WILDCARD.search(part), parts) for parts in paths)
     is_nested = all(len(set(parts)) == 1 for parts in zip(*roots, strict=False))
     return is_nested and all(source.startswith(ON_WORKERS) for source in sources)
+
+
+def begun(purge: Purge, last: Purge | None, source: str, forgotten: Set[str]) -> Purge:
+    """With its bars. They hold for any folder if the erased files may have lain elsewhere."""
+    barred = last.barred if last else {}
+    if not source.startswith(ON_WORKERS) or (last and barred and last.source != source):
+        source = ON_WORKERS
+    return replace(purge, barred=barred | dict.fromkeys(forgotten, purge.began), source=source)
+
+
+def left_by(
+    purge: Purge | None, source: str, forgotten: Set[str] = frozenset()
+) -> dict[str, float]:
+    """The bars that the last purge of its name puts on a table that forgets these holders."""
+    return purge.bars(forgotten) if purge and may_share_files(purge.source, source) else {}
 
 
 def still_forgotten(holders: Set[str], seen: Mapping[str, Seen]) -> list[str]:

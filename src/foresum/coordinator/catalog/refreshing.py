@@ -8,7 +8,7 @@ so an older view of the files never replaces a newer one.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Set
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from weakref import WeakValueDictionary
 
@@ -17,14 +17,15 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog import surveying
 from foresum.coordinator.catalog.attempts import Attempt
-from foresum.coordinator.catalog.barring import Past, may_share_files
+from foresum.coordinator.catalog.barring import Past, left_by, may_share_files
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.looking import Looker, Looks
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.surveying import Surveyed, in_brief
+from foresum.model.codec import decode
 from foresum.model.entry import Entry, Places, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
-from foresum.model.purge import Purge
+from foresum.model.purge import Purge, purge_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import misreading, proving
@@ -155,16 +156,21 @@ class Refresher:
         problems = list(filter(None, [entry.refresh_problem]))
         await self._commit(entry, Surveyed(table, await self.places(entry), [], problems), None)
 
-    async def past(self, source: str, old: Entry | None, purge: Purge | None) -> Past:
-        """For a new table of this source, given the entry and the last purge of its name."""
+    async def past(self, new: Entry, old: Entry | None, forgotten: Set[str]) -> Past:
+        """For a new table that is added in place of `old`, and forgets these workers."""
+        source, purge = new.source, await self._last_purge(new.name)
+        barred = left_by(purge, source, forgotten)
         if old and may_share_files(old.source, source):
             with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
                 table, places = await self.table(old), await self.places(old)
                 away = surveying.expected(old.source, table, places) - self._workers.live.keys()
-                return Past(table, frozenset(away.union(places.forgotten)), places.barred)
-        if purge and may_share_files(purge.source, source):
-            return Past(None, frozenset(purge.barred), purge.barred)
-        return Past()
+                away.update(places.forgotten, forgotten)
+                return Past(table, frozenset(away), places.barred | barred)
+        return Past(None, frozenset({*barred, *forgotten}), barred)
+
+    async def _last_purge(self, name: str) -> Purge | None:
+        record = await self._entries.ledger.get(purge_key(name))
+        return decode(record.value, Purge) if record else None
 
     async def first_version(self, blank: Entry, past: Past) -> Entry:
         found = await surveying.survey(self._looker, blank.name, blank.source, blank.reader, past)
@@ -185,6 +191,9 @@ class Refresher:
         awaited = surveying.expected(source, before, places) if forget_absent else ()
         await surveying.await_workers(workers, awaited)
         looks = await looker.look_thoroughly(source, places)
+        if forgotten := set(awaited) - looks.seen.keys():
+            barred = left_by(await self._last_purge(entry.name), source, forgotten)
+            places = replace(places, barred=places.barred | barred)
         return await surveying.resurvey(workers, source, before, places, looks, (), forget_absent)
 
     async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:

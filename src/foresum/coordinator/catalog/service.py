@@ -42,7 +42,6 @@ from foresum.model.config import Config
 from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
-from foresum.model.purge import Purge, purge_key
 from foresum.tables import ON_WORKERS, settle
 
 ROSTER = "catalog/workers"
@@ -125,13 +124,10 @@ class Catalog:
                     raise _taken(old)
                 return await self._refresh(attempt, name, asked.forget_absent)
             rival = old.survey if old and old.source == blank.source else None
-            record = await self._ledger.get(purge_key(name))
-            purge = decode(record.value, Purge) if record else None
-            past = await self.refresher.past(blank.source, old, purge)
-            if entry is blank or past.barred != bars:
-                absent.update(await self._muster(blank.source, asked.forget_absent))
-                if blank.source.startswith(ON_WORKERS):
-                    past = past._replace(forgotten=past.forgotten | absent)
+            if entry is blank or (await self.refresher.past(blank, old, absent)).barred != bars:
+                forgotten = await self._muster(blank.source, asked.forget_absent)
+                absent.update(forgotten if blank.source.startswith(ON_WORKERS) else ())
+                past = await self.refresher.past(blank, old, absent)
                 entry = await self.refresher.first_version(blank, past)
                 surveyed_after, bars = rival, dict(past.barred)
             elif rival != surveyed_after:  # it may have seen newer files

@@ -12,6 +12,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from foresum.coordinator import reach
+from foresum.coordinator.catalog import barring
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
@@ -19,6 +20,7 @@ from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.surveying import expected, in_brief
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.naming import ever_seen
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.ledger import Change
 from foresum.model.codec import ChunkSet, encode
@@ -101,9 +103,10 @@ class Beginning:
         workers, removed = frozenset(await self.enrol()), await self._count(name, old, jobs)
         lineage = old.lineage if old else ""
         purge = Purge(name, user, time.time(), removed, self.coordinators, workers, lineage)
-        if purge_key(name) in (view := self.store.mirror.records):
-            last = purge_of(view, purge_key(name))
-            purge = replace(purge, barred=last.barred, source=last.source)
+        view = self.store.mirror.records
+        last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
+        forgotten = ever_seen(view) - workers
+        purge = barring.begun(purge, last, old.source if old else "", forgotten)
         if old and old.source:
             return await self._afresh(old, purge)
         if old and old.lookup:
@@ -124,11 +127,11 @@ class Beginning:
         table, places = await self._taken(old)
         absent = _absent(old, table, places)
         unseen = ChunkSet(c.id for c in table.chunks if not absent.isdisjoint(c.holders))
-        barred = places.barred | dict.fromkeys(places.forgotten, purge.began)
+        barred = places.barred | barring.left_by(purge, old.source)
+        barred |= dict.fromkeys(places.forgotten, purge.began)
         if barred != places.barred:
             old = replace(old, places=await self.entries.store(replace(places, barred=barred)))
-        if barred:
-            purge = replace(purge, barred=barred, source=old.source)
+        purge = replace(purge, barred=purge.barred | barred)
         notes = await asyncio.to_thread(
             ambiguity.notes, table.layout, table.chunks, table.summaries
         )

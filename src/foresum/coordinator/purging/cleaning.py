@@ -113,7 +113,10 @@ class Cleaner:
     async def _clean_workers(self, tell: Tell) -> str | None:
         purges, live = self._cleared(), self.inspector.workers.live.keys()
         for key, purge in purges.items():
-            await self._strike_off({key: purge}, set(), self._forgotten(purge))
+            if forgotten := self._forgotten(purge):
+                rule = partial(clearing.bar, key=key, revision=purge.revision, forgotten=forgotten)
+                await self._store.settle(rule)
+                await self._strike_off({key: purge}, set(), forgotten)
         names = {name for purge in purges.values() for name in purge.workers & live}
         clean = await self.inspector.await_clean(names, tell) if names else set()
         await self._strike_off(purges, set(), clean)

@@ -67,6 +67,12 @@ def strike_off(
     return _changed(view, key, revision, new)
 
 
+def bar(view: View, key: str, revision: int, forgotten: Set[str]) -> Change | None:
+    """Before they are struck off, as nothing else says that they never returned."""
+    old = purge_of(view, key)
+    return _changed(view, key, revision, replace(old, barred=old.bars(forgotten)))
+
+
 def mark_listed(view: View, key: str, revision: int, holders: Set[str]) -> Change | None:
     old = purge_of(view, key)
     unlisted = old.unlisted - holders

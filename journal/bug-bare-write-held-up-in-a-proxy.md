@@ -1,4 +1,4 @@
-# A write with no headers that is held up on its way can undo a later one (open)
+# A write with no headers that is held up on its way can undo a later one (open in part)
 
 **Found by** a reading of the manual against the code, and shown with a proxy.
 
@@ -14,8 +14,19 @@ means to drop the new table. So any rule that refuses one refuses the other. Thr
 script that uploads and then grants, and only moves the window. A `Date` header has whole seconds and the client's
 clock, and the clients that send no revision send no date either. What could be closed is: statements now take
 `Foresum-Since`, the Python client and the command send it with them, and their time in a paused coordinator is covered
-on every protocol. Postgres has no place for a revision, so a statement that a pooler holds back is open to the same
-fault.
+on every protocol.
 
-**Test.** `test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one` in `tests/stages/test_effects.py`,
+**Postgres** has no place for a revision, but a client sends a statement only after the last reply, so that reply's
+revision can stand for one. That is now done for the first statement of a transaction, which drivers send as soon as
+`BEGIN` is answered. It holds through a pooler too, as a transaction keeps its connection. The cost is a `40001` for one
+who types `BEGIN`, waits while another connection writes the name, and then writes it.
+
+For any other statement the last reply may be hours old. A session that was idle while its user uploaded the table
+elsewhere, and then drops it, shows the server the same bytes at the same times as one whose drop was held up. To refuse
+both would fail a pool that creates on one connection and drops on another, and a notebook that never commits. The
+protocol has no question that every driver answers, so the server cannot ask whether the client still waits. A kept-alive
+HTTP connection is the same case, and a proxy's is shared by many clients.
+
+**Tests.** `test_a_write_that_is_held_up_after_its_begin_undoes_no_later_one`, and
+`test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one` in `tests/stages/test_effects.py`,
 which is expected to fail.

@@ -7,7 +7,7 @@ rebuilt report showed that to its old grantees.
 
 **Cause.** A made table recorded only its direct sources.
 
-**Fix.** It also records all that went into them, as they stand when it is stored.
+**Fix.** It also records all that went into them, as its job read them.
 
 **Cost.** A new column anywhere in `staging` ends the grants of those who may not read `staging`, even if the report
 does not use it.

@@ -101,3 +101,21 @@ async def test_an_answer_that_outruns_its_jobs_record_is_kept_with_what_the_job_
         tenure.job = replace(job, reads={"staff": ("desk",)})
     await publishing
     assert ownership._make_table.call_args.args[-1].args[0] is tenure.job
+
+
+@pytest.mark.parametrize("change", ["DROP TABLE {}", "CREATE OR REPLACE TABLE {} AS SELECT 1 AS x"])
+def test_what_went_into_a_table_between_is_as_the_job_read_it(cluster, ann, source, name, change):
+    ann.upload(staff := f"{name}_staff", pa.table({"desk": [1], "pay": [9]}))
+    make(ann, between := f"{name}_between", f"SELECT desk AS x FROM {staff}")
+    query = f"SELECT max(b.x) AS x FROM {source.name} s JOIN {between} b ON s.x % 10 = b.x"
+    make(ann, name, query)
+    ann.grant(name, "bob")
+    make(ann, between, f"SELECT pay AS x FROM {staff}")
+    cluster.nodes[1].kill()
+    try:
+        job = ann.submit(f"CREATE OR REPLACE TABLE {name} AS {query}")
+        ann.submit(change.format(between)).result(120)
+    finally:
+        cluster.nodes[1].start()
+    assert job.result(120)[0].to_pylist() == [9]
+    assert ann.table(name).info.readers == ()

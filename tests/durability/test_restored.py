@@ -11,6 +11,7 @@ from msgspec.structs import replace
 import foresum
 from foresum.cluster import operate
 from foresum.coordinator import backup as backups
+from foresum.coordinator.naming import NAMES, Binding
 from foresum.ledger import SqliteLedger
 from foresum.model.backup import Dump
 from foresum.model.codec import decode, encode
@@ -85,6 +86,14 @@ def test_a_restored_cluster_knows_which_workers_are_absent(tmp_path):
         operate.restore(cluster.config, tmp_path / "backup.tar")
         with pytest.raises(foresum.TableError, match=r"absent workers hold \(worker-1\)"):
             db.add_table("again", "workers:logs")
+
+    async def paths():
+        ledger = SqliteLedger(tmp_path / "new/coordinator-0/ledger.sqlite")
+        bindings = await ledger.list(NAMES)
+        await ledger.close()
+        return {decode(record.value, Binding).path for record in bindings.values()}
+
+    assert asyncio.run(paths()) == {f"{tmp_path}/new/worker-0", f"{tmp_path}/old/worker-1"}
 
 
 async def test_a_backup_waits_until_a_purge_has_deleted_its_jobs(ledger, tmp_path, monkeypatch):

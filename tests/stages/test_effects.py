@@ -4,6 +4,7 @@ import json
 import secrets
 import socket
 import struct
+import time
 from contextlib import contextmanager
 from urllib.parse import urlsplit
 
@@ -17,6 +18,7 @@ from click.testing import CliRunner
 
 import foresum
 from foresum.cli import main
+from foresum.coordinator.catalog.attempts import CATCH_UP_SECONDS
 from tests.waiting import eventually
 
 
@@ -165,6 +167,26 @@ def test_only_a_write_or_its_own_users_drop_fails_a_running_create_table(cluster
         with pytest.raises(foresum.Error, match="written by someone else"):
             job.result(120)
     assert run(ann, f"FROM {name}") + run(ann, f"FROM {name}_written") == [328350, 2]
+
+
+def test_a_write_that_is_held_up_after_its_begin_undoes_no_later_one(cluster, ann, name):
+    with psycopg.connect(cluster.postgres_url, user="ann", autocommit=True) as postgres:
+        postgres.execute("BEGIN")
+        time.sleep(CATCH_UP_SECONDS)  # in which a write still counts as an earlier one
+        ann.upload(name, pa.table({"x": [2]}))
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            postgres.execute(f"DROP TABLE {name}")
+        postgres.execute("ROLLBACK")
+        assert run(ann, f"FROM {name}") == [2]
+
+
+def test_a_transaction_that_is_left_open_is_not_held_to_its_begin(cluster, name):
+    host, port = hosts(cluster)[0].split(":")
+    with psycopg.connect(host=host, port=port, user="ann") as postgres:
+        postgres.execute("FROM range(1)")
+        time.sleep(CATCH_UP_SECONDS)
+        assert http(cluster, "DELETE", f"tables/{name}").status < 300
+        postgres.execute(f"CREATE TABLE {name} AS SELECT 3")
 
 
 @pytest.mark.xfail(reason="with no headers, a write that was held up looks new", strict=True)

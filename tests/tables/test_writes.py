@@ -155,3 +155,12 @@ def test_a_bare_write_whose_body_is_late_cannot_undo_a_later_one(db, name, share
         db.upload(name, rows(2))
         client.sendall(body)
         assert (client.recv(12), rows_in(db, name)) == (b"HTTP/1.1 409", 2)
+
+
+@pytest.mark.parametrize("kind", ["upload", "replace", "drop"])
+def test_a_call_that_was_given_up_cannot_follow_a_refresh(db, name, prepare, tmp_path, kind):
+    write(tmp_path / "two/0.parquet", {"x": [1, 2]})
+    table = db.add_table(name, tmp_path / "two", samples=False)
+    send, older_refresh = prepare(kind), prepare("refresh")
+    table.refresh()
+    assert (send().status, older_refresh().status, rows_in(db, name)) == (409, 200, 2)

@@ -140,20 +140,10 @@ class Access:
         name, had = old.name.lower(), set(old.made_from)
         private = self.private_sources(job)
         others = [seen for seen in private if seen.table.lower() != name]
-        new = [seen for seen in others if not had.issuperset(self.made_from(name, [seen]))]
+        new = [seen for seen in others if not had.issuperset(made_from(name, job, [seen]))]
         grants = self._granted(old.name, old.guard).values()
         kept = [g for g in grants if all(self._may_see(_holder(g), seen) for seen in new)]
-        return self.made_from(name, others, had if len(others) < len(private) else ()), kept
-
-    def made_from(
-        self, name: str, sources: Iterable[Seen], besides: Iterable[tuple[str, str]] = ()
-    ) -> tuple[tuple[str, str], ...]:
-        """With all that went into any of them that a query made."""
-        pairs = set(besides)
-        for seen in sources:
-            entry = self.entry(seen.table)
-            pairs.update(_pairs(seen), entry.made_from if entry else ())
-        return tuple(sorted(pair for pair in pairs if pair[0] != name.lower()))
+        return made_from(name, job, others, had if len(others) < len(private) else ()), kept
 
     def private_sources(self, job: Job) -> list[Seen]:
         """The tables that it reads which were private at submit, or have been since.
@@ -250,6 +240,16 @@ def given_guard(name: str, caller: Caller, shown: Iterable[Seen]) -> Guard:
             )
     shows = (Seen(*key, c if c is None else tuple(sorted(c))) for key, c in columns.items())
     return Guard(name, caller.user, private=True, shows=tuple(shows))
+
+
+def made_from(
+    name: str, job: Job, sources: Iterable[Seen], besides: Iterable[tuple[str, str]] = ()
+) -> tuple[tuple[str, str], ...]:
+    """With all that went into any of them that a query made, as the job read it."""
+    pairs = set(besides)
+    for seen in sources:
+        pairs.update(_pairs(seen), job.made_from.get(seen.table.lower(), ()))
+    return tuple(sorted(pair for pair in pairs if pair[0] != name.lower()))
 
 
 def _pairs(seen: Seen) -> set[tuple[str, str]]:

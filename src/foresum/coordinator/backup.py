@@ -19,6 +19,7 @@ from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.naming import NAMES
 from foresum.coordinator.restoring import (
     CLOSED,
     LEDGER_ID,
@@ -40,7 +41,7 @@ from foresum.wire import Handlers
 
 KEPT = (TOMBSTONES, GRANTS, TABLES, INTENTS, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)
 """These are the backup's alone."""
-MERGED = (OPEN, SEALED, TOKENS, PURGES, ROSTER, rules.DELETED)
+MERGED = (OPEN, SEALED, TOKENS, PURGES, ROSTER, NAMES, rules.DELETED)
 """A cluster keeps its own beside the backup's."""
 ABANDONED = "cluster/restoring"
 """An earlier release served with it for ever, if a restore was given up."""
@@ -211,5 +212,6 @@ def _rebased(key: str, value: bytes, attempt: str, revision: int) -> bytes:
         return encode(replace(job, lineage=anew(job.lineage), others=others))
     if key.startswith(PURGES):  # only workers keep their disks
         purge = decode(value, Purge)
-        return encode(replace(purge, coordinators=frozenset(), lineage=anew(purge.lineage)))
+        purge = replace(purge, lineage=anew(purge.lineage), successor=anew(purge.successor))
+        return encode(replace(purge, coordinators=frozenset()))
     return value

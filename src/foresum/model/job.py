@@ -114,6 +114,8 @@ class Job(Struct, frozen=True):
     written: Request | None = None
     """What its user sent, if `request` is another: with views spelled out, for one."""
     makes: NewRows | None = None
+    made_from: dict[str, tuple[tuple[str, str], ...]] = {}
+    """If it makes a table: by each made table that it reads, in lower case, what went into that."""
     is_input: bool = False
     """Of a stage: whether only its exact answer is of use."""
 

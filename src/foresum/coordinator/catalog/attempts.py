@@ -18,7 +18,7 @@ from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import Call, Receipt
 from foresum.coordinator.guards import left_behind
-from foresum.ledger import Change, Mirror, View
+from foresum.ledger import Change, Mirror, View, revision_of
 from foresum.model.api import Failure
 from foresum.model.codec import decode
 from foresum.model.entry import Entry, key_of
@@ -30,11 +30,14 @@ Rule = Callable[[View], Change | None]
 """As in `foresum.coordinator.jobs.rules`."""
 
 
-async def revision_on_arrival(mirror: Mirror, arrived: float) -> int:
-    moment = arrived + CATCH_UP_SECONDS
+async def placed(mirror: Mirror, call: Call) -> Call:
+    """With a revision. If it came before the mirror began, any write may have come after it."""
+    if call.since is not None or call.arrived is None or not call.is_ordering:
+        return call
+    moment = call.arrived + CATCH_UP_SECONDS
     with suppress(TimeoutError):
         await asyncio.wait_for(mirror.sync(), moment - time.monotonic())
-    return mirror.revision_at(moment)
+    return call._replace(since=max(0, mirror.revision_at(moment)), is_guess=True)
 
 
 class _Settled(Exception):
@@ -56,11 +59,20 @@ class Attempt:
         self._entries, self._mirror = entries, mirror
         self._call, self._require_caller = call, require_caller
 
+    @property
+    def place(self) -> tuple[str, int]:
+        """The same for attempts at one call, if only refreshes have come between them."""
+        mark = receipts.mark_key(self._call.table)
+        return self._call.id, revision_of(self._mirror.records, mark)
+
+    def outlast_refreshes(self) -> None:
+        """For slow work whose client names no revision, and so could only begin it again."""
+        if self._call.is_guess:
+            self._call = self._call._replace(heeds_refreshes=False)
+
     async def run(self, step: Callable[[], Awaitable[None]]) -> Entry | None:
         """Repeat a step, which ends in `commit`, until the call is settled. Gives its outcome."""
-        call = self._call
-        if call.since is None and call.arrived is not None and call.is_ordering:
-            self._call = call._replace(since=await revision_on_arrival(self._mirror, call.arrived))
+        self._call = await placed(self._mirror, self._call)
         try:
             while True:
                 await self._admit(Receipt())

@@ -7,9 +7,10 @@ attempt that sat in a paused coordinator may arrive long after the client has mo
   other attempt finds the receipt, and gives the same reply. A call that changes nothing, or that
   fails, is settled too: it might otherwise succeed later.
 - In order. A call names a revision of the ledger that its client read before sending it, and each
-  successful call but a refresh rewrites its table's mark. An attempt is `Fenced` if the mark is
-  newer than its revision. A client that still waits sends it again with a newer one. One that has
-  given up does not, so its call cannot land on top of a later one.
+  successful call rewrites its table's mark. An attempt is `Fenced` if the mark is newer than its
+  revision. A client that still waits sends it again with a newer one. One that has given up does
+  not, so its call cannot land on top of a later one. Refreshes have a mark of their own, which
+  refreshes and purges pass over: they take the files as they then are, and so undo none.
 
 Old receipts and marks are removed, and the floor rises to the last one's revision. An attempt from
 below the floor is `Refused`, so their removal lets nothing in.
@@ -19,6 +20,7 @@ every write to that name removes, and it stores its table only if the intent sti
 
     catalog/receipts/<call>                how the call ended
     catalog/marks/<table>                  the series of the last call on it, at its revision
+    catalog/marks/<table>/refreshed
     catalog/intents/<table>/<user>/<job>   the series of a job that is to make it
     catalog/floor
 
@@ -53,7 +55,7 @@ class Call(NamedTuple):
     since: int | None = None
     """The revision that its client read before sending it."""
     is_ordering: bool = True
-    """Whether it shuts out older calls. A refresh must not, or frequent ones would starve them."""
+    """Whether it shuts out all older calls, and jobs that are to make its table: not a refresh."""
     arrived: float | None = None
     """When the attempt reached this machine, by `time.monotonic`. It stands in for `since`."""
     beside: tuple[tuple[str, bytes], ...] = ()
@@ -61,6 +63,9 @@ class Call(NamedTuple):
     series: str = ""
     """Calls that one connection sent ahead are carried out in turn, and do not fence each other."""
     caller: Caller | None = None
+    is_guess: bool = False
+    """Whether `since` was taken from its arrival, so that to send it again gives it a newer one."""
+    heeds_refreshes: bool = True
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True):
@@ -78,6 +83,14 @@ def mark_key(table: str) -> str:
     return MARKS + key_of(table).removeprefix(TABLES)
 
 
+def _refreshed_key(table: str) -> str:
+    return f"{mark_key(table)}/refreshed"
+
+
+def _heeds_refreshes(call: Call) -> bool:
+    return call.is_ordering and call.heeds_refreshes and call.since is not None
+
+
 def intent_key(table: str, user: str | None = None, job: str = "") -> str:
     """With no job it stands for all of the user's, and with no user for all of the table's."""
     rest = "" if user is None else f"{quote(user, safe='')}/{job}"
@@ -87,19 +100,27 @@ def intent_key(table: str, user: str | None = None, job: str = "") -> str:
 def require_turn(view: View, call: Call) -> None:
     if call.since is None:
         return
+    written = f"{call.table} has been written since revision {call.since}"
+    if call.is_guess:
+        written = f"{call.table} may have been written since this was sent. Send it again"
     if call.since < _floor(view):
+        if call.is_guess:
+            raise Fenced(written)
         raise Refused(f"the call is too old to tell whether it has changed {call.table} already")
     mark = view.get(mark_key(call.table))
     if mark and call.since < mark.revision and not call.series == mark.value.decode() != "":
-        raise Fenced(f"{call.table} has been written since revision {call.since}")
+        raise Fenced(written)
+    if _heeds_refreshes(call) and call.since < revision_of(view, _refreshed_key(call.table)):
+        raise Fenced(written)
 
 
 def take_turn(view: View, call: Call, is_marked: bool = True) -> Change:
     """A mark shuts out older calls."""
     require_turn(view, call)
-    mark = mark_key(call.table)
+    mark, refreshed = mark_key(call.table), _refreshed_key(call.table)
+    heeded = {refreshed: revision_of(view, refreshed)} if _heeds_refreshes(call) else {}
     return Change(
-        {mark: revision_of(view, mark), FLOOR: revision_of(view, FLOOR)},
+        {mark: revision_of(view, mark), FLOOR: revision_of(view, FLOOR)} | heeded,
         {mark: call.series.encode()} if is_marked else {},
     )
 
@@ -122,6 +143,8 @@ def settle(view: View, call: Call, receipt: Receipt) -> Change | None:
     put = {key: encode(receipt)}
     if receipt.failure is None or receipt.entry:
         put.update(call.beside)
+        if not call.is_ordering:
+            put[_refreshed_key(call.table)] = b""
     return together(turn, Change({key: 0}, put))
 
 

@@ -15,12 +15,13 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
 from contextlib import suppress
 
 import pyarrow as pa
+from cachetools import TTLCache
 from msgspec.structs import asdict
 from msgspec.structs import replace as changed
 
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator import reach
-from foresum.coordinator.access import Access, may_change
+from foresum.coordinator.access import Access, made_from, may_change
 from foresum.coordinator.catalog import receipts, retyping, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
 from foresum.coordinator.catalog.columns import Columns
@@ -51,6 +52,10 @@ TICK_SECONDS = 0.5
 CATCH_UP_SECONDS = 10.0
 """Catching up costs a commit, so most ticks take the mirror as it stands."""
 EXPIRY_SECONDS = 10.0
+KEPT_SURVEYS = 64, 60.0
+"""How many, and for how many seconds."""
+Surveyed = tuple[Entry, tuple[str, int] | None, dict[str, float]]
+"""A first version, the survey of the old table that it followed, and the bars that it kept to."""
 MOST_GRANTS, MOST_GRANT_BYTES = 2000, 1 << 19
 
 
@@ -77,6 +82,8 @@ class Catalog:
         self.following = Following(self._entries, looker, self.refresher, lookups, seats)
         self.definitions = Definitions(self._entries, self.access, self._admit_upload)
         self._roster: set[str] = set()
+        self._fenced: TTLCache[tuple[str, int], Surveyed] = TTLCache(*KEPT_SURVEYS)
+        """For the next attempt at each add, or frequent refreshes would starve a slow one."""
 
     async def get(self, name: str) -> Entry:
         return (await self._entries.require(name))[0]
@@ -112,10 +119,13 @@ class Catalog:
             lineage=secrets.token_hex(8),
         )
         entry, surveyed_after = blank, None
-        absent, bars = set[str](), dict[str, float]()
+        absent, bars, place = set[str](), dict[str, float](), None
 
         async def step() -> None:
-            nonlocal entry, surveyed_after, bars
+            nonlocal entry, surveyed_after, bars, place
+            attempt.outlast_refreshes()
+            if place is None and (kept := self._fenced.pop(place := attempt.place, None)):
+                entry, surveyed_after, bars = kept
             old, revision = await self._entries.read(name)
             if old:
                 self.access.require_table(caller, old, "replace")
@@ -137,7 +147,12 @@ class Catalog:
             guard = guard_after(old, entry, caller.user, private)
             return await attempt.commit(changed(entry, version=version, guard=guard), revision)
 
-        return await attempt.run(step)
+        try:
+            return await attempt.run(step)
+        except Fenced:
+            if place and entry is not blank:
+                self._fenced[place] = entry, surveyed_after, bars
+            raise
 
     async def alter(
         self, attempt: Attempt, name: str, asked: TableOptions, caller: Caller
@@ -218,7 +233,7 @@ class Catalog:
                 new = changed(new, made_from=sources)
                 beside[grants_key(name)] = encode(Grants.of(guard.id, grants))
             elif maker:
-                sources = self.access.made_from(name, self.access.private_sources(maker))
+                sources = made_from(name, maker, self.access.private_sources(maker))
                 new = changed(new, made_from=sources)
             with self._entries.drafted(blob, data):
                 return await attempt.commit(new, revision, None, counted, beside)

@@ -19,7 +19,7 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access import may_change
 from foresum.coordinator.audit.records import of_statement
 from foresum.coordinator.catalog import receipts
-from foresum.coordinator.catalog.attempts import Rule, revision_on_arrival
+from foresum.coordinator.catalog.attempts import Rule, placed
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
@@ -81,10 +81,8 @@ class Changes:
 
     async def call(self, id: str, caller: Caller, change: Change, sent: Sent) -> Call:
         key_of(change.name)
-        since = sent.since
-        if since is None and sent.arrived is not None:
-            since = await revision_on_arrival(self._store.mirror, sent.arrived)
-        return Call(id, change.name, since, series=sent.series, caller=caller)
+        call = Call(id, change.name, sent.since, True, sent.arrived, (), sent.series, caller)
+        return await placed(self._store.mirror, call)
 
     def is_needed(self, statement: Statement) -> bool:
         """Raises if it may not be done, or comes too late. The mirror must have caught up."""
@@ -178,7 +176,8 @@ class Changes:
             return None
         if 0 < since < revision_of(self._records, rules.JOB + job.id):
             with suppress(Fenced, Refused):
-                return receipts.require_turn(self._records, Call(job.id, name, since))
+                call = Call(job.id, name, since, heeds_refreshes=False)
+                return receipts.require_turn(self._records, call)
         raise TableError(f"{name} was written by someone else while the query ran")
 
     def _was_kept_apart(self, job: Job) -> bool:

@@ -342,6 +342,9 @@ class Submits:
                 self._catalog.access.require_table(caller, entry, "read")
             guards = {entry.name: entry.guard for entry in named} | job.guards
             job = replace(job, guards=guards, visible=self._visible(caller, named) | job.visible)
+        if makes:
+            made = {name.lower(): e.made_from for name, e in entries.items() if e.made_from}
+            job = replace(job, made_from=made)
         return job if written == request else replace(job, written=written, makes=makes)
 
     async def _pinned(

@@ -18,6 +18,7 @@ from foresum.model import service
 from foresum.model.access import NO_SOURCE, WITHHELD, Caller
 from foresum.model.api import TableInfo
 from foresum.model.entry import Entry
+from foresum.model.purge import PurgeTable
 
 WAIT_SECONDS = 60.0
 """After so long, a gateway is asked whether its client still waits for a table's samples."""
@@ -102,6 +103,7 @@ class TableAnswers:
         record = tuple(records.as_put(records.of_ask(ask)).items())
         since = own_revision(self._mirror.records, ask.since)
         call = Call(ask.call, ask.name, since, is_ordering, ask.arrived, record, "", ask.caller)
+        call = call._replace(heeds_refreshes=not isinstance(ask, PurgeTable))
         return self._catalog.attempt(call, partial(visit.require_caller, ask.ticket))
 
     def _info(self, caller: Caller, entry: Entry) -> TableInfo:

@@ -13,11 +13,13 @@ import asyncio
 import logging
 import secrets
 import struct
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -100,6 +102,9 @@ class Conversation:
         self._undescribed: Portal | None = None
         self._arrived = reader.arrived
         """Of the message in hand."""
+        self._begun = inf
+        """When the last reply left, if that was to a BEGIN. Drivers send their statement as soon as
+        they have it, so a write takes its place from then, however long it is held up."""
         self._unsent: list[bytes | memoryview] = []
         self._steps: dict[bytes, Callable[[Fields], Awaitable[None]]] = {
             b"Q": self._simple_query,
@@ -150,6 +155,7 @@ class Conversation:
             self._portals.clear()
         self._unsent += (message(b"S", *pair) for pair in self._settings.news().items())
         self._unsent.append(message(b"Z", status))
+        self._begun = time.monotonic() if self._transaction.has_just_begun else inf
         await self._flush()
 
     async def _flush(self, sending: ResultSet | None = None) -> None:
@@ -267,6 +273,7 @@ class Conversation:
         if portal.result:
             await portal.result.require_access(True)
         elif is_query(tokens):
+            self._transaction.read()
             result = await self._runner.query(tokens, portal.params)
             told = portal.headings or ([] if is_described else portal.statement.promised)
             if told and not are_as_told(result.headings, told, bool(portal.params)):
@@ -292,7 +299,8 @@ class Conversation:
         transaction = self._transaction
         if change := change_in(tokens):
             transaction.require_writable(change)
-            tag, warnings = await self._runner.change(change, tokens, params, self._arrived)
+            sent = min(self._arrived, self._begun)
+            tag, warnings = await self._runner.change(change, tokens, params, sent)
             transaction.wrote(change)
         else:
             tag, warnings = self._command(tokens), transaction.take_warnings()

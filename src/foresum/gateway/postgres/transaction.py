@@ -35,7 +35,7 @@ class Transaction:
         self._start()
 
     def _start(self) -> None:
-        self._is_block = self._has_failed = False
+        self._is_block = self._has_failed = self._has_read = False
         self._hidden: dict[str, str] = {}
         """What `SET LOCAL` has hidden. It is replaced and never changed."""
         self._writes, self._last_write = 0, ""
@@ -47,6 +47,14 @@ class Transaction:
         if not self._is_block:
             self._commit()
         return b"E" if self._has_failed else b"T" if self._is_block else b"I"
+
+    @property
+    def has_just_begun(self) -> bool:
+        """Whether it is a block in which no query or write has run."""
+        return self._is_block and not (self._has_read or self._last_write or self._has_failed)
+
+    def read(self) -> None:
+        self._has_read = True
 
     def fail(self) -> None:
         if self._is_block:

@@ -1,0 +1,87 @@
+"""How a write finds its place in the order, with each race forced."""
+
+import asyncio
+import time
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.blobs import Blobs, LocalBlobStore
+from foresum.coordinator.catalog import receipts
+from foresum.coordinator.catalog.attempts import CATCH_UP_SECONDS
+from foresum.coordinator.catalog.barring import Past
+from foresum.coordinator.catalog.receipts import Call, Receipt
+from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.jobs.changing import assume_waiting
+from foresum.coordinator.workers import Workers
+from foresum.ledger import Change, Mirror, SqliteLedger
+from foresum.model.access import Caller
+from foresum.model.api import NewTable
+from foresum.model.codec import encode
+from foresum.model.config import Config, Member
+from foresum.model.entry import Entry
+from foresum.model.errors import Fenced
+
+ROOT = Caller("root", True, True)
+
+
+@asynccontextmanager
+async def catalog_in(folder):
+    mirror = Mirror(ledger := SqliteLedger(folder / "ledger.sqlite"))
+    following = asyncio.create_task(mirror.run())
+    blobs = Blobs(LocalBlobStore(folder / "blobs"), [], None)
+    config = Config(coordinators=(Member("c", "127.0.0.1", 1),))
+    try:
+        await mirror.reach(0)
+        yield Catalog(ledger, mirror, blobs, Workers(), config), mirror
+    finally:
+        following.cancel()
+        await ledger.close()
+
+
+async def test_a_write_that_arrived_before_its_coordinator_started_is_not_too_old(tmp_path):
+    arrived = time.monotonic() - 1
+    async with catalog_in(tmp_path) as (catalog, mirror):
+
+        async def drop(id, table):
+            call = Call(id, table, arrived=arrived)
+            await catalog.drop(catalog.attempt(call, assume_waiting), table, ROOT)
+
+        await drop("first", "t")
+        with pytest.raises(Fenced):  # which asks for it to be sent again
+            await drop("of a name that may have been written since", "t")
+        await mirror.commit(Change({}, {receipts.FLOOR: encode(1)}))
+        with pytest.raises(Fenced):
+            await drop("of one whose mark may have expired", "u")
+
+
+@pytest.mark.parametrize("names_revision", [True, False])
+async def test_a_refresh_during_every_survey_starves_no_add(tmp_path, names_revision):
+    async with catalog_in(tmp_path) as (catalog, mirror):
+        surveys = []
+
+        async def first_version(blank, _):
+            await asyncio.sleep(CATCH_UP_SECONDS)
+            refresh = Call(f"refresh {len(surveys)}", "t", is_ordering=False)
+            await mirror.commit(receipts.settle(mirror.records, refresh, Receipt(Entry(name="t"))))
+            surveys.append(blank)
+            return replace(blank, rows=7)
+
+        async def past(*_):
+            return Past()
+
+        async def add():
+            since = mirror.revision if names_revision else None
+            attempt = catalog.attempt(
+                Call("add", "t", since, arrived=time.monotonic()), assume_waiting
+            )
+            return await catalog.add(attempt, "t", NewTable(str(tmp_path)), ROOT)
+
+        catalog.refresher = SimpleNamespace(first_version=first_version, past=past)
+        catalog._workers.live["w"] = None
+        if names_revision:
+            with pytest.raises(Fenced):
+                await add()
+        assert ((await add()).rows, len(surveys)) == (7, 1)

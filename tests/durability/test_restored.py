@@ -11,7 +11,8 @@ from msgspec.structs import replace
 import foresum
 from foresum.cluster import operate
 from foresum.coordinator import backup as backups
-from foresum.coordinator.naming import NAMES, Binding
+from foresum.coordinator.naming import Binding
+from foresum.coordinator.workers import NAMES
 from foresum.ledger import SqliteLedger
 from foresum.model.backup import Dump
 from foresum.model.codec import decode, encode

@@ -19,7 +19,6 @@ from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.naming import NAMES
 from foresum.coordinator.restoring import (
     CLOSED,
     LEDGER_ID,
@@ -30,6 +29,7 @@ from foresum.coordinator.restoring import (
 )
 from foresum.coordinator.retention import Retention, blobs_named
 from foresum.coordinator.tokens import TOKENS
+from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change, View, revision_of
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.codec import decode, encode

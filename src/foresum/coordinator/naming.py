@@ -15,14 +15,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.workers import Workers
+from foresum.coordinator.workers import NAMES, Workers
 from foresum.ledger import Change, View, revision_of
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.machine import Tenancy
 from foresum.wire import Ping
 
-NAMES = "cluster/workers/"
 RETURN_SECONDS, POLL_SECONDS = 2.0, 0.05
 """For a name's holder to connect, as it may only have lost its link."""
 ANSWER_SECONDS = 10.0
@@ -33,11 +32,6 @@ class Binding(Struct, frozen=True):
     path: str
     rivals: frozenset[str] = frozenset()
     """The folders that have asked for the name while its holder answered."""
-
-
-def ever_seen(view: View) -> set[str]:
-    """With the workers that have been forgotten."""
-    return {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)}
 
 
 def _binding(view: View, name: str) -> Binding | None:

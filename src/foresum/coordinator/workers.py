@@ -14,6 +14,8 @@ from foresum.model.machine import Hello
 from foresum.synopses.samples.calls import Stock
 from foresum.wire import Link, Ping
 
+NAMES = "cluster/workers/"
+"""The ledger has a key here for each worker that has ever joined: see `naming`."""
 PING_SECONDS = 1.0
 TURNS = 10
 """A large pool is pinged a part at a time, so as not to hold up the event loop."""

@@ -20,8 +20,8 @@ from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.surveying import expected, in_brief
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
-from foresum.coordinator.naming import ever_seen
 from foresum.coordinator.purging.rewriting import rewritten
+from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.entry import FENCE, Entry, Places
@@ -105,7 +105,7 @@ class Beginning:
         purge = Purge(name, user, time.time(), removed, self.coordinators, workers, lineage)
         view = self.store.mirror.records
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
-        forgotten = ever_seen(view) - workers
+        forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
         purge = barring.begun(purge, last, old.source if old else "", forgotten)
         if old and old.source:
             return await self._afresh(old, purge)

@@ -24,8 +24,11 @@ ODD_VALUES = [
 ]
 """Of types that Arrow does not carry as they are."""
 _BOTH = re.compile("«([^«»¦]*)¦([^«»¦]*)»")
-_LIST = re.compile(r"(?:list|string_agg)\( .*«¦ ORDER BY ([^»]*)»\)(.*)")
-"""One with no DISTINCT and no order of its own: its value, and its FILTER."""
+_TIED = re.compile(
+    r"(?:list|string_agg|first|any_value)\((?!DISTINCT).*?( ORDER BY .*)?«¦(.*)»(.*)"
+)
+"""A call whose order the manual settles: its own sort key, what is added, and its FILTER."""
+_RELATION = re.compile(r'\b[elr]\d+\.(?=")')
 
 
 class Nested(NamedTuple):
@@ -303,24 +306,35 @@ class Nester:
             calls += [f"«approx_quantile¦quantile_disc»({whole}, 0.4)"]
         return self.pick(*(call + only for call in calls), f"round(entropy({whole}){only} + 7, 9)")
 
-    def _paired(self, calls: list[str]) -> list[str]:
-        """Lists of the same rows go in one order. The manual states it only for a large table."""
-        lists, paired = [_LIST.fullmatch(call) for call in calls], []
-        for call, own in zip(calls, lists, strict=True):
-            alike = [each for each in lists if own and each and each[2] == own[2]]
-            if alike[1:] and self._is_large:
-                values = ", ".join(each[1] for each in alike)
-                paired.append(call.replace(f"ORDER BY {own[1]}»", f"ORDER BY {values}»"))
-            elif not alike or own is alike[0]:
-                paired.append(call)
-        return paired
+    def _calls(self, refs: list[Ref], source: Source) -> list[str]:
+        """Lists or picks that see the same rows settle their ties together: only in `_pair`."""
+        if self._is_large and "ORDER BY" not in self._with(source.sql) and self.maybe(0.1):
+            return self._pair(self._of(refs), self._of(refs), self._whole(refs))
+        calls = {}
+        for i in range(self.pick(1, 2, 3)):
+            tied = _TIED.fullmatch(call := self._call(refs, source))
+            calls.setdefault(_RELATION.sub("", f"{tied[1]}{tied[3]}") if tied else i, call)
+        return list(calls.values())
+
+    def _pair(self, x: str, y: str, by: str) -> list[str]:
+        self._features.add("pair")
+        form = self.pick(
+            "list({0}«¦ ORDER BY {x}, {y}»)",
+            "list({0} ORDER BY {by}«¦, {x}, {y}»)",
+            "last({0} ORDER BY {by}«¦, {x}, {y}»)",
+            "«arg_max_null({0}, {by})¦first({0} ORDER BY {by} DESC, {x}, {y}) "
+            "FILTER ({by} NOT NULL)»",
+        )
+        if x == y:
+            raise IndexError("no pair")
+        return [form.format(each, x=x, y=y, by=by) for each in (x, y)]
 
     def _groups(self, source: Source) -> tuple[str, list[str], list[str]]:
         """The query, values that it may be sorted by, and its keys."""
         self._features.add("groups")
         refs = self._refs(source)
         keys = [self._value(refs) for _ in range(self.pick(0, 1, 1, 1, 2))]
-        calls = self._paired([self._call(refs, source) for _ in range(self.pick(1, 2, 3))])
+        calls = self._calls(refs, source)
         self._is_large = False
         if self.maybe(0.15):
             self._features.add("total")
@@ -348,7 +362,7 @@ class Nester:
         return sql, ["count(*)", *keys], places
 
     def _respelled(self, key: str, place: str) -> str:
-        bare = re.sub(r'\b[elr]\d+\."', '"', key)
+        bare = _RELATION.sub("", key)
         return place if key in ("1", "'x'") else self.pick(key, key, place, bare)
 
     def _grouped(self, source: Source) -> tuple[str, bool]:

@@ -288,3 +288,10 @@ SELECT i, first_value(i) OVER (ORDER BY zip«¦, i») AS f, sum(i) OVER (ORDER B
 -- a column called t in a correlated subquery over a union
 SELECT count(*) AS n FROM (SELECT id AS t FROM events UNION ALL SELECT k FROM labels)
   WHERE EXISTS (FROM (SELECT k AS z FROM events) WHERE z = t + 1);
+
+-- a constant that grouping sets null, by its alias
+SELECT 1 AS m, 'x' AS w, count(*), grouping(w) FROM events GROUP BY ROLLUP (1, w) HAVING m IS NOT NULL;
+
+-- an alias for one of two columns of one name
+WITH r(price) AS (SELECT id AS k, name, zip AS k FROM upload UNION ALL SELECT id, name, zip FROM events ORDER BY 1 LIMIT 17)
+SELECT price, avg(r.k) FROM r GROUP BY 1;

@@ -36,6 +36,8 @@ def rows(table):
         "SELECT map(a, b)['eur'] FROM (SELECT list(name) a, array_agg(rate) b FROM {})",
         "SELECT list_sort(list_zip(list(name), list(rate)))[1][2] FROM {}",
         "SELECT map(list(name), list(rate))['eur'] FROM (FROM {} ORDER BY id > 0)",
+        "SELECT map(list(name ORDER BY id > 0 ASC), list(rate ORDER BY id > 0))['eur'] FROM {}",
+        "SELECT map(list(name) FILTER (id > 0), list(rate) FILTER (T.id > 0))['eur'] FROM {} t",
         "SELECT list(rate)[list_position(list(name), 'eur')] FROM {}",
         "SELECT list(rate)[list_position(split(string_agg(name), ','), 'eur')] FROM {}",
         "SELECT r FROM (SELECT unnest(a) n, unnest(b) r FROM "
@@ -77,6 +79,34 @@ def test_a_column_that_is_read_breaks_ties(desk, items):
 @pytest.mark.parametrize("table", ["small", "large"])
 def test_a_list_by_itself_rises(desk, table):
     assert rows(desk.answer(f"SELECT list(rate) FROM {table}")) == [([1, 110, 130],)]
+
+
+@pytest.mark.parametrize("table", ["small", "large", "(FROM large UNION ALL FROM large)"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT arg_max(name, id > 0), max_by(rate, t.id > 0) FROM {} t",
+        "SELECT min_by(name, id > 0) FILTER (id < 3), min_by(id, id > 0) FILTER (id < 3) FROM {}",
+        "SELECT first(name ORDER BY id > 0), any_value(rate ORDER BY id > 0 ASC) FROM {}",
+        "SELECT last(name ORDER BY id > 0), last(rate ORDER BY id > 0) FROM {}",
+        "SELECT arg_max(name, id > 0), first(rate ORDER BY id > 0 DESC) FROM {}",
+        "SELECT first(name), first(rate) FROM (FROM {} ORDER BY id > 0)",
+        "SELECT list(name)[1], first(rate) FROM (FROM {} ORDER BY id > 0)",
+        "SELECT any_value(name ORDER BY n) OVER (), any_value(rate ORDER BY n) OVER () "
+        "FROM (SELECT name, rate, count(*) n FROM {} GROUP BY ALL)",
+    ],
+)
+def test_picks_that_tie_are_of_one_row(desk, sql, table):
+    there = [("gbp", 130), ("eur", 110), ("jpy", 1), ("gbp", 1), ("eur", 2)]
+    assert rows(desk.answer(sql.format(table)))[0] in there
+
+
+def test_picks_of_one_row_pass_over_nulls_as_before(desk):
+    name, rate = "nullif(name, 'jpy')", "nullif(rate, 1)"
+    items = f"arg_max({name}, id), arg_max_null({rate}, id), arg_max(code, id)"
+    assert rows(desk.answer(f"SELECT {items} FROM large")) == [("eur", None, "9")]
+    items = f"arg_min(name, {rate}) FILTER (id > 2), arg_min(code, {rate}) FILTER (id > 2)"
+    assert rows(desk.answer(f"SELECT {items} FROM large")) == [(None, None)]
 
 
 def test_lists_side_by_side_go_by_the_first(desk):

@@ -8,9 +8,11 @@ are rewritten to ask for just that. A second pass over a rewritten SELECT keeps 
 from copy import deepcopy
 
 from foresum.engine import quote
+from foresum.sql.alike import sort_by, sorts_of
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed
-from foresum.sql.lists import is_over_sorted, order_lists, sort_by
+from foresum.sql.lists import is_over_sorted, order_lists
 from foresum.sql.parse import Node, is_table, walk
+from foresum.sql.picks import settle_picks
 from foresum.sql.sums import make_exact
 from foresum.sql.ties import break_ties
 from foresum.sql.unread import unread_columns
@@ -23,7 +25,6 @@ _TOP_K = """list_transform(
         'rank': -_e.value::BIGINT, 'x': _e.key})), 1, _1),
     lambda _e: _e.x)"""
 _SCHEMAS = ("main", "system")
-_PICKS = ("first", "arbitrary", "last", "any_value")
 
 
 def settle_calls(drafter: Drafter, query: Node) -> None:
@@ -35,7 +36,9 @@ def settle_calls(drafter: Drafter, query: Node) -> None:
         for call in calls if is_large else calls + own:
             _settle(drafter, call)
         is_ordered = is_over_sorted(select) or (not is_large and _is_over_result(select))
-        order_lists(drafter, select, list(filter(is_aggregate, own)), is_ordered)
+        own = list(filter(is_aggregate, own))
+        order_lists(drafter, select, own, is_ordered)
+        settle_picks(drafter, select, [c for c in calls if c["class"] == "WINDOW"] + own)
 
 
 def settle_finished(drafter: Drafter, query: Node) -> None:
@@ -61,12 +64,11 @@ def _own_nodes(select: Node) -> list[Node]:
 
 
 def _settle(drafter: Drafter, call: Node) -> None:
-    name, is_window = call["function_name"].lower(), call["class"] == "WINDOW"
+    name = call["function_name"].lower()
     if (receiver := call["qualified_name"]["path"][:-1]) and receiver[0].lower() not in _SCHEMAS:
         first = drafter.value(f"f({'.'.join(map(quote, receiver))})")["arguments"]  # of `x.f()`
         become(call, renamed(call, name) | {"arguments": first + call["arguments"]})
     args = [argument["expression"] for argument in call["arguments"]]
-    sorts = call["arg_orders"] if is_window else call["order_bys"]["orders"]
     if not args:
         return
     if name == "approx_count_distinct":
@@ -76,10 +78,10 @@ def _settle(drafter: Drafter, call: Node) -> None:
     elif name == "approx_top_k" and len(args) == 2:
         counts = renamed(call, "histogram") | {"arguments": call["arguments"][:1]}
         _wrap(drafter, call, _TOP_K, counts, args[1])
-    elif name == "any_value" and not (sorts or call.get("orders")):
+    elif name == "any_value" and not (sorts_of(call) or call.get("orders")):
         become(call, renamed(call, "min"))
-    elif name == "mode" or (name in _PICKS and sorts):
-        sort_by(drafter, sorts, args[0])
+    elif name == "mode":
+        sort_by(drafter, call, args[:1])
 
 
 def _wrap(drafter: Drafter, call: Node, template: str, *parts: Node) -> None:

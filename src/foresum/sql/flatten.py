@@ -18,7 +18,7 @@ from foresum.sql.cut import Cut, check_row_level
 from foresum.sql.expression import TRUE, Expr, as_column, column, conjoin
 from foresum.sql.join import Join, is_by_row, is_inner, join
 from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.parse import Node, aggregates, is_table, modifier, place, table_key, walk
+from foresum.sql.parse import Node, aggregates, is_table, modifier, place, position, table_key, walk
 from foresum.sql.qualify import Binding, Scope
 from foresum.sql.read import Reader, direction, sort_expression
 from foresum.sql.reduce import in_order, ties_of
@@ -85,7 +85,7 @@ class Flattener:
         cut = Cut(list(map(put, groups)), node["group_sets"] or [list(range(len(groups)))])
 
         sorts = [sort_expression(*sort) for sort in rows.order]
-        ties = ties_of([put(binding.value) for binding in columns]) if sorts else []
+        ties = ties_of([put(binding.value) for binding in columns]) if sorts else {}
 
         def above(value: Expr) -> Expr:
             return cut.above(in_order(put(value), sorts, ties))
@@ -150,7 +150,8 @@ class Flattener:
                 value = _apart(shown.value, f"item {len(columns)}") if is_twin else shown.value
                 columns.append(shown._replace(value=as_column(value)))
                 if shown.is_alias:
-                    aliases[table_key(shown.name)] = value
+                    is_key = _is_nulled(node, shown.name, len(columns))
+                    aliases[table_key(shown.name)] = as_column(value) if is_key else value
         return scope, columns
 
     def _item(self, item: Node, scope: Scope) -> list[Binding]:
@@ -350,6 +351,13 @@ def _by_position(written: Expr, columns: list[Binding]) -> Expr | None:
     if not 1 <= int(written.text) <= len(columns):
         raise Mistake(f"A position must be from 1 to {len(columns)}.", written.at)
     return columns[int(written.text) - 1].value
+
+
+def _is_nulled(select: Node, alias: str, at: int) -> bool:
+    """Whether grouping sets name that column as a key, so that even a constant may be null."""
+    keys = select["group_expressions"] if len(select["group_sets"]) > 1 else ()
+    paths = (list(map(table_key, key.get("column_names", ()))) for key in keys)
+    return at in map(position, keys) or [table_key(alias)] in paths
 
 
 def _set_apart(columns: list[Binding]) -> list[Binding]:

@@ -75,12 +75,12 @@ _QUANTILES: dict[str, Function] = {
     "quantile_cont": "quantile_cont",
     "approx_quantile": "quantile_disc",
 }
-_EXTREMES: dict[str, Function] = {
+EXTREMES: dict[str, Function] = {
     **dict.fromkeys(("arg_min", "argmin", "min_by", "arg_min_null"), "min"),
     **dict.fromkeys(("arg_max", "argmax", "max_by", "arg_max_null"), "max"),
 }
-_ENDS: dict[str, Function] = {"first": "min", "arbitrary": "min", "any_value": "min", "last": "max"}
-_PICKS = ("first", "arbitrary", "last")
+ENDS: dict[str, Function] = {"first": "min", "arbitrary": "min", "any_value": "min", "last": "max"}
+_ORDERLY = (*LISTS, *JOINED, "first", "arbitrary", "last")
 _PAIRED = {
     "covar_pop": "c",
     "covar_samp": "CASE WHEN n > 1 THEN c * (n / (n - 1)) END",
@@ -110,7 +110,7 @@ def reduce(call: Expr, use: Use) -> Expr:
     """What `call` equals."""
     name, (condition, *rest) = call.text, call.args
     args, sorts = [x for x in rest if x.kind != "sort"], [x for x in rest if x.kind == "sort"]
-    if sorts and name in _EXTREMES:
+    if sorts and name in EXTREMES:
         raise unsupported(f"ORDER BY inside {name}", call.at, "Use first(x ORDER BY ...).")
     found = _by_order(name, condition, args, sorts, use)
     found = found or _quantiles(name, condition, args, sorts, use)
@@ -124,23 +124,25 @@ def reduce(call: Expr, use: Use) -> Expr:
     raise unsupported(f"This use of {what} over the table's rows", call.at, hint)
 
 
-def ties_of(values: list[Expr]) -> list[Expr]:
-    """Sort keys under which the lists among these values take tied rows in one order."""
-    calls = (part for value in values for part in value.walk() if part.kind == "aggregate")
-    listed = (x.args[1] for x in calls if x.text in (*LISTS, *JOINED) and x.args[1:])
-    keys = list(dict.fromkeys(each for each in listed if each.find("name")))
-    return [sort_expression(key, False, False) for key in keys] if keys[1:] else []
+def ties_of(values: list[Expr]) -> dict[Expr, list[Expr]]:
+    """By FILTER, sort keys under which these values' lists and picks take tied rows alike."""
+    keys: dict[Expr, dict[Expr, None]] = {}
+    for call in (part for value in values for part in value.walk() if part.kind == "aggregate"):
+        if call.text in _ORDERLY and call.args[1:] and call.args[1].find("name"):
+            keys.setdefault(call.args[0], {})[call.args[1]] = None
+    ties = {only: [sort_expression(x, False, False) for x in each] for only, each in keys.items()}
+    return {only: sorts for only, sorts in ties.items() if sorts[1:]}
 
 
-def in_order(value: Expr, sorts: list[Expr], ties: list[Expr]) -> Expr:
+def in_order(value: Expr, sorts: list[Expr], ties: dict[Expr, list[Expr]]) -> Expr:
     """Where the rows come from a sorted subquery, aggregates that mind their order take that."""
     if value.kind != "aggregate":
         return value.map(lambda arg: in_order(arg, sorts, ties))
     name, _, distinct = value.text.partition(" ")
-    if not sorts or value.find("sort") or name not in (*LISTS, *JOINED, *_PICKS):
+    if not sorts or value.find("sort") or name not in _ORDERLY:
         return value
-    if not distinct and name not in _PICKS:
-        sorts = sorts + ties
+    if not distinct:
+        sorts = sorts + ties.get(value.args[0], [])
     if distinct and name in ("first", "arbitrary"):
         return replace(value, text=name, args=(*value.args, *sorts))
     if not distinct or sorts[0].args == value.args[1:2]:
@@ -153,10 +155,10 @@ def in_order(value: Expr, sorts: list[Expr], ties: list[Expr]) -> Expr:
 def _by_order(
     name: str, condition: Expr, args: list[Expr], sorts: list[Expr], use: Use
 ) -> Expr | None:
-    if not (sorts and name in _ENDS and len(args) == 1):
+    if not (sorts and name in ENDS and len(args) == 1):
         return None
     present = conjoin([condition, not_null(args[0])]) if name == "any_value" else condition
-    return _at_extreme(_ENDS[name], args[0], _sort_key(sorts), present, use)
+    return _at_extreme(ENDS[name], args[0], _sort_key(sorts), present, use)
 
 
 def _sort_key(sorts: list[Expr]) -> Expr:
@@ -211,10 +213,10 @@ def _plain(name: str, condition: Expr, args: list[Expr], use: Use) -> Expr | Non
             return _call("sqrt", use(Primitive(_DEVIATIONS[name], x, condition)))
         case [x] if name == "median":
             return use(Primitive("quantile_cont", x, condition, 0.5, is_median=True))
-        case [x, by] if name in _EXTREMES:
+        case [x, by] if name in EXTREMES:
             needed = [by] if name.endswith("_null") else [x, by]
             present = conjoin([condition, *map(not_null, needed)])
-            return _at_extreme(_EXTREMES[name], x, by, present, use)
+            return _at_extreme(EXTREMES[name], x, by, present, use)
         case [x] if name in ("geomean", "geometric_mean"):
             return _call("exp", use(Primitive("avg", _call("ln", x), condition)))
         case [x] if name == "sem":

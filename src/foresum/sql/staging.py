@@ -11,6 +11,7 @@ and always numbers the stages alike. Until then an empty table stands in for a r
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from copy import deepcopy
 from typing import NamedTuple
 
@@ -138,6 +139,7 @@ class _Cutter:
                 become(node, as_subquery(node, self._description(node["query"])))
         if has_pivots:
             settle_calls(drafter, query)
+        self._name_in_full(query)
         untangle(query)
         self._shared = list(_shared(query))
         self._query(query, is_answer=True)
@@ -156,6 +158,14 @@ class _Cutter:
         except QueryError:
             engine.execute(sql, **lookups)  # This fails too, and its message shows the place.
             raise
+
+    def _name_in_full(self, query: Node) -> None:
+        """DuckDB numbers repeated names after the aliases, and a rewrite would do so before."""
+        for table in walk(query):
+            if table.get("column_name_alias") and self.drafter.reads_large(table):
+                with suppress(QueryError):  # it is correlated
+                    columns = self.drafter.columns(self.drafter.query("FROM _0", table))
+                    table["column_name_alias"] = [column.name for column in columns]
 
     def _pivots(self, node: Node) -> bool:
         """Lower them, innermost first. Gives whether there were any."""

@@ -109,6 +109,20 @@ def test_ones_own_view_is_refused_once_other_columns_are_hidden(secured, name):
                 bob.submit(f"FROM {name}_v")
 
 
+def test_a_view_that_was_made_without_a_column_does_not_change_its_meaning_with_it(secured, name):
+    with secured.connect(secured.token("ann")) as ann, secured.connect(secured.token("bob")) as bob:
+        ann.upload(name, STAFF)
+        ann.grant(name, "bob", without=["id"])
+        bob.submit(f"CREATE VIEW {name}_v(who, spent) AS FROM {name}").result(120)
+        bob.submit(f"CREATE VIEW {name}_plain AS FROM {name} WHERE pay > 1").result(120)
+        assert bob.submit(f"SELECT sum(spent) FROM {name}_v").result(120)[0].to_pylist() == [4]
+        ann.grant(name, "bob")
+        for db in ann, bob:
+            with pytest.raises(QueryError, match="could mean something else"):
+                db.submit(f"SELECT sum(spent) FROM {name}_v")
+            assert db.submit(f"FROM {name}_plain").result(120) == STAFF[2:]
+
+
 @pytest.mark.parametrize(
     ("sql", "read"),
     [

@@ -10,6 +10,7 @@ import sqlalchemy
 import urllib3
 
 from foresum import dbapi
+from foresum.coordinator.catalog.retyping import readable
 
 BIG = 2**53 + 1
 
@@ -70,3 +71,26 @@ def test_a_job_that_stops_when_ready_has_the_same_columns_however_it_ends(db, sh
     file = urllib3.request("GET", f"{shared_cluster.url}/v1/jobs/{job.id}/snapshots/newest/rows")
     assert pa.ipc.open_stream(file.data).read_all() == rows
     assert db.submit(sql).wait_exact().to_arrow().column_names == exact.values.column_names
+
+
+def test_categories_that_are_no_plain_values_can_be_uploaded_and_grouped_by(db):
+    bands = pd.cut([1, 5, float("nan"), 9, 9], [0.0, 3.0, 6.0, 9.0])
+    table = db.upload("bands", pd.DataFrame({"band": bands}), replace=True)
+    sql = "SELECT band.right AS top, count(*) AS n FROM bands GROUP BY band ORDER BY 1"
+    assert db.submit(sql).result(60).to_pydict() == {"top": [3, 6, 9, None], "n": [1, 1, 2, 1]}
+    table.drop()
+
+
+def test_such_categories_are_decoded_at_any_depth():
+    coded = pa.DictionaryArray.from_arrays([0, 1, None, 0], [{"a": 1}, {"a": 2}])
+    nulls = pa.array([False, True, False, False])
+    rows = pa.table(
+        {
+            "struct": pa.StructArray.from_arrays([coded], ["s"], mask=nulls),
+            "list": pa.ListArray.from_arrays([0, 1, 1, 2, 4], coded, mask=nulls),
+            "array": pa.FixedSizeListArray.from_arrays(coded, 1, mask=nulls),
+            "map": pa.MapArray.from_arrays([0, 1, 2, 2, 4], list("abcd"), coded),
+        }
+    )[1:]
+    plain = readable(rows)
+    assert plain.to_pylist() == rows.to_pylist() and "dictionary" not in str(plain.schema)

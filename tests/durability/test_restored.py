@@ -17,6 +17,7 @@ from foresum.ledger import SqliteLedger
 from foresum.model.backup import Dump
 from foresum.model.codec import decode, encode
 from foresum.model.config import Limits
+from foresum.model.entry import Entry, key_of
 from foresum.model.purge import Purge, Removed, purge_key
 from tests.durability.rig import Node, until
 from tests.durability.test_restoring import ONE, patient, started
@@ -95,6 +96,17 @@ def test_a_restored_cluster_knows_which_workers_are_absent(tmp_path):
         return {decode(record.value, Binding).path for record in bindings.values()}
 
     assert asyncio.run(paths()) == {f"{tmp_path}/new/worker-0", f"{tmp_path}/old/worker-1"}
+
+
+def test_a_restored_purge_still_knows_its_table():
+    """Or a holder that it had missed would have the table purged again as it returned."""
+    purge = Purge("t", "ann", 0.0, Removed(), frozenset(), frozenset(), successor="old")
+    records = {key_of("t"): Entry(name="t", lineage="old"), purge_key("t"): purge}
+    entry, purge = (
+        decode(backups._rebased(key, encode(value), "attempt", 1), type(value))
+        for key, value in records.items()
+    )
+    assert purge.successor == entry.lineage != "old"
 
 
 async def test_a_backup_waits_until_a_purge_has_deleted_its_jobs(ledger, tmp_path, monkeypatch):

@@ -108,6 +108,17 @@ def test_an_upload_keeps_no_unused_value_of_an_enum(cluster, db, depth):
     assert db.submit("FROM names").result() == before
 
 
+def test_a_made_table_keeps_its_types(db):
+    db.submit(
+        """CREATE TABLE made AS SELECT 7::HUGEINT AS total, md5('')::UUID AS id, '[1]'::JSON AS j,
+        'high'::ENUM('low', 'high') AS level, ['a']::ENUM('b', 'a')[1] AS levels"""
+    ).result(120)
+    sql = "SELECT total // 2, typeof(COLUMNS(*)) FROM made"
+    before = db.submit(sql).result(120)
+    purge(db, "made")
+    assert db.submit(sql).result(120) == before and "ENUM" in before[-1][0].as_py()
+
+
 def test_files_that_nobody_would_delete_do_not_hold_it_up(cluster, db):
     coordinator, worker, _ = (node.folder for node in cluster.nodes)
     wide = "SELECT repeat(md5(i::VARCHAR), 30) AS s FROM range(300000) AS r(i)"

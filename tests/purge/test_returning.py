@@ -160,6 +160,19 @@ def test_dropped_before_its_first_purge(cluster, db, is_added_first):
     pair.check()
 
 
+def test_its_return_purges_no_later_table_of_that_name(pair):
+    purge(db := pair.db, pair.name)
+    between = db.submit(f"SELECT count(*) FROM {pair.name}")
+    pair.table.drop()
+    db.upload(pair.name, {"x": [5]})
+    later = db.submit(f"FROM {pair.name}")
+    pair.start()
+    eventually(lambda: is_over(db, pair.name))
+    ids = [job.id for job in db.jobs()]
+    assert later.id in ids and between.id not in ids  # whose version lists files never looked at
+    assert later.result(120).to_pydict() == {"x": [5]}
+
+
 def test_one_that_held_no_file_is_forgotten_by_any_table(cluster, db):
     _, up, down = cluster.nodes
     for node, name in (up, "mine"), (up, "ours"), (down, "ours"):

@@ -17,10 +17,11 @@ from foresum.executors.confinement import cap_memory
 from foresum.executors.messages import Message, Received
 from foresum.executors.sizes import anonymous_bytes
 from foresum.model.disks import MOST_RESERVE, RESERVE_SHARE, OutOfDisk
-from foresum.model.errors import Error, OutOfMemory, QueryError, Unavailable
+from foresum.model.errors import Crashed, Error, OutOfMemory, QueryError, Unavailable
 
-MACHINE_FAULTS = ("IO Error", "FATAL Error")
-"""How DuckDB's message begins when it cannot spill, or has lost its state."""
+DISK_FAULT, LOST_STATE = "IO Error", "FATAL Error"
+"""How DuckDB's message begins when it cannot spill, and when it refuses all further queries. A
+query that breaks it does so every time, so that counts as a crash and is not waited out."""
 SPILL_LIMIT = "Out of Memory Error: failed to offload data block"
 """How DuckDB's message begins once it has spilled to 90% of the room on the disk."""
 
@@ -80,7 +81,8 @@ def _reply(
 ) -> Reply:
     private_mb = _anonymous_mb() - _inherited_mb()
     is_unexpected = error is not None and not isinstance(error, Error | OSError)
-    is_spent = is_unexpected or isinstance(error, OutOfMemory) or _is_machine_fault(error)
+    is_spent = is_unexpected or isinstance(error, OutOfMemory)
+    is_spent |= str(error).startswith((DISK_FAULT, LOST_STATE))
     is_spent |= isinstance(cause, OutOfMemory)  # DuckDB measures the disk only once
     return Reply(value, error, time.process_time() - began, is_spent, engine.readable, private_mb)
 
@@ -93,10 +95,6 @@ def _anonymous_mb() -> int:
 def _inherited_mb() -> int:
     """What it shares with its parent. The first call must come before any work."""
     return _anonymous_mb()
-
-
-def _is_machine_fault(error: Exception | None) -> bool:
-    return str(error).startswith(MACHINE_FAULTS)
 
 
 def _explain_spill(scratch: Path) -> Error:
@@ -118,8 +116,10 @@ def _explain(error: Exception) -> Exception:
     if isinstance(error, MemoryError | OutOfMemory) and not isinstance(error, OutOfDisk):
         detail = str(error).partition("\n")[0] or "an allocation was refused"
         return OutOfMemory(f"the query needs more memory than it may have ({detail})")
-    if isinstance(error, QueryError) and _is_machine_fault(error):
+    if isinstance(error, QueryError) and str(error).startswith(DISK_FAULT):
         return Unavailable(str(error))
+    if isinstance(error, QueryError) and str(error).startswith(LOST_STATE):
+        return Crashed(str(error).partition("\n\n")[0])  # without its stack trace
     if isinstance(error, Error):
         return error
     trace = "".join(traceback.format_exception(error))

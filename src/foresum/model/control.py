@@ -97,6 +97,8 @@ class SpellOut(Struct, frozen=True):
     """By table, the columns that the user may not read. No view may depend on one."""
     own: list[str] = []
     """The views that the user made."""
+    unseen: dict[str, dict[str, list[str]]] = {}
+    """By any other view, and by table, the columns that were hidden from its maker."""
 
 
 class Stop(Struct, frozen=True):

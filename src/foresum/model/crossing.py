@@ -21,7 +21,7 @@ import pyarrow as pa
 Kind = Any
 """One of DuckDB's type objects."""
 
-_EXPORTED, _STORED = b"foresum.exported", b"foresum.stored"
+_EXPORTED, STORED = b"foresum.exported", b"foresum.stored"
 _VARIANT = pa.struct([pa.field("metadata", pa.binary(), nullable=False), ("value", pa.binary())])
 """No struct of DuckDB's has a member that cannot be null."""
 _AS_TEXT = ("TIME WITH TIME ZONE", "BIT", "BIGNUM")
@@ -84,7 +84,7 @@ def as_stored(rows: pa.Table) -> pa.Table:
     """Rows that a query gave, as a table that has the types that the query had."""
     for i, field in enumerate(rows.schema):
         if text := (field.metadata or {}).get(_EXPORTED):
-            rows = _with_note(rows, i, _STORED, text)
+            rows = _with_note(rows, i, STORED, text)
     return rows
 
 
@@ -98,7 +98,7 @@ def with_variants(rows: pa.Table) -> pa.Table:
 
 def stored_types(schema: pa.Schema) -> dict[str, str]:
     """By column, where Arrow's own type is not the one. An upload may note anything at all."""
-    notes = ((field.name, (field.metadata or {}).get(_STORED)) for field in schema)
+    notes = ((field.name, (field.metadata or {}).get(STORED)) for field in schema)
     return {name: text.decode() for name, text in notes if text}
 
 

@@ -40,6 +40,8 @@ class Purge(Struct, frozen=True):
     """These two are the nodes whose disks are not yet known to be clean."""
     lineage: str = ""
     """The one that it ended."""
+    is_of_lineage: bool = False
+    """Whether it takes only that lineage's jobs, as the name has since passed to another table."""
     revision: int = 0
     """Of the commit that began it. The record has 0 until it is first rewritten."""
     is_cleared: bool = False

@@ -3,6 +3,7 @@
 A hidden column is left out of the schema that a query is compiled against. In a view whose maker
 could read it, that could change the meaning: a name would bind to another table, or a NATURAL JOIN
 match on less. So a view may do one thing with such a column, which is to pass it on in a plain `*`.
+The same holds for a column that was hidden from its maker, and which its reader has.
 
 The syntax decides, and errs towards refusing. What a relation *lacks* is the hidden columns that
 it would have had, in lower case.
@@ -13,12 +14,17 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from foresum.engine import Engine
+from foresum.model.errors import QueryError
 from foresum.sql.mistake import Mistake, pointing_into
 from foresum.sql.parse import Node, children, is_table, parse, place, table_key, walk
 from foresum.sql.reads import is_all
 from foresum.sql.views import spell_out, stored_tables
 
 HIDDEN_IN_VIEW = "A view in this query reads a column that you have not been granted."
+MADE_WITH_FEWER = (
+    "A view in this query was made without some columns of its tables, and could mean something "
+    "else with them. Make it again."
+)
 Lacks = frozenset[str]
 Scope = list[tuple[str, Lacks]]
 """The relations that a name may belong to, by their aliases."""
@@ -40,21 +46,31 @@ def spell_out_granted(
     views: Mapping[str, str],
     hidden: Mapping[str, Collection[str]],
     own: Collection[str],
+    unseen: Mapping[str, Mapping[str, Collection[str]]] = {},
 ) -> str:
     """As `spell_out`. `hidden` is by table, and `own` are the views that the reader made
-    while the same columns were hidden from them.
+    while the same columns were hidden from them. `unseen` has, for others, what was hidden from
+    their makers.
     """
+    texts = {table_key(name): text for name, text in views.items()}
     if hidden:
-        lacks = {table_key(name): _lower(columns) for name, columns in hidden.items()}
-        texts = {table_key(name): text for name, text in views.items()}
-        known = _Views(engine, texts, set(map(table_key, own)), lacks)
+        known = _Views(engine, texts, set(map(table_key, own)), _lacking(hidden))
         with pointing_into(sql):
             for table in stored_tables(parse(engine, sql), frozenset()):
                 try:
                     known.lacked_by(table_key(table["table_name"]), True)
                 except _Depends:
                     raise Mistake(HIDDEN_IN_VIEW, place(table)) from None
+    for view, columns in unseen.items():
+        try:
+            _Views(engine, texts, set(), _lacking(columns)).lacked_by(table_key(view), False)
+        except _Depends:
+            raise QueryError(MADE_WITH_FEWER) from None
     return spell_out(engine, sql, views)
+
+
+def _lacking(columns: Mapping[str, Collection[str]]) -> dict[str, Lacks]:
+    return {table_key(table): _lower(names) for table, names in columns.items()}
 
 
 @dataclass

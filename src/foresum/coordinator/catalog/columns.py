@@ -106,6 +106,14 @@ class Columns:
         columns = await self._of(entry.table, entry.lookup)
         return columns.keys() - await self.visible(caller, entry)
 
+    async def unseen(self, view: View, entries: Iterable[Entry]) -> dict[str, list[str]]:
+        """By table, the columns that the view's maker did not have."""
+        return {
+            entry.name: sorted((await self._of(entry.table, entry.lookup)).keys() - granted)
+            for entry in entries
+            if (granted := view.granted.get(entry.name.lower())) and not entry.view
+        }
+
     async def grantable(self, entry: Entry, asked: Iterable[str]) -> tuple[str, ...]:
         """These columns as the table spells them."""
         if entry.view:

@@ -25,7 +25,8 @@ def purge_of(view: View, key: str) -> Purge:
 def is_earlier(view: View, purge: Purge, job: Job) -> bool:
     """Earlier releases let a job move meanwhile, which records it again but keeps its lineage."""
     is_of_lineage = any(purge.lineage == pin.lineage != "" for pin in job.pins)
-    return is_of_lineage or view[rules.JOB + job.id].revision < purge.revision
+    is_older = view[rules.JOB + job.id].revision < purge.revision
+    return is_of_lineage or (is_older and not purge.is_of_lineage)
 
 
 def is_doomed(view: View, job: Job) -> bool:

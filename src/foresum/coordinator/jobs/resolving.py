@@ -60,7 +60,12 @@ class Resolver:
                 if views and not entry.view and self._access.columns(caller, entry) is not None
             }
             own = [name for name in views if self._access.is_as_made(caller, entries[name])]
-            order = SpellOut(caller.user, request.sql, views, hidden, own)
+            unseen = {
+                name: await self._catalog.columns.unseen(entry.view, entries.values())
+                for name, entry in entries.items()
+                if entry.view and entry.view.granted and name not in own
+            }
+            order = SpellOut(caller.user, request.sql, views, hidden, own, unseen)
             request = replace(request, sql=await self._planners.spell_out(order))
         return request, entries
 

@@ -311,7 +311,7 @@ class PlannerProcess:
         return await self._compile(key, source.job.user, attempt, args, source.reused)
 
     async def _spell_out(self, _: Link, order: SpellOut) -> str:
-        args = order.sql, order.views, order.hidden, order.own
+        args = order.sql, order.views, order.hidden, order.own, order.unseen
         return await self._compile("", order.user, spell_out_granted, args)
 
     async def _mention_tables(self, _: Link, order: MentionTables) -> list[str]:

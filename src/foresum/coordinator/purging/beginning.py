@@ -65,11 +65,12 @@ class Beginning:
     async def catch_up(self, purge: Purge, has_returned: bool, forgotten: Set[str]) -> Set[str]:
         """Gives the holders that are now known to have changed nothing while they were absent.
 
-        If the table has lost any of their files, all that has been built since is purged too.
+        If the table has lost any of their files, all that has been built since is purged too. If it
+        has been dropped or replaced, their files cannot be compared, so the jobs that pin it go.
         """
         name, key = purge.table, purge_key(purge.table)
         old, _ = await self.entries.read(name)
-        if old and old.source and has_returned:
+        if old and old.lineage == purge.successor and has_returned:
             await self.refresher.refresh(name)
         old, revision = await self.entries.read(name)
         if old and old.lineage == purge.successor:
@@ -77,13 +78,17 @@ class Beginning:
             if purge.unseen <= table.everything:
                 emptyhanded = forgotten - table.holders
                 return purge.unlisted - (_absent(old, table, places) - emptyhanded)
-        new, again = await self._prepare(name, purge.user, old, await self.jobs_on(name))
+            new, again = await self._prepare(name, purge.user, old, await self.jobs_on(name))
+        elif purge.unseen:
+            new, again = None, await self._of_successor(purge, forgotten)
+        else:
+            return purge.unlisted
         view = self.store.mirror.records
         if purge_of(view, key).revision == purge.revision:
             again = replace(again, removed=purge.removed)
             change = Change({key: view[key].revision}, _records(again))
             if new is None:
-                await self.entries.remove(name, revision, change)
+                await self.entries.ledger.commit(*change)
             else:
                 await self.entries.write(new, revision, *change)
         return set()
@@ -113,6 +118,11 @@ class Beginning:
             data = await asyncio.to_thread(rewritten, await self.entries.blobs.get(old.lookup))
             old = replace(old, lookup=await self.entries.put(data))
         return old, purge
+
+    async def _of_successor(self, purge: Purge, forgotten: Set[str]) -> Purge:
+        nodes = self.coordinators, frozenset(await self.enrol())
+        again = Purge(purge.table, purge.user, purge.began, Removed(), *nodes, purge.successor)
+        return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
 
     async def _taken(self, old: Entry) -> tuple[Table, Places]:
         table, places = await self.refresher.table(old), await self.refresher.places(old)

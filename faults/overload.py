@@ -12,6 +12,7 @@ import itertools
 import os
 import random
 import statistics
+import sys
 import threading
 import time
 from collections import Counter
@@ -96,6 +97,7 @@ class Watch:
                 trouble = (
                     "unanswered health checks" if failure.error == "Silence" else "quorum losses"
                 )
+                print(f"{time.strftime('%X')} {node.name}: {failure!r}", file=sys.stderr)
             self._losses[trouble] += trouble != was
             was = trouble
 

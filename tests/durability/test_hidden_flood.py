@@ -9,10 +9,8 @@ from foresum.coordinator.jobs.store import Status
 from foresum.model.config import Config
 from foresum.model.job import Progress
 
-HIDDEN = pytest.mark.xfail(reason="quick jobs that use workers hide the flood", strict=True)
 
-
-@pytest.mark.parametrize("cost", [0.0, pytest.param(1e-6, marks=HIDDEN)])
+@pytest.mark.parametrize("cost", [0.0, 1e-6])
 def test_it_is_refused(monkeypatch, cost):
     now, store = 0.0, SimpleNamespace(listeners=[], jobs={}, running={})
     monkeypatch.setattr(admission, "time", SimpleNamespace(monotonic=lambda: now))

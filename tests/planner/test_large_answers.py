@@ -1,30 +1,86 @@
-"""An answer whose own pages fill the coordinator's disk."""
+"""An answer whose own pages fill the coordinators' disks, and disks that something else fills."""
 
 import shutil
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
 
-from foresum.blobs.local import RESERVE, SMALL, LocalBlobStore, blob_id
-from foresum.model.tasks import Reduce
-from simulation.counting import Query
-from tests.planner.test_reduction import WIDE, may_fail, meddle, play  # noqa: F401
+from foresum.blobs.local import RESERVE, SMALL
+from foresum.model.config import Limits
+from foresum.model.control import PutPage
+from foresum.model.errors import QueryError, Unavailable
+from foresum.model.job import Request
+from tests.blobs.test_blobs import three  # noqa: F401
+from tests.durability.conftest import ledger  # noqa: F401
+from tests.durability.rig import ANN, COUNT, Node
+
+PAGE = 2 * SMALL
+pages = ((b"%d" % number).ljust(PAGE) for number in count())
 
 
-@pytest.mark.xfail(reason="it is tried again for ever, and keeps its pages", strict=True)
-def test_it_fails_its_job(play, may_fail, meddle, tmp_path, monkeypatch):  # noqa: F811
-    def usage(_):
-        return SimpleNamespace(total=2 * RESERVE, free=room - sum(store.sizes().values()))
+@pytest.fixture
+def disks(monkeypatch):
+    """Set `disks[folder]` to the pages that a store's disk has room for, its own included."""
 
-    def store_pages(_, task, __):
-        try:
-            for number in range(8 if isinstance(task, Reduce) else 0):
-                page = bytes([number]) * 2 * SMALL
-                store.write(blob_id(page, "job"), page)
-        except Exception as error:
-            return error
+    def usage(folder):
+        used = sum(file.stat().st_size for file in folder.iterdir() if file.suffix != ".part")
+        return SimpleNamespace(free=RESERVE + rooms.get(folder.parent, 1000) * PAGE - used)
 
-    store, room = LocalBlobStore(tmp_path), RESERVE + 8 * SMALL
+    rooms = {}
     monkeypatch.setattr(shutil, "disk_usage", usage)
-    meddle(store_pages)
-    assert play(Query(**WIDE), chunks=8)[0].state == "failed"
+    return rooms
+
+
+async def store(blobs, jobs):
+    """A page of each job in turn."""
+    for job in jobs:
+        await blobs.put(next(pages), job, is_page=True)
+
+
+@pytest.mark.parametrize(
+    ("rooms", "error"),
+    [([4, 4, 4], QueryError), ([0, 4, 4], QueryError), ([0, 4, 99], Unavailable)],
+)
+async def test_it_fails_its_job_if_no_majority_can_hold_it(three, disks, tmp_path, rooms, error):  # noqa: F811
+    disks.update({tmp_path / str(n): room for n, room in enumerate(rooms)})
+    with pytest.raises(error, match="has filled a coordinator's disk"):
+        await store(three[0], ["job"] * 20)
+
+
+async def test_one_small_disk_fails_nothing(three, disks, tmp_path):  # noqa: F811
+    disks[tmp_path / "0"] = 4
+    await store(three[0], ["job"] * 20)
+
+
+@pytest.mark.parametrize("stored", [0, 3])
+async def test_disks_that_something_else_has_filled_are_waited_for(three, disks, tmp_path, stored):  # noqa: F811
+    await store(three[0], ["job"] * stored)
+    disks.update({tmp_path / str(n): 0 for n in range(3)})
+    with pytest.raises(Unavailable, match="256 MB is free"):
+        await store(three[0], ["job"])
+    disks.clear()
+    await store(three[0], ["job"])
+
+
+async def test_of_answers_that_fill_a_disk_together_only_the_largest_fails(ledger, disks, tmp_path):  # noqa: F811
+    async def put(job):
+        await node.jobs.put_page(PutPage(job, memoryview(next(pages)), None))
+
+    node = Node(ledger, tmp_path, Limits())
+    try:
+        await node.set_table(b"version 1")
+        for job in "abc":
+            await node.jobs.submit(job, ANN, Request(COUNT.sql, reuse=False))
+        disks[node.blobs.local._folder.parent] = 7.5
+        for job in "abcabca":
+            await put(job)
+        with pytest.raises(Unavailable):
+            await put("b")
+        with pytest.raises(QueryError, match="has filled a coordinator's disk"):
+            await put("a")
+        await node.jobs.cancel("a")
+        await node.retention.sweep()
+        await put("b")
+    finally:
+        node.crash()

@@ -5,11 +5,12 @@ from itertools import cycle
 import pytest
 from msgspec.structs import replace
 
+from foresum import fold
 from foresum.model.disks import OutOfDisk
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.plan import Listing
-from foresum.model.tasks import Gather, Reduce, Scan
+from foresum.model.tasks import Failed, Gather, Reduce, Scan
 from foresum.planner.dispatch import Dispatcher
 from foresum.planner.reduction import Reduction
 from foresum.worker.work import Result
@@ -70,6 +71,19 @@ def meddle(monkeypatch):
     return meddle
 
 
+@pytest.fixture
+def failures(monkeypatch):
+    """The kinds of those that reduces have reported."""
+
+    def hear(self, outcome, now):
+        kinds.extend([outcome.kind] if isinstance(outcome, Failed) else [])
+        usual(self, outcome, now)
+
+    kinds, usual = [], Reduction.hear
+    monkeypatch.setattr(Reduction, "hear", hear)
+    return kinds
+
+
 def cut_off(names, until=1000):
     def cut(cluster, *_):
         if cluster.world.now < until and not cluster.world.cuts:
@@ -85,6 +99,10 @@ def scanned(tasks):
 
 def reduces(tasks, stage):
     return [task for task in tasks if isinstance(task, Reduce) and task.stage == stage]
+
+
+def finished(tasks):
+    return {t.partition + n for t in reduces(tasks, "finish") for n in range(t.span)}
 
 
 @pytest.mark.parametrize(("chunks", "count"), [(40, 13), (400, 128)])
@@ -147,20 +165,20 @@ def test_so_does_state_that_has_outgrown_the_only_holder_of_its_chunks(play, may
 
 
 @pytest.mark.parametrize("copies", [[()], [("w0", "w1"), ("w2", "w3"), ("w3", "w0")]])
-def test_a_worker_that_is_cut_off_from_its_peers_costs_only_its_own_part(play, copies):
+def test_a_worker_that_is_cut_off_from_its_peers_costs_only_its_own_part(play, failures, copies):
     progress, _, tasks = play(Query(**WIDE), cut_off(["w0"]), holders=cycle(copies).__next__)
-    assert progress.state == "exact" and scanned(tasks) < 80
+    assert progress.state == "exact" and scanned(tasks) < 80 and "missing" in failures
 
 
-def test_workers_that_all_are_cut_off_leave_it_to_one(play):
+def test_workers_that_all_are_cut_off_leave_it_to_one(play, failures):
     progress, _, tasks = play(Query(**WIDE), cut_off(["w0", "w1", "w2", "w3"]), chunks=8)
-    assert progress.state == "exact" and scanned(tasks) <= 4 * 8
+    assert progress.state == "exact" and scanned(tasks) <= 4 * 8 and "missing" in failures
 
 
-def test_the_only_holder_of_some_chunks_is_waited_for_and_not_rescanned_for_ever(play):
+def test_the_only_holder_of_some_chunks_is_waited_for_and_not_rescanned_for_ever(play, failures):
     holders = cycle([("w0",), ("w1", "w2"), ("w2", "w3")]).__next__
     progress, messages, tasks = play(Query(**WIDE), cut_off(["w0"], 200), 9, holders)
-    assert progress.state == "exact" and scanned(tasks) <= 3 * 9
+    assert progress.state == "exact" and scanned(tasks) <= 3 * 9 and "missing" in failures
     assert any("cannot be had" in message for message in messages)
 
 
@@ -189,17 +207,17 @@ def test_a_stage_of_one_task_is_duplicated_off_a_stuck_worker(play, meddle):
     assert progress.state == "exact" and len(began) == 2 and began[1] - began[0] < 15
 
 
-def test_a_reduce_that_fails_on_one_worker_is_done_by_another(play):
+def test_a_reduce_that_fails_on_one_worker_is_done_by_another(play, failures):
     def fill_disk(cluster, _, task):
         cluster.world.nodes["w0"].machine.is_full |= isinstance(task, Reduce)
 
     progress, _, tasks = play(Query(**WIDE), fill_disk)
-    assert progress.state == "exact"
+    assert progress.state == "exact" and failures
     sent = [task.partition for task in reduces(tasks, "finish")]
     assert len(sent) > len(set(sent))
 
 
-def test_a_lost_run_of_a_later_stage_costs_only_the_task_that_made_it(play):
+def test_a_lost_run_of_a_later_stage_costs_only_the_task_that_made_it(play, failures):
     def lose_one(cluster, _, task):
         if isinstance(task, Reduce) and task.stage == "finish" and not lost:
             lost.append(task.held[0])
@@ -209,7 +227,25 @@ def test_a_lost_run_of_a_later_stage_costs_only_the_task_that_made_it(play):
     progress, _, tasks = play(Query(**WIDE, stages=("total", "finish")), lose_one)
     later = tasks[tasks.index(reduces(tasks, "finish")[0]) :]
     assert progress.state == "exact" and not any(isinstance(task, Scan) for task in later)
-    assert {task.partition for task in reduces(later, "total")} == {0}
+    assert {task.partition for task in reduces(later, "total")} == {0} and "missing" in failures
+
+
+@pytest.mark.parametrize("has_twins", [False, True])
+def test_a_stage_begins_again_if_its_input_may_have_come_out_otherwise(
+    play, failures, monkeypatch, has_twins
+):
+    def lose_one(cluster, _, task):
+        sent.extend(reduces([task], "finish"))
+        if len(sent) == 20 and task is sent[-1]:
+            del cluster.world.nodes[task.held[0].worker].held[task.held[0].id]
+
+    sent = []
+    monkeypatch.setattr(fold, "has_twins", lambda _: has_twins)
+    progress, _, tasks = play(Query(**WIDE, stages=("total", "finish")), lose_one, chunks=120)
+    later = tasks[max(at for at, task in enumerate(tasks) if reduces([task], "total")) :]
+    assert progress.state == "exact" and "missing" in failures
+    assert (finished(later) == finished(tasks)) == has_twins
+    assert {task.restarts for task in reduces(later, "finish")} == {int(has_twins)}
 
 
 def test_rows_in_no_order_are_never_put_together_from_different_scans(play, monkeypatch):
@@ -230,11 +266,8 @@ def test_rows_in_no_order_are_never_put_together_from_different_scans(play, monk
     )
     last_scan = max(at for at, task in enumerate(tasks) if isinstance(task, Scan))
     assert progress.state == "exact" and last_scan >= killed[0]
-
-    def partitions(tasks):
-        return {t.partition + n for t in reduces(tasks, "finish") for n in range(t.span)}
-
-    assert partitions(tasks[last_scan:]) == partitions(tasks)
+    assert finished(tasks[last_scan:]) == finished(tasks)
+    assert all(task.restarts for task in reduces(tasks[last_scan:], "finish"))
 
 
 def test_a_quantiles_values_are_thinned_where_they_lie_before_any_is_moved(play):

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from foresum.coordinator.jobs.pages import PageCount
 from foresum.model.config import Member
 from foresum.model.control import Planners, PutPage
 from foresum.model.errors import Unavailable
@@ -36,6 +37,27 @@ async def test_pages_go_round_a_coordinator_that_is_cut_off_and_wait_for_a_quoru
         assert isinstance(outcome, Reduced) and outcome.pages, outcome
     for server in servers:
         server.close()
+
+
+async def test_pages_from_before_a_restart_do_not_count_against_the_limit(boss):  # noqa: F811
+    def put(link, page):
+        count.add(replace(page, data=memoryview(bytes(600_000))))
+        return boss._put(link, page)
+
+    count, planners = (
+        PageCount(result_mb=1),
+        [f"127.0.0.1:{boss.planner.sockets[0].getsockname()[1]}"],
+    )
+    server = await listen("127.0.0.1:0", {Hello: lambda *_: Planners(planners), PutPage: put}, None)
+    member = Member("c", port=server.sockets[0].getsockname()[1] - 1)
+    boss.config = replace(boss.config, coordinators=(member,))
+    await boss.hire("a")
+    held, ends = await boss.hold("a", boss.table.chunks), []
+    for partition, restarts in (0, 0), (1, 1), (0, 1):
+        boss.assign("a", BY_USER, Reduce(partition, held, restarts=restarts))
+        ends.append(await boss.outcomes.get())
+    assert all(isinstance(end, Reduced) for end in ends[:2]) and "1 MB" in ends[2].message
+    server.close()
 
 
 @pytest.mark.parametrize(("width", "is_held"), [(1, False), (1500, True)])

@@ -93,11 +93,15 @@ class LocalBlobStore(BlobReader):
     def lacks(self, ids: Iterable[str]) -> list[str]:
         return [id for id in ids if id in self.damaged or not self._path(id).exists()]
 
+    def room(self) -> int:
+        """The bytes that large blobs may yet take."""
+        return shutil.disk_usage(self._folder).free - RESERVE
+
     def write(self, id: str, data: bytes | memoryview) -> None:
         """Returns once the blob would survive a power cut."""
         path = self._path(id)
         is_optional = len(data) > SMALL and id not in self.vital
-        if is_optional and shutil.disk_usage(self._folder).free - len(data) < RESERVE:
+        if is_optional and len(data) > self.room():
             raise OSError(errno.ENOSPC, f"under {RESERVE >> 20} MB is free", str(self._folder))
         descriptor, part = tempfile.mkstemp(".part", dir=self._folder)
         try:

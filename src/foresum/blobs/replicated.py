@@ -23,8 +23,9 @@ from cachetools import TTLCache
 from msgspec import Struct
 
 from foresum.blobs.local import SMALL, LocalBlobStore, blob_id, owner_of
+from foresum.blobs.pages import PageWriter
 from foresum.blobs.versions import Versions
-from foresum.model.errors import NotFound, Unavailable
+from foresum.model.errors import NotFound, QueryError, Unavailable
 from foresum.system import Background
 from foresum.wire import Channel, Handlers, bulk
 
@@ -52,6 +53,7 @@ class StoreCopy(Struct, frozen=True):
 
     id: str
     data: memoryview
+    is_page: bool = False
 
 
 class FetchCopies(Struct, frozen=True):
@@ -77,7 +79,7 @@ class Blobs:
     def __init__(
         self, local: LocalBlobStore, peers: Sequence[str], tls: ssl.SSLContext | None
     ) -> None:
-        self.local = local
+        self.local, self._pages = local, PageWriter(local)
         self._peers = [Peer(address, tls) for address in peers]
         self._majority = (len(peers) + 1) // 2 + 1
         self.handlers: Handlers = {
@@ -93,22 +95,31 @@ class Blobs:
         self._straggling = 0
         self._background = Background()
 
-    async def put(self, data: bytes | memoryview, owner: str) -> str:
-        """The blob's id, once a majority has it on disk. Raises `Unavailable` short of that."""
+    async def put(self, data: bytes | memoryview, owner: str, is_page: bool = False) -> str:
+        """The blob's id, once a majority has it on disk. Raises `Unavailable` short of that.
+
+        A page raises `QueryError` if its job's answer has filled so many disks that no majority is
+        left.
+        """
         id = await self._hashing(len(data), lambda: blob_id(data, owner))
-        copy, seconds = StoreCopy(id, memoryview(data)), 5 + len(data) / SLOWEST_BYTES_S
+        copy, seconds = StoreCopy(id, memoryview(data), is_page), 5 + len(data) / SLOWEST_BYTES_S
         channels = [peer.quick if len(data) <= SMALL else peer.bulk for peer in self._peers]
-        writes = [self._spawn(self._keep(id, data))]
+        writes = [self._spawn(self._keep(id, data, is_page))]
         writes += [self._spawn(channel.call(copy, type(None), seconds)) for channel in channels]
-        pending, stored, failures = set(writes), 0, list[str]()
-        while stored < self._majority <= stored + len(pending):
+        pending, stored, failures = set(writes), 0, list[BaseException]()
+        filled, spare = list[QueryError](), len(writes) - self._majority
+        while stored < self._majority and pending and (len(failures) <= spare or filled):
             done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            failures += [str(error) for write in done if (error := write.exception())]
+            failures += [error for write in done if (error := write.exception())]
+            filled = [error for error in failures if isinstance(error, QueryError)]
             stored = len(writes) - len(pending) - len(failures)
         if pending:
             self._spawn(self._finish(pending, len(data)))
+        if len(filled) > spare:
+            raise filled[0]
         if stored < self._majority:
-            raise Unavailable(f"cannot store on a majority of coordinators: {'; '.join(failures)}")
+            why = "; ".join(map(str, failures))
+            raise Unavailable(f"cannot store on a majority of coordinators: {why}")
         return id
 
     async def get(self, id: str) -> bytes:
@@ -204,16 +215,16 @@ class Blobs:
         for id, data in copies.items():
             self.local.write(id, data)
 
-    async def _keep(self, id: str, data: bytes | memoryview) -> None:
+    async def _keep(self, id: str, data: bytes | memoryview, is_page: bool) -> None:
         if len(data) <= SMALL:
             self._recent[id] = bytes(data)
             if len(self._recent) > RECENT_BLOBS:
                 self._recent.popitem(last=False)
-        await self._on_thread(len(data), self.local.write, id, data)
+        await self._on_thread(len(data), (self._pages if is_page else self.local).write, id, data)
 
     async def _accept(self, copy: StoreCopy) -> None:
         await self._check({copy.id: copy.data})
-        await self._keep(copy.id, copy.data)
+        await self._keep(copy.id, copy.data, copy.is_page)
 
     async def _check(self, copies: Mapping[str, bytes | memoryview]) -> None:
         def check() -> None:

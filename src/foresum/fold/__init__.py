@@ -17,7 +17,7 @@ from foresum.fold.answer import (
 )
 from foresum.fold.blocks import Block, Extent, select
 from foresum.fold.leaders import race_of
-from foresum.fold.reducing import Partition, finish_digests, stages_of, step_at
+from foresum.fold.reducing import Partition, finish_digests, has_twins, stages_of, step_at
 from foresum.fold.runs import empty, merge, run_of
 from foresum.fold.spill import Spill
 from foresum.fold.stages import Shuffle, find_brackets, listed, split, thinnable
@@ -36,6 +36,7 @@ __all__ = [
     "finish_digests",
     "first_rows",
     "groups",
+    "has_twins",
     "headline",
     "listed",
     "merge",

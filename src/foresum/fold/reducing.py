@@ -11,6 +11,7 @@ Whatever a stage leaves held is also sent as a digest if it is small. Once all o
 coordinator does the rest.
 """
 
+import re
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -52,13 +53,14 @@ from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
 from foresum.model.tasks import Held, Reduce, Reduced, Stage
-from foresum.scan.columns import value_numbers
+from foresum.scan.columns import extreme_types, key_types, value_numbers, value_types
 
 Rows = Callable[[str], Iterator[pa.Table]]
 """A task's input, by section."""
 
 _RANKED = "ranked"
 """The section of groups that wait for the `window` or `answer` stage."""
+_TWINNED = re.compile(r"\b(FLOAT|DOUBLE|INTERVAL|VARIANT)\b")
 
 
 class Partition(NamedTuple):
@@ -74,6 +76,13 @@ class Partition(NamedTuple):
 def stages_of(plan: Plan) -> list[Stage]:
     """Those of all its steps. Each step has one `finish`."""
     return [stage for step in steps_of(plan) for stage in _stages(step)]
+
+
+def has_twins(plan: Plan) -> bool:
+    """Whether its state may hold values that are equal but can be told apart, as 0.0 and -0.0 can,
+    or a month and 30 days. A merge keeps whichever it meets first."""
+    columns = (key_types(step) | value_types(step) | extreme_types(step) for step in steps_of(plan))
+    return any(_TWINNED.search(kind) for types in columns for kind in types.values())
 
 
 def step_at(stages: list[Stage], place: int) -> int:

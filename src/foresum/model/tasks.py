@@ -217,6 +217,8 @@ class Reduce(Struct, frozen=True, tag=True):
     brackets: dict[str, pa.Table] = {}
     """In a top N's first stage, as in a `Gather`. A run that was not thinned then adds no part of a
     group that the others have dropped."""
+    restarts: int = 0
+    """How often the job has begun stages again. Earlier pages are no part of its answer."""
 
 
 Measure = Read | KeyRead | ExtremesRead | CoverRead | Probe | KeyProbe

@@ -8,8 +8,9 @@ A task only ever reads runs that cover the whole table, so what it makes depends
 table. One that is finished stays good whatever is lost later, and a run that is lost costs only the
 task that made it. A task that fails for a machine's fault is tried again for as long as it takes.
 
-Rows that are listed in no order are the exception. Each goes to the partition of a number that its
-scan gave it, and another scan may give it another.
+There are two exceptions, in which stages begin again. A row that is listed in no order goes to the
+partition of a number that its scan gave it, and another scan may give it another. And a task that
+is done again may keep another of two equal values, which a later stage may put elsewhere.
 """
 
 from collections import defaultdict
@@ -79,6 +80,7 @@ class Reduction:
         """The latest failure, if nothing has succeeded since."""
         self.stages: list[list[Part]] = []
         """Those that have begun."""
+        self._restarts = 0
         self.open: dict[int, Attempt] = {}
 
     def is_done(self) -> bool:
@@ -116,6 +118,8 @@ class Reduction:
             sound = {name: m for name, m in machines.items() if name not in shunned}
             self._begin_stage(inline, sound or machines, now)
         stage = self._current()
+        if stage + 1 < len(self.stages) and fold.has_twins(self._plan):
+            self._restart(stage + 1)
         parts, late = self.stages[stage], self._late(machines, now)
         running = {a.part for a in self.open.values() if not a.is_duplicated}
         room = self._dispatcher.tuning.worker.open_reduces * len(machines) - len(running)
@@ -157,7 +161,9 @@ class Reduction:
                 first, held = part.task.partition, self._sources(stage, part.task.partition)
                 own = {} if stage else fold.select(inline, first, first + part.task.span)
                 kept = {} if stage else self._gathering.kept
-                task = replace(part.task, held=held, inline=own, brackets=kept)
+                task = replace(
+                    part.task, held=held, inline=own, brackets=kept, restarts=self._restarts
+                )
                 machine.book(queue, part.share * load.cpu / machine.speed, now)
                 number = self._dispatcher.send(machine, "sweep", task, now, holders_of(held))
                 self.open[number] = Attempt(part, now, placement.finish[name])
@@ -191,9 +197,15 @@ class Reduction:
     def expect_rescans(self) -> None:
         """Parts of rows in no order must all come from the same scans, so they begin again."""
         if self._plan.listing and not self._plan.listing.order and not self.is_done():
-            for number in list(self.open):
-                self._abandon(number)
-            self.stages = []
+            self._restart(0)
+
+    def _restart(self, stage: int) -> None:
+        """Drop it and all that follow it."""
+        dropped = {part for parts in self.stages[stage:] for part in parts}
+        for number in [n for n, attempt in self.open.items() if attempt.part in dropped]:
+            self._abandon(number)
+        del self.stages[stage:]
+        self._restarts += 1
 
     def _is_whole(self, stage: int) -> bool:
         return all(part.outcome is not None for part in self.stages[stage])

@@ -106,7 +106,8 @@ class Transfers:
     async def store(self, order: Store) -> list[Page]:
         work, task = order.work, cast(Reduce, order.work.task)
         job = work.job.name.rpartition("/")[0]  # without its epoch
-        answer, part = f"{work.job.name} {task.step} {task.stage}", repr((task.partition, task.low))
+        answer = f"{work.job.name} {task.restarts} {task.step} {task.stage}"
+        part = repr((task.partition, task.low))
 
         async def put(number: int, path: Path, rows: int) -> Page:
             async with self._uploads:

@@ -19,6 +19,7 @@ planners, executors, workers, the network or the ledger. Two queues are watched:
 Ready jobs' exact work is in neither, as it gives way to both. And all work is shared out by user,
 so a few users' jobs delay nobody else by much: they are a queue only once a crowd is waiting.
 A job that waits for a fault to pass is in neither, and nor is one that new jobs pass at once.
+But quick jobs pass a flood of scans too, so the second excuses only one such job of each user.
 """
 
 import asyncio
@@ -172,6 +173,8 @@ class Admission:
         self._probed = -inf
         self._free = deque[float]()
         """When each job of the last interval had a first snapshot that cost no worker's time."""
+        self._excused: dict[str, str] = {}
+        """By user, the job that is taken to be long by nature, until it is ready."""
         self._burst: set[str] = set()
         """The users let in since the first queue was last short, up to its share of a burst."""
         self._burst_size = BURST / max(1, len(config.coordinators))
@@ -215,10 +218,14 @@ class Admission:
             first.drop(lambda _: True, now - SMALL_SECONDS)
         while self._free and now - self._free[0] > INTERVAL:
             self._free.popleft()
+        running = self._store.running
+        self._excused = {
+            user: id
+            for user, id in self._excused.items()
+            if id in running and not running[id].progress.first_ready
+        }
         if first.passing_share(now, but=len(self._free)) >= PASSING_SHARE:
-            second.drop(
-                lambda id: not self._store.running[id].progress.version, now - SMALL_SECONDS
-            )
+            second.drop(self._excuse, now - SMALL_SECONDS)
         if not (first.is_crowded(now) or first.is_overloaded(now)):
             self._burst.clear()
         first.note(now, first.is_crowded(now) and first.least_wait(now) > FIRST_SNAPSHOT_SECONDS)
@@ -228,6 +235,10 @@ class Admission:
         while True:
             await asyncio.sleep(TICK)
             self.measure(time.monotonic())
+
+    def _excuse(self, id: str) -> bool:
+        job, progress = self._store.running[id]
+        return not progress.version and self._excused.setdefault(job.user, id) == id
 
     def _follow(self, id: str) -> None:
         if id in self._store.jobs:

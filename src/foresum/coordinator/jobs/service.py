@@ -184,7 +184,7 @@ class Jobs:
         if page.job not in self._store.running:
             raise Fenced(f"job {page.job} has ended")
         self._pages.setdefault(page.job, PageCount(self._limits.result_mb)).add(page)
-        return await self._blobs.put(page.data, owner_for(page.job))
+        return await self._blobs.put(page.data, owner_for(page.job), is_page=True)
 
     async def _end(
         self, id: str, rule: Callable[[View], Change | None], require_caller: Check

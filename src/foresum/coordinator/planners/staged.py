@@ -231,6 +231,9 @@ class StagedJob:
             before = earlier.get(stage.name)
             if before and before.request.sql != stage.sql:  # another release cut it otherwise
                 before = None
+            if before and before.lookups != job.lookups:  # a result came out otherwise this time
+                stale = replace(before.manifest, resume=None)
+                before = replace(before, manifest=stale, has_rows=False)
             if before and before.has_rows and job.edition == EDITION:
                 self._latest[stage.name] = replace(before.manifest, job=job.id, cost=0.0)
                 self._news.set()

@@ -25,10 +25,10 @@ def free_ports(count: int) -> list[int]:
         return [one.getsockname()[1] for one in sockets]
 
 
-def environment(port: int) -> dict[str, str]:
+def environment(port: int, host: str = "127.0.0.1") -> dict[str, str]:
     return {
         "AWS_EC2_METADATA_DISABLED": "true",
-        "AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{port}",
+        "AWS_ENDPOINT_URL_S3": f"http://{host}:{port}",
         "AWS_ACCESS_KEY_ID": KEY,
         "AWS_SECRET_ACCESS_KEY": SECRET,
     }
@@ -93,12 +93,14 @@ def put(store, url: str, data: bytes) -> None:
 class Proxy:
     """Holds each request for `delay` seconds. Requests must have no body."""
 
-    def __init__(self, target: int, delay: float = 0.0, port: int = 0) -> None:
+    def __init__(
+        self, target: int, delay: float = 0.0, port: int = 0, host: str = "127.0.0.1"
+    ) -> None:
         self._target, self.delay, self.on_request = target, delay, None
         self.requests = []
         """The path and the range of each."""
         self._waiting = self.most_waiting = 0
-        self._listener = socket.create_server(("127.0.0.1", port), backlog=4096, reuse_port=True)
+        self._listener = socket.create_server((host, port), backlog=4096, reuse_port=True)
         self.port = self._listener.getsockname()[1]
 
     def __enter__(self):

@@ -29,7 +29,7 @@ from faults.record import Edition, Record, TableCall
 
 PINNED, SHARED, OWN = TABLES = "changing", "followed", "followed_own"
 FILES = 16
-FRESH_SECONDS, MOVES = 30, 10
+FRESH_SECONDS, MOVES = 30, 1000
 SPARED = 8
 """A followed file is left alone for so many editions, as a listing is not one instant."""
 STEPS = ["remove", "add", "rewrite"]

@@ -14,11 +14,19 @@ sound listing the table keeps its version, and after 30 s takes the files as sta
 a change takes two listings. While 400 objects moved, 179 of 238 answers were stale, and while 600 local files
 did, 11 of 12, on a busy machine; none was wrong.
 
-What is left cannot be closed without a snapshot, which neither S3 nor a file system gives. A file that dodges
-two listings in a row, by moving again each time, looks deleted. Two files that arrive during one listing may
+A file could still dodge two listings in a row, by moving again each time. On a local disk inotify tells of that. A
+file is missed only if it leaves one path and reaches another during the listing, so a listing in which both were heard
+is never used. Nor is one that has a loss, heard an arrival, and began to watch a folder, where a departure may have
+gone unheard. A source that only grows or only shrinks pays nothing.
+
+**Why the rest cannot be closed:** S3 and network mounts tell of no change, and give no snapshot. A file that moves
+to the part that has been listed, during each of n listings, gives the very replies that its deletion would. So a
+rule that ever takes a deletion after n listings also takes this for one. More listings only ask for more moves, and
+make every deletion later. Two files that arrive during one listing may
 be taken in the other order. Workers' disks are listed one by one.
 
-**Test:** `test_files_that_move_once_are_each_listed_once`, `test_a_file_that_moves_during_a_listing`, in
+**Test:** `test_files_that_move_once_are_each_listed_once`, `test_a_file_that_moves_during_a_listing`,
+`test_a_file_on_a_local_disk_cannot_dodge_its_listings`, `test_nor_can_it_by_way_of_a_folder_that_is_not_yet_watched`, in
 `tests/tables/test_confirming.py`.
 
 Still failing: `test_a_file_that_dodges_two_listings_is_not_taken_for_deleted`, in the same file.

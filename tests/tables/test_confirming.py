@@ -114,3 +114,44 @@ async def test_a_link_that_is_switched_beyond_a_linked_folder_is_seen_at_once(tm
     (tmp_path / "next").rename(tmp_path / "current")
     await caller.look()
     assert sorted(path[-5] for path in caller.files) == ["0", "2"]
+
+
+@pytest.mark.parametrize("hops", [2, 3, 40])
+async def test_a_file_on_a_local_disk_cannot_dodge_its_listings(tmp_path, monkeypatch, hops):
+    """It moves on just before each look at it."""
+
+    def hop():
+        (tmp_path / f"{places[0]}.csv").rename(tmp_path / f"{places[1]}.csv")
+        places.pop(0)
+
+    def again(walk, paths):
+        hop() if places[1:] else None
+        return real(walk, paths)
+
+    places, real = list(range(hops + 2)), listing.Walk.again
+    put(tmp_path / "0.csv"), put(tmp_path / "still.csv")
+    await (caller := Caller(tmp_path)).look()
+    monkeypatch.setattr(listing.Walk, "again", again)
+    hop()
+    while places[1:]:
+        assert (await caller.look()).doubt == TORN or len(caller.files) == 2
+    assert not (await caller.look()).doubt and len(caller.files) == 2
+
+
+async def test_nor_can_it_by_way_of_a_folder_that_is_not_yet_watched(tmp_path, monkeypatch):
+    def names(folder):
+        if folder == f"{tmp_path}/b" and moves:  # c has been listed
+            (tmp_path / "a/0.csv").rename(tmp_path / moves.pop())
+        return sorted(real(folder))
+
+    def again(walk, paths):
+        if (tmp_path / "c/0.csv").exists():
+            (tmp_path / "c/0.csv").rename(tmp_path / "b/0.csv")
+        return real_again(walk, paths)
+
+    moves, real, real_again = ["c/0.csv"], listing._names, listing.Walk.again
+    for name in "a/0.csv", "b/1.csv", "c/2.csv":
+        put(tmp_path / name)
+    monkeypatch.setattr(listing, "_names", names)
+    monkeypatch.setattr(listing.Walk, "again", again)
+    assert not (await (caller := Caller(tmp_path)).look()).doubt and len(caller.files) == 3

@@ -4,15 +4,28 @@ A listing takes time. A file that moves to where it has yet to look is listed tw
 moves the other way is missed. The next listing shows either: the double's old name goes, or the
 missed file arrives. So a listing that differs from the one before it is held until the next, and is
 sound unless an arrival was followed by a loss, or a loss by an arrival. A source that only grows,
-or only shrinks, is thus never in doubt. See journal/bug-torn-listings.md for what this cannot tell.
+or only shrinks, is thus never in doubt.
+
+A file that moves again during the next listing is missed by both. Only a watch can tell of that:
+see `Stirs`, and journal/bug-torn-listings.md.
 """
 
 from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 from foresum.tables.listing import Listed
 
 Changes = dict[str, Listed | None]
 """By path: the file that is there now, if any."""
+
+
+class Stirs(NamedTuple):
+    """What a watch has heard, and done, from the start of the latest listing on."""
+
+    has_arrival: bool = False
+    has_departure: bool = False
+    has_new_folder: bool = False
+    """Whether it began to watch a folder, so that a departure from there may have gone unheard."""
 
 
 class Listings:
@@ -21,14 +34,18 @@ class Listings:
         self._held: Changes = {}
         self._has_gained, self._has_lost = False, True
         """Of the latest listing. Nothing tells what the first one has missed."""
-        self._is_first = True
+        self._is_first = self._may_lack = True
+        """Whether what is held may lack a file: it has a loss, or the first listing."""
+        self._is_moving = False
 
     @property
     def is_settled(self) -> bool:
         """Whether the latest listing has been released."""
-        return not (self._held or self._is_first)
+        return not (self._held or self._is_first or self._is_moving)
 
-    def add(self, paths: Iterable[str], found: Mapping[str, Listed]) -> Changes | None:
+    def add(
+        self, paths: Iterable[str], found: Mapping[str, Listed], stirs: Stirs | None = None
+    ) -> Changes | None:
         """Take a listing of these paths. Gives the changes up to the one before, if it is sound."""
         changes = {p: found.get(p) for p in paths if found.get(p) != self.latest.get(p)}
         has_gained = any(path not in self.latest for path in changes)
@@ -37,7 +54,11 @@ class Listings:
             for path, file in changes.items()
         )
         is_torn = (self._has_gained and has_lost) or (self._has_lost and has_gained)
-        sound = None if is_torn else self.release()
+        stirs = stirs or Stirs()
+        may_have_left = stirs.has_departure or (stirs.has_new_folder and self._may_lack)
+        self._is_moving = stirs.has_arrival and may_have_left
+        sound = None if is_torn or self._is_moving else self.release()
+        self._may_lack |= self._is_first or None in changes.values()
         self._has_gained, self._has_lost = has_gained, has_lost or (self._is_first and has_gained)
         self._is_first = False
         self._held |= changes
@@ -46,7 +67,7 @@ class Listings:
 
     def release(self) -> Changes:
         """The changes up to the latest listing, sound or not."""
-        held, self._held = self._held, {}
+        held, self._held, self._may_lack = self._held, {}, False
         return held
 
 

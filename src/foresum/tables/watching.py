@@ -24,7 +24,7 @@ from inotify_simple import INotify, flags
 from msgspec import Struct
 
 from foresum.tables import listing, mounts, s3, storage
-from foresum.tables.confirming import Changes, Listings, apply
+from foresum.tables.confirming import Changes, Listings, Stirs, apply
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.finding import Source
 from foresum.tables.listing import Listed
@@ -37,7 +37,7 @@ EVENTS = (
     flags.CREATE | flags.DELETE | flags.MOVED_FROM | flags.MOVED_TO | flags.MODIFY
     | flags.ATTRIB | flags.CLOSE_WRITE | flags.DELETE_SELF | flags.MOVE_SELF
 )  # fmt: skip
-ARRIVALS = flags.CREATE | flags.MOVED_TO
+ARRIVALS, DEPARTURES = flags.CREATE | flags.MOVED_TO, flags.DELETE | flags.MOVED_FROM
 
 
 class Look(Struct, frozen=True):
@@ -150,8 +150,9 @@ class Watch:
         """The last whole listing, if its folders are watched."""
         self._walking: listing.Walk | None = None
         self._descriptors: set[int] = set()
-        self._heard: deque[str | None] = deque()
-        """Paths to look at again. None calls for a whole listing."""
+        self._heard: deque[tuple[str | None, int]] = deque()
+        """Paths to look at again, each with its event. None calls for a whole listing."""
+        self._has_new_folder = False
         self._footing: object = None
         self._deleted: set[str] = set()
         self._times = self._latest_times = _Times()
@@ -173,13 +174,16 @@ class Watch:
     def update(self, order: Look, asked: float) -> None:
         """List once more. That may only confirm the listing before."""
         began, before = time.monotonic(), self._latest_times
-        heard = {self._heard.popleft() for _ in range(len(self._heard))}
+        events = {self._heard.popleft() for _ in range(len(self._heard))}
+        heard = {path for path, _ in events}
+        came, left = (any(mask & way for _, mask in events) for way in (ARRIVALS, DEPARTURES))
+        stirs, self._has_new_folder = Stirs(came, left, self._has_new_folder), False
         walk, self._walk = self._walk, None
         is_thorough = order.is_thorough and before.thorough < asked
         is_due = began - before.listed >= WHOLE_SECONDS * (1 if order.within else 2)
         if walk and not (is_thorough or is_due or None in heard or self._has_shifted(walk)):
             paths = walk.linked.union(filter(None, heard))
-            sound, doubt = self._listings.add(paths, walk.again(paths)), ""
+            sound, doubt = self._listings.add(paths, walk.again(paths), stirs), ""
             self._walk, self._latest_times = walk, before._replace(updated=began)
         else:
             deleted = self._deleted.copy()
@@ -187,7 +191,7 @@ class Watch:
             self._declare(declared)
             self._watch_log()
             found = {file.path: file for file in files}
-            sound = self._listings.add(found.keys() | self._listings.latest.keys(), found)
+            sound = self._listings.add(found.keys() | self._listings.latest.keys(), found, stirs)
             self._latest_times = _Times(began, began, began if is_thorough else before.thorough)
             self._took = time.monotonic() - began
             self._forget_deletions(deleted)
@@ -222,12 +226,12 @@ class Watch:
         if walk and mask & flags.DELETE_SELF:
             self._deleted.add(folder)
         if walk is None or not name:  # a log or the folder itself has changed, or events were lost
-            self._heard.append(None)
+            self._heard.append((None, ARRIVALS | DEPARTURES if mask & flags.Q_OVERFLOW else 0))
             self._stir(walk is not None and not mask & flags.ATTRIB)
         elif walk.may_want(path := listing.join(folder, name)):
             is_folder = mask & flags.ISDIR or path in walk.folders or walk.is_folder(path)
             if is_folder or walk.wants(path):
-                self._heard.append(None if is_folder else path)
+                self._heard.append((None if is_folder else path, mask))
                 self._stir(path in self._listings.latest or bool(is_folder and not mask & ARRIVALS))
 
     def close(self) -> None:
@@ -263,6 +267,7 @@ class Watch:
         try:
             found = walk.run(enter)
         finally:
+            self._has_new_folder = bool(descriptors - self._descriptors)
             notifier.remove(self, self._descriptors - descriptors)
             self._descriptors = descriptors
         self._walk = walk if is_local and all(is_local.values()) else None

@@ -124,6 +124,15 @@ def test_the_exact_answer_of_a_job_that_moved_lies_within_its_earlier_bounds(
     assert first.low[0][0].as_py() <= only(job)
 
 
+async def test_a_job_that_cannot_keep_ahead_of_a_deletion_waits_for_its_end():
+    job = Job("j", "ann", 0.0, Request(""), "old", None, moves=100)
+    following = Mock(has_lost=Mock(side_effect=[True, True, False]))
+    moves = Moves(Mock(), following, Mock())
+    moves._await_change, moves._move = AsyncMock(return_value=True), AsyncMock(return_value=True)
+    assert await moves.after_loss(job, 1, Loss("old", 0))
+    assert (following.has_lost.call_count, moves._move.call_count) == (3, 1)
+
+
 @pytest.mark.xfail(reason="no version can be read whole if files go faster than scans", strict=True)
 async def test_a_job_moves_however_often_it_loses_a_file():
     job = Job("j", "ann", 0.0, Request(""), "old", None, moves=MOST_MOVES)

@@ -28,8 +28,10 @@ from foresum.model.errors import Fenced, TableError, Unavailable
 from foresum.model.job import Job, Pin
 from foresum.model.snapshot import Manifest
 
-MOST_MOVES, MOST_EARLY_MOVES = 100, 5
+MOST_MOVES, MOST_EARLY_MOVES = 1000, 5
 """Files may go faster than a job reads them. The last moves are kept for one that would fail."""
+HASTY_MOVES, LULL_SECONDS, REST_SECONDS = 100, 3.0, 30.0
+"""After so many moves, each waits for so long a lull in the losses, but no longer than a rest."""
 YOUNG_SECONDS = 1.0
 """An exact answer is right for its version. Only one that took so little is worth doing again."""
 LOOK_GAP = 0.25
@@ -63,8 +65,11 @@ class Moves:
 
     async def after_loss(self, job: Job, epoch: int, loss: Loss) -> bool:
         pin = next(pin for pin in job.pins if pin.table == loss.table)
-        is_taken = await self._await_change(pin, loss.chunk)
-        return is_taken and job.moves < MOST_MOVES and await self._move(job, pin, epoch)
+        if not await self._await_change(pin, loss.chunk) or job.moves >= MOST_MOVES:
+            return False
+        if job.moves >= HASTY_MOVES:
+            await self._await_lull(pin)
+        return await self._move(job, pin, epoch)
 
     async def from_retired(self, job: Job, epoch: int) -> bool:
         """For a job that waits for some files' holders."""
@@ -111,6 +116,14 @@ class Moves:
                 return False
             if waited > MOVE_SECONDS:
                 raise Unavailable("its table's files cannot be checked")
+            await asyncio.sleep(LOOK_GAP)
+
+    async def _await_lull(self, pin: Pin) -> None:
+        """A job that cannot keep ahead of a deletion outlasts it, and wastes little work."""
+        deadline = time.monotonic() + REST_SECONDS
+        while (now := time.monotonic()) < deadline:
+            if not self._following.has_lost(pin.lineage, now - LULL_SECONDS, was_told=False):
+                return
             await asyncio.sleep(LOOK_GAP)
 
     async def _move(self, job: Job, pin: Pin, epoch: int, with_rows: bool = False) -> bool:

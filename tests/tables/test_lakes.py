@@ -158,6 +158,22 @@ def test_delta_follows_a_widened_type(engine, tmp_path):
     assert after.everything == before.everything
 
 
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_delta_follows_a_partition_that_is_widened_to_a_time(engine, tmp_path, has_checkpoint):
+    write_deltalake(tmp_path, rows(1, 2, at=[NOON.date(), None]), partition_by=["at"])
+    before, metadata = add(engine, tmp_path), action(tmp_path, "metaData")
+    file = action(tmp_path, "add") | {"path": "b.parquet", "stats": None}
+    if has_checkpoint:
+        DeltaTable(tmp_path).create_checkpoint()
+    metadata["schemaString"] = metadata["schemaString"].replace('"date"', '"timestamp_ntz"')
+    write(tmp_path / "b.parquet", rows(3))
+    later = {"add": file | {"partitionValues": {"at": str(NOON)}}}
+    commit(tmp_path, protocol("typeWidening", "timestampNtz"), {"metaData": metadata}, later)
+    for previous in None, before:
+        found = [row["at"] for row in read(engine, add(engine, tmp_path, previous))]
+        assert found == [dt.datetime(2026, 3, 1), None, NOON]
+
+
 def test_delta_refuses_by_name_what_it_does_not_apply(engine, tmp_path):
     write_deltalake(
         own := tmp_path / "t", rows(1, 2), configuration={"delta.enableDeletionVectors": "true"}

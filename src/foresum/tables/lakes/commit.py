@@ -3,6 +3,7 @@
 import hashlib
 import re
 from collections.abc import Iterable
+from pathlib import Path
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -11,6 +12,7 @@ from msgspec import Struct
 from foresum.model.codec import encode
 from foresum.model.errors import HasDeletes, TableError
 from foresum.model.table import PartitionValues
+from foresum.tables import s3
 
 SCHEMES = {"file": "", "s3": "s3:/", "s3a": "s3:/", "s3n": "s3:/"}
 PARTITION_TYPES = (
@@ -58,6 +60,13 @@ def located(location: str) -> str:
     if scheme not in SCHEMES or not rest.startswith("/"):
         raise TableError(f"{location} is neither an absolute path nor in S3")
     return SCHEMES[scheme] + rest
+
+
+def contents(path: str) -> bytes:
+    if not s3.is_url(path):
+        return Path(path).read_bytes()
+    version = s3.current(path)
+    return s3.read(version, 0, version.size)
 
 
 def partition_texts(field: pa.Field, values: Iterable[object]) -> list[tuple[str, str | None]]:

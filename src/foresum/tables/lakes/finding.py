@@ -27,6 +27,8 @@ WITH_HINT = re.compile(rf"{METADATA.pattern}|version-hint\.text")
 OUT_OF_REACH = re.compile(
     r"status code: (408|429|5\d\d)|SlowDown|RequestTimeout|ExpiredToken|error sending request"
     r"|response body|timed out|ServiceUnavailableError|Max retries exceeded"
+    r"|ServerError|TooManyRequestsError|Connection (aborted|broken|refused|reset)"
+    r"|database is locked|server closed the connection"
 )
 """The libraries tell only in words that a store or a catalog is away, slow or overloaded."""
 NEXT_CAUSE = re.compile(r"\s*(\x1b\[\d+m)?↳(\x1b\[\d+m)? *")

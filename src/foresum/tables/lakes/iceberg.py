@@ -7,14 +7,15 @@ a commit costs only the manifests that it adds.
 import io
 import re
 import threading
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, wait
 from functools import cache
-from pathlib import Path
 from typing import Any, NoReturn
 
 from cachetools import LRUCache, cached
-from pyiceberg.catalog import load_catalog
-from pyiceberg.io import FileIO, InputFile
+from pyiceberg.catalog import Catalog, load_catalog
+from pyiceberg.io import PY_IO_IMPL, FileIO, InputFile
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.manifest import DataFileContent, FileFormat, ManifestFile
 from pyiceberg.schema import index_by_id
@@ -22,12 +23,13 @@ from pyiceberg.serializers import NOOP_COMPRESSOR, FromByteStream, GzipCompresso
 from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.transforms import IdentityTransform
 
-from foresum.model.errors import TableError
+from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import PartitionValues
 from foresum.tables import s3
 from foresum.tables.lakes.commit import (
     Commit,
     Declared,
+    contents,
     deletes,
     located,
     partition_texts,
@@ -35,20 +37,45 @@ from foresum.tables.lakes.commit import (
 )
 
 KEPT_ENTRIES = 200_000
+CATALOG_STALLS = 3
+"""A catalog is given so many times as long to answer as S3 is."""
 COMPACT = "Apply them with rewrite_data_files, and then rewrite_position_delete_files"
 HINT = "version-hint.text"
 GZIPPED = re.compile(r"\.(gz|gzip)\.metadata\.json$|\.gz$")
 NAME_IT = "Name it in its catalog, as iceberg://CATALOG/NAMESPACE.TABLE, or name one metadata file"
 Entry = tuple[str, tuple[Any, ...]]
 """A data file's path, and its partition."""
+_calls: dict[tuple[str, str], set[Future[str]]] = defaultdict(set)
+"""By catalog and table, those that have no reply yet."""
 
 
 def current(catalog: str, table: str) -> str:
-    """The metadata file that a catalog has committed."""
-    return located(_catalog(catalog).load_table(table).metadata_location)
+    """The metadata file that a catalog has committed.
+
+    pyiceberg waits for a reply for ever. So a call is left behind if it is late, and the next is
+    given longer, lest their threads pile up.
+    """
+
+    def ask() -> None:
+        try:
+            reply.set_result(_catalog(catalog).load_table(table).metadata_location)
+        except Exception as error:
+            reply.set_exception(error)
+
+    reply, calls = Future[str](), _calls[catalog, table]
+    calls.add(reply)
+    reply.add_done_callback(calls.discard)
+    seconds = CATALOG_STALLS * s3.STALL_SECONDS * len(calls)
+    threading.Thread(target=ask, daemon=True).start()
+    if not wait([reply], seconds).done:
+        raise Unavailable(f"its catalog gave no answer in {seconds:.0f} s")
+    return located(reply.result())
 
 
-_catalog = cache(load_catalog)
+@cache
+def _catalog(name: str) -> Catalog:
+    """Left to itself, it would read metadata with credentials and an endpoint of its own."""
+    return load_catalog(name, **{PY_IO_IMPL: f"{__name__}.{_Files.__name__}"})
 
 
 def read_folder(files: list[str]) -> Commit:
@@ -145,10 +172,7 @@ class _File(InputFile):
         return bool(len(self))
 
     def open(self, seekable: bool = True) -> io.BytesIO:
-        if not s3.is_url(path := located(self.location)):
-            return io.BytesIO(Path(path).read_bytes())
-        version = s3.current(path)
-        return io.BytesIO(s3.read(version, 0, version.size))
+        return io.BytesIO(contents(located(self.location)))
 
 
 class _Files(FileIO):

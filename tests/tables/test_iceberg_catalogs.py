@@ -1,0 +1,93 @@
+"""A catalog is only asked for the committed metadata file, and its faults pass."""
+
+import json
+import threading
+import uuid
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from pyiceberg import catalog as catalogs
+from pyiceberg.io.pyarrow import PyArrowFileIO
+
+from foresum.model.errors import TableError, Unavailable
+from foresum.tables import s3
+from tests.tables.rig import add
+from tests.tables.test_lakes import catalog, iceberg, read, rows
+
+__all__ = ["catalog"]
+
+
+@pytest.fixture
+def described(monkeypatch):
+    """Gives the source of `n.t` in a catalog at that address."""
+
+    def source(uri):
+        monkeypatch.setattr(catalogs._ENV_CONFIG, "get_catalog_config", lambda _: {"uri": uri})
+        return f"iceberg://{uuid.uuid4().hex if uri.startswith('http') else 'lake'}/n.t"
+
+    return source
+
+
+@pytest.fixture
+def rest(catalog, described):
+    """A REST catalog of one table. It meets each of its `faults` once."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            fault = server.faults.pop() if server.faults and "/tables/" in self.path else 200
+            if fault == "silence":
+                ended.wait()
+            if isinstance(fault, str):
+                return
+            location = server.table.metadata_location
+            metadata = json.loads(Path(location.removeprefix("file://")).read_text())
+            body = {"metadata-location": location, "metadata": metadata}
+            self.send_response(fault)
+            self.end_headers()
+            self.wfile.write(json.dumps(body | {"defaults": {}, "overrides": {}}).encode())
+
+    ended = threading.Event()
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.table, server.faults = iceberg(catalog, rows(1)), []
+        server.source = described(f"http://127.0.0.1:{server.server_port}")
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        ended.set(), server.shutdown()
+
+
+def test_a_rest_catalogs_commits_are_followed(engine, rest):
+    table = add(engine, rest.source)
+    rest.table.append(rows(2))
+    assert read(engine, add(engine, rest.source, table)) == [{"x": 1}, {"x": 2}]
+    rest.faults.append(404)
+    with pytest.raises(TableError, match="NoSuchTable"):
+        add(engine, rest.source, table)
+
+
+@pytest.mark.parametrize("fault", [429, 500, 502, 503, 504, "hang-up", "silence"])
+def test_a_rest_catalogs_faults_pass(engine, rest, monkeypatch, fault):
+    table = add(engine, rest.source)
+    rest.faults.append(fault)
+    with monkeypatch.context() as patch, pytest.raises(Unavailable):
+        if fault == "silence":
+            patch.setattr(s3, "STALL_SECONDS", 0.2)
+        add(engine, rest.source, table)
+    rest.faults.clear()
+    assert read(engine, add(engine, rest.source, table)) == [{"x": 1}]
+
+
+def test_a_catalog_reads_no_file_by_itself(engine, catalog, described, monkeypatch):
+    """It would look for credentials of its own, and for Amazon's S3."""
+    iceberg(catalog, rows(1))
+    monkeypatch.setattr(PyArrowFileIO, "new_input", None)
+    assert read(engine, add(engine, described(catalog.properties["uri"]))) == [{"x": 1}]
+
+
+def test_version_3_is_read(engine, catalog):
+    path = Path(iceberg(catalog, rows(1)).metadata_location.removeprefix("file://"))
+    metadata = json.loads(path.read_text()) | {"format-version": 3, "next-row-id": 1}
+    added = {"id": 2, "name": "at", "type": "timestamp_ns", "required": False}
+    metadata["schemas"][0]["fields"] += [added, added | {"id": 3, "name": "u", "type": "unknown"}]
+    path.write_text(json.dumps(metadata | {"last-column-id": 3}))
+    assert read(engine, add(engine, path)) == [{"x": 1, "at": None, "u": None}]

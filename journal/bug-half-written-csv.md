@@ -8,10 +8,25 @@
 
 **Fix:** A file whose last line has no end is refused while it is open for writing, which a read lease tells.
 If it was only noticed, it must also lie still for 1 s, or 4 s where no lease can be had. Refusing all such
-files would break the many that are finished. What is left cannot be closed: a writer that died in a line, or
-that pauses longer on another machine, leaves the bytes of a finished file.
+files would break the many that are finished.
+
+A writer that died leaves one more sign: buffers and disks hold whole blocks. So a file with no last line end whose
+size is a multiple of 4,096 is refused, unless the table has another file with no such end. A finished lone file with
+no last line end has such a size once in 4,096 times, and is told to end its line. Ten `SIGKILL`s of each writer left:
+
+| Writer | Whole rows | No last line end, now refused | A cut row, at another size |
+| --- | --- | --- | --- |
+| `awk`, which uses C's `stdio` | 0 | 10 | 0 |
+| Perl | 0 | 10 | 0 |
+| Python's `csv` | 10 | 0 | 0 |
+| pyarrow | 9 | 1 | 0 |
+| DuckDB | 8 | 0 | 2 |
+
+**Why the rest cannot be closed:** `b,123` with no line end is what a writer of `b,123456` leaves if it dies, and also
+what `"\n".join(lines)` leaves when it is done. The bytes, times and locks are the same, so any rule gives both the
+same verdict, and RFC 4180 allows the second. Only the writer can tell them apart, by renaming the file when it is done.
 
 **Test:** `test_a_last_line_that_is_being_written_is_not_counted`, `test_a_last_line_that_is_written_by_turns_must_lie_still`,
-in `tests/tables/test_unseen.py`.
+`test_a_last_line_that_is_cut_at_the_end_of_a_block_is_not_counted`, in `tests/tables/test_unseen.py`.
 
 Still failing: `test_a_last_line_whose_writer_has_died_is_not_counted`, in the same file.

@@ -13,6 +13,7 @@ from tests.tables.rig import add, ask, contents, table_of, write
 from tests.tables.test_misreading import as_of_the_last_release
 
 ROWS = [("x", 1), ("y", 2)]
+WORDS = [a + b for a in "ghijklmn" for b in "opqrstuv"]
 
 
 @pytest.mark.parametrize(
@@ -45,6 +46,9 @@ def test_any_mix_of_line_ends_is_read_rightly(engine, tmp_path):
     ("text", "reader", "cause"),
     [
         ("k,a,b\nx,900,\ny,1,200,\n", {}, "line 3: it has 4 fields"),
+        ("day,v,note\nJan 5, 2026,5,\nJan 6, 2026,6,\n", {}, "may be one value"),
+        ("price,v,note\n$1,200,5,\n($12,300.50),6,\n", {}, "may be one value"),
+        ("price,v,note\nUSD 1,200,5,\n1,300 EUR,6,\n", {}, "may be one value"),
         ("k;price, net\nx;1,50\ny;2,25\n", {}, "`separator`"),
         ("x;1,50\ny;2,25\n", {"header": False}, "`separator`"),
         ("k;n\nx;1.500\n", {"types": {"n": "DECIMAL(9,2)"}}, "may part thousands"),
@@ -54,6 +58,7 @@ def test_any_mix_of_line_ends_is_read_rightly(engine, tmp_path):
         ("d\n02/02/24\n", {"types": {"d": "DATE"}, "date_format": "%d/%m/%Y"}, "02/02/24"),
         ('k,l\nx,"[1, 0.4]"\n', {"types": {"l": "BIGINT[]"}}, r"0\.4"),
         ("DE,Germany\nFR,France\nIT,Italy\n", {}, "written as the rows are"),
+        ("".join(f"{w}x,{w}y\n" for w in [*WORDS, *WORDS]), {}, "is found below it"),
         ("Ann,ann@example.com\nBob,bob@example.com\n", {}, "looks like a value"),
     ],
 )

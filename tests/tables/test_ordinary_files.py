@@ -85,6 +85,14 @@ def test_a_log_with_a_brand_named_total_is_taken(engine, tmp_path, brands):
     "lines",
     [
         ["k,n,is_new", "Acme Total,70,1", "b,6,0", "c,4,1", "d,30,0"],
+        ["k,n", "Total Wine,7", "b,7"],
+        ["k,n", "Total Wine,200", "b,120", "c,81"],
+        ["k,n", "a,   1,", "b,  20,"],
+        [
+            "english,german",
+            *(f"{a}{b},{b}{a}" for a in "ghijklmn" for b in "opqrstuv"),
+            "english,x",
+        ],
         ["k,n", "Acme Total,200", "b,120", "c,81"],
         ["city,n", '"Austin, TX",1,', '"Waco, TX",2,'],
         ["k, n", "a, b,", "c, d,"],
@@ -105,6 +113,12 @@ def test_an_ordinary_csv_file_needs_no_option(engine, tmp_path, lines):
     "text",
     [
         "k,n,rate\na,8,0.5\nb,2,0.1\nEast Total,10,0.3\nc,7,0.2\nWest Total,7,0.2\nTotal,17,0.3\n",
+        *(
+            f"k,n\na,10\nb,20\nc,5\n{label},35\n"
+            for label in ("SUM", "sum", "Total: Account", "Total for East", "Sum of all")
+        ),
+        "k,n\nAcme Total,10\nTotal Wine,20\nc,5\nTotal,35\n",
+        "k,n\nTotal Wine,20\nb,10\nc,5\nReport Total,35\n",
         "id,k,n\n1,a,7\n,Total,7\n",
         "k,year,n\na,2024,7\nb,2024,0\nTotal,2024,7\n",
         "k,n\na,33\nb,33\nc,33\nReport Total,100\n",

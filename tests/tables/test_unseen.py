@@ -204,6 +204,24 @@ def test_a_last_line_that_is_being_written_is_not_counted(engine, tmp_path):
             assert ask(engine, add(engine, tmp_path, table), "SELECT sum(x) FROM t") == [(total,)]
 
 
+def test_a_last_line_that_is_cut_at_the_end_of_a_block_is_not_counted(engine, tmp_path):
+    """As by a writer that was killed with a buffer half full, or that filled its disk."""
+    (tmp_path / "a.csv").write_text("name,x\na,1\n")
+    table, text = add(engine, tmp_path), "name,x\n" + "b,123456\n" * 1000
+    (tmp_path / "b.csv").write_text(text[:8192])
+    with pytest.raises(TableError, match=r"b\.csv seems to be cut short"):
+        add(engine, tmp_path)
+    assert add(engine, tmp_path, table).chunks == table.chunks
+    (tmp_path / "b.csv").write_text(text)
+    assert ask(engine, add(engine, tmp_path, table), "SELECT sum(x) FROM t") == [(123_456_001,)]
+
+
+def test_files_that_all_lack_a_last_line_end_may_have_any_size(engine, tmp_path):
+    (tmp_path / "a.csv").write_text("name,x\na,1")
+    (tmp_path / "b.csv").write_text(("name,x\n" + "b,123456\n" * 1000)[:8192])
+    assert len(add(engine, tmp_path).chunks) == 2
+
+
 @pytest.mark.xfail(reason="its bytes are also those of a finished file", strict=True)
 def test_a_last_line_whose_writer_has_died_is_not_counted(engine, tmp_path):
     (tmp_path / "a.csv").write_text("name,x\na,1\nb,123456\n"[:-4])

@@ -15,6 +15,8 @@ from foresum.model.codec import ChunkSet
 FileFormat = Literal["parquet", "csv", "jsonl"]
 Quoting = Literal["double", "backslash", "none"]
 """How a quote is written inside a quoted field of CSV, or that quotes are only text."""
+Ending = Literal["line", "open", "block"]
+"""A CSV file ends with a line end, or without one, or without one at the end of a disk's block."""
 Quirk = Literal[
     "statistics", "int96", "instant", "julian", "local_julian", "wide", "twin", "renamed",
     "in s", "in ms", "in us", "in ns",
@@ -160,6 +162,7 @@ class Dialect(Struct, frozen=True, array_like=True):
     """For JSON: the columns that may have a fraction where the shape has text."""
     has_sure_point: bool = False
     """Whether, with no commas between its fields, it has a point that cannot part thousands."""
+    ending: Ending = "line"
 
 
 class Shape(Struct, frozen=True, array_like=True):
@@ -174,6 +177,8 @@ class Shape(Struct, frozen=True, array_like=True):
     """Each with its column. None if the files were inspected by 0.1.0, which looked for none."""
     edition: int = 0
     """The `EDITION` that found it."""
+    has_units: bool = False
+    """Of Parquet: whether `quirks` has the units of any durations. 0.2.0 did not look for them."""
 
     def quirks_of(self, column: str) -> set[Quirk]:
         return {quirk for name, quirk in self.quirks or () if name == column}

@@ -24,6 +24,13 @@ def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> 
     """`examples` has each shape, with the name of one file."""
     if reader.header is None:
         _refuse_lone_headers(examples)
+    endings = {shape.dialect.ending: path for shape, path in examples.items()}
+    if "block" in endings and "open" not in endings:  # some writers never end their last lines
+        raise TableError(
+            f"{endings['block']} seems to be cut short: its last line has no end, and it stops at "
+            "the end of a block, as when a writer is killed or fills its disk. "
+            "If it is whole, end that line"
+        )
     commas = next((path for s, path in examples.items() if s.dialect.decimal_commas), None)
     has_sure_points = any(
         shape.dialect.has_sure_point

@@ -7,20 +7,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from foresum.engine import Engine, quote
+from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError
 from foresum.model.table import Column, ReaderOptions, Shape
 from foresum.model.types import is_numeric
-from foresum.tables import copies, records, spelling
-from foresum.tables.dialect import read_head
+from foresum.tables import copies, records, spelling, unfinished
+from foresum.tables.dialect import STATE_HEADER, read_head
 from foresum.tables.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
-from foresum.tables.text import Summary, TextFile, is_total
+from foresum.tables.text import ANY_TOTAL, PLAIN_TOTAL, USUAL_TOTAL, Summary, TextFile, is_total
 
 COMPARED_ROWS = 100_000
 TOTAL_ERROR = 0.02
 """A total of values that were rounded later is off by their rounding, up to this share."""
-PLAIN_TOTAL = r"(?i)\W*((grand |sub-?)?totals?|sum)\W*"
-"""No product is named so, as one may be `X Total`."""
 FEWEST_PARTS = 1.25
 """How many rows a total stands for, on average, if it is more than a repeated value."""
 
@@ -58,11 +56,14 @@ def examine(
             _refuse_bare_quotes(path, shape, summary["rows"])
         if summary.pop("has_total", False):
             _refuse_totals(file, shape)
+        if reader.header is None and not reader.columns:
+            _refuse_row_as_header(file, shape)
         for i, column in enumerate(shape.columns):
             is_found = column.name.lower() not in stated
             if i in quoted_numbers and column.type == "DOUBLE" and is_found:
                 _refuse_quoted_numbers(file, i, column.name, has_bare_numbers)
-    return shape, summary
+    ending = unfinished.ending_of(path) if compression == "none" else "line"
+    return replace(shape, dialect=replace(shape.dialect, ending=ending)), summary
 
 
 @contextmanager
@@ -117,7 +118,29 @@ def _refuse_bare_quotes(path: Path, shape: Shape, rows: int) -> None:
         )
 
 
+def _refuse_row_as_header(file: TextFile, shape: Shape) -> None:
+    """Nothing else tells a row of words from a header. A list of words may hold its own name."""
+    if len(shape.columns) > 1 and all(column.type == "VARCHAR" for column in shape.columns):
+        pairs = zip(file.fields, shape.columns, strict=True)
+        found = (f"count_if({field} = {literal(column.name)})" for field, column in pairs)
+        if file.aggregate(f"coalesce(least({', '.join(found)}), 0)"):
+            raise ValueError(
+                "each field of its first line is found below it, so it may be a row. "
+                + STATE_HEADER
+            )
+
+
 def _refuse_totals(file: TextFile, shape: Shape) -> None:
+    """Each kind of label is tried, since a row that only has such a name would spoil the sum."""
+    fields = [f for c, f in zip(shape.columns, file.fields, strict=True) if c.type == "VARCHAR"]
+    counts = {0}
+    for label in PLAIN_TOTAL, USUAL_TOTAL, ANY_TOTAL:
+        if (count := file.aggregate(f"count(*) FILTER ({is_total(fields, label)})")) not in counts:
+            _refuse_labelled(file, shape, fields, label)
+        counts.add(count)
+
+
+def _refuse_labelled(file: TextFile, shape: Shape, texts: list[str], label: str) -> None:
     """A row is one of totals if it is labelled so, and has the sum of the others in a column.
 
     Or several are, which add up to that once, twice or three times, as subtotals do. But a flag or
@@ -125,8 +148,7 @@ def _refuse_totals(file: TextFile, shape: Shape) -> None:
     must be exact, and the other columns must bear it out. A column that is mostly 0 proves nothing.
     """
     columns = list(zip(shape.columns, file.fields, strict=True))
-    texts = [field for column, field in columns if column.type == "VARCHAR"]
-    labelled, is_plain = f"(({is_total(texts)}) IS true)", is_total(texts, PLAIN_TOTAL)
+    labelled, is_plain = f"(({is_total(texts, label)}) IS true)", is_total(texts, PLAIN_TOTAL)
     labels = f"count_if({labelled})"
     verdicts = {}
     for column, field in (pair for pair in columns if is_numeric(pair[0].type)):
@@ -156,7 +178,7 @@ def _refuse_totals(file: TextFile, shape: Shape) -> None:
             f"WHEN {' OR '.join(sums)} OR ({is_equal} AND {is_telling}) THEN {Match.SUM} "
             f"WHEN {is_equal} THEN {Match.EQUAL} ELSE {Match.NO} END"
         )
-    least = Match.SUM if Match.NO in verdicts.values() else Match.EQUAL
+    least = Match.SUM if Match.NO in verdicts.values() or label == ANY_TOTAL else Match.EQUAL
     if name := next((name for name, verdict in verdicts.items() if verdict >= least), None):
         raise ValueError(
             f"it has a row of totals, so {name} would be counted twice. Remove that row"

@@ -22,8 +22,10 @@ INSIDE_QUOTES = {"double": r'(?:[^"]|"")*+', "backslash": r'(?s:[^"\\]|\\.)*+'}
 ESCAPE = re.compile(r'\\(["\\])')
 NOT_LATIN = re.compile("[\x80-\x9f]")
 """Control codes in Latin-1, so the file is in some other encoding."""
-STRAY_COMMA = re.compile(r"-?[1-9]\d{0,2},\d{3}(\.\d+)?|[^,]+, [^\W\d][^,]*")
-"""Two fields that may be one value: `1,200` or `Doe, Ann`."""
+STRAY_COMMA = re.compile(
+    r"\W*([A-Z]{1,3}[ $]\W*)?[1-9]\d{0,2},\d{3}(\.\d+)?([^\w,:/-]+[^\W\d]*)?|[^,]+, [^\s,][^,]*"
+)
+"""Two fields that may be one value: `1,200`, `$1,200`, `Doe, Ann` or `Jan 5, 2026`."""
 ROWS_WITH_A_ZERO = 20
 """Among so many numbers with thousands, one is likely to be like `1,050` or `2,000`."""
 

@@ -22,8 +22,12 @@ from foresum.tables.spelling import DECIMAL_POINT, TEXT, Spelling, choose, fits,
 
 PROPOSING_ROWS, STREAMED_ROWS = 2048, 8192
 DECIMAL_DIGITS = 38
-TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?( (result|general|\(.*))?|sum)\W*"
-TOTAL_PARTS = ("otal", "OTAL", "Sum")
+PLAIN_TOTAL = r"(?i)\W*((grand |sub-?)?totals?|sum)\W*"
+"""No product is named so, as one may be `X Total`."""
+USUAL_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?( (result|general|\(.*))?|sum)\W*"
+ANY_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?|sum)\b.*"
+"""Each takes in the one before. A name such as `Total Wine` is the more likely, the wider it is."""
+TOTAL_PARTS = ("otal", "OTAL", "Sum", "SUM", "sum")
 """These are much faster to look for."""
 Summary = dict[str, Any]
 """A file's row of summaries, with its own columns numbered. For CSV with text, it also tells
@@ -133,7 +137,7 @@ class TextFile:
         return {n: found[n][0] if is_value(n) else found[n][0].as_py() for n in found.column_names}
 
 
-def is_total(fields: list[str], label: str = TOTAL) -> str:
+def is_total(fields: list[str], label: str = ANY_TOTAL) -> str:
     """Whether a row is labelled as spreadsheets label their totals."""
     return " OR ".join(
         f"CASE WHEN {' OR '.join(f'contains({field}, {part!r})' for part in TOTAL_PARTS)} "

@@ -3,6 +3,7 @@
 Most formats show it by themselves. A prefix of a CSV file is a CSV file, though its last value may
 be cut. Many finished files lack a last line end too, so that alone proves nothing. Such a file is
 refused while a program has it open for writing, and must lie still for a while if it is new.
+A writer that is killed, or fills its disk, mostly leaves a whole number of blocks.
 """
 
 import fcntl
@@ -13,21 +14,30 @@ from contextlib import suppress
 from pathlib import Path
 
 from foresum.model.errors import TableError
+from foresum.model.table import Ending
 from foresum.tables import storage
 from foresum.tables.listing import kind_of
 
 CLOSED_SECONDS, UNKNOWN_SECONDS = 1.0, 4.0
 """How long it must lie still if no program has it open, and if that cannot be known."""
+BLOCK_BYTES = 4096
+
+
+def ending_of(path: Path) -> Ending:
+    with path.open("rb", buffering=0) as file:
+        size = os.fstat(file.fileno()).st_size
+        end = os.pread(file.fileno(), 2, max(size - 2, 0))
+    if not end or end.removesuffix(b"\0").endswith((b"\n", b"\r")):
+        return "line"
+    return "open" if size % BLOCK_BYTES else "block"
 
 
 def await_last_line(path: Path, is_unasked: bool) -> None:
     """Raises `ValueError` if its last line is being written. The caller must see if it changes."""
+    if ending_of(path) == "line":
+        return
     with path.open("rb", buffering=0) as file:
-        status = os.fstat(file.fileno())
-        end = os.pread(file.fileno(), 2, max(status.st_size - 2, 0))
-        if not end or end.removesuffix(b"\0").endswith((b"\n", b"\r")):
-            return
-        is_open = _has_writer(path, file.fileno())
+        status, is_open = os.fstat(file.fileno()), _has_writer(path, file.fileno())
     if is_open:
         raise ValueError("it is still being written: it is open, and its last line has no end")
     still = UNKNOWN_SECONDS if is_open is None else CLOSED_SECONDS

@@ -6,12 +6,24 @@
 
 **Cause:** A footer was held only to itself.
 
-**Fix:** A file of up to 8 MiB is decoded when it is added, and held to its footer. A larger one, or an
-object, is held to its samples' summaries before the next job, and becomes a new chunk if they differ. Adding
-200 files of 50,000 rows took 0.74 s for 0.44 s (2 workers, an idle AMD EPYC, medians of 3). What is left is
-open: only reading every value disproves a footer, and a table can be queried before that. A large file's
-footer that is false within its whole range, for one row group, also stays.
+**Fix:** A file of up to 8 MiB is decoded when it is added, and held to its footer. Adding 200 files of 50,000 rows
+took 0.74 s for 0.44 s (2 workers, an idle AMD EPYC, medians of 3). A larger one, or an object, is held to its footer
+while its samples are built, row group by row group, and becomes a new chunk before the next job if they differ.
+That uses the values that the build has decoded anyway: summarising a file of 68 MB took 0.31 s of CPU for 0.27 s
+(medians of 7, on a busy machine). Small objects with several row groups are no longer read in bundles. A column that
+is read as another type than it is stored in is checked only by the file's whole range.
+
+**What stays open:** The time before such a file has samples, and tables with none. A range is a claim about every
+value, so only reading them all disproves it. Two complete fixes exist, and each gives up something else that is promised:
+
+| Way | Gives up |
+| --- | --- |
+| Read every file when it is added. Tried: that file took 0.36 s of CPU for 0.014 s, and from S3 it is a whole download. | A table that can be queried at once |
+| Believe no footer until then | Pruning, and bounds from footers, on a new table and on any without samples |
+
+Page headers and page indexes are no second witness: they come from the same writer, and many files have neither.
 
 **Test:** `test_a_small_files_range_is_held_to_its_rows`,
-`test_a_large_files_range_is_dropped_once_its_samples_disprove_it`, in `tests/tables/test_proving.py`. Still
+`test_a_large_files_range_is_dropped_once_its_samples_disprove_it`, `test_so_is_the_range_of_one_row_group` and
+`test_a_build_disproves_only_a_false_row_group`, in `tests/tables/test_proving.py`. Still
 failing: `test_a_large_files_false_range_is_not_believed_before_it_has_samples`.

@@ -7,13 +7,9 @@ was rounded beside doubles. Durations of two units were added up.
 
 **Cause:** The checks covered only bare numeric columns, and scales of one digit. Nothing compared units.
 
-**Fix:** Offsets are kept, and the rest are errors, at any depth. The units of Parquet files that an older
-release inspected are not known until the table is added again.
+**Fix:** Offsets are kept, and the rest are errors, at any depth. For files that an older
+release inspected, see [their units](bug-old-durations-mixed.md).
 
 **Test:** `test_a_parquet_value_must_fit_its_stated_type`,
 `test_a_decimal_of_many_places_is_not_rounded_to_a_double`, `test_durations_of_two_units_are_not_mixed`, in
 `tests/tables/test_odd_text.py`.
-
-**Still open:** Those older units. Inspecting every older file with a BIGINT again was tried, and passed the
-upgrade tests. It was left out because a pinned lake's log is not at hand in `inspect_again`, whose survey needs
-it. `test_durations_that_the_last_release_mixed_are_found`, in `tests/tables/test_stated_values.py`, shows the bug.

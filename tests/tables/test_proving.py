@@ -15,8 +15,10 @@ from foresum.coordinator.catalog import upkeep
 from foresum.coordinator.catalog.crew import Troubles
 from foresum.model.errors import ChunkError, JobStopped, TableError, Unavailable
 from foresum.model.synopsis import Synopsis
-from foresum.tables import Survey, storage
-from tests.tables.rig import PLAIN, add, ask, flip, summary, write
+from foresum.synopses.reading import read_chunk
+from foresum.synopses.samples.calls import Reading
+from foresum.tables import Survey, proving, storage
+from tests.tables.rig import PLAIN, SOURCE, add, ask, flip, summary, write
 from tests.tables.test_freshness import answer
 from tests.tables.test_lakes import action, commit, rows
 from tests.tables.test_versions import as_of_the_first_release, survey
@@ -66,6 +68,45 @@ def test_a_large_files_range_is_dropped_once_its_samples_disprove_it(db, tmp_pat
         assert answer(db, "SELECT count(*) FROM disproved WHERE x > 5000") == (1_194_999, "")
         assert table.wait().info.chunks == 2
     table.drop()
+
+
+@pytest.mark.parametrize("beside", [{}, {"nested": [{"y": 1}]}], ids=["decoded", "streamed"])
+def test_so_is_the_range_of_one_row_group(db, tmp_path, beside):
+    columns = {"x": np.arange(1_200_000)} | {k: v * 1_200_000 for k, v in beside.items()}
+    path = write(tmp_path / "a.parquet", columns, row_group_size=90_000, **PLAIN)
+    falsify(path, struct.pack("<q", 179_999), struct.pack("<q", 90_001))
+    table = db.add_table("one_group", tmp_path, rollups=False).wait()
+    assert answer(db, "SELECT count(*) FROM one_group WHERE x > 100000") == (1_099_999, "")
+    table.drop()
+
+
+@pytest.mark.parametrize("is_false", [False, True])
+@pytest.mark.parametrize("is_coded", [False, True])
+@pytest.mark.parametrize(
+    ("kind", "true", "false"),
+    [
+        *(
+            (k, struct.pack("<q", 1999), struct.pack("<q", 1001))
+            for k in ("int64", "timestamp[ms]")
+        ),
+        ("date32", struct.pack("<i", 1999), struct.pack("<i", 1001)),
+        ("double", struct.pack("<d", 1999), struct.pack("<d", 1001)),
+        ("string", b"1999", b"1001"),
+        ("int64", b"\x16\x0e\x28\x08", b"\x16\x00\x28\x08"),  # 7 nulls, and none
+    ],
+)
+def test_a_build_disproves_only_a_false_row_group(
+    engine, tmp_path, monkeypatch, kind, true, false, is_coded, is_false
+):
+    monkeypatch.setattr(proving, "is_proved", lambda *_: False)
+    numbers = [None if 1500 <= n < 1507 else n for n in range(3000)]
+    values = pa.array(numbers, "int32" if kind == "date32" else "int64").cast(kind)
+    options = {"row_group_size": 1000, "use_dictionary": is_coded}
+    path = write(tmp_path / "a.parquet", {"x": values}, **options)
+    falsify(path, true, false if is_false else true)
+    table, reading = add(engine, path), Reading(summarise=True)
+    found, _ = read_chunk(engine, SOURCE, table.layout, table.chunks[0], reading, tmp_path / "kept")
+    assert (proving.corrected(table, found.summary) is not None) == is_false
 
 
 @pytest.mark.xfail(reason="only reading every value disproves a footer", strict=True)

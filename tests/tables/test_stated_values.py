@@ -2,13 +2,10 @@
 
 from decimal import Decimal
 
-import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
 from foresum.model.errors import ChunkError, TableError
 from tests.tables.rig import add, ask, contents, table_of, write
-from tests.tables.test_misreading import as_of_the_last_release
 
 LOCAL, OFFSET = "1970-01-01T10:00:00", "1970-01-01T10:00:00-05:00"
 
@@ -64,13 +61,3 @@ def test_only_another_point_settles_what_a_point_means(engine, tmp_path, kind):
 def test_a_small_total_of_rounded_values_is_refused(engine, tmp_path, part, total):
     with pytest.raises(TableError, match="row of totals"):
         table_of(engine, tmp_path, f"k,n\na,{part}\nb,{part}\nc,{part}\nTotal,{total}\n")
-
-
-@pytest.mark.xfail(reason="an upgrade does not read Parquet footers again", strict=True)
-def test_durations_that_the_last_release_mixed_are_found(engine, tmp_path):
-    write(tmp_path / "a.parquet", {"x": pa.array([5], pa.duration("ns"))})
-    old = as_of_the_last_release(add(engine, tmp_path))
-    shapes = tuple(replace(shape, quirks=()) for shape in old.layout.shapes)
-    write(tmp_path / "b.parquet", {"x": pa.array([5], pa.duration("us"))})
-    with pytest.raises(TableError, match="one unit"):
-        add(engine, tmp_path, replace(old, layout=replace(old.layout, shapes=shapes)))

@@ -86,7 +86,8 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
 
     Building samples adds `id` (null until the chunk has been read), `mass{i}` (the sum of the
     finite magnitudes), `wild{i}` (how many are NaN or infinite) and, for text, `counts{i}` (the
-    rows with each of `values{i}`). It also adds those that `field_summary` names.
+    rows with each of `values{i}`). It also adds those that `field_summary` names, and
+    `is_disproved` (whether the rows of some row group contradict its statistics).
     """
     recipe: Recipe | None = None
     packs: list[Pack] = []

@@ -29,6 +29,7 @@ from foresum.synopses.samples import candidates
 from foresum.synopses.samples.calls import BundleFindings, Reading
 from foresum.synopses.samples.draw import Sieve, refine
 from foresum.synopses.samples.summary import fields_of, summarise_bundle
+from foresum.tables import s3
 
 SMALL_BYTES, LEAST_SMALL = 1 << 20, 64
 """A chunk is bundled if it is no larger, and its table has so many such."""
@@ -42,6 +43,8 @@ class Bundler:
     def __init__(self, table: Table) -> None:
         cells = table.summaries["rows"].to_numpy() * len(table.layout.columns)
         is_small = (table.sizes <= SMALL_BYTES) & (cells > 0) & (cells <= MOST_CELLS / 4)
+        if any(s3.is_url(chunk.path) for chunk in table.chunks[:1]):  # a bundle has no `Witness`
+            is_small &= table.summaries["blocks"].to_numpy() == 1
         is_small &= is_small.sum() >= LEAST_SMALL
         shares = np.maximum(table.sizes / MOST_BYTES, cells / MOST_CELLS).clip(1 / MOST_CHUNKS)
         self._shares = dict(

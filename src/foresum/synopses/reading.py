@@ -19,6 +19,7 @@ from foresum.synopses.samples import candidates
 from foresum.synopses.samples.calls import BundleFindings, Findings, Reading
 from foresum.synopses.samples.draw import Sieve, draw, refine
 from foresum.synopses.samples.summary import Summary, fields_of
+from foresum.synopses.witness import Witness, claims_of
 
 DRAWN = ""
 
@@ -34,14 +35,15 @@ def read_chunk(
 ) -> tuple[Findings, dict[str, kinds.Layers]]:
     """With the rows of its views. Its candidates are `kept_at` that path."""
     fields = fields_of(engine, layout) if reading.summarise else {}
-    writer = summary = views = None
+    writer = summary = views = witness = None
 
     def begin() -> list[Reader]:
-        nonlocal writer, summary, views
+        nonlocal writer, summary, views, witness
         views = kinds.Views(engine, source, layout, chunk, reading.views)
         readers: list[Reader] = [views]
         if reading.summarise:
-            readers.append(summary := Summary(layout, fields))
+            summary, witness = Summary(layout, fields), Witness(claims_of(source, layout, chunk))
+            readers += [summary, witness]
         if reading.guess:
             drafts.close()
             writer = candidates.Writer(kept_at, chunk.size)
@@ -55,7 +57,8 @@ def read_chunk(
         derived = views.finish()
         counts = {name: list(map(len, layers)) for name, layers in derived.items()}
         has_candidates = writer is not None and writer.finish()
-    return Findings(summary.finish(chunk) if summary else None, counts, has_candidates), derived
+    found = summary.finish(chunk, witness.has_disproved) if summary and witness else None
+    return Findings(found, counts, has_candidates), derived
 
 
 def stored_bytes(source: ChunkSource, layout: Layout, chunk: Chunk, reading: Reading) -> int:

@@ -166,7 +166,8 @@ class Survey:
             return copy
         then = self._outdated[old.shape]
         is_wrong = self._previous and was_misread(self._previous.layout, then, bool(old.logged))
-        if is_wrong or shape != replace(then, quirks=then.quirks or (), edition=shape.edition):
+        then = replace(then, edition=shape.edition, has_units=shape.has_units)
+        if is_wrong or shape != replace(then, quirks=then.quirks or ()):
             del self._old[path]
             return copy
         was = self._copies[path].get(holder)

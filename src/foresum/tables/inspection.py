@@ -221,9 +221,9 @@ def _read_footer(
     stored = parquet.stored_columns(footer)
     quirks = find_quirks(old_fields, path, footer, stored, columns)
     if is_whole:  # of an object, only the footer has been fetched
-        is_small = path.stat().st_size <= storage.HASHED_WHOLE
+        is_small = proving.is_proved(str(path), path.stat().st_size)
         quirks += tuple(proving.disproved(path, footer, stored, columns, is_small))
-    shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)))
+    shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), has_units=True)
     row = parquet.summarise(footer, stored, shape)
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}

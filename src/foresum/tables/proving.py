@@ -1,8 +1,8 @@
 """Holds a Parquet file's statistics to its rows.
 
 A footer is only its writer's word, and only reading a column disproves it. A small file is read
-whole when it is inspected, so its footer is checked then. A large one is checked by the summaries
-that come with its samples. A column that fails gets the quirk `statistics`.
+whole when it is inspected, so its footer is checked then. Any other is checked as its samples
+are built: see `synopses.witness`. A column that fails gets the quirk `statistics`.
 """
 
 from collections import Counter
@@ -17,9 +17,29 @@ import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from foresum.model.table import Column, Quirk, Shape, Table
+from foresum.tables import s3, storage
 from foresum.tables.parquet import Stored, leaves
+from foresum.tables.quirks import UNITS
 
 BATCH_ROWS = 65_536
+AS_STORED = frozenset(UNITS.values())
+"""With these quirks a column's statistics are believed, and are of the values that are read."""
+
+
+def is_proved(path: str, size: int) -> bool:
+    """Whether a file's inspection reads all its rows."""
+    return size <= storage.HASHED_WHOLE and not s3.is_url(path)
+
+
+def flat_columns(footer: pq.FileMetaData, columns: Sequence[Column]) -> dict[int, Column]:
+    """By the number under which it is stored, each that is not nested and has its own name."""
+    names = Counter(footer.schema.column(leaf).path for leaf in range(footer.num_columns))
+    return {
+        numbers[0]: column
+        for column, numbers in zip(columns, leaves(footer), strict=True)
+        if len(numbers) == 1 and footer.schema.column(numbers[0]).path == column.name
+        if names[column.name] == 1
+    }
 
 
 def disproved(
@@ -31,29 +51,23 @@ def disproved(
 ) -> list[tuple[str, Quirk]]:
     """Raises `ValueError` if a column that is said to be all null has values, as DuckDB would not
     read them. Of a large file, only a column that also has a range is read for that."""
-    names = Counter(footer.schema.column(leaf).path for leaf in range(footer.num_columns))
-    flat = {
-        numbers[0]: column.name
-        for column, numbers in zip(columns, leaves(footer), strict=True)
-        if len(numbers) == 1 and footer.schema.column(numbers[0]).path == column.name
-        if names[column.name] == 1
-    }
+    flat = flat_columns(footer, columns)
     groups = [n for n in range(footer.num_row_groups) if footer.row_group(n).num_rows]
     found, unread = dict[str, None](), ""
     # What cannot be decoded here is left to the scans, which name the file.
     with suppress(OSError, pa.ArrowException), pq.ParquetFile(path, metadata=footer) as file:
         for place, group in enumerate(groups):
-            claims = {name: stored[leaf][place] for leaf, name in flat.items()}
+            claims = {column.name: stored[leaf][place] for leaf, column in flat.items()}
             claims = {name: one for name, one in claims.items() if _is_tried(one, is_small)}
             nulls = dict.fromkeys(claims, 0)
             batches = file.iter_batches(BATCH_ROWS, [group], list(claims), use_threads=False)
             for batch in batches if claims else ():
                 for name, one in claims.items():
                     nulls[name] += batch[name].null_count
-                    if _exceeds(batch[name], one.statistics):
+                    if exceeds(batch[name], one.statistics):
                         found[name] = None
             for name, (rows, _, stated) in claims.items():
-                if stated and stated.has_null_count and stated.null_count != nulls[name]:
+                if stated and miscounts(stated, nulls[name]):
                     found[name], unread = None, name if stated.null_count == rows else unread
     if unread:
         raise ValueError(f"its footer's statistics say that {unread} is all null, yet has values")
@@ -75,6 +89,9 @@ def corrected(table: Table, counted: pa.Table) -> Table | None:
                 if real.type == stated.type:
                     for place in np.flatnonzero(differs(real, stated).fill_null(False)).tolist():
                         wrong.setdefault(place, []).append(i)
+    if "is_disproved" in counted.schema.names:
+        for place in np.flatnonzero(counted["is_disproved"].fill_null(False)).tolist():
+            wrong[place] = list(range(len(table.layout.columns)))
     if not wrong:
         return None
     shapes = {shape: number for number, shape in enumerate(table.layout.shapes)}
@@ -114,7 +131,11 @@ def _is_tried(one: Stored, is_small: bool) -> bool:
     )
 
 
-def _exceeds(values: pa.Array, stated: pq.Statistics) -> bool:
+def miscounts(stated: pq.Statistics, nulls: int) -> bool:
+    return bool(stated.has_null_count and stated.null_count != nulls)
+
+
+def exceeds(values: pa.Array, stated: pq.Statistics) -> bool:
     """False also where the two cannot be compared."""
     if not stated.has_min_max or values.null_count == len(values):
         return False
@@ -123,7 +144,7 @@ def _exceeds(values: pa.Array, stated: pq.Statistics) -> bool:
             values = values.dictionary_decode()
         low, high = stated.min, stated.max
         if pa.types.is_temporal(values.type):
-            if not _is_as_stored(values.type, stated):
+            if (values := _as_stored(values, stated)) is None:
                 return False
             values, low, high = (
                 values.view(f"int{values.type.bit_width}"),
@@ -135,7 +156,12 @@ def _exceeds(values: pa.Array, stated: pq.Statistics) -> bool:
     return False
 
 
-def _is_as_stored(kind: pa.DataType, stated: pq.Statistics) -> bool:
-    """Arrow gives some times in the unit that they had before they were written."""
-    unit = {"ms": "milli", "us": "micro", "ns": "nano"}.get(getattr(kind, "unit", ""), "none")
-    return bool(kind == pa.date32() or f"{unit}seconds" in str(stated.logical_type))
+def _as_stored(values: pa.Array, stated: pq.Statistics) -> pa.Array | None:
+    """Readers give some times in another unit than they are stored in."""
+    words = {"ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds"}
+    unit = next((unit for unit, word in words.items() if word in str(stated.logical_type)), None)
+    if unit and pa.types.is_timestamp(values.type):
+        return values.cast(pa.timestamp(unit, values.type.tz))
+    return (
+        values if values.type == pa.date32() or getattr(values.type, "unit", "") == unit else None
+    )

@@ -174,9 +174,24 @@ def unify(
         raise TableError("every file of the source is empty, so it has no columns")
     if unknown := [name for name in stated if name not in holders]:
         raise TableError(f"`types` names {unknown[0]}, but the columns are {', '.join(holders)}")
+    refuse_mixed_units(examples)
     return tuple(
         _unified(engine, found, is_text, stated.get(key)) for key, found in holders.items()
     )
+
+
+def refuse_mixed_units(examples: Mapping[Shape, str]) -> None:
+    columns: dict[str, dict[str, str]] = {}
+    for shape, path in examples.items():
+        for name in dict(shape.quirks or ()):
+            if unit := " and ".join(sorted(q for q in shape.quirks_of(name) if q[:3] == "in ")):
+                units = columns.setdefault(name.lower(), {})
+                units[unit] = path
+                if len(units) > 1:
+                    where = " and ".join(map(" in ".join, units.items()))
+                    raise TableError(
+                        f"the durations of {name} are {where}. Rewrite them in one unit"
+                    )
 
 
 def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str | None) -> Column:
@@ -200,12 +215,6 @@ def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str 
             f"{renamed[False]} has a column {name}, and in {renamed[True]} that name was given to "
             "another, whose own is empty or is there twice"
         )
-    units = {
-        " and ".join(sorted(q for q in h.quirks if q.startswith("in "))): h.path for h in holders
-    }
-    if len(units.keys() - {""}) > 1:
-        where = " and ".join(f"{unit} in {path}" for unit, path in units.items() if unit)
-        raise TableError(f"the durations of {name} are {where}. Rewrite them in one unit")
     wide = stated or widest(engine, files, is_text)
     if wide is None or name.lower() in RESERVED:
         where = " and ".join(f"{kind} in {path}" for kind, path in files.items())

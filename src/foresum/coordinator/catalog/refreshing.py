@@ -121,7 +121,7 @@ class Refresher:
             await asyncio.to_thread(misreading.refuse_misread_folders, before)
             if (table := await asyncio.to_thread(misreading.mended, before)) is None:
                 return
-            await self._amend(entry, table)
+            await self.amend(entry, table)
 
     async def inspect_again(self, name: str) -> None:
         """Its outdated files. A pinned table is not listed, so that it keeps to those it has."""
@@ -148,11 +148,12 @@ class Refresher:
             table = await asyncio.to_thread(proving.corrected, await self.table(entry), counted)
             if table is None:
                 break
-            await self._amend(entry, table)
+            await self.amend(entry, table)
             entry, _ = await self._entries.require(entry.name)
         return entry
 
-    async def _amend(self, entry: Entry, table: Table) -> None:
+    async def amend(self, entry: Entry, table: Table) -> None:
+        """Commit another reading of the same files, unless they have been surveyed since."""
         problems = list(filter(None, [entry.refresh_problem]))
         await self._commit(entry, Surveyed(table, await self.places(entry), [], problems), None)
 

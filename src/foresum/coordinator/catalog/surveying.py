@@ -37,6 +37,7 @@ from foresum.tables import (
     Findings,
     Hashed,
     HashWhole,
+    Inspect,
     Listed,
     ReadWhole,
     Survey,
@@ -290,15 +291,7 @@ async def read_whole(workers: Workers, table: Table, most_bytes: int) -> pa.Tabl
     if not table.chunks:
         nulls = (f"NULL::{c.type} AS {quote(c.name)}" for c in table.layout.columns)
         return await asyncio.to_thread(lambda: Engine().query(f"SELECT {', '.join(nulls)} LIMIT 0"))
-    by_holders: dict[tuple[str, ...], list[Chunk]] = defaultdict(list)
-    for chunk in table.chunks:
-        by_holders[chunk.holders].append(chunk)
-    batches = [
-        (chunks[start : start + BATCH_FILES], holders)
-        for holders, chunks in by_holders.items()
-        for start in range(0, len(chunks), BATCH_FILES)
-    ]
-    parts: list[pa.Table] = []
+    batches, parts = _by_holders(table.chunks), list[pa.Table]()
     for start in range(0, len(batches), READS_AT_ONCE):
         room, some = most_bytes - sum(p.nbytes for p in parts), batches[start:][:READS_AT_ONCE]
         orders = [(ReadWhole(table.layout, own, room), only, CALL_SECONDS) for own, only in some]
@@ -306,6 +299,29 @@ async def read_whole(workers: Workers, table: Table, most_bytes: int) -> pa.Tabl
         if not all(part.num_columns for part in parts):
             return None
     return pa.concat_tables(parts)
+
+
+async def inspect_chunks(
+    workers: Workers, chunks: list[Chunk], reader: ReaderOptions
+) -> list[Findings]:
+    """Of one copy of each, as it now is."""
+    orders = [
+        (Inspect([chunk.path for chunk in some], reader=reader), holders, CALL_SECONDS)
+        for some, holders in _by_holders(chunks)
+    ]
+    return await ask_each(workers, orders, Findings)
+
+
+def _by_holders(chunks: list[Chunk]) -> list[tuple[list[Chunk], tuple[str, ...]]]:
+    """In batches."""
+    alike: dict[tuple[str, ...], list[Chunk]] = defaultdict(list)
+    for chunk in chunks:
+        alike[chunk.holders].append(chunk)
+    return [
+        (some[start : start + BATCH_FILES], holders)
+        for holders, some in alike.items()
+        for start in range(0, len(some), BATCH_FILES)
+    ]
 
 
 async def await_workers(workers: Workers, names: Collection[str]) -> set[str]:

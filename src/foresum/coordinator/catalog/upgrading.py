@@ -4,7 +4,8 @@ An older inspection may have missed something that decides how a file is read. E
 the edition that found it, and a survey inspects the files of outdated shapes again. Such a survey
 takes all those files or fails, so a table that would now be refused answers no query. Whatever an
 older build derived that gives exact answers is set aside, and built again. So are the samples and
-stored rows of files that it misread.
+stored rows of files that it misread. Parquet files are also asked for the units of their durations,
+but one that cannot be read holds up nothing, since no job could count it.
 """
 
 import asyncio
@@ -16,15 +17,16 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.surveying import await_workers
+from foresum.coordinator.catalog.surveying import await_workers, inspect_chunks
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import ChunkSet
 from foresum.model.entry import Entry
 from foresum.model.errors import Error, TableError, Unavailable
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import EDITION, NO_TABLE, Table
+from foresum.model.table import EDITION, NO_TABLE, Chunk, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
+from foresum.tables import durations
 
 RETRY_SECONDS = 30.0
 
@@ -76,13 +78,9 @@ class Upgrades:
                 await self._refresher.inspect_again(entry.name)
                 table, outdated = await self._outdated(entry.name)
             if outdated:
-                chunk = table.by_id[outdated.min()]
-                raise Unavailable(
-                    f"{entry.name} was added by an older release, and {chunk.path} must be "
-                    f"inspected again by {' or '.join(chunk.holders) or 'a worker'} (if that is "
-                    "gone for good, refresh with forget_absent)"
-                )
-            self._current[entry.lineage] = True
+                raise _awaiting(entry.name, table.by_id[outdated.min()])
+            if await self._learn_units(entry.name, table):
+                self._current[entry.lineage] = True
         except TableError as error:
             raise TableError(
                 f"{entry.name} was added by an older release, which may have misread it: {error}. "
@@ -90,6 +88,24 @@ class Upgrades:
             ) from error
         finally:
             del self._under_way[entry.lineage]
+
+    async def _learn_units(self, name: str, table: Table) -> bool:
+        """Whether none is left in doubt. The table may get new versions meanwhile."""
+        if not (unknown := durations.unknown(table)):
+            return True
+        await await_workers(self._workers, table.holders)
+        away = table.beyond(self._workers.live)
+        near = [chunk for chunk in unknown if chunk.id not in away]
+        found = durations.found_in(await inspect_chunks(self._workers, near, table.reader))
+        while (entry := (await self._entries.require(name))[0]).table:
+            table = await self._entries.load(entry.table, Table)
+            if (noted := await asyncio.to_thread(durations.noted, table, found)) is None:
+                break
+            await self._refresher.amend(entry, noted)
+        doubted = durations.in_doubt(table)
+        if chunk := next((chunk for chunk in doubted if chunk.id in away), None):
+            raise _awaiting(name, chunk)
+        return not doubted
 
     async def _outdated(self, name: str) -> tuple[Table, ChunkSet]:
         entry, _ = await self._entries.require(name)
@@ -110,3 +126,11 @@ class Upgrades:
             entry = replace(entry, synopsis=rest, sampled=False)
             if await self._entries.write(entry, revision):
                 return
+
+
+def _awaiting(name: str, chunk: Chunk) -> Unavailable:
+    return Unavailable(
+        f"{name} was added by an older release, and {chunk.path} must be inspected again by "
+        f"{' or '.join(chunk.holders) or 'a worker'} (if that is gone for good, refresh with "
+        "forget_absent)"
+    )

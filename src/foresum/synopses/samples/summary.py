@@ -70,8 +70,9 @@ class Summary:
         for name, tally in (self._tallies | self._fields).items():
             tally.add(piece.entries(name))
 
-    def finish(self, chunk: Chunk) -> pa.Table:
+    def finish(self, chunk: Chunk, is_disproved: bool = False) -> pa.Table:
         row = {"id": pa.scalar(chunk.id, pa.uint32()), "rows": pa.scalar(self._rows)}
+        row["is_disproved"] = pa.scalar(is_disproved)
         for i, tally in enumerate(self._tallies.values()):
             row |= {f"{name}{i}": value for name, value in tally.finish()}
         for name, tally in self._fields.items():
@@ -167,6 +168,7 @@ class _Tally:
 def summarise_bundle(layout: Layout, bundle: Bundle, fields: dict[str, str]) -> pa.Table:
     """A row for each of its chunks, as `Summary` gives it."""
     columns = {"id": pa.array(bundle.ids), "rows": pa.array(bundle.counts, pa.int64())}
+    columns["is_disproved"] = pa.repeat(False, len(bundle.ids))
     for i, column in enumerate(layout.columns):
         found = _by_chunk(bundle, bundle.entries(column.name).values, column.type)
         columns |= {f"{stem}{i}": values for stem, values in found}

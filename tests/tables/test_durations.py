@@ -1,0 +1,68 @@
+"""The units of durations in tables that an earlier release added are found with no operator."""
+
+import os
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+
+import foresum
+from tests.tables.rig import write
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*may differ from its files")
+TABLES = {
+    "mixed": ["ns", "us"],
+    "mixed_pinned": ["ns", "us"],
+    "alike": ["ms", "ms"],
+    "drifted": ["ms", "ms"],
+}
+
+
+def put(path, unit):
+    write(path, {"n": [int(path.stem)], "x": pa.array([5], pa.duration(unit))})
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("units")
+
+
+@pytest.fixture(scope="module")
+def db(folder):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parent / "unitless"), os.pathsep)
+        with foresum.LocalCluster(folder / "c", workers=1) as up, foresum.connect(up.url) as db:
+            for name, units in TABLES.items():
+                for number, unit in enumerate(units):
+                    put(folder / name / f"{number}.parquet", unit)
+                db.add_table(name, folder / name, pinned=name in ("mixed_pinned", "drifted"))
+            assert total(db, "mixed") == 10
+    (folder / "drifted/1.parquet").unlink()
+    with foresum.LocalCluster(folder / "c", workers=1) as up, foresum.connect(up.url) as db:
+        yield db
+
+
+def total(db, rows):
+    try:
+        return db.submit(f"SELECT sum(x) FROM {rows}").result()[0][0].as_py()
+    except foresum.TableError as error:
+        return str(error)
+
+
+def test_durations_that_the_last_release_mixed_are_found(db, folder):
+    assert "one unit" in total(db, "mixed") and "one unit" in total(db, "mixed_pinned")
+    put(folder / "mixed/1.parquet", "ns")
+    eventually(lambda: total(db, "mixed") == 10)
+
+
+def test_nor_is_a_new_file_mixed_with_its_old_ones(db, folder):
+    assert total(db, "alike") == 10
+    put(folder / "alike/2.parquet", "us")
+    with pytest.raises(foresum.TableError, match="one unit"):
+        db.table("alike").refresh()
+    assert total(db, "alike") == 10
+
+
+def test_a_file_that_has_gone_holds_up_no_job_that_does_without_it(db):
+    assert total(db, "drifted WHERE n = 0") == 5

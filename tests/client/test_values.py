@@ -1,12 +1,15 @@
 """Each type's extremes, plain and nested, reach every interface as the value that DuckDB has."""
 
+import ast
+import base64
 import csv
 import datetime as dt
 import io
-import json
+import struct
+import subprocess
+import sys
 
 import duckdb
-import pandas as pd
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -15,50 +18,11 @@ import urllib3
 
 import foresum
 from foresum import dbapi
+from foresum.client import present
+from tests.client.extremes import CASES, WRAPPERS, ZONE, changed, loads, oracle, query_of
 
-ZONE = "Asia/Kolkata"
-EXTREMES = {
-    "BIGINT": ["-9223372036854775808", "9223372036854775807"],
-    "UBIGINT": ["18446744073709551615"],
-    "DECIMAL(38,10)": ["-9999999999999999999999999999.9999999999", "0.0000000001"],
-    "DOUBLE": ["nan", "inf", "-inf", "5e-324", "1.7976931348623157e308"],
-    "VARCHAR": ['a "b", \\c\n', "NULL", "é😀"],
-    "DATE": ["infinity", "-infinity", "0001-01-01", "40000-02-29"],
-    "TIME": ["24:00:00", "00:00:00.000001"],
-    "TIME_NS": ["01:02:03.000000004"],
-    "TIMESTAMP": ["infinity", "1969-12-31 23:59:59.999999", "40000-01-01 01:02:03"],
-    "TIMESTAMP_NS": ["2262-04-11 23:47:16.854775"],
-    "TIMESTAMPTZ": ["1900-01-01 00:00:00+00", "2026-01-01 00:00:00.5+00", "-infinity"],
-    "INTERVAL": ["14 months", "-14 months 3 days -00:00:01.5", "0 days"],
-}
-WRAPPERS = {
-    "plain": ("{}", lambda value: value),
-    "list": ("[[NULL, {}]]", lambda value: value[0][1]),
-    "struct": ("{{'a': {}, 'b': 1}}", lambda value: value["a"]),
-    "map": ("MAP {{'k': {}}}", lambda value: value[0][1]),
-    "union": ("[union_value(u := {})]", lambda value: value[0]),
-}
-CASES = [(kind, text) for kind, texts in EXTREMES.items() for text in texts]
-
-
-def read_by_duckdb(values):
-    """DuckDB's text for each, once it is cast to its case's type."""
-    with duckdb.connect() as engine:
-        engine.execute(f"SET TimeZone = '{ZONE}'")
-        sql = "SELECT ?::VARCHAR::{}::VARCHAR"
-        pairs = zip(CASES, values, strict=True)
-        return [engine.execute(sql.format(kind), [str(v)]).fetchone()[0] for (kind, _), v in pairs]
-
-
-def query_of(wrapper):
-    items = (WRAPPERS[wrapper][0].format(f"'{text}'::{kind}") for kind, text in CASES)
-    return (
-        f"SELECT {', '.join(f'{item} AS c{n}' for n, item in enumerate(items))} FROM events LIMIT 1"
-    )
-
-
-def loads(text):
-    return json.loads(text, parse_float=str, parse_int=str)
+NANOSECONDS = {("TIME_NS", "01:02:03.000000004"): "01:02:03"}
+"""Postgres has none."""
 
 
 def download(cluster, job, tail):
@@ -67,43 +31,133 @@ def download(cluster, job, tail):
     return reply.data
 
 
+def exact_job(db, wrapper):
+    (job := db.submit(query_of(WRAPPERS[wrapper][0]), time_zone=ZONE)).result()
+    return job
+
+
+def csv_row(data, wrapper):
+    row = list(csv.reader(io.StringIO(data.decode(), newline="")))[1]
+    return row if wrapper == "plain" else map(loads, row)
+
+
 @pytest.mark.parametrize("wrapper", WRAPPERS)
 def test_text_formats_give_what_duckdb_reads_back(shared_cluster, db, wrapper):
-    job, unwrap = db.submit(query_of(wrapper), time_zone=ZONE), WRAPPERS[wrapper][1]
-    job.result()
-    parse = str if wrapper == "plain" else loads
-    text = download(shared_cluster, job, "/rows?format=csv").decode()
+    job = exact_job(db, wrapper)
     rows = {
         "snapshot": [c["values"][0] for c in loads(download(shared_cluster, job, ""))["columns"]],
         "json": loads(download(shared_cluster, job, "/rows?format=json"))[0].values(),
-        "csv": map(parse, list(csv.reader(io.StringIO(text)))[1]),
+        "csv": csv_row(download(shared_cluster, job, "/rows?format=csv"), wrapper),
     }
-    truth = read_by_duckdb(text for _, text in CASES)
     for name, row in rows.items():
-        assert (name, read_by_duckdb(map(unwrap, row))) == (name, truth)
+        assert (name, changed(map(WRAPPERS[wrapper][1], row))) == (name, {})
+
+
+def postgres_row(cluster, form, is_binary=False):
+    with psycopg.connect(cluster.postgres_url, options=f"-c TimeZone={ZONE}") as pg:
+        result = pg.pgconn.exec_params(query_of(form).encode(), [], result_format=is_binary)
+    assert result.ntuples == 1, result.error_message
+    return [(result.ftype(n), result.get_value(0, n) or b"") for n in range(len(CASES))]
+
+
+def from_hex(text):
+    return bytes.fromhex(text.removeprefix("\\x"))
 
 
 @pytest.mark.parametrize("wrapper", WRAPPERS)
 def test_postgres_gives_what_duckdb_reads_back(shared_cluster, wrapper):
-    with psycopg.connect(shared_cluster.postgres_url, options=f"-c TimeZone={ZONE}") as pg:
-        result = pg.pgconn.exec_(query_of(wrapper).encode())
-    texts = [result.get_value(0, n).decode() for n in range(len(CASES))]
-    values = texts if wrapper == "plain" else map(WRAPPERS[wrapper][1], map(loads, texts))
-    truth = read_by_duckdb(text for _, text in CASES)
-    if wrapper == "plain":  # Postgres has no nanoseconds
-        truth[CASES.index(("TIME_NS", "01:02:03.000000004"))] = "01:02:03"
-    assert read_by_duckdb(values) == truth
+    form, unwrap = WRAPPERS[wrapper]
+    texts = [data.decode() for _, data in postgres_row(shared_cluster, form)]
+    if wrapper == "plain":
+        assert changed(texts, from_hex) == NANOSECONDS
+    else:
+        assert changed(map(unwrap, map(loads, texts))) == {}
+        assert texts == [data.decode() for _, data in postgres_row(shared_cluster, form, True)]
 
 
-@pytest.mark.parametrize("format", ["parquet", "arrow"])
-def test_binary_formats_give_what_duckdb_reads_back(shared_cluster, db, format):
-    (job := db.submit(query_of("plain"), time_zone=ZONE)).result()
-    data = pa.BufferReader(download(shared_cluster, job, f"/rows?format={format}"))
-    rows = pq.read_table(data) if format == "parquet" else pa.ipc.open_stream(data).read_all()
-    with duckdb.connect() as engine:
-        engine.execute(f"SET TimeZone = '{ZONE}'")
-        (texts,) = engine.from_arrow(rows).select("COLUMNS(*)::VARCHAR").fetchall()
-    assert read_by_duckdb(texts) == read_by_duckdb(text for _, text in CASES)
+def test_postgres_arrays_give_what_duckdb_reads_back(shared_cluster):
+    loader = psycopg.adapt.Transformer().get_loader(1009, psycopg.pq.Format.TEXT)
+    items = [loader.load(data)[1] for _, data in postgres_row(shared_cluster, "[NULL, {}]")]
+    assert changed(items, from_hex) == NANOSECONDS
+
+
+def from_binary(oid, data):
+    """As text. psycopg reads only the times that Python has, so those are read here."""
+    name = psycopg.postgres.types[oid].name
+    if name == "interval":
+        return "{2} months {1} days {0} microseconds".format(*struct.unpack("!qii", data))
+    if not name.startswith(("date", "time")):
+        return psycopg.adapt.Transformer().get_loader(oid, psycopg.pq.Format.BINARY).load(data)
+    count, most = int.from_bytes(data, "big", signed=True), 2 ** (8 * len(data) - 1)
+    if count in (most - 1, -most):
+        return "-infinity" if count < 0 else "infinity"
+    moment = f"TIMESTAMP '2000-01-01' + to_microseconds({count})"
+    sql = {"date": f"DATE '2000-01-01' + {count}", "time": f"to_microseconds({count})"}
+    (text,) = duckdb.sql(f"SELECT ({sql.get(name, moment)})::VARCHAR").fetchall()[0]
+    return text + "+00" * (name == "timestamptz")
+
+
+def test_postgres_in_binary_gives_what_duckdb_reads_back(shared_cluster):
+    cells = postgres_row(shared_cluster, "{}", is_binary=True)
+    assert changed([from_binary(*cell) for cell in cells], bytes) == NANOSECONDS
+    arrays = postgres_row(shared_cluster, "[{}]", is_binary=True)
+    for (oid, data), (_, array) in zip(cells, arrays, strict=True):
+        assert array == struct.pack("!iiIiii", 1, 0, oid, 1, 1, len(data)) + data
+
+
+PATHS = {"plain": "{}", "list": "{}[1][2]", "struct": "{}.a", "map": "{}['k']", "union": "{}[1].u"}
+
+
+def read_by_duckdb(rows, wrapper):
+    """Where Parquet has no type for a column, it has CSV's text."""
+    with oracle() as engine:
+        relation = engine.from_arrow(rows)
+        for name, kind, (own, _) in zip(relation.columns, relation.types, CASES, strict=True):
+            if wrapper != "plain" and kind == "VARCHAR":
+                value = WRAPPERS[wrapper][1](loads(rows[name][0].as_py()))
+                yield base64.b64decode(value) if own == "BLOB" else value
+            elif own == "HUGEINT":  # DuckDB cannot read its least back from a decimal
+                yield WRAPPERS[wrapper][1](rows[name][0].as_py())
+            else:
+                item = PATHS[wrapper].format(name) + "::VARCHAR" * (own != "BLOB")
+                yield engine.from_arrow(rows.select([name])).select(item).fetchall()[0][0]
+
+
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+def test_binary_formats_give_what_duckdb_reads_back(shared_cluster, db, wrapper):
+    job = exact_job(db, wrapper)
+    arrow, parquet = (download(shared_cluster, job, f"/rows?format={f}") for f in FORMATS[:2])
+    tables = {
+        "python": job.result(),
+        "arrow": pa.ipc.open_stream(arrow).read_all(),
+        "parquet": pq.read_table(pa.BufferReader(parquet)),
+    }
+    for name, rows in tables.items():
+        assert (name, changed(read_by_duckdb(rows, wrapper), bytes)) == (name, {})
+
+
+FORMATS = ("arrow", "parquet", "csv", "json")
+
+
+def command(cluster, *words):
+    words = [sys.executable, "-m", "foresum", *words, "--url", cluster.url]
+    return subprocess.run(words, capture_output=True, check=True).stdout
+
+
+@pytest.mark.parametrize("format", FORMATS)
+def test_the_command_writes_what_a_download_has(shared_cluster, db, format):
+    forms = ", ".join(form.replace("{}", "{0}") for form, _ in WRAPPERS.values())
+    sql = query_of(f"({forms})")
+    (job := db.submit(sql, time_zone=ZONE)).result()
+    written = command(shared_cluster, "query", sql, "--time-zone", ZONE, "--format", format)
+    assert written == download(shared_cluster, job, f"/rows?format={format}")
+
+
+def test_a_terminal_shows_what_duckdb_reads_back(db):
+    snapshot = exact_job(db, "plain").snapshot()
+    texts = [c.values[0] for c in present.columns(snapshot.manifest, snapshot.head(1))]
+    spelt = {("VARCHAR", 'a "b", \\c\n'): 'a "b", \\c\\n'}
+    assert changed(texts, ast.literal_eval) == spelt
 
 
 def test_a_zone_that_only_duckdb_knows_is_written_as_utc(shared_cluster, db):
@@ -142,60 +196,3 @@ def test_a_value_that_python_lacks_is_refused_by_name(shared_cluster, db, value)
 def test_months_are_refused_for_polars_by_name(db):
     with pytest.raises(foresum.Error, match="odd"):
         db.query("SELECT INTERVAL 1 MONTH AS odd FROM events LIMIT 1").to_polars()
-
-
-def test_an_upload_keeps_a_frames_times_and_its_named_index(db):
-    frame = pd.DataFrame(
-        {
-            "id": [1, 2],
-            "mixed": pd.Series(
-                [dt.date(2026, 1, 1), dt.datetime(2026, 1, 2, 10, 30)], dtype=object
-            ),
-            "month": pd.period_range("2026-01", periods=2, freq="M"),
-            "span": pd.to_timedelta([None, "3 days 1s"]),
-        }
-    )
-    table = db.upload("frame", frame.set_index(pd.RangeIndex(1, 3, name="place")))
-    sql = (
-        "SELECT max(place), max(mixed)::TEXT, max(month), date_part('day', max(span)), count(span)"
-    )
-    row = [column[0].as_py() for column in db.submit(f"{sql} FROM frame").result().columns]
-    table.drop()
-    assert row == [2, "2026-01-02 10:30:00", "2026-02", 3, 1]
-
-
-@pytest.mark.parametrize(
-    "values",
-    [
-        [dt.datetime(2026, 1, 1), dt.datetime(2026, 1, 1, tzinfo=dt.UTC)],
-        [dt.time(1, tzinfo=dt.timezone(dt.timedelta(hours=2)))],
-        [2**70],
-    ],
-)
-def test_an_upload_that_would_change_is_refused(db, values):
-    for frame in (pd.DataFrame({"x": pd.Series(values, dtype=object)}), {"x": values}):
-        with pytest.raises(foresum.TableError, match="cannot upload"):
-            db.upload("changed", frame)
-
-
-MONTHS = pd.period_range("2026-01", periods=2, freq="M")
-MIXED = [dt.date(2026, 1, 1), dt.datetime(2026, 1, 2, 10, 30)]
-
-
-@pytest.mark.parametrize(
-    ("frame", "expected"),
-    [
-        (pd.DataFrame({"x": pd.Categorical(MONTHS)}), "2026-02"),
-        (pd.DataFrame({"n": [1, 2]}, MONTHS), "2026-02"),
-        ({"x": pd.Series(MONTHS)}, "2026-02"),
-        ({"x": pd.Series(MIXED, dtype=object)}, "10:30"),
-        ({"x": pd.Series(MIXED, dtype=object).to_numpy()}, "10:30"),
-        (pd.DataFrame({"x": [MIXED[:1], MIXED[1:]]}), "10:30"),
-        ({"x": [{"t": time} for time in MIXED]}, "10:30"),
-    ],
-)
-def test_an_upload_keeps_times_wherever_they_are(db, frame, expected):
-    table = db.upload("anywhere", frame)
-    rows = db.submit("SELECT COLUMNS(*)::TEXT FROM anywhere").result()
-    table.drop()
-    assert any(expected in text for text in rows.columns[-1].to_pylist())

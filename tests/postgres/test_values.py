@@ -53,6 +53,39 @@ def test_lists_and_bytes_match_what_they_hold(pg, cursor, condition, value, coun
 
 
 @pytest.mark.parametrize(
+    ("condition", "text", "count"),
+    [
+        ("price = ANY(%s)", "{5,7,NULL}", 2),
+        ("price = ANY(%s)", "{5.5, 6}", 1),
+        ("price IN %s", "{5}", 1),
+        ("price > ALL(%s)", "{-1,6}", 2),
+        ("price = ANY(%s)", "{}", 0),
+        ("region = ANY(%s)", "{1.50,1.5}", 1),
+        ("day = ANY(%s)", "{2026-03-01,2026-03-03}", 2),
+        ("day::timestamp = ANY(%s)", '{"2026-03-01 00:00:00",2026-03-03}', 2),
+        ("day::timestamptz = ANY(%s)", '{"2026-03-01 09:00:00+09"}', 1),
+        ("(price > 5) = ANY(%s)", "{t}", 3),
+        ("md5(region)::uuid <> ALL(%s)", "{00000000-0000-0000-0000-000000000000}", 4),
+        ("list_contains(%s, region)", "{us-east}", 1),
+        ("list_contains(%s, price)", "{5,1000}", 2),
+        ("contains(%s::text[], region)", "{us-east}", 1),
+        ("contains(%s::text, region)", "{us-east}", 2),
+        ("contains(%s, region)", '{"us": 1}', 1),
+        ("length(%s) = price", "{a,b}", 1),
+    ],
+)
+def test_an_array_of_no_stated_type_is_what_its_place_calls_for(pg, condition, text, count):
+    found = pg.execute(f"SELECT count(*) FROM sales WHERE {condition}", [text])
+    assert found.fetchone() == (count,)
+
+
+@pytest.mark.parametrize("item", ["contains(%s, region)", "len(%s)", "(%s)[1]", "%s[:1]"])
+def test_what_may_be_a_list_or_a_text_is_refused(pg, item):
+    with pytest.raises(psycopg.errors.IndeterminateDatatype, match=r"\$1"):
+        pg.execute(f"SELECT {item} FROM sales", [["us-east"]])
+
+
+@pytest.mark.parametrize(
     ("item", "text", "expected"),
     [
         ("sum(price) * %s", "0.85", Decimal("865.30")),

@@ -109,6 +109,17 @@ def test_picks_of_one_row_pass_over_nulls_as_before(desk):
     assert rows(desk.answer(f"SELECT {items} FROM large")) == [(None, None)]
 
 
+@pytest.mark.parametrize(
+    "member",
+    ["id::BIT", "id::UHUGEINT", "'a)'::ENUM('b', 'a)')", "{'BIT,': '1:00'::TIMETZ}"],
+)
+@pytest.mark.parametrize("form", ["union_value(u := {})", "[union_value(u := {})]"])
+def test_a_union_keeps_a_member_that_crosses_as_text(desk, form, member):
+    groups = f"SELECT {form.format(member)} x, any_value(x) y FROM large GROUP BY id, x"
+    sql = f"SELECT x::TEXT, y::TEXT FROM ({groups}) ORDER BY 1"
+    assert desk.answer(sql) == duckdb.connect().register("large", ROWS).sql(sql).to_arrow_table()
+
+
 def test_lists_side_by_side_go_by_the_first(desk):
     sql = "SELECT list(name)[:3], list(rate) FROM large ORDER BY len(list(id))"
     assert rows(desk.answer(sql)) == [(["eur", "gbp", "jpy"], [110, 130, 1])]

@@ -1,6 +1,7 @@
 """The page on real clusters."""
 
 import csv
+from contextlib import suppress
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -10,6 +11,7 @@ from selenium.webdriver import Keys
 import foresum
 from foresum.cluster import certificates
 from foresum.gateway import tokens
+from tests.client.extremes import ZONE, changed, query_of
 from tests.waiting import ESTIMATE_FIRST, eventually
 
 SQL = "SELECT region, count(*) AS n FROM events GROUP BY region ORDER BY region"
@@ -115,6 +117,32 @@ def test_exact_numbers_keep_every_digit(home):
     )
     home.expect("#grade", "Exact")
     assert home.texts(".value") == ["9,007,199,254,740,993", "-12,345,678,901,234,567.8901", "NULL"]
+
+
+def test_each_types_extremes_are_shown_as_duckdb_reads_them_back(page, shared_cluster, db):
+    (job := db.submit(query_of("{}"), time_zone=ZONE)).result()
+    page.get(f"{shared_cluster.url}/#{job.id}")
+    page.expect("#grade", "Exact")
+    script = "return [...document.querySelectorAll('td.key')].map((cell) => cell.textContent)"
+    spelt = {("VARCHAR", 'a "b", \\c\n'): 'a "b", \\c\\u000a'}
+    assert changed(page.execute_script(script)) == spelt
+
+
+def test_the_download_of_a_stale_answer_is_named_so(home, db, tmp_path):
+    (folder := tmp_path / "rows").mkdir()
+    pq.write_table(pa.table({"x": [1]}), folder / "0.parquet")
+    table = db.add_table("page_stale", folder, samples=False)
+    (folder / "torn.parquet").write_bytes(b"PAR1")
+    with suppress(foresum.TableError):
+        table.refresh()
+    home.run("SELECT x, count(*) FROM page_stale GROUP BY 1")
+    home.expect("#grade", "Exact")
+    saving = {"behavior": "allow", "downloadPath": str(tmp_path)}
+    home.execute_cdp_cmd("Browser.setDownloadBehavior", saving)
+    home.find("[data-format=csv]").click()
+    home.until(lambda: list(tmp_path.glob("*.csv")))
+    table.drop()
+    assert list(tmp_path.glob("*-exact-stale.csv"))
 
 
 def test_times_drop_only_the_zeros_that_all_rows_share(home):

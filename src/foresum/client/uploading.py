@@ -8,7 +8,8 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from foresum.model.spelling import PER_SECOND
+from foresum.model.nesting import with_leaves
+from foresum.model.spelling import PER_SECOND, types_in
 
 DAY = 86_400
 
@@ -17,28 +18,33 @@ def rows_of(frame: Any) -> pa.Table:
     """Raises `ValueError`, or what Arrow raises."""
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(frame, pandas.DataFrame):
-        is_named = any(name is not None for name in frame.index.names)
-        index = frame.index.to_frame(index=False) if is_named else frame.iloc[:, :0]
-        index = index.drop(columns=[name for name in index if name in frame.columns])
-        if len(index.columns):  # Arrow would leave out one that counts up by equal steps
-            frame = pandas.concat([frame.reset_index(drop=True), index], axis=1)
-        elif not isinstance(frame.index, pandas.RangeIndex):
-            levels = frame.index.to_frame(index=False)
-            frame = frame.set_axis(
-                pandas.MultiIndex.from_arrays(
-                    [_column(*each) for each in levels.items()], names=frame.index.names
-                )
-            )
-        frame = frame.copy(deep=False)
+        frame = _with_index(frame)
         for place, (name, column) in enumerate(frame.items()):
             frame.isetitem(place, _column(name, column))
     elif isinstance(frame, Mapping):
         frame = {name: _column(name, column) for name, column in frame.items()}
     rows = pa.table(frame)
     for place, field in enumerate(rows.schema):
-        if pa.types.is_duration(field.type):
-            rows = rows.set_column(place, field.name, _intervals(rows[place]))
+        if any(map(_may_last, types_in(field.type))):
+            column = with_leaves(rows[place], _intervals)
+            rows = rows.set_column(place, field.with_type(column.type), column)
     return rows
+
+
+def _may_last(kind: pa.DataType) -> bool:
+    return bool(pa.types.is_duration(kind.value_type if pa.types.is_dictionary(kind) else kind))
+
+
+def _with_index(frame: Any) -> Any:
+    """A copy, in which each level of the index is a column, unless it only numbers the rows."""
+    index, frame = frame.index, frame.reset_index(drop=True)
+    for place, name in enumerate(index.names):
+        level = index.get_level_values(place).to_series().reset_index(drop=True)
+        is_taken = name is not None and name in frame.columns
+        if frame[name].equals(level) if is_taken else name is None and level.dtype.kind in "iu":
+            continue
+        frame[f"__index_level_{place}__" if name is None or is_taken else name] = level
+    return frame
 
 
 def _column(name: object, values: Any) -> Any:
@@ -58,16 +64,17 @@ def _column(name: object, values: Any) -> Any:
 
 def _alike(name: object, values: list[Any]) -> list[Any]:
     """Arrow takes a type from the first value, at each depth, and makes the others fit."""
-    if lists := [v for v in values if isinstance(v, list)]:
+    if lists := list(filter(_holds_objects, values)):
         items = iter(_alike(name, [item for each in lists for item in each]))
-        return [[next(items) for _ in v] if isinstance(v, list) else v for v in values]
+        return [[next(items) for _ in v] if _holds_objects(v) else v for v in values]
     if rows := [v for v in values if isinstance(v, dict)]:
         keys = dict.fromkeys(key for row in rows for key in row)
         fields = {key: iter(_alike(name, [r[key] for r in rows if key in r])) for key in keys}
         return [{k: next(fields[k]) for k in v} if isinstance(v, dict) else v for v in values]
     if pandas := sys.modules.get("pandas"):
         values = [str(v) if isinstance(v, pandas.Period) else v for v in values]
-    times = [v for v in values if isinstance(v, dt.date | dt.time) and v == v]
+        values = [None if v is pandas.NaT else v for v in values]
+    times = [v for v in values if isinstance(v, dt.date | dt.time)]
     if any(isinstance(time, dt.time) and time.tzinfo for time in times):
         raise ValueError(f"{name} has times of day with a zone. Make them text")
     if len({getattr(time, "tzinfo", None) is None for time in times}) > 1:
@@ -77,8 +84,17 @@ def _alike(name: object, values: list[Any]) -> list[Any]:
     return [dt.datetime.combine(v, dt.time()) if type(v) is dt.date else v for v in values]
 
 
-def _intervals(durations: pa.ChunkedArray) -> pa.Array:
+def _holds_objects(value: object) -> bool:
+    is_array = isinstance(value, np.ndarray) and value.dtype == object
+    return is_array or (
+        isinstance(value, list | tuple | set) and not isinstance(value, pa.MonthDayNano)
+    )
+
+
+def _intervals(durations: pa.Array) -> pa.Array:
     """With whole days as days, as DuckDB reads a frame."""
+    if not pa.types.is_duration(durations.type):
+        return durations
     counts, scale = (
         durations.cast(pa.int64()).fill_null(0).to_numpy(),
         PER_SECOND[durations.type.unit],
@@ -86,4 +102,5 @@ def _intervals(durations: pa.ChunkedArray) -> pa.Array:
     days, rest = np.divmod(np.abs(counts), DAY * scale)
     parts = np.sign(counts) * days, np.sign(counts) * rest * (10**9 // scale)
     values = [(0, *each) for each in zip(*(part.tolist() for part in parts), strict=True)]
-    return pa.array(values, pa.month_day_nano_interval(), mask=durations.is_null().to_numpy())
+    nulls = durations.is_null().to_numpy(zero_copy_only=False)
+    return pa.array(values, pa.month_day_nano_interval(), mask=nulls)

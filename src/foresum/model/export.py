@@ -12,7 +12,8 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
-from foresum.model.spelling import is_moment, moments, to_python, types_in
+from foresum.model.nesting import with_leaves
+from foresum.model.spelling import in_unit, is_moment, moments, to_python, types_in
 
 Format = Literal["arrow", "csv", "json", "parquet"]
 MEDIA_TYPES: dict[Format, str] = {
@@ -160,4 +161,10 @@ def _storable(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Arrow writes no interval or union to Parquet, so a column that has one is as in CSV."""
     kinds = types_in(column.type)
     is_odd = any(pa.types.is_interval(kind) or pa.types.is_union(kind) for kind in kinds)
-    return _flat(column) if is_odd else column
+    return _flat(column) if is_odd else with_leaves(column, _no_seconds)
+
+
+def _no_seconds(values: pa.Array) -> pa.Array:
+    """Parquet has no such unit."""
+    is_in_seconds = pa.types.is_timestamp(values.type) and values.type.unit == "s"
+    return in_unit(values, "ms") if is_in_seconds else values

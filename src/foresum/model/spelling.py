@@ -96,6 +96,17 @@ def _is_finite(column: Column) -> Column:
     return pc.less(pc.abs(_counts(column)), 2 ** (column.type.bit_width - 1) - 1)
 
 
+def in_unit(times: pa.Array, unit: str) -> pa.Array:
+    """Timestamps, cut to that unit. Arrow would scale DuckDB's infinities as any other number."""
+    if times.type.unit == unit:
+        return times
+    kind, is_finite = pa.timestamp(unit, times.type.tz), _is_finite(times)
+    finite = pc.if_else(is_finite, times, None).cast(pa.timestamp(times.type.unit))
+    if times.type.unit == "ns":
+        finite = pc.floor_temporal(finite, 10**9 // PER_SECOND[unit], "nanosecond")
+    return pc.if_else(is_finite, finite.cast(kind), times.view(kind))
+
+
 def moments(column: Column) -> Column:
     """Dates or timestamps as text."""
     is_finite = _is_finite(column)

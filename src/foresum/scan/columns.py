@@ -27,12 +27,15 @@ WEIGHTED = (*QUANTILES, "holistic")
 """These need each value of a group, and how often it occurs."""
 VARIANCES = ("var_pop", "var_samp")
 
-_LOST_IN_ARROW = re.compile(r"\b(ENUM|BIT|BIGNUM|UHUGEINT|TIME WITH TIME ZONE)\b")
+_LOST = r"ENUM\((?:'[^']*'|, )*\)|BIT|BIGNUM|UHUGEINT|TIME WITH TIME ZONE"
+_LOST_IN_ARROW = re.compile(rf'("[^"]*")|\b(?:{_LOST})(?=$|[,)\[])')
+"""One of those types, at any depth, or else a member's name in quotes."""
 
 
 def to_state(sql: str, kind: str) -> str:
     """A value of type `kind`, in a form that Arrow holds without loss."""
-    return f"CAST({sql} AS VARCHAR)" if _LOST_IN_ARROW.search(kind) else sql
+    held = _LOST_IN_ARROW.sub(lambda found: found[1] or "VARCHAR", kind)
+    return sql if held == kind else f"CAST({sql} AS {held})"
 
 
 def from_state(sql: str, kind: str) -> str:

@@ -3,6 +3,7 @@
 import pyarrow as pa
 
 from foresum.model.crossing import STORED
+from foresum.model.lexing import literal
 
 UNVIEWED = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 TYPE_NOTES = b"ARROW:", STORED
@@ -11,7 +12,8 @@ TYPE_NOTES = b"ARROW:", STORED
 def readable(rows: pa.Table) -> pa.Table:
     """Without the dictionaries that DuckDB cannot read.
 
-    It takes one inside a list of fixed size for its indices, and one of structs can break it.
+    It takes one inside a list of fixed size for its indices, and one of structs can break it. It
+    ignores the order of one, so that is noted.
     """
     for place, field in enumerate(rows.schema):
         if _has_coded_rows(field.type):
@@ -20,7 +22,23 @@ def readable(rows: pa.Table) -> pa.Table:
         plain, decoded = bare(field), bare(field, decodes=True)
         if plain != decoded:
             rows = rows.set_column(place, decoded, rows[place].cast(plain.type).cast(decoded.type))
+        if (enum := _enum_of(rows[place])) and STORED not in (field.metadata or {}):
+            noted = field.with_metadata((field.metadata or {}) | {STORED: enum})
+            rows = rows.set_column(place, noted, rows[place])
     return rows
+
+
+def _enum_of(column: "pa.ChunkedArray") -> str | None:
+    """The type that keeps the order of categories of text. It names only those that a row has."""
+    if not (pa.types.is_dictionary(column.type) and column.type.ordered and len(column)):
+        return None
+    if column.type.value_type not in (pa.string(), pa.large_string(), pa.string_view()):
+        return None
+    coded = column.cast(pa.dictionary(pa.int32(), pa.large_string(), True)).combine_chunks()
+    used = coded.dictionary.take(coded.indices.unique().drop_null().sort()).drop_null()
+    names = used.unique().to_pylist()
+    is_spelt = names and not any("\0" in name for name in names)
+    return f"ENUM({', '.join(map(literal, names))})" if is_spelt else None
 
 
 def bare(field: "pa.Field", decodes: bool = False, is_in_array: bool = False) -> "pa.Field":

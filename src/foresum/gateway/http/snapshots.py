@@ -161,6 +161,8 @@ async def download(request: web.Request) -> web.StreamResponse:
     )
     exporter, response = Exporter(format), web.StreamResponse()
     response.content_type = MEDIA_TYPES[format]
+    if manifest.stale:
+        response.headers["Foresum-Stale"] = "true"
     piece: bytes | memoryview = b""
     write = partial(
         _write, request, response, require_access=session(request).keeping_access(job.id)

@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 from foresum.gateway.postgres import types
 from foresum.gateway.postgres.messages import Heading
 from foresum.model.export import narrowed, to_json
-from foresum.model.spelling import length_of_time, moments, to_python
+from foresum.model.spelling import in_unit, length_of_time, moments, to_python
 
 EPOCH_DAYS = 10_957
 """From 1970 to 2000, where Postgres counts from."""
@@ -73,7 +73,7 @@ def _text(column: pa.Array, kind: types.PgType) -> pa.Array:
     if pa.types.is_boolean(column.type):
         return pc.if_else(column, "t", "f")
     if kind in (types.TIMESTAMP, types.TIMESTAMPTZ):
-        texts = moments(column.cast(pa.timestamp("us", column.type.tz), safe=False))
+        texts = moments(in_unit(column, "us"))
         texts = pc.replace_substring_regex(
             texts, r"(?:\.0+|(\.\d*[1-9])0*)(Z|[+-][\d:]+)?$", r"\1\2"
         )
@@ -108,7 +108,7 @@ def _binary(column: pa.Array, kind: types.PgType) -> pa.Array:
     if kind is types.DATE:
         return _since_epoch(column.cast(pa.date32()).cast(pa.int32()), EPOCH_DAYS, ">i4")
     if kind in (types.TIMESTAMP, types.TIMESTAMPTZ):
-        micros = column.cast(pa.timestamp("us", column.type.tz), safe=False).cast(pa.int64())
+        micros = in_unit(column, "us").cast(pa.int64())
         return _since_epoch(micros, EPOCH_DAYS * 86_400 * 10**6, ">i8")
     if kind is types.TIME:
         return _since_epoch(column.cast(pa.time64("us"), safe=False).cast(pa.int64()), 0, ">i8")

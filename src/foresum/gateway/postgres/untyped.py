@@ -7,6 +7,7 @@ could still be meant as text, so it is read as something else only where text ca
 
 import re
 from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
 from decimal import Decimal
 
 from foresum.gateway.postgres import types
@@ -22,6 +23,18 @@ DAY = re.compile(r"(\d{4,}-\d\d-\d\d) ([+-]\d\d(:\d\d)*)", re.A)
 TEXTS = {"text", "varchar", "char", "character", "bpchar", "string", "name", "json"}
 SIGNS, SUBQUERIES, CASE = ("<", ">", ":", "!", "="), ("select", "with", "from"), ("case", "end")
 EQUALITY = {"=", "<>", "!=", "==", "is distinct from", "is not distinct from"}
+DATE, TIME, OFFSET = r"\d{4,}-\d\d-\d\d", r"\d\d:\d\d(:\d\d(\.\d+)?)?", r"(Z|[+-]\d\d(:?\d\d)*)"
+ITEMS = {
+    "BIGINT": r"[+-]?\d{1,18}",
+    "NUMERIC": rf"[+-]?\d+|{FRACTION.pattern}",
+    "BOOLEAN": "t|f|true|false",
+    "DATE": DATE,
+    "TIME": TIME,
+    "TIMESTAMP": f"{DATE}([ T]{TIME})?",
+    "TIMESTAMPTZ": f"{DATE}([ T]{TIME})? ?{OFFSET}?",
+    "UUID": "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}",
+}
+"""The first of these that all an array's items are written as is its type, where text is not."""
 
 Compile = Callable[[list[Token], list[Parameter]], Awaitable[object]]
 
@@ -30,18 +43,12 @@ async def settled(
     tokens: list[Token], arguments: list[Argument], compile: Compile
 ) -> list[Parameter]:
     """`compile` raises `QueryError` for a query whose types do not fit."""
-    params = [each.text if isinstance(each, Untyped) else each for each in arguments]
-    doubtful: dict[int, Parameter] = {}
-    for number, each in enumerate(arguments):
-        if not isinstance(each, Untyped):
-            continue
-        places, other = _places_of(tokens, number), _other_reading(each.text)
-        if each.text.startswith("{") and any(_takes_array(tokens, at) for at in places):
-            params[number] = list(_items(each.text))
-        elif other is not None and any(_cast_of(tokens, at) not in ("", *TEXTS) for at in places):
-            params[number] = other
-        elif other is not None:
-            doubtful[number] = other
+    every = [
+        _readings(tokens, number, each.text) if isinstance(each, Untyped) else [each]
+        for number, each in enumerate(arguments)
+    ]
+    params = [each[0] for each in every]
+    readings = {number: each for number, each in enumerate(every) if each[1:]}
 
     async def fits(query: list[Token], changes: Mapping[int, Parameter]) -> bool:
         try:
@@ -50,19 +57,41 @@ async def settled(
             return False
         return True
 
-    async def reading(number: int, text: str) -> Parameter:
+    async def reading(number: int) -> Parameter:
         """The others in doubt are null meanwhile or, where a null will not do, not text."""
-        query = _strict(tokens, _places_of(tokens, number))
-        for others in (dict.fromkeys(doubtful), doubtful):
-            if await fits(query, others | {number: Typed("VARCHAR", text)}):
-                return text
-            if await fits(query, others | {number: doubtful[number]}):
-                return doubtful[number]
+        query, (written, *rest) = _strict(tokens, _places_of(tokens, number)), readings[number]
+        written = Typed("VARCHAR", written) if isinstance(written, str) else written
+        for others in (dict.fromkeys(readings), {n: each[-1] for n, each in readings.items()}):
+            if await fits(query, others | {number: written}):
+                return params[number]
+            for other in rest:
+                if await fits(query, others | {number: other}):
+                    return other
         await compile(tokens, params)  # the query may be at fault
-        raise SqlError("42P18", f"the type of parameter ${number + 1} is not clear: cast it")
+        if isinstance(rest[0], list):  # a literal of a struct or a map is written in braces too
+            return params[number]
+        raise _unclear(number)
 
-    readings = {number: await reading(number, str(params[number])) for number in doubtful}
-    return [readings.get(number, param) for number, param in enumerate(params)]
+    return [await reading(n) if n in readings else param for n, param in enumerate(params)]
+
+
+def _readings(tokens: list[Token], number: int, text: str) -> list[Parameter]:
+    """What that parameter may be. The first that fits is meant."""
+    places = _places_of(tokens, number)
+    casts = {_cast_of(tokens, at) for at in places}
+    if text.startswith("{") and any(_takes_array(tokens, at) for at in places):
+        return _as_lists(_items(text))[: None if casts == {""} else 1]
+    if "" in casts and _is_array(text):
+        if any(_takes_either(tokens, at) for at in places):
+            raise _unclear(number)
+        return [text, *_as_lists(_items(text))]
+    if (other := _other_reading(text)) is None:
+        return [text]
+    return [other] if casts - {"", *TEXTS} else [text, other]
+
+
+def _unclear(number: int) -> SqlError:
+    return SqlError("42P18", f"the type of parameter ${number + 1} is not clear: cast it")
 
 
 def _places_of(tokens: list[Token], number: int) -> list[int]:
@@ -101,6 +130,24 @@ def _items(text: str) -> list[str | None]:
         raise SqlError("22P02", f"a value is not valid for an array: {error}") from error
 
 
+def _is_array(text: str) -> bool:
+    with suppress(ValueError):
+        types.text_array(types.TEXT, text)
+        return text.startswith("{")
+    return False
+
+
+def _as_lists(items: list[str | None]) -> list[Parameter]:
+    """Of texts and, if they all look like another type, of that."""
+    present = [item for item in items if item is not None]
+    for kind, form in ITEMS.items() if present else ():
+        if all(re.fullmatch(form, item, re.I | re.A) for item in present):
+            if kind == "NUMERIC":
+                return [list(items), types.as_parameter([x and Decimal(x) for x in items])]
+            return [list(items), [x and Typed(kind, x) for x in items]]
+    return [list(items)]
+
+
 def _other_reading(text: str) -> Parameter:
     if FRACTION.fullmatch(text):
         return types.as_parameter(Decimal(text))
@@ -130,6 +177,14 @@ def _takes_array(tokens: list[Token], at: int) -> bool:
     if _word(tokens, at - 1) == "in":
         return _word(tokens, _opener(tokens, at) - 1) != "position"
     return is_quantified and _word(tokens, at - 1) == "("
+
+
+def _takes_either(tokens: list[Token], at: int) -> bool:
+    """Whether DuckDB gives text another meaning there than a list, and Postgres gives it none."""
+    before, after = _word(tokens, at - 1), _word(tokens, at + 1)
+    if before == "(" and _word(tokens, at - 2) in ("contains", "len"):
+        return after in (",", ")")
+    return after == "[" or (before, after, _word(tokens, at + 2)) == ("(", ")", "[")
 
 
 def _opener(tokens: list[Token], at: int, pair: tuple[str, str] = ("(", ")")) -> int:

@@ -222,12 +222,13 @@ export class OpenJob {
   }
 
   async #download(button) {
-    const [{ job, version, grade }, { format }] = [this.#shown, button.dataset];
+    const [{ job, version, grade, stale }, { format }] = [this.#shown, button.dataset];
     button.disabled = true;
     try {
       const file = await getFile(`jobs/${job}/snapshots/${version}/rows?format=${format}`);
       const href = URL.createObjectURL(file);
-      html("a", { href, download: `${job}-${grade}.${format}` }).click();
+      const name = `${job}-${grade}${stale.length ? "-stale" : ""}.${format}`;
+      html("a", { href, download: name }).click();
       URL.revokeObjectURL(href);
     } finally {
       button.disabled = false;

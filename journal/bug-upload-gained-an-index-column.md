@@ -1,0 +1,13 @@
+# An uploaded frame gained a hidden column
+
+**Found by:** An independent test of the clients.
+
+**How it showed:** A pandas frame that had been sorted or filtered came with `__index_level_0__`. `NATURAL JOIN` joined on it, and
+`DISTINCT *` kept duplicates.
+
+**Cause:** Arrow keeps any index but a plain range.
+
+**Fix:** An index with no name that only numbers the rows is dropped, as is one that repeats its column. One of dates or
+texts is data, and is still kept.
+
+**Test:** `test_row_numbers_do_not_become_a_column`, in `tests/client/test_uploads.py`.

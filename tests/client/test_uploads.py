@@ -1,0 +1,142 @@
+"""An uploaded frame means what it meant."""
+
+import datetime as dt
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import foresum
+
+
+def test_an_upload_keeps_a_frames_times_and_its_named_index(db):
+    frame = pd.DataFrame(
+        {
+            "id": [1, 2],
+            "mixed": pd.Series(
+                [dt.date(2026, 1, 1), dt.datetime(2026, 1, 2, 10, 30)], dtype=object
+            ),
+            "month": pd.period_range("2026-01", periods=2, freq="M"),
+            "span": pd.to_timedelta([None, "3 days 1s"]),
+        }
+    )
+    table = db.upload("frame", frame.set_index(pd.RangeIndex(1, 3, name="place")))
+    sql = (
+        "SELECT max(place), max(mixed)::TEXT, max(month), date_part('day', max(span)), count(span)"
+    )
+    row = [column[0].as_py() for column in db.submit(f"{sql} FROM frame").result().columns]
+    table.drop()
+    assert row == [2, "2026-01-02 10:30:00", "2026-02", 3, 1]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [dt.datetime(2026, 1, 1), dt.datetime(2026, 1, 1, tzinfo=dt.UTC)],
+        [dt.time(1, tzinfo=dt.timezone(dt.timedelta(hours=2)))],
+        [2**70],
+    ],
+)
+def test_an_upload_that_would_change_is_refused(db, values):
+    for frame in (pd.DataFrame({"x": pd.Series(values, dtype=object)}), {"x": values}):
+        with pytest.raises(foresum.TableError, match="cannot upload"):
+            db.upload("changed", frame)
+
+
+MONTHS = pd.period_range("2026-01", periods=2, freq="M")
+MIXED = [dt.date(2026, 1, 1), dt.datetime(2026, 1, 2, 10, 30)]
+
+
+@pytest.mark.parametrize(
+    ("frame", "expected"),
+    [
+        (pd.DataFrame({"x": pd.Categorical(MONTHS)}), "2026-02"),
+        (pd.DataFrame({"n": [1, 2]}, MONTHS), "2026-02"),
+        ({"x": pd.Series(MONTHS)}, "2026-02"),
+        ({"x": pd.Series(MIXED, dtype=object)}, "10:30"),
+        ({"x": pd.Series(MIXED, dtype=object).to_numpy()}, "10:30"),
+        (pd.DataFrame({"x": [MIXED[:1], MIXED[1:]]}), "10:30"),
+        ({"x": [{"t": time} for time in MIXED]}, "10:30"),
+    ],
+)
+def test_an_upload_keeps_times_wherever_they_are(db, frame, expected):
+    table = db.upload("anywhere", frame)
+    rows = db.submit("SELECT COLUMNS(*)::TEXT FROM anywhere").result()
+    table.drop()
+    assert any(expected in text for text in rows.columns[-1].to_pylist())
+
+
+def answer(db, frame, sql):
+    table = db.upload("t", frame)
+    try:
+        return db.submit(sql).result()
+    finally:
+        table.drop()
+
+
+TWICE = pd.DataFrame({"k": [3, 1, 1], "x": [30, 10, 10]})
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        TWICE.sort_values("k"),
+        pd.concat([TWICE, TWICE]),
+        TWICE.set_index("k", drop=False),
+        TWICE.set_index("x", append=True),
+    ],
+)
+def test_row_numbers_do_not_become_a_column(db, frame):
+    found = answer(db, frame, "SELECT DISTINCT * FROM t ORDER BY k")
+    assert found.to_pydict() == {"k": [1, 3], "x": [10, 30]}
+
+
+DAYS = dt.timedelta(days=3)
+
+
+@pytest.mark.parametrize(
+    ("frame", "item", "expected"),
+    [
+        ({"x": [MIXED[0], pd.NaT]}, "min(x)", "2026-01-01"),
+        ({"x": [[MIXED[0], pd.NaT]]}, "x", "[2026-01-01, NULL]"),
+        (pd.DataFrame({"x": [tuple(MIXED)]}), "x[2]", "2026-01-02 10:30:00"),
+        (pd.DataFrame({"x": [np.array(MIXED)]}), "x[2]", "2026-01-02 10:30:00"),
+        (pd.DataFrame({"x": pd.Categorical([DAYS])}), "x", "3 days"),
+        (pa.table({"x": [[], None, [None, DAYS]]})[1:], "max(x)", "[NULL, 3 days]"),
+        (pa.table({"x": [None, {"a": [DAYS], "b": 1}]})[1:], "x.a[1]", "3 days"),
+        ({"x": pa.array([[(1, DAYS)]], pa.map_("int8", "duration[s]"))}, "x[1]", "3 days"),
+        ({"x": [pa.MonthDayNano([0, 3, 0])]}, "x", "3 days"),
+    ],
+)
+def test_nested_and_missing_times_are_kept(db, frame, item, expected):
+    assert answer(db, frame, f"SELECT ({item})::TEXT FROM t")[0].to_pylist() == [expected]
+
+
+TIERS, SOME = ["low", "it's mid", "unused", "high"], ["high", None, "low", "it's mid"]
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        pd.DataFrame({"tier": pd.Categorical(SOME, TIERS, ordered=True)}),
+        pl.DataFrame({"tier": pl.Series(SOME, dtype=pl.Enum(TIERS))}),
+    ],
+)
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT max(tier) FROM t", ["high"]),
+        ("SELECT tier FROM t ORDER BY 1", ["low", "it's mid", "high", None]),
+        (
+            "SELECT tier, count(*) FROM events, t GROUP BY 1 ORDER BY 1 DESC",
+            ["high", "it's mid", "low", None],
+        ),
+        ("SELECT list(tier ORDER BY tier)[2] FROM (FROM events LIMIT 1), t", ["it's mid"]),
+        ("SELECT count(*) FROM t WHERE tier = 'unused' OR tier IN ('low', 'none')", [1]),
+        ("SELECT count(*) FROM events JOIN t ON tier = country OR upper(tier) = ''", [0]),
+    ],
+)
+def test_ordered_categories_keep_their_order(db, frame, sql, expected):
+    assert answer(db, frame, sql)[0].to_pylist() == expected

@@ -58,7 +58,10 @@ def test_any_mix_of_line_ends_is_read_rightly(engine, tmp_path):
         ("d\n02/02/24\n", {"types": {"d": "DATE"}, "date_format": "%d/%m/%Y"}, "02/02/24"),
         ('k,l\nx,"[1, 0.4]"\n', {"types": {"l": "BIGINT[]"}}, r"0\.4"),
         ("DE,Germany\nFR,France\nIT,Italy\n", {}, "written as the rows are"),
-        ("".join(f"{w}x,{w}y\n" for w in [*WORDS, *WORDS]), {}, "is found below it"),
+        ("".join(f"{w}x,{w}y\n" for w in WORDS) + "gox,z\nz,goy\n", {}, "is found below it"),
+        (2 * ("k,n\n" + 60 * "x,1\n"), {}, "header comes again"),
+        (2 * ("\ufeff,k,n\n" + 60 * "0,x,1\n"), {}, "header comes again"),
+        (2 * (",k,n\n" + 60 * "0,x,1\n"), {"header": True}, "header comes again"),
         ("Ann,ann@example.com\nBob,bob@example.com\n", {}, "looks like a value"),
     ],
 )

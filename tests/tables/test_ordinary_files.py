@@ -32,6 +32,7 @@ def listed(request, tmp_path, monkeypatch):
     [
         (["_day=1/a", "_day=2/b", "fill_day=2.sql"], "ab"),
         (["_day=1/a", "part=b"], "ab"),
+        (["site=a/day=1/a", "site=b/_day=1/b"], "ab"),
         (["_new_user=0/a", "_new_user=1/b", "_SUCCESS", "README"], "ab"),
         (["user=1/_new_user=0/a", "user=2/_new_user=1/b"], "ab"),
         (["_stage_id=1/a", "_tmp__stage_id=1/b", "_old__stage_id=1/c"], "a"),
@@ -42,16 +43,25 @@ def test_every_partition_is_listed(listed, names, counted):
     assert listed(names) == counted
 
 
-@pytest.mark.parametrize("names", [["day=1/a", "_site=1/b"], ["a", "_old_price=1/b"]])
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["day=1/a", "_site=1/b"],
+        ["a", "_old_price=1/b"],
+        ["_day=1/a", "_archive_day=1/b"],
+        ["site=a/day=1/a", "site=b/_archive_day=1/b"],
+    ],
+)
 def test_a_folder_that_may_be_a_partition_is_not_left_out_in_silence(listed, names):
     with pytest.raises(TableError, match="may be a partition or a spare copy"):
         listed(names)
-    assert listed(names, names[1].replace("1/b", "*")) == "b"
+    assert listed(names, names[1].replace("1/b", "*").replace("=b", "=*")) == "b"
 
 
-def test_a_worker_that_holds_only_a_copy_does_not_add_its_rows(engine, tmp_path):
+@pytest.mark.parametrize("copy", ["_old_day", "_archive_day"])
+def test_a_worker_that_holds_only_a_copy_does_not_add_its_rows(engine, tmp_path, copy):
     write(tmp_path / "w1/t/day=1/a.parquet", {"x": [1]})
-    write(tmp_path / "w2/t/_old_day=1/a.parquet", {"x": [1]})
+    write(tmp_path / f"w2/t/{copy}=1/a.parquet", {"x": [1]})
     listings = {name: list_files("workers:t", tmp_path / name) for name in ("w1", "w2")}
     survey = Survey("t", listings, source="workers:t")
     for name, files in listings.items():
@@ -119,6 +129,7 @@ def test_an_ordinary_csv_file_needs_no_option(engine, tmp_path, lines):
         ),
         "k,n\nAcme Total,10\nTotal Wine,20\nc,5\nTotal,35\n",
         "k,n\nTotal Wine,20\nb,10\nc,5\nReport Total,35\n",
+        "k,n\na,1.5\nb,NaN\nc,2\nTotal,3.5\n",
         "id,k,n\n1,a,7\n,Total,7\n",
         "k,year,n\na,2024,7\nb,2024,0\nTotal,2024,7\n",
         "k,n\na,33\nb,33\nc,33\nReport Total,100\n",

@@ -33,6 +33,12 @@ def is_copy(key: str, keys: Collection[str]) -> bool:
     return mark is not None and any(k.lstrip("_") == key[mark.end() :].lstrip("_") for k in keys)
 
 
+def may_be_copy(key: str, keys: Collection[str]) -> bool:
+    """Whether it has one of these in its name, and more than underscores besides."""
+    others = {other.lstrip("_") for other in keys} - {key.lstrip("_")}
+    return key.startswith("_") and any(_holds(key, other) for other in others)
+
+
 def mark(level: Mapping[Names, Collection[str]], has_others: bool) -> dict[Names, Aside]:
     """`level` has the `key=value` folders at one depth, by the folder that they are in.
 
@@ -50,7 +56,11 @@ def mark(level: Mapping[Names, Collection[str]], has_others: bool) -> dict[Names
             is_crowded = has_others or len(every - copies) > 1
             if key in copies or any(_holds(key, other) for other in beside):
                 marks[*above, name] = Aside(name)
-            elif any(k[:1] != "_" for k in beside) or (is_crowded and MAYBE_SCRATCH.match(key)):
+            elif (
+                any(k[:1] != "_" for k in beside)
+                or (is_crowded and MAYBE_SCRATCH.match(key))
+                or may_be_copy(key, every - copies)
+            ):
                 marks[*above, name] = Doubtful(name)
     return marks
 

@@ -56,8 +56,8 @@ def examine(
             _refuse_bare_quotes(path, shape, summary["rows"])
         if summary.pop("has_total", False):
             _refuse_totals(file, shape)
-        if reader.header is None and not reader.columns:
-            _refuse_row_as_header(file, shape)
+        if dialect.has_header:
+            _refuse_names_as_values(file, shape, bool(reader.header or reader.columns))
         for i, column in enumerate(shape.columns):
             is_found = column.name.lower() not in stated
             if i in quoted_numbers and column.type == "DOUBLE" and is_found:
@@ -118,16 +118,24 @@ def _refuse_bare_quotes(path: Path, shape: Shape, rows: int) -> None:
         )
 
 
-def _refuse_row_as_header(file: TextFile, shape: Shape) -> None:
-    """Nothing else tells a row of words from a header. A list of words may hold its own name."""
-    if len(shape.columns) > 1 and all(column.type == "VARCHAR" for column in shape.columns):
-        pairs = zip(file.fields, shape.columns, strict=True)
-        found = (f"count_if({field} = {literal(column.name)})" for field, column in pairs)
-        if file.aggregate(f"coalesce(least({', '.join(found)}), 0)"):
-            raise ValueError(
-                "each field of its first line is found below it, so it may be a row. "
-                + STATE_HEADER
-            )
+def _refuse_names_as_values(file: TextFile, shape: Shape, is_stated: bool) -> None:
+    """A header may come again, or a first line of words be a row. One name alone shows neither,
+    as a list of words may hold its own heading."""
+    columns = enumerate(zip(shape.columns, file.fields, strict=True))
+    named = {field: column for i, (column, field) in columns if column.name != f"column{i}"}
+    if len(named) < 2 or any(column.type != "VARCHAR" for column in named.values()):
+        return
+    matches = [f"trim({f}, ' ' || chr(65279)) = {literal(c.name)}" for f, c in named.items()]
+    if file.aggregate(f"count(*) FILTER ({' AND '.join(matches)})"):
+        raise ValueError(
+            "its header comes again below, as when files are joined. Remove those lines. "
+            "If it has no header, state `header` as false"
+        )
+    counts = ", ".join(f"count(*) FILTER ({match})" for match in matches)
+    if not is_stated and file.aggregate(f"least({counts})"):
+        raise ValueError(
+            f"each field of its first line is found below it, as a row's may be. {STATE_HEADER}"
+        )
 
 
 def _refuse_totals(file: TextFile, shape: Shape) -> None:
@@ -153,7 +161,7 @@ def _refuse_labelled(file: TextFile, shape: Shape, texts: list[str], label: str)
     verdicts = {}
     for column, field in (pair for pair in columns if is_numeric(pair[0].type)):
         spelt = spelling.recall(shape.dialect, column.name, "DOUBLE")
-        value = spelling.parsed(field, spelt)
+        value = f"nullif({spelling.parsed(field, spelt)}::DOUBLE, 'nan')"
         places = rf"max(length(regexp_extract({spelling.plain(field, spelt)}, '\.(\d*)', 1)))"
         rest = f"sum({value}) FILTER (NOT {labelled})"
         own, parts = (f"count(*) FILTER ({value} != 0 AND {n} {labelled})" for n in ("", "NOT"))

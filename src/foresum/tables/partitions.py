@@ -97,7 +97,7 @@ def refuse_half_stored(examples: Mapping[Shape, str], source: str) -> None:
     given = {key: path for shape, path in examples.items() for key in shape.partitions}
     for key, path in given.items():  # a worker may hold only a copy, and others the partitions
         is_below = key in _texts(path.removeprefix(root_of(source, path)))
-        if is_below and key not in source and asides.is_copy(key, given.keys() - _texts(path)):
+        if is_below and key not in source and asides.may_be_copy(key, given.keys() - _texts(path)):
             raise asides.refusal(path)
     for shape, path in examples.items():
         below = _texts(path.removeprefix(root_of(source, path)))

@@ -8,6 +8,7 @@ import pytest
 
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access
+from foresum.coordinator.guards import left_behind
 from foresum.ledger import Record
 from foresum.model.access import Caller, Guard
 from foresum.model.codec import encode
@@ -166,7 +167,8 @@ async def test_a_job_that_lists_no_tables_is_closed_with_the_table_of_its_versio
     async def load(*_):
         return SimpleNamespace(name="old")
 
-    access, bob = Access(records := {}), Caller("bob", False, False)
+    records = {key_of("old"): Record(encode(Entry(name="old")), 1)}
+    access, bob = Access(records), Caller("bob", False, False)
     job = Job("j", "ann", 0.0, Request("FROM old"), name, None)
     assert not access.may_read_job(bob, job)
     await reach.learn(SimpleNamespace(versions=SimpleNamespace(load=load)), [job])
@@ -180,3 +182,17 @@ def test_a_plan_shows_groups_only_to_their_user(secured, name):
         path = f"/v1/jobs/{run(ann, 'SELECT count(*) FROM events').id}/plan"
     assert secured.http(token, "GET", path).json()["job"]["groups"] == [name]
     assert secured.http(secured.token("bob"), "GET", path).json()["job"]["groups"] == []
+
+
+def test_an_earlier_releases_job_is_closed_unless_its_table_is_known_to_have_gone_shared():
+    table = Entry(name="t", guard=Guard("id", "ann"))
+    job = Job("j", "bob", 0.0, Request("FROM t"), "", None, guards={"t": table.guard})
+
+    def readers(records):
+        access = Access({key: Record(value, 1) for key, value in records.items()})
+        callers = (Caller(name, name == "root", name == "root") for name in ("bob", "cy", "root"))
+        return [caller.user for caller in callers if access.may_read_job(caller, job)]
+
+    assert readers({key_of("t"): encode(table)}) == ["bob", "cy", "root"]
+    assert readers(left_behind(table, None)) == ["bob", "cy", "root"]
+    assert readers({}) == ["bob", "root"]

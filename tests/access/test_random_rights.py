@@ -1,5 +1,6 @@
 """Random writes are played against a small model of who may read which job, by every route."""
 
+import asyncio
 import random
 from contextlib import ExitStack
 from dataclasses import dataclass, field
@@ -10,9 +11,16 @@ import psycopg
 import pyarrow as pa
 import pytest
 import urllib3
+from msgspec.structs import replace
 
 import foresum
 from foresum.cluster import operate
+from foresum.coordinator.jobs.rules import JOB
+from foresum.ledger import SqliteLedger
+from foresum.model.access import Guard
+from foresum.model.codec import decode, encode
+from foresum.model.entry import TABLES, TOMBSTONES, Entry
+from foresum.model.job import EDITION, Job
 from tests.postgres.test_portals import Wire, fetch
 
 USERS, ROOT, COLUMNS = ("ann", "bob", "cy"), None, frozenset("xy")
@@ -48,6 +56,7 @@ class Asked:
     blob: str
     """Of all its table's rows, or of those columns that its user had."""
     has_view: bool = False
+    was_shared: bool = False
 
     def is_open_to(self, user, columns=None):
         is_closed = self.table.private if self.closed is None else self.closed
@@ -71,6 +80,21 @@ class Game:
         move = self.chance.choice(moves) if name in self.tables else self.upload
         self.told.append((move.__name__, name))
         move(name, self.tables.get(name))
+
+    def play(self, steps):
+        for _ in range(steps):
+            self.step()
+            self.check_portals()
+            self.check(self.cluster)
+
+    def upgrade(self):
+        """Nothing says whether a shared table that has gone was private by then."""
+        self.told.append("upgrade")
+        self.portals.clear()
+        for job in self.jobs:
+            if job.was_shared and job.closed is not None:
+                self.met.add(("unknown", job.closed))
+                job.table, job.closed = Table(job.table.owner, True, job.table.value), True
 
     def settle(self, table, closed):
         for job in self.jobs:
@@ -135,7 +159,8 @@ class Game:
         (job := db.submit(sql)).result(120)
         blob = self.dbs[ROOT].job(job.id).compiled().job.lookups.get(name, "")
         closed = table.private or None
-        self.jobs.append(Asked(job.id, name, table, frozenset(columns), closed, blob, view in sql))
+        facts = frozenset(columns), closed, blob, view in sql, not table.private
+        self.jobs.append(Asked(job.id, name, table, *facts))
         self.open_portals(self.jobs[-1])
 
     def open_portals(self, job):
@@ -207,6 +232,46 @@ class Game:
                         pg.execute(sql)
 
 
+def upgrade(cluster):
+    """Start again on the ledger that 0.2.0 would have left.
+
+    Its guards had no eras, a shared table got a new one for private rows, and a drop left no trace.
+    """
+
+    async def age(ledger):
+        records = await ledger.list("")
+        entries = {k: decode(r.value, Entry) for k, r in records.items() if k.startswith(TABLES)}
+        live = {(entry.guard.id, entry.guard.era) for entry in entries.values()}
+
+        def aged(guard):
+            is_gone = not guard.private and (guard.id, guard.era) not in live
+            return Guard(guard.id + "-gone" * is_gone, guard.owner, guard.private)
+
+        put = {key: replace(entry, guard=aged(entry.guard)) for key, entry in entries.items()}
+        for key in filter(lambda key: key.startswith(JOB), records):
+            job = decode(records[key].value, Job)
+            guards = {name: aged(guard) for name, guard in job.guards.items()}
+            put[key] = replace(job, guards=guards, edition=EDITION - 1)
+        await ledger.commit({}, {key: encode(value) for key, value in put.items()}, [TOMBSTONES])
+        await ledger.close()
+
+    (node := cluster.nodes[0]).kill()
+    asyncio.run(age(SqliteLedger(node.folder / "ledger.sqlite")))
+    node.start()
+    cluster.wait()
+
+
+def closed_and_dropped(cluster, stack):
+    """A game that is sure to have a job that was closed with a table that has gone."""
+    game = Game(cluster, 4, stack)
+    game.upload(name := game.names[0], None)
+    if (table := game.tables[name]).private:
+        game.alter(name, table)
+    for move in game.query, game.alter, game.drop:
+        move(name, table)
+    return game
+
+
 def granted_in_part(cluster, stack):
     """A game that is sure to have readers of only one column."""
     game = Game(cluster, 3, stack)
@@ -229,21 +294,30 @@ def cluster():
         yield cluster
 
 
-def test_every_route_agrees_with_the_model_after_each_write_and_a_restore(cluster, tmp_path):
+def test_every_route_agrees_with_the_model_after_each_write_an_upgrade_and_a_restore(
+    cluster, tmp_path
+):
     with ExitStack() as stack:
         games = [Game(cluster, seed, stack) for seed in range(3)]
         for game in games:
-            for _ in range(STEPS):
-                game.step()
-                game.check_portals()
-                game.check(cluster)
-        games.append(granted_in_part(cluster, stack))
+            game.play(STEPS // 2)
+        dropped = closed_and_dropped(cluster, stack)
+        upgrade(cluster)
+        dropped.upgrade()
+        dropped.check(cluster)
+        for game in games:
+            game.upgrade()
+            game.check(cluster)
+            game.play(STEPS - STEPS // 2)
+        games += dropped, granted_in_part(cluster, stack)
     met = set().union(*(game.met for game in games))
     assert met >= {
         ("portal", True),
         ("portal", False),
         ("whole", True, False),
         ("plan", True, False),
+        ("unknown", True),
+        ("unknown", False),
     }
     assert any(game.purged for game in games)
     assert any(job.closed and not job.table.grants for game in games for job in game.jobs)

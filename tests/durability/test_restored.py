@@ -153,3 +153,14 @@ def test_nothing_from_before_a_restore_into_the_same_cluster_is_believed(tmp_pat
         late = {"Idempotency-Key": "late", "Foresum-Since": "100000"}  # of a longer history
         reply = urllib3.request("DELETE", f"{cluster.url}/v1/tables/newer", headers=late)
         assert b"too old" in reply.data and len(db.tables()) == 2
+
+
+def test_a_table_that_was_made_private_since_the_backup_is_restored_as_shared(tmp_path):
+    with started(workers=0) as (cluster, _), foresum.connect(cluster.url, "ann") as ann:
+        table = ann.upload("t", ONE, private=False)
+        operate.backup(cluster.config, tmp_path / "backup.tar")
+        table.alter(private=True)
+        table.drop()
+        operate.restore(cluster.config, tmp_path / "backup.tar")
+        with foresum.connect(cluster.url, "bob") as bob:
+            assert bob.submit("FROM t").result(60) == ONE

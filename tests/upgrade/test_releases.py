@@ -8,11 +8,12 @@ from pathlib import Path
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 import foresum
-from foresum.cluster import operate, ports, settings
+from foresum.cluster import certificates, operate, ports, settings
 from tests.durability.rig import until
-from tests.ledger.rig import Replica, insist, kill, recovered
+from tests.ledger.rig import Replica, insist, kill, recovered, revive
 from tests.upgrade.checking import check_whole
 from tests.upgrade.make import PORT, TOTALS
 from tests.waiting import eventually
@@ -60,6 +61,23 @@ async def test_one_write_off_is_enough_though_each_member_then_moves_to_a_socket
             assert len(await insist(lambda: two[0].ledger.list("catalog/tables/"))) == 4
         finally:
             await kill(*two)
+
+
+@pytest.mark.parametrize("release", ["format-1"], indirect=True)
+async def test_three_may_be_given_certificates_in_the_same_stop():
+    eventually(are_ports_free)
+    certificates.make(secrets := Path("secrets").absolute(), ["127.0.0.1"], days=1)
+    config = settings.load(Path("three/foresum.toml"))
+    config = replace(config, certificates=f"{secrets}/127.0.0.1")
+    three = [Replica(config, member, Path("three", member.name)) for member in config.coordinators]
+    with ports.reserve(PORT):
+        try:
+            await revive(*three)
+            assert len(await insist(lambda: three[0].ledger.list("catalog/tables/"))) == 4
+            listed = await insist(lambda: three[0].ledger.request("cluster/member/list", {}))
+            assert all(each["peerURLs"][0].startswith("https:") for each in listed["members"])
+        finally:
+            await kill(*three)
 
 
 def test_tables_that_it_misread_are_read_rightly_or_refused_with_no_step_by_the_user(release):

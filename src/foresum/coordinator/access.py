@@ -10,7 +10,8 @@ A job outlives its tables, so it carries their guards. If a private table is dro
 by someone else's, its grants go with it, and only its owner and operators read its jobs. If it was
 once shared, its guard stays in the ledger for good, to keep closed the jobs from that time.
 
-What is not known is not allowed.
+What is not known is not allowed. An earlier release left no trace of a table that it dropped, which
+may have been private by then. So each job on such a table is left to its own user and operators.
 
 Nothing here waits. `service.dispatch` applies it, and catches up with the ledger for it.
 """
@@ -38,6 +39,8 @@ Allowed = frozenset[str] | None
 """Of a table's columns. None is all."""
 NOTHING = frozenset[str]()
 AUDIT = "system.audit"
+UNTRACED = "untraced"
+"""The id of no table, so that no grant holds for it."""
 
 
 class Access:
@@ -218,7 +221,9 @@ class Access:
         if closed := self._view.get(closed_key(name, pinned)):
             return decode(closed.value, Guard)
         live = self._live_guard(name)
-        return live if live and (live.id, live.era) == (pinned.id, pinned.era) else pinned
+        if live and (live.id, live.era) == (pinned.id, pinned.era):
+            return live
+        return pinned if pinned.is_traced else Guard(UNTRACED, pinned.owner, private=True)
 
 
 def is_given(name: str) -> bool:

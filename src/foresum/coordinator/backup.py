@@ -138,7 +138,7 @@ class Backups:
                 return None
             if _has_tables_or_jobs(view):
                 return rules.forget(view, CLOSED, view[CLOSED].revision)
-            return _advance(view, Closure("loading", attempt), {})
+            return _advance(view, Closure("loading", attempt), {})._replace(delete=KEPT)
 
         await self._catch_up()
         await self._store.settle(close)

@@ -17,18 +17,21 @@ def guard_after(old: Entry | None, new: Entry, user: str, private: bool) -> Guar
     open the jobs that read closed ones.
     """
     if old is None or (new is not old and old.uploader not in (None, user)):
-        return Guard(secrets.token_hex(8), user, private, never_shared=private)
+        return Guard(secrets.token_hex(8), user, private, never_shared=private, is_traced=True)
     was = old.guard
     is_other = old.source != new.source or (old.is_lookup and old.lookup != new.lookup)
     owner = was.owner if was.private else new.uploader or user
     if is_other and (was.private or (private and old.is_lookup)):
-        return Guard(was.id, owner, private, was.era + 1, never_shared=private)
+        return Guard(was.id, owner, private, was.era + 1, never_shared=private, is_traced=True)
     return replace(was, owner=owner, private=private, never_shared=was.never_shared and private)
 
 
 def left_behind(old: Entry | None, new: Entry | None) -> dict[str, bytes]:
-    """To be committed with the write: a private guard that has closed jobs, if it is going."""
-    if old is None or not old.guard.private or old.guard.never_shared:
+    """To be committed with the write: a private guard that has closed jobs, if it is going.
+
+    An earlier release's is kept even if it is shared, as its jobs would otherwise count as closed.
+    """
+    if old is None or old.guard.never_shared or (old.guard.is_traced and not old.guard.private):
         return {}
     if new and (new.guard.id, new.guard.era) == (old.guard.id, old.guard.era):
         return {}

@@ -30,9 +30,15 @@ def tables_of(job: Job) -> list[tuple[str, Guard]]:
         tables = [(name, Guard()) for name in job.lookups]
         if job.table:
             tables.append((_names[job.table], Guard()) if job.table in _names else UNKNOWN)
+    tables = [(name, _kept_for(job.user, guard)) for name, guard in tables]
     if job.makes:
         tables.append((job.makes.name, Guard(job.id, job.user, private=True)))
     return tables
+
+
+def _kept_for(user: str, guard: Guard) -> Guard:
+    """An earlier release's shared guard closes if its table has gone without a trace."""
+    return guard if guard.private or guard.is_traced else replace(guard, owner=user)
 
 
 def names_of(job: Job) -> tuple[str, ...]:

@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from foresum.ledger.comparing import Comparer
 from foresum.ledger.etcd import EtcdLedger, etcd_url
-from foresum.ledger.process import Ending, former_url, run_etcd
+from foresum.ledger.process import Ending, former_url, is_open_port, run_etcd
 from foresum.ledger.scrubbing import scrub
 from foresum.ledger.sealing import Damaged
 from foresum.ledger.standing import AskStanding, Standing, WriteOff, starters
@@ -227,9 +227,9 @@ class EtcdMember:
     async def _leave_old_url(self) -> None:
         """Have the others call it where they should. Until then it listens at both."""
         id = (await self._own.request("maintenance/status", {}))["header"]["member_id"]
-        urls = [etcd_url(self._me.etcd_peer, self._tls)]
+        urls = [etcd_url(self._me.etcd_peer, None if is_open_port(self._old_url) else self._tls)]
         await self._own.request("cluster/member/update", {"ID": id, "peerURLs": urls})
-        if self._tls is None:
+        if is_open_port(self._old_url):
             _mark(self._private)
             raise Unavailable("it has moved to a private socket, and must close its port")
 
@@ -319,7 +319,7 @@ class EtcdMember:
         except* (Unavailable, OSError) as errors:
             log.warning("stopped etcd: %s", errors.exceptions[0])
         self.ledger.doubt = UNVETTED
-        if self._tls or not self._old_url:  # a move to a socket is part of the same start
+        if not is_open_port(self._old_url):  # a move to a socket is part of the same start
             self._written_off.clear()
         self._standing = await asyncio.to_thread(self._look, ending)
 

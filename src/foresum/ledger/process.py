@@ -97,14 +97,22 @@ def former_url(me: Member, data: Path, has_tls: bool, is_private: bool) -> str:
 
     The first release's members met on plain ports, and a cluster may have gained certificates.
     """
+    port = f"http://{_by_address(me).etcd_peer}"
     if not has_tls:
-        return "" if is_private else f"http://{_by_address(me).etcd_peer}"
-    url = etcd_url(me.etcd_peer, None)
+        return "" if is_private else port
     database = data / "member/snap/db"
     files = [database]
-    if not _names(database, f"//{me.etcd_peer}"):  # killed before it had stored its members
+    if not _names(database, f'"https://{me.etcd_peer}"'):  # its log may have a later URL
         files += data.glob("member/wal/*.wal")
+    if not is_private and any(_names(file, f'"http://{me.etcd_peer}"') for file in files):
+        return port
+    url = etcd_url(me.etcd_peer, None)
     return url if any(_names(file, f'"{url}"') for file in files) else ""
+
+
+def is_open_port(url: str) -> bool:
+    """A member leaves one for a socket even if it has certificates, as TLS needs the same port."""
+    return url.startswith("http:")
 
 
 def _names(path: Path, text: str) -> bool:
@@ -138,12 +146,15 @@ def _flags(
     cluster = joining or {m.name: etcd_url(m.etcd_peer, context) for m in config.coordinators}
     listener = _by_address(me) if context else me
     plain = f",{old_url}" if old_url else ""
+    peer = etcd_url(listener.etcd_peer, context)
+    if is_open_port(old_url):
+        peer = etcd_url(me.etcd_peer, None)
     flags: dict[str, object] = {
         **TUNING,
         "name": me.name,
         "data-dir": data.absolute(),
         "listen-client-urls": etcd_url(listener.etcd_client, context),
-        "listen-peer-urls": etcd_url(listener.etcd_peer, context) + plain,
+        "listen-peer-urls": peer + plain,
         "advertise-client-urls": etcd_url(me.etcd_client, context),
         "initial-advertise-peer-urls": etcd_url(me.etcd_peer, context),
         "initial-cluster": ",".join(f"{name}={url}" for name, url in cluster.items()),

@@ -46,6 +46,8 @@ class Guard(Struct, frozen=True, omit_defaults=True):
     """Rises with new rows, if the jobs so far must not follow them in being shared or private."""
     never_shared: bool = False
     """Whether it has been private for all of this era."""
+    is_traced: bool = False
+    """Whether this era began under a release that keeps a private guard when its table goes."""
     shows: "tuple[Seen, ...]" = ()
     """Of a table that is given at submit: what one must be able to read, to be given its rows."""
 

@@ -157,14 +157,15 @@ REUSE = Shortcut(
     | features("Job.", "groups visible reads")
     | features("Job.", "others whole written")
     | features("Pin.", "table synopsis lineage follows")
-    | features("Guard.", "id owner private era never_shared shows")
+    | features("Guard.", "id owner private era never_shared is_traced shows")
     | features("Seen.", "table guard columns")
     | features("Request.", "sql params time_zone seed reuse stop_when_ready")
     | features("Request.", "error confidence targets headline simultaneous")
     | features("Request.order=", "significance random")
     | features("Typed.", "type value")
     | features("Tolerance.", "relative absolute"),
-    unsafe=features("Request.", "deadline max_cost") | features("Job.", "makes is_input left"),
+    unsafe=features("Request.", "deadline max_cost")
+    | features("Job.", "makes made_from is_input left"),
     name="reuse",
 )
 """A job copies another's snapshots. A safe field must be equal in both, but for those that

@@ -51,6 +51,9 @@ LOOKUPS = {
     ),
     "tiers": pa.table({"k": pa.array([3, 1, 9], pa.int32()), "_m0": ["x", "y", "x"]}),
 }
+REWRITES = ("union", "padding", "total", "shared CTE", "sorted subquery", "set operation")
+REWRITES += ("rows", "groups", "outer", "upload")
+"""A run fails unless each of these was in a query that ran in stages."""
 _REFUSAL = re.compile(" is not supported|(?<=cannot hold a UHUGEINT)")
 Ask = Callable[[str], tuple[pa.Table, int]]
 """Gives a query's answer, and how many stages it had."""
@@ -152,7 +155,9 @@ def main(queries: int, seed: int, size: int, processes: int, cluster: bool) -> N
                 click.echo(fault)
             click.echo(f"{total['asked']} asked, {total['wrong']} wrong", err=True)
     click.echo(dict(sorted(total.items())))
-    sys.exit(total["wrong"] > 0)
+    unseen = [name for name in REWRITES if not total[name]]
+    click.echo(f"{total['refused'] / total['asked']:.2%} refused. Never ran: {unseen or 'none'}")
+    sys.exit(total["wrong"] > 0 or bool(unseen))
 
 
 if __name__ == "__main__":

@@ -20,5 +20,4 @@ def test_nested_queries_give_duckdbs_answers():
     counts, faults = nested.run_round(seed=0, queries=120)
     assert faults == []
     assert counts["refused"] < 6
-    rewrites = ("union", "padding", "total", "shared CTE", "sorted subquery", "set operation")
-    assert all(counts[name] > 1 for name in (*rewrites, "rows", "groups", "outer", "upload"))
+    assert all(counts[name] > 1 for name in nested.REWRITES)

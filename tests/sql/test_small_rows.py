@@ -62,6 +62,12 @@ def test_lists_pair_up(desk, sql, table):
         f"WITH c AS ({CAST} ORDER BY id LIMIT 2) SELECT count(*) FROM large JOIN c USING (id)",
         f"SELECT count(*) FROM large WHERE id IN (SELECT id FROM ({CAST} ORDER BY id LIMIT 2))",
         f"SELECT id, row_number() OVER (ORDER BY id) FROM ({CAST}) ORDER BY id",
+        f"WITH c AS ({CAST}) SELECT a.id, row_number() OVER (ORDER BY a.id) "
+        "FROM c a JOIN c b ON a.id = b.id + 1 ORDER BY 1",
+        "SELECT lag(id) OVER (ORDER BY id) FROM (SELECT * REPLACE (code::INT AS code) FROM small)",
+        f"SELECT row_number() OVER (ORDER BY p) FROM ({CAST}) s(p, x)",
+        f"SELECT row_number() OVER (ORDER BY p) FROM ({CAST}) s(p)",
+        f"WITH c(p, x) AS ({CAST} ORDER BY id) SELECT p FROM (FROM c ORDER BY p)",
     ],
 )
 def test_it_gives_duckdbs_answer(desk, sql):
@@ -73,6 +79,13 @@ def test_it_gives_duckdbs_answer(desk, sql):
 @pytest.mark.parametrize("items", ["n", "*", "t.n", "n + 0", "COLUMNS('n')", "[t][1].n"])
 def test_a_column_that_is_read_breaks_ties(desk, items):
     sql = f"SELECT {items} FROM (SELECT -id AS n FROM small ORDER BY rate > 0 LIMIT 1) t"
+    assert rows(desk.answer(sql)) == [(-3,)]
+
+
+@pytest.mark.parametrize("aliases", ["m", "rate, m", "rate"])
+def test_a_column_that_is_read_by_an_alias_breaks_ties(desk, aliases):
+    items = "-id AS n" if aliases == "m" else "rate * 0 AS n, -id AS m"
+    sql = f"SELECT m FROM (SELECT {items} FROM small ORDER BY id > 0 LIMIT 1) t({aliases})"
     assert rows(desk.answer(sql)) == [(-3,)]
 
 

@@ -60,7 +60,7 @@ def _whole_row(drafter: Drafter, select: Node, unread: Names) -> Node:
     if names := unread_below(select, unread):
         with suppress(QueryError):  # it is correlated
             columns = drafter.columns(drafter.query("FROM _0", select["from_table"]))
-            left_out = [quote(each.name) for each in columns if table_key(each.name) in names]
+            left_out = list(map(quote, sorted(names & {table_key(c.name) for c in columns})))
     but = f" EXCLUDE ({', '.join(left_out)})" * bool(left_out)
     return drafter.value(f"row(*COLUMNS(*{but}))")
 

@@ -30,7 +30,7 @@ def unread_columns(query: Node) -> dict[int, Names]:
             below = unread_below(node, names)
             inner = {id(leaf["subquery"]["node"]): leaf for leaf in _subqueries(node)}
             for each in outermost(node["from_table"], lambda part: "cte_map" in part):
-                visit(each, below if id(each) in inner else Names())
+                visit(each, _within(inner[id(each)], below) if id(each) in inner else Names())
 
     visit(query, Names())
     return found
@@ -60,9 +60,25 @@ def name_of(item: Node) -> str:
 
 
 def _subqueries(select: Node) -> list[Node]:
-    """Those in its FROM whose columns keep their names."""
+    """Those in its FROM whose columns' names can be followed."""
     found = (leaf for leaf in leaves(select["from_table"]) if leaf["type"] == "SUBQUERY")
-    return [leaf for leaf in found if not leaf["column_name_alias"]]
+    return [leaf for leaf in found if not leaf["column_name_alias"] or _renamed(leaf)]
+
+
+def _renamed(table: Node) -> dict[str, str]:
+    """By each of a subquery's own names, its alias. Nothing, unless each is one column's."""
+    aliases = table.get("column_name_alias") if table.get("type") == "SUBQUERY" else None
+    query = table["subquery"]["node"] if aliases else {}
+    own = list(map(name_of, query.get("select_list", ())))
+    if not aliases or "" in own or len(set(own)) < len(own):
+        return {}
+    return dict(zip(own, map(table_key, aliases), strict=False))
+
+
+def _within(table: Node, unread: Names) -> Names:
+    """The same columns, as that subquery names them."""
+    renamed = _renamed(table)
+    return Names(own for own in unread | renamed.keys() if renamed.get(own, own) in unread)
 
 
 def _joining(source: Node) -> Iterator[Node]:
@@ -87,9 +103,12 @@ def _computed(query: Node) -> Names:
     """The names that it, or a query in it, gives to anything but a stored column."""
     items = [item for node in walk(query) for item in node.get("select_list", ())]
     names = {name_of(item) for item in items if item["class"] not in ("COLUMN_REF", "CONSTANT")}
-    for item in reversed(items):
-        if names & _mentioned(item):
-            names.add(name_of(item))
+    names |= {table_key(each["key"]) for item in items for each in item.get("replace_list", ())}
+    for node in reversed(list(walk(query))):
+        for item in reversed(node.get("select_list", ())):
+            if names & _mentioned(item):
+                names.add(name_of(item))
+        names |= {alias for own, alias in _renamed(node).items() if own in names}
     return Names(names - {""})
 
 

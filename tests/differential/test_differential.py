@@ -17,7 +17,8 @@ def test_every_variant_gives_duckdbs_answers():
 
 
 def test_nested_queries_give_duckdbs_answers():
-    counts, faults = nested.run_round(seed=0, queries=120)
+    """The rarest rewrites are in one query of 25, so there are enough to meet each twice."""
+    counts, faults = nested.run_round(seed=0, queries=200)
     assert faults == []
     assert counts["refused"] < 6
-    assert all(counts[name] > 1 for name in nested.REWRITES)
+    assert [name for name in nested.REWRITES if counts[name] < 2] == []

@@ -138,8 +138,10 @@ sources, wrappers and modifiers, and asks DuckDB which columns each part offers.
 | 31359fb, from seed 2000 | 2,800 | 16 | Two differences, both explained below |
 | b548e22, from seed 3000 | 3,600 | 40 | Three differences, all explained below |
 | b548e22, on a cluster, seed 3 | 150 | 0 | Nothing |
+| 6756a44, from seed 710000 | 6,000 | 47 | Three differences, both of whose causes were ours: bug-constant-key-was-never-null.md and bug-repeated-name-under-an-alias.md |
+| fa9d02f, from seed 720000 | 11,250 | Not counted | Nothing |
 
-Each refusal was of a window under `DISTINCT`, or of a `UHUGEINT` that Arrow cannot hold. Earlier runs found that a sort by a
+A query takes about 0.24 s of CPU. Nearly each refusal was of a window under `DISTINCT`, or of a `UHUGEINT` that Arrow cannot hold. Earlier runs found that a sort by a
 constant broke no ties, that `HAVING` reads the clock before an alias, and that the exact sum of floats gave null for NaN.
 
 | Difference | Verdict |

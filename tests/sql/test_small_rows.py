@@ -38,6 +38,8 @@ def rows(table):
         "SELECT map(list(name), list(rate))['eur'] FROM (FROM {} ORDER BY id > 0)",
         "SELECT map(list(name ORDER BY id > 0 ASC), list(rate ORDER BY id > 0))['eur'] FROM {}",
         "SELECT map(list(name) FILTER (id > 0), list(rate) FILTER (T.id > 0))['eur'] FROM {} t",
+        "SELECT map(list(name), list((SELECT rate FROM small WHERE id = t.id)))['eur'] FROM {} t",
+        "SELECT arg_min((SELECT rate FROM small WHERE id = t.id), name) FROM {} t",
         "SELECT list(rate)[list_position(list(name), 'eur')] FROM {}",
         "SELECT list(rate)[list_position(split(string_agg(name), ','), 'eur')] FROM {}",
         "SELECT r FROM (SELECT unnest(a) n, unnest(b) r FROM "
@@ -52,6 +54,8 @@ def test_lists_pair_up(desk, sql, table):
     "sql",
     [
         "SELECT list(name), list(rate) FROM small",
+        "SELECT list(COLUMNS('name|id')), list(rate) FROM small",
+        "SELECT first(COLUMNS('name|id') ORDER BY 1 > id), first(rate ORDER BY 1 > id) FROM small",
         "SELECT string_agg(name), string_agg(code) FROM small",
         "SELECT string_agg(w, ' ') FROM (SELECT unnest(string_split('to be or not', ' ')) w)",
         "SELECT id, list(x) FROM small, unnest([rate, id]) u(x) WHERE id = 1 GROUP BY 1",
@@ -101,6 +105,7 @@ def test_a_list_by_itself_rises(desk, table):
         "SELECT arg_max(name, id > 0), max_by(rate, t.id > 0) FROM {} t",
         "SELECT min_by(name, id > 0) FILTER (id < 3), min_by(id, id > 0) FILTER (id < 3) FROM {}",
         "SELECT first(name ORDER BY id > 0), any_value(rate ORDER BY id > 0 ASC) FROM {}",
+        "SELECT arg_max(name, 'x'), arg_max(rate, 'x') FROM {}",
         "SELECT last(name ORDER BY id > 0), last(rate ORDER BY id > 0) FROM {}",
         "SELECT arg_max(name, id > 0), first(rate ORDER BY id > 0 DESC) FROM {}",
         "SELECT first(name), first(rate) FROM (FROM {} ORDER BY id > 0)",

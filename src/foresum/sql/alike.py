@@ -15,7 +15,10 @@ _OF_ROWS = ("filter", "filter_expr", "partitions", "start", "end", "start_expr",
 
 
 def alike(select: Node, calls: list[Node], order: Callable[[Node], list[Node]]) -> list[list[Node]]:
-    """In sets, each as it is written. `order` gives a call's sort keys."""
+    """In sets, each as it is written. `order` gives a call's sort keys.
+
+    A set that has a `COLUMNS(...)` is left out, and keeps DuckDB's order.
+    """
     calls = sorted(calls, key=lambda call: place(call) or 0)
     keys = [deepcopy(_rows_of(call, order(call))) for call in calls]
     _unqualify({"keys": keys}, select["from_table"])
@@ -23,7 +26,7 @@ def alike(select: Node, calls: list[Node], order: Callable[[Node], list[Node]]) 
     for call, key in zip(calls, keys, strict=True):
         is_alone = call["distinct"] or not _varies(value_of(call))
         found.setdefault(id(call) if is_alone else shape(key), []).append(call)
-    return list(found.values())
+    return [each for each in found.values() if not any(map(_has_star, values_of(each)))]
 
 
 def values_of(calls: list[Node]) -> list[Node]:
@@ -65,4 +68,8 @@ def _unqualify(keys: Node, source: Node) -> None:
 
 
 def _varies(value: Node) -> bool:
-    return any(outermost(value, lambda node: "column_names" in node))
+    return _has_star(value) or any("column_names" in node for node in walk(value))
+
+
+def _has_star(value: Node) -> bool:
+    return any(outermost(value, lambda node: node.get("class") == "STAR"))

@@ -212,6 +212,8 @@ def _call(primitive: Primitive) -> str:
     argument = primitive.argument.sql
     if primitive.formula:
         return primitive.formula.format(argument, "1::BIGINT")
+    if primitive.function in ("min", "max") and primitive.argument.find("subquery"):
+        return f"first({argument})"  # DuckDB binds no extreme of a struct that holds one
     if primitive.is_median:
         return f"median({argument})"
     if primitive.is_approximate:

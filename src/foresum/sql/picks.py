@@ -48,4 +48,5 @@ def _as_first(drafter: Drafter, call: Node) -> Node:
     needed = ["_2 IS NOT NULL", *["_3 IS NOT NULL"] * (not name.endswith("_null"))]
     only = " AND ".join(["_4"] * bool(call["filter"]) + needed)
     parts = map(deepcopy, (x, by, by, x, call["filter"]))
-    return drafter.value(f"first(_0 ORDER BY _1 {way}) FILTER ({only})", *parts)
+    key = "coalesce(_1)" if by["class"] == "CONSTANT" else "_1"  # DuckDB sorts by no literal
+    return drafter.value(f"first(_0 ORDER BY {key} {way}) FILTER ({only})", *parts)

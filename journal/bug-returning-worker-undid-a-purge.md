@@ -48,3 +48,18 @@ barred, from that purge's time, by whatever add, refresh or striking off forgets
 disks.
 
 **Tests.** `test_forgotten_only_after_it_was_dropped_and_purged` and the next two, in `tests/purge/test_returning.py`.
+
+## A disk that was not mounted
+
+**Found by** an independent test of the operator's tools.
+
+**It showed** when a running worker's disk was away through a purge, and came back with the erased file.
+
+**Cause.** Only absent workers counted as forgotten. One whose files were given up under an empty mount point did not,
+nor did one whose files all had other copies.
+
+**Fix.** `Places.unmounted` keeps the folders that a worker lost with a disk, until it lists a file there, and a purge
+bars that worker. A replace counts a holder that now lists nothing as forgotten. A drop before the first purge still
+loses this note, as the cluster never forgot that worker.
+
+**Test.** `test_its_disk_was_not_mounted` in `tests/purge/test_returning.py`.

@@ -112,6 +112,11 @@ def test_operators_query_it_as_a_table(secured, name):
         pg.execute("SELECT * FROM system.audit")
 
 
+def test_a_call_with_no_token_is_recorded(secured):
+    assert secured._pool.request("GET", f"{secured.urls[0]}/v1/tables").status == 403
+    assert "from 127.0.0.1: no token" in secured.root.audit(user="")["detail"].to_pylist()
+
+
 def test_bad_tokens_cannot_fill_it(secured):
     for number in range(20):
         assert secured.http(f"junk{number}", "GET", "/v1/tables").status == 403

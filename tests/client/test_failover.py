@@ -257,3 +257,17 @@ def test_it_gives_up_once_its_retries_would_pass_their_budget(scripted, seconds,
     with connect(server) as db, pytest.raises(foresum.Overloaded) as refusal:
         db.submit("SELECT 1")
     assert (refusal.value.retry_after, len(server.calls)) == (seconds, calls)
+
+
+def test_overload_is_no_refusal_of_a_write_that_another_coordinator_may_have(scripted):
+    def failing(fault):
+        return scripted(lambda path: (200, b"1") if path == "/v1/revision" else fault)
+
+    full = failing((429, msgspec.json.encode(Failure("Overloaded", "Try again in 0.0 s"))))
+    with connect(full) as db, pytest.raises(foresum.Overloaded):
+        db.submit("DROP TABLE t")
+    with (
+        connect(failing(NO_QUORUM), full) as db,
+        pytest.raises(foresum.Unavailable, match="may yet take effect"),
+    ):
+        db.submit("DROP TABLE t")

@@ -160,6 +160,21 @@ def test_dropped_before_its_first_purge(cluster, db, is_added_first):
     pair.check()
 
 
+@pytest.mark.parametrize("how", ["forgotten", "unnoticed", "replaced"])
+def test_its_disk_was_not_mounted(cluster, db, how):
+    pair = Pair(cluster, db, f"bare_{how}")
+    (disk := pair.down.folder / "chunks").rename(away := pair.down.folder / "away")
+    disk.mkdir()
+    pair.start()
+    if how == "unnoticed":  # as all its files have other copies
+        pair.table.refresh()
+    pair.file(pair.up, "b").unlink()
+    pair.add_again() if how == "replaced" else pair.table.refresh(forget_absent=how == "forgotten")
+    purge(db, pair.name)
+    away.rename(disk)
+    pair.check()
+
+
 def test_its_return_purges_no_later_table_of_that_name(pair):
     purge(db := pair.db, pair.name)
     between = db.submit(f"SELECT count(*) FROM {pair.name}")

@@ -169,6 +169,26 @@ def test_only_a_write_or_its_own_users_drop_fails_a_running_create_table(cluster
     assert run(ann, f"FROM {name}") + run(ann, f"FROM {name}_written") == [328350, 2]
 
 
+@pytest.mark.parametrize(
+    "sql",
+    ["CREATE OR REPLACE TABLE {0} AS FROM {0}_source", "CREATE VIEW {0}_v AS FROM {0}_source"],
+)
+def test_a_statement_that_was_refused_does_not_take_effect_in_an_older_attempt(
+    cluster, ann, name, sql
+):
+    def attempt(since):
+        body, headers = {"sql": sql.format(name)}, {"Foresum-Since": str(since)}
+        return http(cluster, "PUT", f"jobs/{name}", headers, json=body).status
+
+    ann.upload(name, pa.table({"x": [1]}))
+    since = http(cluster, "GET", "revision").json()
+    assert attempt(since) == 404
+    ann.upload(f"{name}_source", pa.table({"x": [2]}))
+    assert attempt(since) == 404
+    assert run(ann, f"FROM {name}") == [1] and name not in [job.id for job in ann.jobs()]
+    assert attempt(http(cluster, "GET", "revision").json()) == 200
+
+
 def test_a_write_that_is_held_up_after_its_begin_undoes_no_later_one(cluster, ann, name):
     with psycopg.connect(cluster.postgres_url, user="ann", autocommit=True) as postgres:
         postgres.execute("BEGIN")

@@ -160,7 +160,7 @@ class Transport:
         if body is not None and not isinstance(body, bytes):
             body, headers["Content-Type"] = msgspec.json.encode(body), "application/json"
         silence, failing_since, refused_since = SILENCE * (RACED if is_urgent else 1), None, None
-        began, refusals = time.monotonic(), 0
+        began, refusals, is_in_doubt = time.monotonic(), 0, False
         for number, following in self._rounds(near):
             allowed = min(silence, max(SILENCE, until - time.monotonic()))
             ask = partial(self._ask, number, method, path, body, headers, allowed)
@@ -179,9 +179,15 @@ class Transport:
             except Overloaded as error:
                 refusals, waited = refusals + 1, time.monotonic() + error.retry_after - began
                 if refusals > RETRIES or waited > min(self._timeout, RETRY_SECONDS, until - began):
+                    if is_in_doubt and SINCE_HEADER in headers:  # overload settles no write
+                        doubt = "an earlier attempt had no answer, and may yet take effect"
+                        raise Unavailable(f"{doubt}. Then: {error}") from error
                     raise
                 time.sleep(error.retry_after)
             except Unavailable as error:
+                is_in_doubt |= not isinstance(
+                    error.__cause__, urllib3.exceptions.NewConnectionError
+                )
                 now = time.monotonic()
                 self._shunned_until[number] = now + SHUNNED
                 failing_since = failing_since or now

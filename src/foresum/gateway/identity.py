@@ -44,11 +44,14 @@ class Identities:
         try:
             return await self.verify(token)
         except Denied as error:
-            peer = transport and transport.get_extra_info("peername")
             why = "an expired token" if "expired" in str(error) else "a token that is not valid"
-            with suppress(Unavailable):
-                await self.front.ask(NoteStranger(peer[0] if peer else "", why))
+            await self.note_stranger(transport, why)
             raise
+
+    async def note_stranger(self, transport: asyncio.BaseTransport | None, why: str) -> None:
+        peer = transport and transport.get_extra_info("peername")
+        with suppress(Unavailable):
+            await self.front.ask(NoteStranger(peer[0] if peer else "", why))
 
     @contextmanager
     def watching(self, caller: Caller, end: Callable[[], None]) -> Iterator[None]:

@@ -50,6 +50,8 @@ class Places(Struct, frozen=True):
     """Those of them where a new copy looks the same as the table's, and is still being hashed."""
     forgotten: list[str] = []
     """The holders that were given up as gone for good, and have listed no file since."""
+    unmounted: dict[str, list[str]] = {}
+    """By worker, the folders that it lost with a disk, and in which it has listed no file since."""
     barred: dict[str, float] = {}
     """By forgotten holder, the Unix time of a purge. Its older files may have been erased."""
 

@@ -94,5 +94,19 @@ def keep_unmounted(
     return sorted(problems)
 
 
+def still_unmounted(
+    places: Places, folders: Mapping[str, Folders], looks: Looks
+) -> dict[str, list[str]]:
+    """The table may have let go of their files, which a purge must then keep from returning."""
+    left = {holder: set(lost) for holder, lost in places.unmounted.items()}
+    for holder in folders.keys() - {SHARED}:
+        left.setdefault(holder, set()).update(folders[holder].unmounted)
+    for holder in left.keys() & looks.seen.keys():
+        left[holder].difference_update(
+            map(_folder, looks.seen[holder].files if left[holder] else ())
+        )
+    return {holder: sorted(lost) for holder, lost in left.items() if lost}
+
+
 def _folder(file: Listed) -> str:
     return posixpath.dirname(file.path) or "."

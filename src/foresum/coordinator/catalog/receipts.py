@@ -18,6 +18,9 @@ below the floor is `Refused`, so their removal lets nothing in.
 A CREATE TABLE AS may run for longer than marks are kept. So it is recorded with an intent, which
 every write to that name removes, and it stores its table only if the intent still stands.
 
+A statement that takes effect has its job for a receipt. One that is refused has a receipt that only
+attempts from before it are held to, as its job's id may be used again.
+
     catalog/receipts/<call>                how the call ended
     catalog/marks/<table>                  the series of the last call on it, at its revision
     catalog/marks/<table>/refreshed
@@ -38,7 +41,7 @@ from foresum.model.access import Caller
 from foresum.model.api import Failure
 from foresum.model.codec import decode, encode
 from foresum.model.entry import Entry
-from foresum.model.errors import Fenced, Refused
+from foresum.model.errors import Fenced, Refused, rebuild
 
 RECEIPTS, MARKS, FLOOR = "catalog/receipts/", "catalog/marks/", "catalog/floor"
 INTENTS = "catalog/intents/"
@@ -66,6 +69,8 @@ class Call(NamedTuple):
     is_guess: bool = False
     """Whether `since` was taken from its arrival, so that to send it again gives it a newer one."""
     heeds_refreshes: bool = True
+    refusal: str = ""
+    """Of a statement that may have other attempts: the key that says that one was refused."""
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True):
@@ -100,6 +105,10 @@ def intent_key(table: str, user: str | None = None, job: str = "") -> str:
 def require_turn(view: View, call: Call) -> None:
     if call.since is None:
         return
+    if (refused := view.get(call.refusal)) and call.since < refused.revision:
+        failure = decode(refused.value, Receipt).failure
+        assert failure is not None
+        raise rebuild(failure.error, failure.message)
     written = f"{call.table} has been written since revision {call.since}"
     if call.is_guess:
         written = f"{call.table} may have been written since this was sent. Send it again"
@@ -119,6 +128,7 @@ def take_turn(view: View, call: Call, is_marked: bool = True) -> Change:
     require_turn(view, call)
     mark, refreshed = mark_key(call.table), _refreshed_key(call.table)
     heeded = {refreshed: revision_of(view, refreshed)} if _heeds_refreshes(call) else {}
+    heeded |= {call.refusal: revision_of(view, call.refusal)} if call.refusal else {}
     return Change(
         {mark: revision_of(view, mark), FLOOR: revision_of(view, FLOOR)} | heeded,
         {mark: call.series.encode()} if is_marked else {},

@@ -165,7 +165,7 @@ class Refresher:
             with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
                 table, places = await self.table(old), await self.places(old)
                 away = surveying.expected(old.source, table, places) - self._workers.live.keys()
-                away.update(places.forgotten, forgotten)
+                away.update(places.forgotten, places.unmounted, table.holders, forgotten)
                 return Past(table, frozenset(away), places.barred | barred)
         return Past(None, frozenset({*barred, *forgotten}), barred)
 

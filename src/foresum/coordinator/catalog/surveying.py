@@ -25,6 +25,7 @@ from foresum.coordinator.catalog.mounting import (
     keep_unmounted,
     note_folders,
     refuse_unmounted,
+    still_unmounted,
 )
 from foresum.coordinator.workers import Workers
 from foresum.engine import Engine, quote
@@ -146,11 +147,12 @@ async def resurvey(
     if may_lose or forget_absent:
         held, now = await asyncio.to_thread(listings_of, previous)
         looked = {holder: now[holder] for holder in seen}
-        folders = await check_folders(
-            workers, source, looks, looked, {} if forget_absent else held, places
-        )
+        folders = await check_folders(workers, source, looks, looked, held, places)
     else:
         held, folders = {}, await note_folders(workers, source, looks, places)
+    unmounted = still_unmounted(places, folders, looks)
+    if forget_absent:
+        folders = await check_folders(workers, source, looks, looked, {}, places)
     for basis in part, previous:
         listings = (await asyncio.to_thread(listings_of, basis))[1]
         left_out = await asyncio.to_thread(keep_unmounted, listings, held, folders, basis)
@@ -164,6 +166,7 @@ async def resurvey(
     left_out += _told(erased)
     forgotten = barring.still_forgotten(dropped.union(places.forgotten), seen)
     places = replace(Places(barred=places.barred) if forget_absent else places, forgotten=forgotten)
+    places = replace(places, unmounted=unmounted)
     places = replace(places, listed=sorted({*seen, *listed}), proving=sorted(found.put_off))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
     is_settling = not (left_out or unsure) and _is_settling(places, seen)

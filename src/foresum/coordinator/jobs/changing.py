@@ -28,12 +28,20 @@ from foresum.ledger import Change as Commit
 from foresum.ledger import View as Records
 from foresum.ledger import revision_of
 from foresum.model.access import Caller
-from foresum.model.api import Outline
+from foresum.model.api import Failure, Outline
 from foresum.model.codec import encode, table_from_bytes
 from foresum.model.config import Limits
 from foresum.model.crossing import as_stored
 from foresum.model.entry import View, key_of
-from foresum.model.errors import Fenced, QueryError, Refused, TableError, Unavailable, rebuild
+from foresum.model.errors import (
+    Error,
+    Fenced,
+    QueryError,
+    Refused,
+    TableError,
+    Unavailable,
+    rebuild,
+)
 from foresum.model.job import Job, Request
 from foresum.model.service import Sent
 from foresum.model.snapshot import Manifest
@@ -79,10 +87,20 @@ class Changes:
         self._limits, self._store, self._blobs, self._catalog = limits, store, blobs, catalog
         self._records, self._access = store.mirror.records, catalog.access
 
-    async def call(self, id: str, caller: Caller, change: Change, sent: Sent) -> Call:
+    async def call(self, id: str, caller: Caller, change: Change, sql: str, sent: Sent) -> Call:
         key_of(change.name)
         call = Call(id, change.name, sent.since, True, sent.arrived, (), sent.series, caller)
+        if not sent.series:  # a Postgres statement has only one attempt
+            digest = hashlib.sha256(encode((id, caller.user, sql))).hexdigest()
+            call = call._replace(refusal=f"{receipts.RECEIPTS}refused-{digest[:32]}")
         return await placed(self._store.mirror, call)
+
+    async def refuse(self, call: Call, error: Error) -> None:
+        """Shut out its other attempts, unless one has recorded its job. The store then has that."""
+        receipt, key = encode(receipts.Receipt(failure=Failure.of(error))), rules.PROGRESS + call.id
+        if call.refusal:
+            refusal = Commit({key: 0}, {call.refusal: receipt})
+            await self._store.settle(lambda records: None if key in records else refusal)
 
     def is_needed(self, statement: Statement) -> bool:
         """Raises if it may not be done, or comes too late. The mirror must have caught up."""

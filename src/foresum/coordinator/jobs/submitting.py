@@ -121,8 +121,8 @@ class Submits:
         self._recent_users[caller.user] = None
         with self._in_line():
             if change:
-                call = await self._changes.call(id, caller, change, sent)
-                return await self._carry_out(
+                call = await self._changes.call(id, caller, change, written.sql, sent)
+                return await self._settle(
                     submission, Statement(change, caller, call, require_caller)
                 )
             parse = partial(self._ownership.planners.table_names, caller.user, request.sql)
@@ -172,6 +172,18 @@ class Submits:
             except NeedsRows as refusal:
                 entries = await asyncio.wait_for(self._with_rows(entries, refusal), seconds)
                 return await planners.outline(await self._pinned("", caller, request, entries))
+
+    async def _settle(self, submission: Submission, statement: Statement) -> Status:
+        """An error is final for all its attempts, unless it asks for another."""
+        try:
+            return await self._carry_out(submission, statement)
+        except (Unavailable, Fenced, Overloaded):
+            raise
+        except Error as error:
+            await self._changes.refuse(statement.call, error)
+            if submission.id not in self._store.jobs:
+                raise
+        return self._store.jobs[submission.id]
 
     async def _carry_out(self, submission: Submission, statement: Statement) -> Status:
         id, planners = submission.id, self._ownership.planners

@@ -138,7 +138,7 @@ class Beginning:
         absent = _absent(old, table, places)
         unseen = ChunkSet(c.id for c in table.chunks if not absent.isdisjoint(c.holders))
         barred = places.barred | barring.left_by(purge, old.source)
-        barred |= dict.fromkeys(places.forgotten, purge.began)
+        barred |= dict.fromkeys([*places.forgotten, *places.unmounted], purge.began)
         if barred != places.barred:
             old = replace(old, places=await self.entries.store(replace(places, barred=barred)))
         purge = replace(purge, barred=purge.barred | barred)

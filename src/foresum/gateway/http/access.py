@@ -39,6 +39,7 @@ class Gate:
             return tokens.on_trust(request.transport, named)
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         if scheme.lower() != "bearer":
+            await self._identities.note_stranger(request.transport, "no token")
             raise Denied("this cluster needs a token: an operator makes one with `foresum token`")
         caller = await self._identities.admit(token, request.transport)
         if named in ("", caller.user):

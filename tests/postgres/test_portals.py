@@ -120,3 +120,20 @@ def test_a_described_statement_takes_any_value_of_its_parameter(wire, sql, oid):
     for value in (b"\0\0\0\1" + b"2", b"\xff" * 4, b"\0\0\0\1" + b"7"):
         bind = message(b"B", "p", "s", struct.pack("!HH", 0, 1), value, bytes(2))
         assert wire.ask(bind, fetch(0)) == "2DCZ"
+
+
+@pytest.mark.parametrize("names", [('"spend EUR"', '"spend USD"'), ('"sum(a)"', '"sum(b)"')])
+def test_a_statement_with_a_parameter_fails_once_its_column_has_another_name(wire, names):
+    def define(name):
+        view = f"CREATE OR REPLACE VIEW relabelled AS SELECT count(*) AS {name} FROM events"
+        assert "E" not in wire.ask(message(b"Q", view))
+
+    define(names[0])
+    parse = message(b"P", "s", "SELECT *, $1 FROM relabelled", struct.pack("!HI", 1, 23))
+    bind = message(b"B", "p", "s", struct.pack("!HH", 0, 1), b"\0\0\0\1" + b"2", bytes(2))
+    assert wire.ask(parse, message(b"D", b"S", "s"), SYNC) == "1tTZ"
+    assert wire.ask(bind, fetch(0)) == "2DCZ"
+    define(names[1])
+    replies = wire.ask(bind, fetch(0))
+    wire.ask(message(b"Q", "DROP VIEW relabelled"))
+    assert replies == "2EZ"

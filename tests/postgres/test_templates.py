@@ -46,3 +46,15 @@ def test_broken_calls_are_passed_on():
         for tokens in statements(" ".join(dice.choices(words, k=dice.randint(1, 9)))):
             text = spell(respelled(tokens))
             assert text == spell(tokens) or "'%d'" in text
+
+
+def test_twelve_with_no_meridiem_is_midnight(pg):
+    row = pg.execute(
+        """SELECT to_timestamp('2024-01-02 ' || '12:30', 'YYYY-MM-DD HH12:MI'),
+        to_timestamp(%s, 'YYYY-MM-DD HH:MI'), to_date('2024-01-02 12', 'YYYY-MM-DD HH'),
+        to_timestamp('2024-01-02 12:30 PM', 'YYYY-MM-DD HH:MI AM'), to_timestamp(NULL, 'HH'),
+        to_char(TIMESTAMP '2024-01-02 00:30', 'HH:MI')""",
+        ["2024-01-02 11:30"],
+    ).fetchone()
+    midnight, eleven, noon = (dt.datetime(2024, 1, 2, hour, 30) for hour in (0, 11, 12))
+    assert row == (midnight, eleven, noon.date(), noon, None, "12:30")

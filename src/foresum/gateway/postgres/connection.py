@@ -276,7 +276,7 @@ class Conversation:
             self._transaction.read()
             result = await self._runner.query(tokens, portal.params)
             told = portal.headings or ([] if is_described else portal.statement.promised)
-            if told and not are_as_told(result.headings, told, bool(portal.params)):
+            if told and not are_as_told(result.headings, told, result.names_vary):
                 raise SqlError("0A000", CHANGED)
             portal.headings, portal.result = result.headings, result
             self._warn(result.warnings)

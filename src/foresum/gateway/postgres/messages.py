@@ -136,13 +136,11 @@ class Heading(NamedTuple):
     modifier: int = -1
 
 
-def are_as_told(headings: Sequence[Heading], told: Sequence[Heading], has_params: bool) -> bool:
-    """Whether a client can read them. A column with no alias may be named after a parameter."""
-    names = {each.name for each in told}
+def are_as_told(headings: Sequence[Heading], told: Sequence[Heading], names_vary: bool) -> bool:
+    """Whether a client can read them."""
 
     def fits(new: Heading, old: Heading) -> bool:
-        are_names = new.name in names or (new.name.isidentifier() and old.name.isidentifier())
-        is_renamed = new.name != old.name and (are_names or not has_params)
+        is_renamed = new.name != old.name and not names_vary
         return new.oid == old.oid and old.modifier in (-1, new.modifier) and not is_renamed
 
     return len(headings) == len(told) and all(map(fits, headings, told))

@@ -50,6 +50,8 @@ class ResultSet(NamedTuple):
     warnings: Sequence[str] = ()
     require_access: Callable[[bool], Awaitable[None]] = _no_job
     """Raises once its job is closed to the caller. Unless told to ask now, it asks now and then."""
+    names_vary: bool = False
+    """Whether parameters' values are written into its columns' names. A job's have `$1` instead."""
 
 
 def is_query(tokens: list[Token]) -> bool:
@@ -121,7 +123,7 @@ class StatementRunner:
             return _small(pa.table([value], [name]))
         has_from = tokens[0].name in ALWAYS_JOBS or any(token.name == "from" for token in tokens)
         if catalog.reads_catalog(tokens) or not has_from:
-            result = await self._evaluate(tokens, params)
+            result = (await self._evaluate(tokens, params))._replace(names_vary=bool(params))
         else:
             result = await as_job(self._request(tokens, params))
         if params:  # a decimal's digits may turn on their values

@@ -34,6 +34,10 @@ def respelled(tokens: list[Token]) -> list[Token]:
             is_call = name.kind == "word" and name.name in FUNCTIONS and comma.text == ","
             if is_call and template.text[0] == "'" and (format := _format(template.value)):
                 before, after = FUNCTIONS[name.name]
+                if name.name != "to_char" and "%I" in format and "%p" not in format:
+                    # Postgres takes 12 for midnight then, and DuckDB for noon.
+                    before, format = f"{before}(", f"{format} %p"
+                    tokens[at - 2] = comma._replace(text=") || ' AM',")
                 tokens[start - 1] = name._replace(text=before)
                 tokens[at - 1] = template._replace(text=literal(format))
                 tokens[at] = token._replace(text=f"){after}")

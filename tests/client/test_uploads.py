@@ -1,6 +1,7 @@
 """An uploaded frame means what it meant."""
 
 import datetime as dt
+from decimal import Decimal
 
 import numpy as np
 import pandas as pd
@@ -140,3 +141,55 @@ TIERS, SOME = ["low", "it's mid", "unused", "high"], ["high", None, "low", "it's
 )
 def test_ordered_categories_keep_their_order(db, frame, sql, expected):
     assert answer(db, frame, sql)[0].to_pylist() == expected
+
+
+def test_polars_objects_are_uploaded_as_their_values(db):
+    frame = pl.DataFrame({"n": [1, 2], "x": pl.Series([Decimal("1.5"), None], dtype=pl.Object)})
+    table = db.upload("objects", frame)
+    rows = db.submit("FROM objects ORDER BY n").result().to_pydict()
+    table.drop()
+    assert rows == {"n": [1, 2], "x": [Decimal("1.5"), None]}
+    with pytest.raises(foresum.TableError, match="cannot upload"):
+        db.upload("objects", pl.DataFrame({"x": pl.Series([object()], dtype=pl.Object)}))
+
+
+def test_series_are_paired_only_if_their_indexes_agree(db):
+    low, high = pd.Series([1, 2], ["x", "y"]), pd.Series([20, 10], ["y", "x"])
+    with pytest.raises(foresum.TableError, match="a and b have different indexes"):
+        db.upload("paired", {"a": low, "b": high})
+    table = db.upload("paired", {"a": low, "b": high.sort_index(), "c": high.array})
+    rows = db.submit("FROM paired ORDER BY a").result().to_pydict()
+    table.drop()
+    assert rows == {"a": [1, 2], "b": [10, 20], "c": [20, 10]}
+
+
+def test_numbers_of_types_that_duckdb_lacks_keep_their_values(db):
+    half, cents = pa.array(np.array([0.1], np.float16)), [Decimal("1.25")]
+    rows = pa.table(
+        {
+            "half": half,
+            "vector": pa.FixedSizeListArray.from_arrays(half, 1),
+            "coded": pa.DictionaryArray.from_arrays([0], half),
+            "wide": pa.array(cents, pa.decimal256(20, 2)),
+            "widest": pa.array([{"a": cents}], pa.struct({"a": pa.list_(pa.decimal256(76, 2))})),
+            "round": pa.array([Decimal(99900)], pa.decimal128(3, -2)),
+            "small": pa.array([Decimal(12)]).view(pa.decimal128(2, 5)),
+        }
+    )
+    table = db.upload("numbers", rows)
+    found = db.submit("FROM numbers").result().to_pylist()
+    table.drop()
+    assert found == rows.to_pylist()
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([Decimal(10**40)]),
+        pa.array([Decimal("0." + "1" * 45)]),
+        pa.UnionArray.from_dense(pa.array([0], "int8"), pa.array([0], "int32"), [pa.array([1])]),
+    ],
+)
+def test_a_column_that_no_query_could_read_is_refused(db, values):
+    with pytest.raises(foresum.TableError, match=r"x is (decimal256|dense_union)"):
+        db.upload("unreadable", pa.table({"x": values}))

@@ -16,12 +16,20 @@ DAY = 86_400
 
 def rows_of(frame: Any) -> pa.Table:
     """Raises `ValueError`, or what Arrow raises."""
-    pandas = sys.modules.get("pandas")
+    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
     if pandas and isinstance(frame, pandas.DataFrame):
         frame = _with_index(frame)
         for place, (name, column) in enumerate(frame.items()):
             frame.isetitem(place, _column(name, column))
+    elif polars and isinstance(frame, polars.DataFrame) and polars.Object in frame.dtypes:
+        frame = {  # Polars would give the objects' addresses
+            each.name: _column(each.name, each.to_list())
+            if each.dtype == polars.Object
+            else pa.table(each.to_frame())[0]
+            for each in frame
+        }
     elif isinstance(frame, Mapping):
+        _refuse_unaligned(frame)
         frame = {name: _column(name, column) for name, column in frame.items()}
     rows = pa.table(frame)
     for place, field in enumerate(rows.schema):
@@ -29,6 +37,18 @@ def rows_of(frame: Any) -> pa.Table:
             column = with_leaves(rows[place], _intervals)
             rows = rows.set_column(place, field.with_type(column.type), column)
     return rows
+
+
+def _refuse_unaligned(columns: Mapping[Any, Any]) -> None:
+    """pandas would pair their values by label, and Arrow by place."""
+    pandas = sys.modules.get("pandas")
+    series = [(n, v) for n, v in columns.items() if pandas and isinstance(v, pandas.Series)]
+    for name, values in series[1:]:
+        if not values.index.equals(series[0][1].index):
+            raise ValueError(
+                f"{series[0][0]} and {name} have different indexes. To pair them by label, make "
+                "a DataFrame of them. To pair them by place, give each one's `.array`"
+            )
 
 
 def _may_last(kind: pa.DataType) -> bool:

@@ -3,19 +3,26 @@
 import pyarrow as pa
 
 from foresum.model.crossing import STORED
+from foresum.model.errors import TableError
 from foresum.model.lexing import literal
+from foresum.model.nesting import with_leaves
+from foresum.model.spelling import types_in
 
 UNVIEWED = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 TYPE_NOTES = b"ARROW:", STORED
+DECIMAL_DIGITS = 38
 
 
 def readable(rows: pa.Table) -> pa.Table:
-    """Without the dictionaries that DuckDB cannot read.
+    """Without the numbers and dictionaries that DuckDB cannot read.
 
-    It takes one inside a list of fixed size for its indices, and one of structs can break it. It
-    ignores the order of one, so that is noted.
+    It takes a dictionary inside a list of fixed size for its indices, and one of structs can break
+    it. It ignores the order of one, so that is noted.
     """
     for place, field in enumerate(rows.schema):
+        if any(map(_is_foreign, types_in(field.type))):
+            column = _native(field.name, rows[place])
+            rows = rows.set_column(place, field := field.with_type(column.type), column)
         if _has_coded_rows(field.type):
             column = _uncoded(rows[place].combine_chunks())
             rows = rows.set_column(place, field := field.with_type(column.type), column)
@@ -26,6 +33,36 @@ def readable(rows: pa.Table) -> pa.Table:
             noted = field.with_metadata((field.metadata or {}) | {STORED: enum})
             rows = rows.set_column(place, noted, rows[place])
     return rows
+
+
+def _is_foreign(kind: pa.DataType) -> bool:
+    """Whether DuckDB has no such type."""
+    if pa.types.is_dictionary(kind):
+        return any(map(_is_foreign, types_in(kind.value_type)))
+    if pa.types.is_decimal(kind):
+        return bool(pa.types.is_decimal256(kind) or not 0 <= kind.scale <= kind.precision)
+    return bool(pa.types.is_float16(kind) or isinstance(kind, pa.DenseUnionType))
+
+
+def _native(name: str, column: "pa.ChunkedArray") -> "pa.ChunkedArray":
+    def number(values: "pa.Array") -> "pa.Array":
+        kind = values.type
+        if pa.types.is_decimal(kind) and _is_foreign(kind):
+            scale = min(max(kind.scale, 0), DECIMAL_DIGITS)
+            digits = min(max(kind.precision - kind.scale, 0) + scale, DECIMAL_DIGITS)
+            return values.cast(pa.decimal128(digits, scale))
+        return values.cast(pa.float32()) if pa.types.is_float16(kind) else values
+
+    try:
+        native = with_leaves(column, number)
+    except pa.ArrowInvalid:
+        raise TableError(
+            f"{name} is {column.type}, and its values need more than the {DECIMAL_DIGITS} digits "
+            "of a DECIMAL. Cast it to a shorter decimal, a float or text"
+        ) from None
+    if any(map(_is_foreign, types_in(native.type))):
+        raise TableError(f"{name} is {column.type}, which no query can read. Give it another type")
+    return native
 
 
 def _enum_of(column: "pa.ChunkedArray") -> str | None:

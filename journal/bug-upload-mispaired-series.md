@@ -1,0 +1,12 @@
+# An upload paired Series by place
+
+**Found by:** An independent test of the clients and readers.
+
+**How it showed:** A dict of two Series whose labels were in different orders gave rows that pandas would not.
+
+**Cause:** Arrow ignores a Series' index.
+
+**Fix:** Series with different indexes are refused, with the two ways to pair them. Aligning them would be a guess,
+since Arrow and Polars pair by place, and it turns integers with gaps into floats.
+
+**Test:** `test_series_are_paired_only_if_their_indexes_agree`, in `tests/client/test_uploads.py`.

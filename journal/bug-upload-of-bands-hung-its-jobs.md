@@ -8,7 +8,7 @@
 was taken for a fault of the machine, which is waited out.
 
 **Fix.** An upload's dictionaries of nested values are decoded, at any depth. `FATAL Error` counts as a crash, so a job
-is tried a few times and then fails with the cause. That is what an upload that was stored before now does.
+is tried a few times and then fails with the cause.
 
 **Tests.** The last two of `tests/client/test_frames.py`, and
 `test_an_engine_that_a_query_breaks_is_no_fault_of_the_machine` in `tests/executors/test_quoted_errors.py`.

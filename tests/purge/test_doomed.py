@@ -67,3 +67,11 @@ async def test_an_old_job_whose_version_is_lost_fails_no_purge_and_goes_with_the
     entries = Mock(**{"blobs.versions.load": AsyncMock(side_effect=NotFound("no such blob"))})
     beginning = Beginning(entries, Mock(jobs={"j": (job, None)}), Mock(), frozenset(), Mock())
     assert await beginning.jobs_on("people") == [job]
+
+
+@pytest.mark.parametrize(("table", "is_on"), [("People", True), ("ann", False), ("other", False)])
+async def test_an_earlier_releases_statement_is_on_the_tables_that_its_text_names(table, is_on):
+    written = Request("""CREATE VIEW v AS FROM "people" WHERE name = 'ann'""")
+    job = Job("j", "ann", 0.0, Request(""), "", None, guards={"v": Guard()}, written=written)
+    beginning = Beginning(Mock(), Mock(jobs={"j": (job, None)}), Mock(), frozenset(), Mock())
+    assert await beginning.jobs_on(table) == [job] * is_on

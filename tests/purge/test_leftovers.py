@@ -11,6 +11,7 @@ import pytest
 
 import foresum
 from faults.decoding import files_with
+from foresum.coordinator.purging.rewriting import rewritten
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.config import Limits
 from foresum.system import files_under
@@ -106,6 +107,36 @@ def test_an_upload_keeps_no_unused_value_of_an_enum(cluster, db, depth):
     purge(db, "names")
     assert files_with(ERASED, cluster.folder) == []
     assert db.submit("FROM names").result() == before
+
+
+def hiding_places():
+    """Of each, the first two rows do not have the value."""
+    words, span = (
+        pa.array(["a", "b", ERASED]),
+        pa.array([(0, 1, 0)] * 3, pa.month_day_nano_interval()),
+    )
+    coded, tags = words.dictionary_encode(), pa.array([0, 1, 0], pa.int8())
+    nulls = pa.array([False, True, False])
+    masked = pa.array(["a", ERASED, "c"])
+    yield "null", pa.DictionaryArray.from_arrays([0, 1, 2], ["a", None, ERASED])
+    yield "sparse", pa.UnionArray.from_sparse(tags, [masked, pa.array([1, 2, 3])])
+    places = pa.array([0, 0, 2], pa.int32())
+    yield "dense", pa.UnionArray.from_dense(tags, places, [words, pa.array([1])])
+    beside = pa.StructArray.from_arrays([span, coded, masked], ["t", "c", "m"], mask=nulls)
+    yield "struct", beside
+    full = pa.StructArray.from_arrays([span, masked], ["t", "m"])
+    yield "list", pa.ListArray.from_arrays([0, 1, 2, 3], full, mask=nulls)
+    yield "array", pa.FixedSizeListArray.from_arrays(full, 1, mask=nulls)
+    yield "map", pa.MapArray.from_arrays([0, 1, 2, 3], masked, span, mask=nulls)
+
+
+@pytest.mark.parametrize("column", [pytest.param(c, id=name) for name, c in hiding_places()])
+def test_nor_does_a_column_that_parquet_cannot_hold(column):
+    rows = pa.table({"v": column})[:2]
+    data = rewritten(table_to_bytes(rows))
+    assert ERASED.encode() not in bytes(data)
+    again = table_from_bytes(data)
+    assert (again.schema, again.to_pylist()) == (rows.schema, rows.to_pylist())
 
 
 def test_a_made_table_keeps_its_types(db):

@@ -45,7 +45,7 @@ class Crossing:
     ) -> None:
         """The columns in `as_text` are given as text, however large their values are."""
         self._names, self._kinds, self._as_text = names, kinds, as_text
-        self._noted = {i: text for i, text in enumerate(map(str, kinds)) if _NOTED.search(text)}
+        self._noted = {i: text for i, text in enumerate(map(str, kinds)) if needs_note(text)}
         self._changed = [i for i, text in self._noted.items() if _CHANGED.search(text)]
         self._tests = [
             (i, leaf, test)
@@ -94,6 +94,10 @@ def with_variants(rows: pa.Table) -> pa.Table:
         if kind.id == _VARIANT.id and kind == _VARIANT:
             rows = _with_note(rows, i, b"ARROW:extension:name", "arrow.parquet.variant")
     return rows
+
+
+def needs_note(kind: str) -> bool:
+    return bool(_NOTED.search(kind))
 
 
 def stored_types(schema: pa.Schema) -> dict[str, str]:

@@ -128,6 +128,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     reads the entry, and it is never stored."""
     view: View | None = None
     """A view has no rows of its own."""
+    is_retyped: bool = False
+    """Of an upload: whether its columns have been given types that DuckDB reads rightly."""
     made_from: tuple[tuple[str, str], ...] = ()
     """If a query made it, the private tables and columns that went into it. A `*` is unknown."""
 

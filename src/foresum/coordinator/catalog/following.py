@@ -100,7 +100,7 @@ class Following:
     async def for_job(self, entry: Entry, is_joined: bool) -> Entry:
         """The entry to pin. It may be a newer one."""
         if not entry.source:
-            return entry
+            return await self._upgrades.retyped(entry)
         entry = await self._upgrades.for_job(entry)
         if self._proved.get(entry.lineage) != (built := entry.built):
             entry = await self._refresher.correct(entry)

@@ -209,6 +209,7 @@ class Catalog:
             raise TableError(f"{name} must have columns, each with a name of its own")
         blob = await asyncio.to_thread(blob_id, data, OWNER)
         entry = Entry(name=name, lookup=blob, rows=len(rows), size=len(data), uploader=caller.user)
+        entry = changed(entry, is_retyped=True)
 
         async def step() -> None:
             old, revision = await self._entries.read(name)

@@ -12,16 +12,20 @@ import asyncio
 import time
 from contextlib import suppress
 
+import pyarrow as pa
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from foresum.coordinator.access import is_given
+from foresum.coordinator.catalog import retyping
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.surveying import await_workers, inspect_chunks
 from foresum.coordinator.workers import Workers
-from foresum.model.codec import ChunkSet
+from foresum.model.codec import ChunkSet, table_from_bytes, table_to_bytes
+from foresum.model.crossing import needs_note, stored_types
 from foresum.model.entry import Entry
-from foresum.model.errors import Error, TableError, Unavailable
+from foresum.model.errors import Error, Fenced, TableError, Unavailable
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import EDITION, NO_TABLE, Chunk, Table
 from foresum.synopses.lifecycle import trusted
@@ -35,7 +39,7 @@ class Upgrades:
     def __init__(self, entries: Entries, workers: Workers, refresher: Refresher) -> None:
         self._entries, self._workers, self._refresher = entries, workers, refresher
         self._current = LRUCache[str, bool](1 << 16)
-        """Lineages. One that is up to date stays so."""
+        """Lineages, and uploads' blobs. One that is up to date stays so."""
         self._tried: dict[str, float] = {}
         self._under_way: dict[str, asyncio.Task[None]] = {}
         self._background = Background()
@@ -48,6 +52,28 @@ class Upgrades:
             self._under_way[entry.lineage] = self._background.start(self._upgrade(entry))
         await asyncio.shield(self._under_way[entry.lineage])
         return (await self._entries.require(entry.name))[0]
+
+    async def retyped(self, entry: Entry) -> Entry:
+        """An upload, as this release would have stored it."""
+        is_known = entry.is_retyped or is_given(entry.name) or entry.lookup in self._current
+        if is_known or not entry.lookup:
+            return entry
+        rows = old = table_from_bytes(await self._entries.blobs.get(entry.lookup))
+        with suppress(pa.ArrowException):  # its other columns can still be read
+            rows = await asyncio.to_thread(retyping.readable, old)
+        if rows.schema.equals(old.schema, check_metadata=True):
+            self._current[entry.lookup] = True
+            return entry
+        data = await asyncio.to_thread(table_to_bytes, rows)
+        while True:
+            now, revision = await self._entries.require(entry.name)
+            new = replace(
+                now, lookup=await self._entries.put(data), size=len(data), is_retyped=True
+            )
+            if now.lookup not in (entry.lookup, new.lookup):
+                raise Fenced(f"{entry.name} has just been replaced")
+            if now.lookup == new.lookup or await self._entries.write(new, revision):
+                return new
 
     def look_after(self, entries: list[Entry]) -> None:
         """So that the first job seldom has to wait."""
@@ -70,6 +96,7 @@ class Upgrades:
         """Raises `Unavailable` while only absent workers hold some file that is outdated."""
         try:
             await self._set_aside(entry.name)
+            await self._drop_untyped_rows(entry.name)
             await self._refresher.mend(entry.name)
             table, outdated = await self._outdated(entry.name)
             if outdated:
@@ -112,6 +139,22 @@ class Upgrades:
         table = await self._entries.load(entry.table, Table) if entry.table else NO_TABLE
         old = table.layout.outdated
         return table, ChunkSet(chunk.id for chunk in table.chunks if chunk.shape in old)
+
+    async def _drop_untyped_rows(self, name: str) -> None:
+        """Arrow alone does not hold some types. The next join reads the files again."""
+        while True:
+            entry, revision = await self._entries.require(name)
+            if not (entry.table and entry.lookup):
+                return
+            columns = (await self._entries.load(entry.table, Table)).layout.columns
+            if not (noted := {column.name for column in columns if needs_note(column.type)}):
+                return
+            rows = table_from_bytes(await self._entries.blobs.get(entry.lookup))
+            if noted.issubset(stored_types(rows.schema)):
+                return
+            entry = replace(entry, lookup=None, is_deferred=True, surveys=entry.surveys + 1)
+            if await self._entries.write(entry, revision):
+                return
 
     async def _set_aside(self, name: str) -> None:
         while True:

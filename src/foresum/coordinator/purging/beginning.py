@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Set
+from collections.abc import Awaitable, Callable, Iterable, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain
@@ -18,6 +18,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.surveying import expected, in_brief
+from foresum.coordinator.jobs.changing import has_taken_effect
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.rewriting import rewritten
@@ -26,7 +27,8 @@ from foresum.ledger import Change
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.entry import FENCE, Entry, Places
 from foresum.model.errors import NotFound, TableError
-from foresum.model.job import Job
+from foresum.model.job import EDITION, Job
+from foresum.model.lexing import statements
 from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
@@ -100,7 +102,7 @@ class Beginning:
             with suppress(NotFound):
                 await reach.learn(self.entries.blobs, [job], must=True)
         wanted.add(reach.UNKNOWN[0])
-        return [job for job in jobs if wanted.intersection(map(str.lower, reach.names_of(job)))]
+        return [job for job in jobs if wanted.intersection(map(str.lower, _names_in(job)))]
 
     async def _prepare(
         self, name: str, user: str, old: Entry | None, jobs: list[Job]
@@ -169,6 +171,14 @@ class Beginning:
         kinds = Counter(kind_of(synopsis, pack) for pack in synopsis.packs)
         size = sum(pack.size for pack in synopsis.packs)
         return Removed(versions=len(versions), packs=dict(kinds), pack_bytes=size)
+
+
+def _names_in(job: Job) -> Iterable[str]:
+    """An earlier release's CREATE VIEW lists only the view, though its text may quote a value."""
+    if job.edition < EDITION and job.written and has_taken_effect(job):
+        tokens = chain(*statements(job.written.sql))
+        return *reach.names_of(job), *(t.name for t in tokens if t.kind in ("word", "quoted"))
+    return reach.names_of(job)
 
 
 def _absent(entry: Entry, table: Table, places: Places) -> frozenset[str]:

@@ -52,7 +52,9 @@ seed_option = click.option("--seed", default=0, show_default=True)
 @click.group()
 def main() -> None:
     """Check Foresum's promises from the outside, while machines fail."""
-    warnings.filterwarnings("ignore", ".*may differ from its files")  # the record has them
+    warnings.filterwarnings(
+        "ignore", ".*(may differ from its files|bounds are void)"
+    )  # the record has them
 
 
 @main.command()

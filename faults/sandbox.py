@@ -84,12 +84,14 @@ def dropping(routes: list[tuple[str, str]], percent: int = 100) -> Iterator[None
     """Drops that share of the packets from the first address of each pair to the second."""
     table = f"cut{next(_rule_sets)}"
     chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-    rules = "".join(f"ip saddr {a} ip daddr {b} {chance} drop; " for a, b in routes)
+    pairs = ", ".join(f"{a} . {b}" for a, b in dict.fromkeys(routes))
+    rule = f"ip saddr . ip daddr {{ {pairs} }} {chance} drop;"
     chains = "".join(
-        f"chain on_{hook} {{ type filter hook {hook} priority 0; {rules} }}; "
+        f"chain on_{hook} {{ type filter hook {hook} priority 0; {rule} }}; "
         for hook in ("prerouting", "output")
     )
-    command("nft", f"table ip {table} {{ {chains} }}")
+    script = f"table ip {table} {{ {chains} }}\n"  # in a large pool, too long for an argument
+    subprocess.run(["nft", "-f", "-"], input=script.encode(), check=True)
     try:
         yield
     finally:

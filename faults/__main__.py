@@ -8,21 +8,26 @@ import statistics
 import sys
 import time
 import warnings
+from collections.abc import Sequence
 from pathlib import Path
 
 import click
 
 from faults import changes, overload, peak, sandbox, timing
+from faults.backups import Backups
+from faults.beside import PATIENCE, beside
 from faults.check import check
 from faults.cluster import TABLES, Cluster, wait_until
 from faults.inject import Scene
 from faults.load import Load
 from faults.oracle import Oracle
 from faults.others import other_clients
+from faults.purges import Purger
 from faults.queries import QUERIES
 from faults.raw import Access
 from faults.record import Mishap, Record
 from faults.schedule import KINDS, play, possible_kinds
+from faults.statements import Definer
 
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
 CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
@@ -53,7 +58,7 @@ seed_option = click.option("--seed", default=0, show_default=True)
 def main() -> None:
     """Check Foresum's promises from the outside, while machines fail."""
     warnings.filterwarnings(
-        "ignore", ".*(may differ from its files|bounds are void)"
+        "ignore", ".*(may differ from its files|bounds are void|is waiting)"
     )  # the record has them
 
 
@@ -107,6 +112,9 @@ def watch(
 @click.option("--layout", is_flag=True, help="Give the tables a layout, however small they are.")
 @click.option("--held", is_flag=True, help="Hold and reduce state on workers, though it is small.")
 @click.option("--others", is_flag=True, help="Add row queries, lookup joins and a Postgres client.")
+@click.option("--statements", is_flag=True, help="Make and drop tables and views, and cancel jobs.")
+@click.option("--purges", is_flag=True, help="Keep planting a value in a table, and purging it.")
+@click.option("--restores", default=0, help="Keep taking backups, and restore so many in the end.")
 @jobs_option
 @seed_option
 def run(
@@ -120,6 +128,9 @@ def run(
     layout: bool,
     held: bool,
     others: bool,
+    statements: bool,
+    purges: bool,
+    restores: int,
     jobs: int,
     seed: int,
 ) -> None:
@@ -144,7 +155,7 @@ def run(
     )
     record = Record(out)
     record.begin()
-    with cluster.running():
+    with cluster.running(record):
         cluster.add_tables(data)
         bases = {changes.OWN: cluster.copy_path(cluster.workers[0], "").parent}
         changers = [
@@ -152,10 +163,20 @@ def run(
             for table in changes.TABLES
         ]
         load = Load(cluster.access, record, TABLES, seed, out / "written", changers)
-        beside = other_clients(cluster.access, record, data, TABLES, seed)
-        with beside if others else contextlib.nullcontext(), load.running(jobs):
-            wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
-            play(Scene(cluster, load), record, kinds, seed, faults)
+        scene, backups = Scene(cluster, load), Backups(cluster, record, restores, seed)
+        definers = [Definer(cluster.access, record, data, n, seed) for n in range(4 * statements)]
+        clients = {name: client for each in definers for name, client in each.clients().items()}
+        clients |= {"the canceller": load.cancel_some} if statements else {}
+        clients |= {"the purger": Purger(cluster, record).keep_purging} if purges else {}
+        clients |= {"the taker of backups": backups.keep_taking} if restores else {}
+        asking = other_clients(cluster.access, record, data, TABLES, seed)
+        with asking if others else contextlib.nullcontext(), load.running(jobs):
+            with beside(record, clients):
+                wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
+                play(scene, record, kinds, seed, faults)
+            _read_back(definers)
+        for _ in backups.restore_each(scene):
+            _read_back([*definers, load])
     _judge(out, data)
 
 
@@ -169,7 +190,7 @@ def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
     cluster = Cluster(out, 3, peak.CLASSES, sandboxed=sandbox.enter(), settings=peak.SETTINGS)
     record = Record(out)
     record.begin()
-    with cluster.running():
+    with cluster.running(record):
         cluster.add_tables(data)
         load = Load(cluster.access, record, TABLES, seed)
         with load.running(jobs):
@@ -192,7 +213,7 @@ def overloaded(data: Path, out: Path, workers: int, mbit: int, seed: int) -> Non
         sandbox.limit_rate(node.name, mbit)
     record = Record(out)
     record.begin()
-    with cluster.running():
+    with cluster.running(record):
         with cluster.access.connect() as db:
             db.add_table("plain", str(data), seed=1, rollups=False).wait()
         crowd = overload.Crowd(cluster.access, overload.ad_log_mix, seed)
@@ -242,6 +263,12 @@ def straggler(data: Path, out: Path, query: str, error: float, repeats: int) -> 
 def check_again(out: Path, data: Path) -> None:
     """Check the record that an earlier command left in OUT."""
     _judge(out, data)
+
+
+def _read_back(readers: Sequence[Definer | Load]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    for reader in readers:
+        reader.read_back(deadline)
 
 
 def _judge(out: Path, data: Path) -> None:

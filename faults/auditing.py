@@ -1,7 +1,7 @@
 """Leaves traces for the audit log, reads that back in the end, and judges it.
 
-The log must have each accepted submit exactly once, and each acknowledged write to a table. It
-notes a user's reads of one job only once a minute. So a *witness* takes a new name for every
+The log must have each accepted submit exactly once, and each acknowledged cancel and table write.
+It notes a user's reads of one job only once a minute. So a *witness* takes a new name for every
 call: it reads a snapshot, or is refused the end of another's job. Each answer needs its own record.
 """
 
@@ -53,6 +53,7 @@ def unrecorded(events: Sequence[object]) -> Iterator[str]:
             yield f"{call.action} of {call.job} by a witness gave {call.error}: {call.message}"
     answered = [call for call in witnessed if call.error in ("", "Denied")]
     jobs = {e.job for e in events if isinstance(e, Call) and e.op == "submit" and not e.error}
+    cancelled = {e.job for e in events if isinstance(e, Call) and e.op == "cancel" and not e.error}
     writes = Counter(
         (f"{e.op}_table", e.table)
         for e in events
@@ -70,5 +71,8 @@ def unrecorded(events: Sequence[object]) -> Iterator[str]:
         for job in jobs:
             if (count := done["query", job]) != 1:
                 yield f"{log.via} has {count} records of the submit of {job}"
+        for job in cancelled:
+            if not done["cancel_job", job]:
+                yield f"{log.via} lacks the cancel of {job}"
         for (action, table), count in (writes - done).items():
             yield f"{log.via} lacks {count} of {action} on {table}"

@@ -15,7 +15,7 @@ from math import inf
 from pathlib import PurePath
 from typing import Any
 
-from faults import changes
+from faults import backups, changes, purges, statements
 from faults.auditing import unrecorded
 from faults.oracle import Oracle
 from faults.queries import LEARNT, QUERIES
@@ -23,9 +23,12 @@ from faults.record import (
     EXCUSED,
     Asked,
     AuditLog,
+    Backup,
     Call,
     Edition,
+    Event,
     Fault,
+    Finding,
     Mishap,
     Record,
     TableCall,
@@ -39,8 +42,6 @@ BUSY = 20
 """Faults are also counted apart if at least this many jobs were running when they began."""
 CONFIDENCE = 0.95
 """The default, which every job of the load asks for."""
-
-Finding = tuple[str, str]
 
 
 @dataclass
@@ -56,12 +57,27 @@ class Verdict:
 
 
 def check(record: Record, oracle: Oracle) -> Verdict:
-    events = record.events()
+    contents = _Contents(record, oracle)
+    (_, events), *restored = backups.histories(record.events())
+    verdict = _check(record, events, contents)
+    verdict.counts["restores"] = len(restored)
+    for file, history in restored:
+        later = _check(record, history, contents)
+        for promise, texts in later.broken.items():
+            verdict.broken.setdefault(promise, []).extend(f"{file} restored: {t}" for t in texts)
+        verdict.faults = dict(Counter(verdict.faults) + Counter(later.faults))
+        verdict.counts["faults"] += later.counts["faults"]
+        for what in ("jobs", "snapshots"):
+            name = f"restored {what}"
+            verdict.counts[name] = verdict.counts.get(name, 0) + later.counts[what]
+    return verdict
+
+
+def _check(record: Record, events: Sequence[Event], contents: "_Contents") -> Verdict:
     calls = [event for event in events if isinstance(event, Call)]
     faults = [event for event in events if isinstance(event, Fault)]
     mishaps = [event for event in events if isinstance(event, Mishap)]
     jobs = _jobs(calls)
-    contents = _Contents(record, oracle)
     editions = [event for event in events if isinstance(event, Edition)]
     changing = {t: _Changing(record, t, editions, jobs) for t in changes.TABLES}
     met = Counter[str]()
@@ -78,6 +94,7 @@ def check(record: Record, oracle: Oracle) -> Verdict:
     failed = (call for call in table_calls if call.error and call.error not in EXCUSED)
     findings += [("tables", f"{c.op} {c.table}: {c.error}: {c.message}") for c in failed]
     findings += [("audit", text) for text in unrecorded(events)]
+    findings += [*statements.judge(events, met), *backups.judge(events), *purges.judge(events, met)]
     for asked in (event for event in events if isinstance(event, Asked)):
         met[what := f"{asked.query} by {asked.client}"] += 1
         if asked.outcome != "right":
@@ -88,7 +105,7 @@ def check(record: Record, oracle: Oracle) -> Verdict:
             held = changing[job.changing].audit(job, met)
         else:
             held = [*contents.audit(job), *_course(job, record, may_fail=False)]
-        of_job = [*_order(job), *_durability(job), *held]
+        of_job = [*_order(job), *_durability(job), *_finality(job), *held]
         met.update(_ways(job, record))
         findings += [(promise, f"job {job.id} ({job.query}): {text}") for promise, text in of_job]
     if not any(job.versions for job in jobs):
@@ -114,7 +131,8 @@ def check(record: Record, oracle: Oracle) -> Verdict:
         "audit records": min(
             (len(e.records) for e in events if isinstance(e, AuditLog)), default=0
         ),
-        "nodes that exited unasked": sum(m.kind == "exited" for m in mishaps),
+        "nodes that exited unasked": len({m.node for m in mishaps if m.kind == "exited"}),
+        "backups": sum(isinstance(e, Backup) and not e.error for e in events),
     }
     return verdict
 
@@ -136,7 +154,7 @@ class _Job:
         """It was made between these two times."""
         self.versions: dict[int, list[Call]] = defaultdict(list)
         for call in self.calls:
-            if call.version and call.op != "status":
+            if call.version and call.op not in ("status", "cancel"):
                 self.versions[call.version].append(call)
 
     def known(self, at: float) -> int | None:
@@ -190,6 +208,8 @@ def _ways(job: _Job, record: Record) -> Iterator[str]:
             yield "exact by rollups of changing files"
         if "rollup" in paths and job.query == LEARNT:
             yield "exact by rollups that traffic chose"
+    if job.status and job.status.state == "cancelled":
+        yield "cancelled"
     wholes = job.wholes(record)
     early = [whole for whole in wholes if not whole["exact"]]
     if job.reuses and "scan" in paths and any(whole["cost"] == 0 for whole in wholes):
@@ -221,7 +241,7 @@ def _order(job: _Job) -> Iterator[Finding]:
             yield "versions_rise", f"{call.client} got version {call.version} after {call.asked}"
         if call.op == "read" and call.version not in (None, call.asked):
             yield "versions_rise", f"{call.via} gave version {call.version} for {call.asked}"
-        if call.op in ("newest", "status") and (call.version or not call.error):
+        if call.op in ("newest", "status", "cancel") and (call.version or not call.error):
             known = job.known(call.sent) or 0
             if (call.version or 0) < known:
                 yield (
@@ -229,6 +249,18 @@ def _order(job: _Job) -> Iterator[Finding]:
                     f"{call.via} gave {call.version} as newest at {call.sent:.3f}, "
                     f"after a client had received {known}",
                 )
+
+
+def _finality(job: _Job) -> Iterator[Finding]:
+    told = [call for call in job.calls if call.op in ("status", "cancel") and not call.error]
+    if any(call.op == "cancel" and call.state == "running" for call in told):
+        yield "cancels", "it was running when its cancel was answered"
+    if end := next((call for call in told if call.state != "running"), None):
+        later = (call for call in told if call.sent > end.received or call.state != "running")
+        if any((call.state, call.version) != (end.state, end.version) for call in later):
+            yield "cancels", f"it changed after it was {end.state} at version {end.version}"
+        if (newest := max(job.versions, default=0)) > (end.version or 0):
+            yield "cancels", f"it has version {newest}, and was {end.state} at {end.version}"
 
 
 def _durability(job: _Job) -> Iterator[Finding]:
@@ -420,7 +452,10 @@ def _course(job: _Job, record: Record, may_fail: bool) -> Iterator[Finding]:
             if whole["exact"]:
                 exact.append(version)
     status = job.status
-    if status is None or status.state != "exact":
+    if status and status.state == "cancelled" and any(call.op == "cancel" for call in job.calls):
+        if exact:
+            yield "cancels", f"it is cancelled, and has the exact version {exact[0]}"
+    elif status is None or status.state != "exact":
         said = f"{status.state or status.error}: {status.message}" if status else "gone"
         if not may_fail:
             yield "recovers", f"it was accepted, but in the end it is {said}"

@@ -23,6 +23,7 @@ import psutil
 
 from faults import sandbox
 from faults.raw import Access, Failure
+from faults.record import Mishap, Record
 
 FORESUM = [sys.executable, "-m", "foresum"]
 TABLES = ["shared", "local", "plain"]
@@ -57,6 +58,15 @@ class Node:
 
     def is_running(self) -> bool:
         return self._starts[-1].poll() is None
+
+    def has_exited(self) -> bool:
+        """By itself: now, or in an earlier life that a fault would have hidden."""
+        codes = {process.poll() for process in self._starts}
+        return not self.is_running() or bool(codes - {None, -signal.SIGKILL})
+
+    def files(self) -> Iterator[Path]:
+        for folder, _, names in os.walk(self.folder):
+            yield from (path for name in names if (path := Path(folder, name)).is_file())
 
     def start(self, **environment: str) -> None:
         with self.log.open("ab") as log:
@@ -177,16 +187,27 @@ class Cluster:
         return Node(name, host, disk, log, words, self._environment)
 
     @contextlib.contextmanager
-    def running(self) -> Iterator["Cluster"]:
+    def running(self, record: Record | None = None) -> Iterator["Cluster"]:
+        """In the end, the nodes that have exited by themselves go into `record`."""
         for node in self.nodes:
             node.start()
         try:
             if not wait_until(lambda: not self.unfit(), 120, 0.2):
                 raise RuntimeError(f"{self.unfit()} did not start: see {self.folder / 'logs'}")
             yield self
+            for node in self.nodes:
+                if record and node.has_exited():
+                    record.add(Mishap("exited", node.name, time.monotonic()))
         finally:
             kill(self.nodes)
             shutil.rmtree(self.folder / "disks", ignore_errors=True)
+
+    def operate(self, command: str, file: Path) -> subprocess.Popen[str]:
+        """Starts `foresum backup` or `restore`."""
+        words = [*FORESUM, command, str(file), "--config", str(self._config)]
+        if self.sandboxed:
+            words += ["--certificates", str(self._secrets / self.coordinators[0].host)]
+        return subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     def unfit(self) -> list[str]:
         """The coordinators that are not healthy or, if all are, the workers that one lacks."""

@@ -121,14 +121,16 @@ def kill_process(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterat
 
 
 @contextmanager
-def kill_writing(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator[str]:
+def kill_writing(
+    scene: Scene, nodes: list[Node], dice: random.Random, seconds: float = 5
+) -> Iterator[str]:
     """Strikes within a few milliseconds of a blob reaching the first victim's disk."""
 
     def stamp() -> int:
         return sum(folder.stat().st_mtime_ns for folder in nodes[0].folder.glob("blobs/*"))
 
     before = stamp()
-    on_time = wait_until(lambda: stamp() != before, 5, 0.0005)
+    on_time = wait_until(lambda: stamp() != before, seconds, 0.0005)
     time.sleep(dice.choice([0, 0.001, 0.003, 0.01]))
     with killed(nodes):
         yield "" if on_time else "nothing was being written"

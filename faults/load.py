@@ -28,13 +28,12 @@ from typing import Any
 
 import foresum
 from faults import auditing, changes
+from faults.beside import PATIENCE
 from faults.queries import LIGHT, QUERIES
 from faults.raw import Access, Coordinator, Failure
 from faults.record import EXCUSED, GLANCE_ROWS, STEPS, Call, Record
 from faults.writers import WRITERS, Writer
 
-PATIENCE = 180
-"""Seconds that jobs have to finish once the faults are over. Past that they count as hung."""
 BROWSERS = 4
 
 
@@ -92,7 +91,7 @@ class Load:
                 self._over.set()
         for future in analysts + probers:
             future.result()
-        self._read_back(deadline)
+        self.read_back(deadline)
 
     @contextmanager
     def _call(self, op: Any, client: str, via: str, **fields: Any) -> Iterator[Call]:
@@ -188,8 +187,9 @@ class Load:
             except foresum.JobStopped:
                 end.state = "failed"
                 raise
-            with self._call("newest", name, "python", job=job.id) as call:
-                self._saw(call, job.snapshot())
+            if job.progress.state != "cancelled" or job.progress.version:
+                with self._call("newest", name, "python", job=job.id) as call:
+                    self._saw(call, job.snapshot())
 
         self._follow(name, query, job.id, follow)
 
@@ -255,8 +255,9 @@ class Load:
         last = self._over.is_set() and name == "reader"
         timeout = 20 if last else 3
         with self._call(op, name, node.url, job=job, asked=asked, last=last) as call:
-            if op == "status":
-                progress = node.call("GET", f"/v1/jobs/{job}", timeout=timeout)["progress"]
+            if op in ("status", "cancel"):
+                method, tail = ("GET", "") if op == "status" else ("POST", "/cancel")
+                progress = node.call(method, f"/v1/jobs/{job}{tail}", timeout=timeout)["progress"]
                 call.version, call.state = progress["version"], progress["state"]
                 call.message = progress["message"]
             else:
@@ -264,7 +265,16 @@ class Load:
                 self._saw(call, node.call("GET", path, timeout=timeout))
         return call
 
-    def _read_back(self, deadline: float) -> None:
+    def cancel_some(self, over: threading.Event) -> None:
+        """Of the jobs that analysts follow, and of those that have just published."""
+        dice = random.Random(f"{self._seed} canceller")
+        while not over.wait(dice.uniform(0, 2)):
+            recent = [job for job, _ in self._news[-1:]]
+            if jobs := dice.choice([list(self.open_jobs.copy()), recent]):
+                self._ask("cancel", "canceller", dice.choice(self._coordinators), dice.choice(jobs))
+
+    def read_back(self, deadline: float) -> None:
+        """It may be called again, after a restore."""
         nodes = self._coordinators
         while time.monotonic() < deadline and not all(node.is_fit() for node in nodes):
             time.sleep(0.5)
@@ -280,6 +290,7 @@ class Load:
             jobs |= set(call.jobs)
         with self._access.connect() as db, ThreadPoolExecutor(6) as pool:
             list(pool.map(lambda job: self._read_job(db, job, deadline), sorted(jobs)))
+        self._newest.clear()
 
     def _read_job(self, db: foresum.Connection, job: str, deadline: float) -> None:
         # A submit that got no reply may have made a job that no analyst waited for.

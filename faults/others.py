@@ -6,8 +6,9 @@ Only exact answers are asked for, and each is compared with DuckDB's as it comes
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +17,7 @@ import psycopg
 import pyarrow as pa
 
 import foresum
-from faults.load import PATIENCE
+from faults.beside import beside
 from faults.raw import Access
 from faults.record import Asked, Record
 
@@ -29,7 +30,7 @@ QUERIES = {
     "a lookup join": "SELECT inches, count(*), sum(price_micros) FROM {} "
     "JOIN screens USING (device) GROUP BY 1 ORDER BY 1",
 }
-PASSING = ("08", "53", "54", "57P")
+PASSING = ("08", "53000", "54000", "57P")
 """How the SQLSTATEs begin that a client must expect while faults are on."""
 
 
@@ -45,36 +46,31 @@ def other_clients(
     with access.connect() as db:
         db.upload("screens", SCREENS, private=False)
 
-    def keep_asking(client: str, ask: Callable[[Access, str], Rows | None]) -> None:
+    def keep_asking(
+        client: str, ask: Callable[[Access, str], Rows | None], over: threading.Event
+    ) -> None:
         dice, has_answer = random.Random(f"{seed} {client}"), False
         while not (over.is_set() and has_answer):
             time.sleep(dice.uniform(0, 1))
             name = dice.choice(list(QUERIES))
-            try:
-                rows = ask(access, QUERIES[name].format(dice.choice(tables)))
-            except Exception as error:
-                record.add(Asked(client, name, "failed", repr(error)))
-                return
-            if rows is not None:
+            if (rows := ask(access, QUERIES[name].format(dice.choice(tables)))) is not None:
                 has_answer = True
                 record.add(Asked(client, name, "right" if rows == truths[name] else "wrong"))
 
-    over, asks = threading.Event(), {"Python": _by_python, "Postgres": _by_postgres}
-    threads = [
-        threading.Thread(target=keep_asking, name=client, args=(client, ask), daemon=True)
-        for client, ask in asks.items()
-    ]
-    for thread in threads:
-        thread.start()
-    try:
+    asks = {"Python": _by_python, "Postgres": _by_postgres}
+    with beside(record, {name: partial(keep_asking, name, ask) for name, ask in asks.items()}):
         yield
-    finally:
-        over.set()
-    deadline = time.monotonic() + PATIENCE
-    for thread in threads:
-        thread.join(max(0.0, deadline - time.monotonic()))
-        if thread.is_alive():
-            record.add(Asked(thread.name, "its last query", "failed", "it has not ended"))
+    with access.connect() as db:
+        for asked in failed(db.jobs(limit=100_000), tables):
+            record.add(asked)
+
+
+def failed(jobs: Iterable[foresum.Job], tables: list[str]) -> Iterator[Asked]:
+    """A client that had lost its connection never heard of its job's failure."""
+    names = {sql.format(table): name for name, sql in QUERIES.items() for table in tables}
+    for job in jobs:
+        if job.request.sql in names and job.progress.state == "failed":
+            yield Asked(f"job {job.id}", names[job.request.sql], "failed", job.progress.message)
 
 
 def _by_python(access: Access, sql: str) -> Rows | None:

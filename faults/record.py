@@ -48,7 +48,7 @@ class Start(msgspec.Struct, tag=True):
 class Call(msgspec.Struct, tag=True, omit_defaults=True):
     """One exchange. Each snapshot of a stream is a call of its own, and so is the stream's end."""
 
-    op: Literal["submit", "stream", "end", "newest", "status", "read", "list", "story"]
+    op: Literal["submit", "stream", "end", "newest", "status", "read", "list", "story", "cancel"]
     client: str
     via: str
     """`python`, or the URL of the one coordinator that was asked."""
@@ -89,6 +89,73 @@ class TableCall(msgspec.Struct, tag=True, omit_defaults=True):
     last: bool = False
     error: str = ""
     message: str = ""
+
+
+class Statement(msgspec.Struct, tag=True, omit_defaults=True):
+    """A write of `faults.statements`, over all its attempts."""
+
+    op: str
+    then: str
+    """What its client does next, or `refuse` or `fail` if it is meant to meet that."""
+    table: str
+    number: int
+    sent: float
+    received: float = 0.0
+    job: str = ""
+    error: str = ""
+    message: str = ""
+
+    @property
+    def rows(self) -> int:
+        """What it would leave under the name."""
+        return 0 if self.op.startswith("drop") else self.number
+
+
+class Look(msgspec.Struct, tag=True, omit_defaults=True):
+    """At a statement's job, which has no `state` if there is none. With no `job`, at its name."""
+
+    table: str
+    job: str
+    sent: float
+    received: float = 0.0
+    cancels: bool = False
+    last: bool = False
+    state: str = ""
+    rows: int = 0
+    error: str = ""
+    message: str = ""
+
+
+class Backup(msgspec.Struct, tag=True, omit_defaults=True):
+    file: str
+    sent: float
+    received: float = 0.0
+    last: bool = False
+    left: list[str] = []
+    """The files that the command left, drafts too."""
+    error: str = ""
+    message: str = ""
+
+
+class Restore(msgspec.Struct, tag=True, omit_defaults=True):
+    """Unless it failed, the events up to the next are of the restored cluster."""
+
+    file: str
+    sent: float
+    received: float = 0.0
+    error: str = ""
+    message: str = ""
+
+
+class Purged(msgspec.Struct, tag=True):
+    sent: float
+    ended: float
+    searched: float
+    before: dict[str, list[str]]
+    places: dict[str, list[str]]
+    """These two are the files that held the planted value, by node."""
+    left: list[str] = []
+    """What else still has it."""
 
 
 class Witnessed(msgspec.Struct, tag=True, omit_defaults=True):
@@ -149,7 +216,7 @@ class Mishap(msgspec.Struct, tag=True):
 
 
 class Asked(msgspec.Struct, tag=True):
-    """What became of a query of `faults.others`, unless a fault kept it from being answered."""
+    """What became of a query that its client checks, unless a fault kept it from being answered."""
 
     client: str
     query: str
@@ -157,7 +224,10 @@ class Asked(msgspec.Struct, tag=True):
     message: str = ""
 
 
-Event = Start | Call | Asked | TableCall | Witnessed | AuditLog | Edition | Fault | Mishap
+Exchange = Call | TableCall | Statement | Look | Backup | Restore | Witnessed | AuditLog
+Event = Start | Exchange | Asked | Purged | Edition | Fault | Mishap
+Finding = tuple[str, str]
+"""The promise that was broken, and how."""
 
 
 def digest(*parts: bytes) -> str:
@@ -193,7 +263,7 @@ class Record:
             file.write(msgspec.json.encode(event) + b"\n")
 
     @contextmanager
-    def timing(self, call: Call | TableCall | Witnessed | AuditLog) -> Iterator[None]:
+    def timing(self, call: Exchange) -> Iterator[None]:
         """Records the exchange that the block makes. An error is recorded, and not raised."""
         try:
             yield

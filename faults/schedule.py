@@ -142,7 +142,7 @@ def play(scene: Scene, record: Record, kinds: list[str], seed: int, faults: int)
             blows = next(rounds)
             must_be_whole = number % 2 or _takes_ledger(cluster, blows) or faults <= 0
             _restart_exited(cluster, record)
-            if (must_be_whole and not _recover(cluster, record)) or faults <= 0:
+            if (must_be_whole and not recover(cluster, record)) or faults <= 0:
                 return
             list(pool.map(lambda blow: _strike(scene, record, blow), blows))
             faults -= len(blows)
@@ -164,7 +164,7 @@ def _restart_exited(cluster: Cluster, record: Record) -> None:
             node.start()
 
 
-def _recover(cluster: Cluster, record: Record) -> bool:
+def recover(cluster: Cluster, record: Record) -> bool:
     def is_whole() -> bool:
         _restart_exited(cluster, record)
         return not cluster.unfit()

@@ -347,6 +347,7 @@ def skew_clock(scene: Scene, nodes: list[Node], dice: random.Random) -> Iterator
         FAKETIME_TIMESTAMP_FILE=str(setting),
         FAKETIME_CACHE_DURATION="1",
         FAKETIME_DONT_FAKE_MONOTONIC="1",
+        FAKETIME_FORCE_MONOTONIC_FIX="0",  # or threads spin for the interpreter's lock ever after
     )
     yield offset
     setting.write_text("+0")

@@ -1,6 +1,7 @@
 """The checker passes the record of a sound cluster, and fails it once it is tampered with."""
 
 import shutil
+import threading
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -12,13 +13,24 @@ import pytest
 from click.testing import CliRunner
 
 import foresum
+from faults import beside
 from faults.__main__ import main
 from faults.auditing import unrecorded
 from faults.changes import SHARED
 from faults.check import _Changing, _Job, check
 from faults.oracle import Oracle
 from faults.queries import QUERIES
-from faults.record import AuditLog, Call, Edition, Mishap, Record, TableCall, Witnessed
+from faults.record import (
+    AuditLog,
+    Backup,
+    Call,
+    Edition,
+    Mishap,
+    Record,
+    Restore,
+    TableCall,
+    Witnessed,
+)
 
 
 @pytest.fixture(scope="module")
@@ -70,6 +82,24 @@ def leave_a_job_running(calls: list[Call]) -> None:
     last(calls, "status").state = "running"
 
 
+def fail_a_job(calls: list[Call]) -> None:
+    last(calls, "status").state = "failed"
+
+
+def cancel_unasked(calls: list[Call]) -> None:
+    last(calls, "status").state = "cancelled"
+
+
+def ignore_a_cancel(calls: list[Call]) -> None:
+    calls.append(msgspec.structs.replace(last(calls, "status"), op="cancel", state="running"))
+
+
+def go_on_after_a_cancel(calls: list[Call]) -> None:
+    status = last(calls, "status")
+    early = {"sent": 0.0, "received": 0.0, "last": False, "version": 0}
+    calls.append(msgspec.structs.replace(status, op="cancel", state="cancelled", **early))
+
+
 @pytest.mark.parametrize(
     ("tamper", "promise"),
     [
@@ -80,6 +110,10 @@ def leave_a_job_running(calls: list[Call]) -> None:
         (lose_a_job, "durable"),
         (make_a_job_twice, "one_job"),
         (leave_a_job_running, "recovers"),
+        (fail_a_job, "recovers"),
+        (cancel_unasked, "recovers"),
+        (ignore_a_cancel, "cancels"),
+        (go_on_after_a_cancel, "cancels"),
     ],
 )
 def test_a_tampered_record_is_caught(
@@ -98,6 +132,45 @@ def test_a_node_that_exits_by_itself_fails_a_run(
     record = Record(shutil.copytree(sound, tmp_path / "copy"))
     record.add(Mishap("exited", "c1", 0.0))
     assert list(check(record, oracle).broken) == ["recovers"]
+
+
+@pytest.mark.parametrize(
+    ("tamper", "promises"),
+    [(len, []), (lose_a_job, ["durable"]), (change_a_snapshot, ["durable"])],
+)
+def test_what_a_restore_loses_is_caught(
+    sound: Path,
+    oracle: Oracle,
+    tmp_path: Path,
+    tamper: Callable[[list[Call]], object],
+    promises: list[str],
+) -> None:
+    record = Record(shutil.copytree(sound, tmp_path / "copy"))
+    again = [event for event in record.events() if isinstance(event, Call) and event.last]
+    now = max(call.received for call in again) + 1
+    for call in again:
+        call.sent = call.received = now + 3
+    tamper(again)
+    for event in (Backup("b", now, now + 1, left=["b"]), Restore("b", now + 2), *again):
+        record.add(event)
+    broken = check(record, oracle).broken
+    assert list(broken) == promises
+    assert all(text.startswith("b restored: ") for texts in broken.values() for text in texts)
+
+
+def test_a_client_that_raises_or_hangs_fails_a_run(
+    sound: Path, oracle: Oracle, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    record, freed = Record(shutil.copytree(sound, tmp_path / "copy")), threading.Event()
+    with beside.beside(record, {"the divider": lambda _: print(1 / 0)}):
+        pass
+    monkeypatch.setattr(beside, "PATIENCE", 0)
+    with beside.beside(record, {"the purger": lambda _: print(freed.wait())}):
+        pass
+    freed.set()
+    raised, hung = check(record, oracle).broken["recovers"]
+    assert "ZeroDivisionError" in raised
+    assert "the purger: failed it has not ended" in hung
 
 
 @pytest.mark.parametrize("lost", range(4))

@@ -27,10 +27,11 @@ from pyiceberg.catalog.sql import SqlCatalog
 import foresum
 from benchmarks.seaweed import Proxy, environment, seaweed
 from faults import churn, sandbox
+from faults.beside import PATIENCE
 from faults.changes import FRESH_SECONDS
 from faults.cluster import Cluster, wait_until
 from faults.inject import Scene
-from faults.load import PATIENCE, Load
+from faults.load import Load
 from faults.record import EXCUSED, Fault, Mishap, Record
 from faults.schedule import play, possible_kinds
 
@@ -178,7 +179,7 @@ def main(out: Path, calm: float, faults: int, seed: int) -> None:
         cluster = Cluster(out, 3, 3 * ["standard"], **options)
         (record := Record(out)).begin()
         scene = Scene(cluster, Load(cluster.access, record, [], seed))
-        with cluster.running(), _churning(scene, world, trials, seed):
+        with cluster.running(record), _churning(scene, world, trials, seed):
             time.sleep(calm)
             calm_until = time.monotonic()
             play(scene, record, possible_kinds(sandboxed), seed, faults)

@@ -1,12 +1,15 @@
 """A statement's write and the change to its job are one commit."""
 
+from contextlib import suppress
+
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
-from foresum.coordinator.jobs.changing import assume_waiting
+from foresum.coordinator.jobs.changing import assume_waiting, record_old_intents
+from foresum.model.access import Caller
 from foresum.model.api import Outline
 from foresum.model.codec import encode
 from foresum.model.errors import Fenced, TableError
@@ -136,3 +139,18 @@ async def test_a_job_of_an_earlier_release_goes_by_its_revision(node, ledger, si
         with pytest.raises(Fenced, match="written by someone else"):
             await node.publish("a", 1, exact=True)
     assert (MADE in ledger.records) == (since == "its own")
+
+
+@pytest.mark.parametrize("user", ["eve", ANN.user])
+async def test_only_its_own_users_idle_drop_fails_an_earlier_releases_job(node, ledger, user):
+    job, _ = await node.jobs.submit("a", ANN, MAKE)
+    makes = job.makes._replace(since=node.store.mirror.revision)
+    job = node.ownership.tenures["a"].job = replace(job, makes=makes)
+    await ledger.commit({}, {"job/a": encode(job)}, intents(ledger))
+    await node.store.mirror.sync()
+    node.store.jobs["a"] = node.store.running["a"] = node.store.jobs["a"]._replace(job=job)
+    await record_old_intents(node.store)
+    await node.jobs.submit("b", Caller(user, False, False), Request("DROP TABLE IF EXISTS made"))
+    with suppress(Fenced):
+        await node.publish("a", 1, exact=True)
+    assert (MADE in ledger.records) == (user == "eve")

@@ -1,11 +1,13 @@
 """A disk is trusted only by the cluster that it belongs to, and only if it cannot be old."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from foresum.cluster import certificates
+from foresum.ledger.vouching import Farewell, Vouching
 from foresum.model.errors import Error
 from tests.durability.rig import until
 from tests.ledger.rig import Replica, insist, kill, recovered, replicas, revive
@@ -64,6 +66,39 @@ async def test_a_member_that_stopped_in_good_order_restarts_while_another_is_dea
         await kill(restarted)
         await revive(restarted)
         assert await keys(restarted) == ["of/two"]
+
+
+async def test_and_while_the_one_that_it_told_has_stopped_in_good_order_too(tmp_path):
+    async with replicas(tmp_path, 3) as (restarted, told, last):
+        for replica in restarted, told:
+            await kill(replica)
+            replica.start(is_orderly=True)
+            await recovered(replica)
+        await insist(lambda: restarted.ledger.commit({}, {"of/three": b""}))
+        await kill(restarted)
+        await kill(told)
+        assert last.etcd._vouching._kept.keys() == {"c0", "c1"}
+        await revive(restarted)
+        assert await keys(restarted) == ["of/three"]
+
+
+async def test_a_word_that_is_handed_on_during_a_start_does_not_outlive_it():
+    """The member asks one, which is then handed the word, and then the other, started anew."""
+    first, second = Vouching("b", {}), Vouching("c", {})
+
+    async def ask_first(*_):
+        return first._give_back("a")
+
+    async def ask_second(*_):
+        if not has_left:
+            first._keep(Farewell("c", (1, 1), first.ticket, {"a": (1, 5)}))
+            has_left.append(True)
+        return second._give_back("a")
+
+    has_left = []
+    channels = {"b": SimpleNamespace(call=ask_first), "c": SimpleNamespace(call=ask_second)}
+    assert await Vouching("a", channels).announce() == set()
+    assert first._give_back("a") == []
 
 
 async def test_but_not_on_the_disk_that_it_stopped_with_the_time_before(tmp_path):

@@ -17,6 +17,7 @@ from foresum.coordinator.audit.records import OPEN
 from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS
 from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.changing import record_old_intents
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.restoring import (
@@ -171,6 +172,7 @@ class Backups:
             return Change({CLOSED: view[CLOSED].revision}, {RESTORED: attempt.encode()}, (CLOSED,))
 
         await self._store.mirror.sync()
+        await record_old_intents(self._store)
         await self._store.settle(rule)
 
 

@@ -29,6 +29,7 @@ from foresum.coordinator.folder import claim
 from foresum.coordinator.gateways import Gateways, listening
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
+from foresum.coordinator.jobs.changing import record_old_intents
 from foresum.coordinator.jobs.detector import FailureDetector
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.ownership import Ownership
@@ -207,6 +208,7 @@ class Coordinator:
                     partial(christen, id=secrets.token_hex(8), has_blobs=has_blobs)
                 )
                 await self._backups.clear_abandoned()
+                await record_old_intents(self.store)
                 break
             except Unavailable as error:
                 log.warning("cannot start yet: %s", error)

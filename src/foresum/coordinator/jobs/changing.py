@@ -187,16 +187,10 @@ class Changes:
         return None
 
     def _require_intent(self, job: Job) -> None:
-        """An earlier release recorded a revision in its place, which a restore makes void."""
         assert job.makes
-        name, since = job.makes.name, job.makes.since
-        if receipts.intent_key(name, job.user, job.id) in self._records:
-            return None
-        if 0 < since < revision_of(self._records, rules.JOB + job.id):
-            with suppress(Fenced, Refused):
-                call = Call(job.id, name, since, heeds_refreshes=False)
-                return receipts.require_turn(self._records, call)
-        raise TableError(f"{name} was written by someone else while the query ran")
+        key = receipts.intent_key(name := job.makes.name, job.user, job.id)
+        if key not in self._records and _old_intent(self._records, job) is None:
+            raise TableError(f"{name} was written by someone else while the query ran")
 
     def _was_kept_apart(self, job: Job) -> bool:
         """An earlier release stored the table, with a receipt, before it published."""
@@ -205,6 +199,27 @@ class Changes:
         if receipt and receipt.failure:
             raise rebuild(receipt.failure.error, receipt.failure.message)
         return receipt is not None
+
+
+async def record_old_intents(store: JobStore) -> None:
+    """Before clients are let in, as a mark does not tell a write from a stranger's idle DROP."""
+    for job, _ in list(store.running.values()):
+        await store.settle(partial(_old_intent, job=job))
+
+
+def _old_intent(records: Records, job: Job) -> Commit | None:
+    """An earlier release recorded a revision in its place, which a restore makes void."""
+    if not (job.makes and 0 < job.makes.since < revision_of(records, rules.JOB + job.id)):
+        return None
+    key, progress = receipts.intent_key(job.makes.name, job.user, job.id), rules.PROGRESS + job.id
+    now = rules.progress_of(records, job.id)
+    if key in records or now is None or now.state != "running":
+        return None
+    with suppress(Fenced, Refused):
+        call = Call(job.id, job.makes.name, job.makes.since, heeds_refreshes=False)
+        intent = Commit({progress: records[progress].revision}, {key: b""})
+        return receipts.together(intent, receipts.take_turn(records, call, is_marked=False))
+    return None
 
 
 async def assume_waiting() -> None:

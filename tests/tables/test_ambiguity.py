@@ -2,15 +2,18 @@
 
 import gzip
 import json
+import re
 from datetime import UTC, date, datetime
 from decimal import Decimal
 
+import pyarrow as pa
 import pytest
 
 import foresum
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, TableError
-from tests.tables.rig import ask, contents, table_of, types
+from foresum.tables import ambiguity
+from tests.tables.rig import add, ask, contents, table_of, types, write
 
 HEADERLESS = {"header": False, "columns": ("k", "v")}
 CASES = {
@@ -150,7 +153,31 @@ def test_csv_keeps_every_digit(engine, tmp_path, values, kind):
     assert ask(engine, table, f"SELECT count(DISTINCT v), {same} FROM t") == [(len(values),) * 2]
 
 
-def test_a_time_beyond_a_finer_type_fails_and_is_not_null(engine, tmp_path):
+@pytest.mark.parametrize(
+    ("far", "zone"),
+    [("9999-12-31", ""), ("0001-01-01 00:00:00", ""), ("9999-12-31 00:00:00", "Z")],
+)
+def test_a_time_beyond_a_finer_type_is_refused_with_its_remedy(engine, tmp_path, far, zone):
+    texts = f"t\n2024-01-01 00:00:00.000000001{zone}\n", f"t\n{far}{zone}\n"
+    with pytest.raises(TableError, match=r"1\.csv has others") as refusal:
+        table_of(engine, tmp_path, *texts)
+    kind = re.search("as ([A-Z ]+),", str(refusal.value))[1]
+    table = table_of(engine, tmp_path, types={"t": kind})
+    assert ask(engine, table, "SELECT year(t) FROM t ORDER BY _chunk") == [(2024,), (int(far[:4]),)]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_new_file_whose_times_no_type_would_hold_is_left_out(engine, tmp_path, step):
+    old, new = [pa.array([1], pa.timestamp("ns")), [datetime(9999, 12, 31)]][::step]
+    write(tmp_path / "old.parquet", {"t": old})
+    before = add(engine, tmp_path)
+    write(tmp_path / "new.parquet", {"t": new})
+    assert ask(engine, add(engine, tmp_path, before), "SELECT count(t) FROM t") == [(1,)]
+
+
+def test_a_time_beyond_a_finer_type_fails_and_is_not_null(engine, tmp_path, monkeypatch):
+    """An earlier release took such a table."""
+    monkeypatch.setattr(ambiguity, "refuse_far_times", lambda *_: None)
     table = table_of(engine, tmp_path, "t\n2024-01-01 00:00:00.000000001\n", "t\n9999-12-31\n")
     with pytest.raises(ChunkError, match=r"1\.csv"):
         ask(engine, table, "SELECT count(t) FROM t")

@@ -11,7 +11,7 @@ import foresum
 from foresum.model.errors import TableError
 from foresum.tables import Survey, list_files, s3
 from foresum.tables.inspection import inspect
-from tests.tables.rig import contents, table_of, write
+from tests.tables.rig import add, contents, table_of, types, write
 
 
 @pytest.fixture(params=["disk", "s3"])
@@ -159,3 +159,45 @@ def test_an_empty_object_is_null_in_a_map_of_numbers(engine, tmp_path):
     texts = '{"x":{"a":{},"b":9007199254740993}}', '{"x":{"":1}}'
     table = table_of(engine, tmp_path, *texts, suffix="jsonl")
     assert contents(engine, table) == [([("a", None), ("b", 2**53 + 1)],), ([("", 1)],)]
+
+
+@pytest.mark.parametrize(
+    ("usual", "odd", "kind"),
+    [
+        (1.5, {}, "VARCHAR"),
+        ([1], {}, "VARCHAR"),
+        ({"a": [1]}, {"a": [{}]}, "VARCHAR"),
+        ({"a": 1}, {}, "STRUCT(a BIGINT)"),
+        ({"a": {"b": 1}, "n": 1}, {"a": {}, "n": None}, "STRUCT(a STRUCT(b BIGINT), n BIGINT)"),
+        (1, None, "BIGINT"),
+    ],
+)
+def test_one_files_map_holds_an_empty_object_beside_other_values(
+    engine, tmp_path, usual, odd, kind
+):
+    row = {"x": {f"k{n}": usual for n in range(1001)} | {"odd": odd}}
+    table = table_of(engine, tmp_path, json.dumps(row), '{"x":{}}', suffix="jsonl")
+    assert types(table) == {"x": f"MAP(VARCHAR, {kind})"}
+    found = dict(contents(engine, table)[0][0])
+    if kind == "VARCHAR":
+        assert {key: json.loads(text) for key, text in found.items()} == row["x"]
+    else:
+        assert found["k7"] == usual
+
+
+@pytest.mark.parametrize("value", ["1", "1.10", "true"])
+def test_a_json_word_beside_numbers_is_text_however_the_rows_are_filed(engine, tmp_path, value):
+    table = table_of(engine, tmp_path, '{"x":"NA"}', f'{{"x":{value}}}', suffix="jsonl")
+    assert contents(engine, table) == [("NA",), (value,)]
+    assert "0.jsonl" in dict(table.layout.notes)["x"]
+    (tmp_path / "0.jsonl").unlink()
+    assert contents(engine, add(engine, tmp_path, table)) == [(json.loads(value),)]
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["ID,Indonesia\nDE,Germany\n", "ID,Idaho\nOH,Ohio\n", "COD,DR Congo\nFRA,France\nUSA,US\n"],
+)
+def test_a_place_whose_code_is_a_heading_is_not_taken_for_a_header(engine, tmp_path, text):
+    with pytest.raises(TableError, match="written as the rows are"):
+        table_of(engine, tmp_path, text)

@@ -163,6 +163,8 @@ class Dialect(Struct, frozen=True, array_like=True):
     has_sure_point: bool = False
     """Whether, with no commas between its fields, it has a point that cannot part thousands."""
     ending: Ending = "line"
+    null_words: tuple[str, ...] = ()
+    """For JSON: the columns with no type whose strings are words such as `NA`, not only empty."""
 
 
 class Shape(Struct, frozen=True, array_like=True):

@@ -11,9 +11,9 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
-from foresum.model.table import Chunk, Layout, ReaderOptions, Shape
-from foresum.model.types import FLOATS, is_numeric
-from foresum.tables.conversion import DOUBLE_WHOLE, would_round
+from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Shape
+from foresum.model.types import FLOATS, is_moment, is_numeric
+from foresum.tables.conversion import DOUBLE_WHOLE, IN_MICROSECONDS, would_round
 from foresum.tables.dialect import STATE_HEADER
 from foresum.tables.schema import UNTYPED, type_at
 
@@ -106,6 +106,29 @@ def refuse_rounding(
             )
 
 
+def refuse_far_times(
+    engine: Engine,
+    chunks: Sequence[Chunk],
+    summaries: pa.Table,
+    before: Sequence[Column],
+    after: Sequence[Column],
+) -> None:
+    """Refuse times that nanoseconds do not reach, where the ranges of `before` show them."""
+    fine = {c.name.lower(): c.type for c in after if c.type in IN_MICROSECONDS}
+    for i, column in enumerate(before):
+        kind = fine.get(column.name.lower(), column.type)
+        ends = [end for end in (f"min{i}", f"max{i}") if end in summaries.column_names]
+        for end in ends if kind != column.type and is_moment(column.type) else ():
+            far = f"SELECT abs(epoch({end})) >= {2**63 / 1e9} FROM summaries"
+            flags = engine.query(far, summaries=summaries.select([end]))[0].to_pylist()
+            if True in flags:
+                raise TableError(
+                    f"{column.name} is {kind}, which holds only the years 1678 to 2261, but "
+                    f"{chunks[flags.index(True)].path} has others. State its type in `types` as "
+                    f"{IN_MICROSECONDS[kind]}, which has no nanoseconds"
+                )
+
+
 def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[str, str]:
     """By name, for each column that is read as text but may not be meant so, the reason."""
     found = {}
@@ -118,6 +141,9 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
         if layout.format == "parquet":
             continue
         is_typed_elsewhere = bool(set(kinds) - {"", "VARCHAR", UNTYPED})
+        wordy = (c.path for c in chunks if column.name in layout.shapes[c.shape].dialect.null_words)
+        if is_typed_elsewhere and (path := next(wordy, None)):
+            found[column.name] = f"{opening} {path} has strings such as 'NA'. Use TRY_CAST"
         facts = (summaries[f"{fact}{i}"].to_pylist() for fact in ("min", "max", "odd"))
         for chunk, low, high, odd in zip(chunks, *facts, strict=True):
             if low is not None and (is_typed_elsewhere or any(map(FIGURES.fullmatch, (low, high)))):

@@ -32,6 +32,7 @@ from foresum.model.errors import TableError
 from foresum.model.table import (
     EDITION,
     Chunk,
+    Column,
     FileFormat,
     Layout,
     Logged,
@@ -342,18 +343,23 @@ class Survey:
             partitions.refuse_misfits(engine, by_folder, stated)
             columns = unify(engine, used, is_text, list(by_folder), stated)
 
+        def converted(of: list[Chunk], taken: pa.Table, had: tuple[Column, ...]) -> pa.Table:
+            if not (self._doubted or self._declared):  # or a table that was in use would be lost
+                ambiguity.refuse_far_times(engine, of, taken, had, columns)
+            return summaries.convert(engine, taken, had, columns, is_text)
+
         pieces, places = [], []
         if self._previous and kept:
             before = self._previous
             taken = before.summaries.take(np.searchsorted(before.ids, [c.id for c in kept]))
-            pieces.append(summaries.convert(engine, taken, before.layout.columns, columns, is_text))
+            pieces.append(converted(kept, taken, before.layout.columns))
             places.append(np.arange(len(kept)))
         fresh_shapes = np.array([chunk.shape for chunk in fresh])
         for shape in np.unique(fresh_shapes).tolist():
             members = np.flatnonzero(fresh_shapes == shape)
             found = pa.concat_tables(self._summaries[shape], promote_options="permissive")
             taken = found.combine_chunks().take(np.array(rows)[members])
-            pieces.append(summaries.convert(engine, taken, shapes[shape].columns, columns, is_text))
+            pieces.append(converted([fresh[n] for n in members], taken, shapes[shape].columns))
             places.append(members + len(kept))
         if not chunks:
             pieces.append(summaries.convert(engine, summaries.of_nothing(), (), columns, is_text))

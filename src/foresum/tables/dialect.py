@@ -29,6 +29,8 @@ HEADING = re.compile(
     r"province|city|airport|carrier|company|product|unit|title|category|type|status|value"
 )
 """What heads a list of codes, and is seldom in one."""
+PLACE = re.compile(r"(?i)indon[eé]si\w+|idaho|.*\b([ck]ongo|cocos)\b.*")
+"""Those whose standard codes are headings too: ID, CD, COD and CC."""
 ADDRESS = re.compile(r"[^\s@]+@[^\s@]+\.\w+|\w+://\S+")
 EXCEL_HINT = re.compile(r"sep=(.)\s*")
 NUMBER = re.compile(r"[-+]?[\d.,]*\d([eE][-+]?\d+)?")
@@ -192,7 +194,7 @@ def _is_like_its_rows(names: list[str], rows: list[list[str]]) -> bool:
     def case(text: str) -> tuple[bool, bool]:
         return text[:1].isupper(), text.isupper()
 
-    if any(map(HEADING.fullmatch, names)):
+    if any(map(HEADING.fullmatch, names)) and not any(map(PLACE.fullmatch, names)):
         return False
     columns = list(zip(names, *rows, strict=True)) if rows else []
     has_codes = any(

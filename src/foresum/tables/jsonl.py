@@ -62,6 +62,7 @@ TOO_LONG = {
     "BIGINT": _above(2**63 - 1),
     "JSON": f"{LONG_FRACTION}|{PAST_DOUBLE}",
 }
+TAKES_OBJECT = re.compile(rf"(?s)VARCHAR|JSON|{UNTYPED}|(STRUCT|MAP)\(.*\)")
 FRACTIONAL = re.compile("DOUBLE|JSON")
 _MARKED = r"""regexp_replace(json::VARCHAR, '("(?:[^"\\]|\\.)*")|\{\}', '\1' || chr(1), 'g')"""
 FILLER = "\x01"
@@ -81,7 +82,8 @@ def examine(
     first, last = ends_of(path, compression)
     if first == b"[" and last != b"]":
         raise ValueError("its JSON array is malformed, as it has no end")
-    structure, too_long_for, fractional = _structures(engine, path, compression)
+    filled, too_long_for, fractional = _structures(engine, path, compression)
+    structure, empties = _unfilled(filled), _empties(filled)
     if not isinstance(structure, dict):
         if structure is not None:
             raise ValueError("its records must be objects that have keys")
@@ -106,7 +108,7 @@ def examine(
 
     def columns() -> tuple[Column, ...]:
         return tuple(
-            Column(name, stated.get(name.lower()) or _type(engine, inner, (name,), leaves))
+            Column(name, stated.get(name.lower()) or _type(engine, inner, (name,), leaves, empties))
             for name, inner in structure.items()
         )
 
@@ -128,7 +130,17 @@ def examine(
     for i, column in enumerate(read):
         if column.type == UNTYPED:
             del summary[f"nulls{i}"]  # it may have empty objects, which are not null
-    return shape, summary
+    wordy = _null_words(engine, path, shape, structure)
+    return replace(shape, dialect=replace(shape.dialect, null_words=wordy)), summary
+
+
+def _null_words(
+    engine: Engine, path: Path, shape: Shape, structure: dict[str, Any]
+) -> tuple[str, ...]:
+    columns = tuple(c for c in shape.columns if c.type == UNTYPED and structure[c.name] != "NULL")
+    file = TextFile(engine, path, "jsonl", replace(shape, columns=columns))
+    pairs = enumerate(zip(columns, file.fields, strict=True))
+    return tuple(c.name for i, (c, field) in pairs if file.find(i, f"trim({field}) <> ''"))
 
 
 def _mixes(column: Column, is_stated: bool) -> bool:
@@ -189,8 +201,8 @@ def _spellings(column: Column, stated: ReaderOptions | None) -> list[Spelling]:
 def _structures(
     engine: Engine, path: Path, compression: str
 ) -> tuple[Any, dict[str, set[Route]], set[str]]:
-    """The structure of the rows, if any; by type, the fields with numbers that it lacks; and the
-    columns that may have fractions."""
+    """The structure of the filled rows, if any; by type, the fields with numbers that it lacks;
+    and the columns that may have fractions."""
     items = ["json_structure(row)"]
     for pattern in TOO_LONG.values():
         number = literal(rf"([:,\[]\s*)-?(?:{pattern})(\s*[,}}\]])")
@@ -219,13 +231,18 @@ def _structures(
         kind: {route for route, leaf in _leaves(marked, ()) if leaf in ("BOOLEAN", "JSON")}
         for kind, marked in zip(TOO_LONG, marks, strict=True)
     }
-    return _unfilled(structure), too_long_for | {"JSON": fractions}, fractional
+    return structure, too_long_for | {"JSON": fractions}, fractional
 
 
 def _unfilled(structure: Any) -> Any:
     if isinstance(structure, dict):
         return {key: _unfilled(one) for key, one in structure.items() if key != FILLER} or "NULL"
     return [_unfilled(structure[0])] if isinstance(structure, list) else structure
+
+
+def _empties(filled: Any) -> list[Route]:
+    """The places that have an empty object."""
+    return [route[:-1] for route, _ in _leaves(filled, ()) if route[-1:] == (FILLER,)]
 
 
 def _merge(known: Any, more: Any) -> Any:
@@ -259,14 +276,19 @@ def _leaves(structure: Any, route: Route) -> Iterator[tuple[Route, str]]:
         yield route, structure
 
 
-def _type(engine: Engine, structure: Any, route: Route, leaves: dict[Route, str]) -> str:
+def _type(
+    engine: Engine, structure: Any, route: Route, leaves: dict[Route, str], empties: list[Route]
+) -> str:
     if isinstance(structure, list):
-        return f"{_type(engine, structure[0], (*route, None), leaves)}[]"
+        return f"{_type(engine, structure[0], (*route, None), leaves, empties)}[]"
     if not isinstance(structure, dict):
         return leaves[route]
-    fields = {key: _type(engine, inner, (*route, key), leaves) for key, inner in structure.items()}
+    fields = {k: _type(engine, one, (*route, k), leaves, empties) for k, one in structure.items()}
     if len(fields) > MOST_FIELDS or "" in fields:
-        return f"MAP(VARCHAR, {widest(engine, fields.values(), is_text=True)})"
+        value, depth = widest(engine, fields.values(), is_text=True) or "VARCHAR", len(route)
+        places = {each[depth + 1 :] for each in empties if each[:depth] == route and each[depth:]}
+        fits = all(TAKES_OBJECT.fullmatch(type_at(engine, value, place)) for place in places)
+        return f"MAP(VARCHAR, {value if fits else 'VARCHAR'})"
     _refuse_twins(fields)
     spelt = ", ".join(f"{quote(key)} {kind}" for key, kind in fields.items())
     return engine.describe(f"SELECT NULL::STRUCT({spelt})")[0].type

@@ -6,7 +6,6 @@ A commit that raises, or is cancelled, may still take effect, even later.
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
 from typing import NamedTuple, Protocol, TypeVar
 
 T = TypeVar("T")
@@ -68,9 +67,20 @@ class Ledger(Protocol):
 
 
 async def retried(read: Callable[[], Awaitable[T]], tries: Sequence[float]) -> T:
-    """Send it again whenever a try's seconds pass. Raises `TimeoutError` after the last."""
-    for seconds in tries:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(seconds):
-                return await read()
-    raise TimeoutError
+    """Send it again whenever a try's seconds pass. Raises `TimeoutError` after the last.
+
+    Earlier tries go on, as they may only be slow. To end one would close its connection, and on a
+    starved machine the next has no time to open another.
+    """
+    sent = set[asyncio.Future[T]]()
+    try:
+        for seconds in tries:
+            sent.add(each := asyncio.ensure_future(read()))
+            each.add_done_callback(lambda done: done.cancelled() or done.exception())
+            done, _ = await asyncio.wait(sent, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+            if done:
+                return done.pop().result()
+        raise TimeoutError
+    finally:
+        for each in sent:
+            each.cancel()

@@ -16,6 +16,7 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror
+from foresum.ledger.base import retried
 from foresum.model import service
 from foresum.model.api import Health, PoolInfo, WorkerInfo
 from foresum.model.config import Config
@@ -24,30 +25,42 @@ from foresum.model.errors import NotFound, Unavailable
 
 SECONDS = 2.0
 QUORUM_WAIT, QUORUM_FRESH = 0.5, 0.25
+QUORUM_TRIES = (QUORUM_WAIT,) * 4
+SLOWER = 3
+"""A hurried caller waits `QUORUM_WAIT`, or so many times what the last read took."""
 
 
 class Quorum:
     """Whether the ledger answers now. All who ask at about one time share one read.
 
-    In a crowd that read may be late, and then the other calls to the ledger are the proof.
+    In a crowd that read may be late, and then the other calls to the ledger are the proof. A
+    slow ledger is not a lost one: callers who were told so would go elsewhere, and add to the load.
     """
 
     def __init__(self, ledger: Ledger, mirror: Mirror) -> None:
         self._ledger, self._mirror, self._asked = ledger, mirror, float("-inf")
         self._probe: asyncio.Task[bool] | None = None
+        self._took = 0.0
 
-    async def is_reached(self) -> bool:
+    async def is_reached(self, is_hurried: bool = False) -> bool:
+        """A caller that could turn to another coordinator `is_hurried`."""
         now = time.monotonic()
         if now - self._mirror.reached < QUORUM_FRESH:
             return True
         if self._probe is None or (self._probe.done() and now - self._asked > QUORUM_FRESH):
             self._probe, self._asked = asyncio.create_task(self._read()), now
-        return await asyncio.shield(self._probe) or self._mirror.reached > now
+        probe, patience = self._probe, max(QUORUM_WAIT, SLOWER * self._took)
+        await asyncio.wait([probe], timeout=patience if is_hurried else None)
+        return (probe.done() and probe.result()) or self._mirror.reached > now
 
     async def _read(self) -> bool:
+        async def read() -> None:
+            began = time.monotonic()
+            await self._ledger.get("health")
+            self._took = time.monotonic() - began
+
         try:
-            async with asyncio.timeout(QUORUM_WAIT):
-                await self._ledger.get("health")
+            await retried(read, QUORUM_TRIES)
         except (TimeoutError, Unavailable):
             return False
         return True
@@ -101,7 +114,7 @@ class PoolAnswers:
         )
 
     async def _require_quorum(self, _: Visit, __: service.RequireQuorum) -> None:
-        if not await self.quorum.is_reached():
+        if not await self.quorum.is_reached(is_hurried=True):
             raise Unavailable(f"{self.name} cannot reach a quorum")
 
     async def _drain(self, _: Visit, ask: service.DrainWorker) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from itertools import count
+from itertools import count, cycle
 from types import SimpleNamespace
 
 import pytest
@@ -10,7 +10,7 @@ import pytest
 from foresum.coordinator.jobs import admission
 from foresum.coordinator.jobs.admission import INTERVAL, TICK, Admission
 from foresum.coordinator.jobs.store import Status
-from foresum.model.config import Config
+from foresum.model.config import Config, Member
 from foresum.model.errors import Overloaded
 from foresum.model.job import Progress, Request
 from tests.durability.rig import ANN, BOB, COUNT
@@ -106,6 +106,46 @@ def test_so_is_one_of_jobs_that_have_estimates_at_once_but_are_slow_to_be_ready(
     admitted = [wait for wait in waits[: len(flood)] if wait is not None]
     assert 115 * RATE <= len(admitted) < 125 * RATE and max(admitted[-10 * RATE :]) < 3
     assert all(wait is not None and wait < 0.02 for wait in waits[-10 * RATE :])
+
+
+def test_a_flood_is_known_as_one_though_two_thirds_of_it_come_through_others(monkeypatch):
+    def commit(id, **progress):
+        job = SimpleNamespace(user=id)
+        store.jobs[id] = store.running[id] = Status(job, Progress("", **progress))
+        store.listeners[0](id)
+
+    now, store = 0.0, SimpleNamespace(listeners=[], jobs={}, running={})
+    monkeypatch.setattr(admission, "time", SimpleNamespace(monotonic=lambda: now))
+    owned, queue, config = [set(), set(), set()], deque(), Config(tuple(map(Member, "abc")))
+    doors = [Admission(config, store, own) for own in owned]
+    store.listeners[:] = [lambda id, each=store.listeners[:]: [hear(id) for hear in each]]
+    for tick in range(120):  # 30 jobs come in a second, and 10 are served
+        now = tick * TICK
+        for id, door, own in zip(
+            map(str, range(15 * tick, 15 * tick + 15)), cycle(doors), cycle(owned)
+        ):
+            if door.admit(id, id):
+                door.withdraw(id)
+            else:
+                own.add(id)
+                queue.append(id)
+                commit(id, version=1)
+        for _ in range(min(5, len(queue))):
+            commit(queue.popleft(), version=2, first_ready=2)
+        for door in doors:
+            door.measure(now)
+    assert 0 < len(queue) < 40
+
+
+def test_a_user_who_has_a_scan_waiting_is_not_spared_as_part_of_a_burst(monkeypatch):
+    store = SimpleNamespace(listeners=[], jobs={}, running={})
+    door, now = Admission(Config(()), store, ()), admission.time.monotonic()
+    monkeypatch.setattr(admission, "time", SimpleNamespace(monotonic=lambda: now))
+    for queue in door._unanswered, door._unready:
+        queue.note(now - INTERVAL, is_slow=True)
+        queue.note(now, is_slow=True)
+    door._unready.waiting = {str(number): (str(number), now) for number in range(50)}
+    assert door.admit("another", "7") and not door.admit("first", "ann")
 
 
 def test_one_users_flood_has_nobody_refused(play):

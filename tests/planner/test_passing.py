@@ -1,6 +1,7 @@
 """Which scans are let in while the pool counts as overloaded."""
 
 import dataclasses
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -25,6 +26,29 @@ def test_only_those_whose_share_of_it_would_soon_end_them(chunks, users, passes)
         prepared = prepare(rig.load.engine, source, ChunkSet())
     ask = Config((Member("c"),)), rig.planner, source, prepared, ChunkSet(range(chunks))
     assert would_pass(*ask, rig.now) == passes
+
+
+@pytest.mark.parametrize(
+    ("had_passed", "waited", "passes"), [(8, 5, False), (8, 1, True), (7, 5, True)]
+)
+def test_none_while_a_crowd_of_those_that_were_let_in_is_overdue(had_passed, waited, passes):
+    def ask(user):
+        own = dataclasses.replace(source, job=replace(source.job, id=user, user=user))
+        config = Config((Member("c"),), planners=1)
+        return would_pass(config, rig.planner, own, prepared, ChunkSet([0]), rig.now), own.job
+
+    rig = Rig(400, a="fast", b="fast").start()
+    source = rig.planner.jobs[KEY].inputs.source
+    with rig.load.installed():
+        prepared = prepare(rig.load.engine, source, ChunkSet())
+    for user in map(str, range(had_passed)):
+        is_let_in, job = ask(user)
+        assert is_let_in
+        rig.planner.jobs[user] = Mock(inputs=Mock(job=job), publisher=Mock(is_ready=False))
+    rig.now += waited
+    for name in "ab":
+        rig.report(name)
+    assert ask("newcomer")[0] == passes
 
 
 @pytest.mark.parametrize(("user", "passes"), [("ann", False), ("bob", True)])

@@ -3,6 +3,9 @@
 Workers share their time out by user, so such a scan is held up by about its own size for each user
 who is waiting, and its user's share is split among that user's jobs. So a flood of small scans is
 still refused, as each makes the next one's share less.
+
+Size is judged by bytes, which do not show a costly query or a slow network. So no scan passes while
+a crowd of those that did are overdue.
 """
 
 from collections import Counter
@@ -28,14 +31,20 @@ def would_pass(
     chunks: ChunkSet,
     now: float,
 ) -> bool:
-    """`chunks` are those that it would scan."""
+    """`chunks` are those that it would scan. The planner remembers one that passes."""
     if not chunks:
         return True
     machines, planners = planner.pool.usable(now), config.planners * len(config.coordinators)
-    own = Counter(j.inputs.job.user for j in planner.jobs.values() if not j.publisher.is_ready)
+    unready = [each.inputs.job for each in planner.jobs.values() if not each.publisher.is_ready]
+    overdue = {j.user for j in unready if now - planner.passed.get(j.id, now) > 2 * PASSING_SECONDS}
+    if len(overdue) >= max(2, config.tuning.planner.crowd_users / planners):
+        return False
+    own = Counter(job.user for job in unready)
     seconds = PASSING_SECONDS / (1 + max(usual_users(machines), planners * len(own)))
     seconds /= 1 + planners * own[source.job.user]
     paces = [seconds * machine.speed / BYTE_SECONDS for machine in machines.values()]
     quick = Quick(sum(paces), max(paces, default=0.0))
     is_small = is_quick(prepared.plan, source.table, chunks, prepared.paths.leaves, quick)
-    return is_small and seconds >= LEAST_SECONDS
+    if passes := is_small and seconds >= LEAST_SECONDS:
+        planner.passed[source.job.id] = now
+    return passes

@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from math import inf
 
+from cachetools import TTLCache
+
 from foresum.model.config import Limits
 from foresum.model.control import Conclude, Loss, Story
 from foresum.model.errors import ChunkError, Error, NotFound
@@ -30,6 +32,7 @@ from foresum.planner.story import Record
 from foresum.planner.sweep import quick_bulk
 
 ENDED_KEPT = 128
+PASSED_SECONDS = 60.0
 log = logging.getLogger(__name__)
 
 
@@ -46,6 +49,8 @@ class Planner:
         self._groups = Groups(self.pool, outlet, tuning.groups, name)
         self.jobs: dict[str, RunningJob] = {}
         """By id and epoch."""
+        self.passed: TTLCache[str, float] = TTLCache(inf, PASSED_SECONDS, clock)
+        """When each of the latest was let into an overloaded pool for being small, by id."""
         self._shared = Shared(
             tuning, limits, self.pool, Affinity(), outlet, clock, lambda: len(self.jobs)
         )

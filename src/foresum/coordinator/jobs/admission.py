@@ -12,7 +12,7 @@ planners, executors, workers, the network or the ledger. Two queues are watched:
 
 - This coordinator's jobs that have no snapshot yet. If even the quickest of them has to wait, any
   job may be refused. On a starved machine a burst arrives so slowly that it looks like an overload,
-  so while this queue stands, one job of each of `BURST` users is let into both.
+  so while this queue stands, `BURST` users with no job in the second may each put one in both.
 - The cluster's jobs that are not yet ready. Long ones may pile up while small ones pass them, so
   only jobs that would scan are refused.
 
@@ -65,6 +65,8 @@ class StandingQueue:
         self.target, self._crowd = target, crowd
         self.least_target = 0.0
         """Not even a flood is refused at a shorter wait."""
+        self.seen = 1.0
+        """The share of its arrivals that come through this coordinator."""
         self.waiting: dict[str, tuple[str, float]] = {}
         """The user of each, and when it came. The oldest is first."""
         self._served: deque[tuple[float, float]] = deque()
@@ -111,6 +113,9 @@ class StandingQueue:
         quick = sum(now - at <= INTERVAL and waited < SMALL_SECONDS for at, waited in self._served)
         return (quick - but) / max(1, len(self._lately))
 
+    def has(self, user: str) -> bool:
+        return any(user == whose for whose, _ in self.waiting.values())
+
     def is_crowded(self, since: float) -> bool:
         """Whether a crowd of users has been waiting since then."""
         return len({user for user, came in self.waiting.values() if came <= since}) >= self._crowd
@@ -140,7 +145,7 @@ class StandingQueue:
         return min(max(late, INTERVAL / 2), 4 * INTERVAL) * random.uniform(1.0, 1.5)
 
     def _bearable(self, now: float) -> float:
-        is_flood = len(self._lately) * self._gap > FLOOD * INTERVAL
+        is_flood = len(self._lately) * self._gap > FLOOD * INTERVAL * self.seen
         is_strict = is_flood and now - self._last_refused < INTERVAL
         return max(FLOODED_SHARE * self.target, self.least_target) if is_strict else self.target
 
@@ -177,7 +182,7 @@ class Admission:
         """By user, the job that is taken to be long by nature, until it is ready."""
         self._burst: set[str] = set()
         """The users let in since the first queue was last short, up to its share of a burst."""
-        self._burst_size = BURST / max(1, len(config.coordinators))
+        self._share = 1 / max(1, len(config.coordinators))
         store.listeners.append(self._follow)
 
     @property
@@ -189,9 +194,9 @@ class Admission:
         now = time.monotonic()
         for queue in self._unanswered, self._unready:
             queue.arrive(id, now)
-        is_new = user not in self._burst and len(self._burst) < self._burst_size
+        is_new = user not in self._burst and len(self._burst) < BURST * self._share
         self._burst.update([user] * is_new)
-        is_spared = is_new and self._unanswered.is_overloaded(now)
+        is_spared = is_new and self._unanswered.is_overloaded(now) and not self._unready.has(user)
         if id not in self._unanswered.waiting:
             if not is_spared:
                 self.require_room()
@@ -214,6 +219,8 @@ class Admission:
         second.target = max(self._least_target, second.least_target)
         first.forget(now, self._owned.__contains__)
         second.forget(now, self._store.running.__contains__)
+        own = sum(id in self._owned for id in second.waiting)
+        second.seen = max(self._share, own / len(second.waiting)) if second.waiting else 1.0
         if first.passing_share(now) >= PASSING_SHARE:
             first.drop(lambda _: True, now - SMALL_SECONDS)
         while self._free and now - self._free[0] > INTERVAL:

@@ -225,9 +225,8 @@ def hoard(_, megabytes, folder):
 
 async def hoarding(executors, megabytes, folder):
     call = executors.start(hoard, megabytes, folder)
-    while not list(folder.glob(f"{megabytes}-*")):
+    while not (call.executor.pid and list(folder.glob(f"{megabytes}-*"))):
         await asyncio.sleep(0.01)
-    await asyncio.sleep(0.01)
     return call
 
 

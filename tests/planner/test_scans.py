@@ -85,6 +85,28 @@ def test_an_unreadable_chunk_is_tried_on_its_other_copy_and_then_fails_the_job()
     assert rig.told[-1] == Conclude("j", 1, "failed", "0.parquet is corrupt", loss=Loss("t", 0))
 
 
+def test_it_fails_the_job_too_when_the_only_worker_that_has_not_tried_it_leaves():
+    rig = Rig(1, a="fast", b="slow").start()
+    rig.cannot_read("a", 0)
+    rig.planner.leave("b")
+    rig.wait(7)
+    assert rig.assignments("a") == [[0], [0]]
+    rig.cannot_read("a", 0)
+    assert rig.told[-1] == Conclude("j", 1, "failed", "0.parquet is corrupt", loss=Loss("t", 0))
+
+
+def test_it_is_read_again_while_its_other_holder_is_away():
+    rig = Rig(1, holders=("a", "b"), a="fast").start()
+    for tries in 1, 2:
+        rig.cannot_read("a", 0)
+        rig.wait(2)
+        assert len(rig.assignments("a")) == tries and "waiting for one of" in rig.told[-1].message
+        rig.wait(5)
+    rig.scanned("a", [0])
+    rig.wait()
+    assert rig.last.exact
+
+
 def test_a_shared_file_is_tried_on_three_workers_at_most():
     rig = Rig(1, a="fast", b="standard", c="slow", d="cheap").start()
     for name in "abc":

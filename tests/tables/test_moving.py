@@ -113,6 +113,25 @@ def test_a_job_stops_waiting_for_a_worker_whose_files_were_restored_on_another(
     assert [tuple(row.values()) for row in job.snapshot().values.to_pylist()] == truth
 
 
+@pytest.mark.filterwarnings("ignore:.*new version")
+def test_or_for_one_that_had_the_last_copy_of_a_deleted_file(cluster, db, name, doomed):
+    copies = shutil.copytree(doomed.parent, cluster.nodes[2].folder / "chunks" / name)
+    table = db.add_table(name, f"workers:{name}", samples=False)
+    with last_worker_down(cluster, db):
+        cluster.nodes[2].kill()
+        try:
+            eventually(lambda: len(db.pool().workers) == 1)
+            job = db.submit(ONE_STAGE.format(name))
+            eventually(lambda: job.refresh().version)  # until then, it may take any newer version
+            (copies / "0.parquet").unlink()
+        finally:
+            cluster.nodes[2].start()
+        eventually(lambda: "it is missing" in job.refresh().message)
+        assert table.refresh(forget_absent=True).info.chunks == 5
+        eventually(lambda: job.refresh().state == "exact")
+    assert job.snapshot().values["day"].to_pylist() == list(range(1, 6))
+
+
 def days(snapshot):
     chunks = snapshot.chunks
     paths = chunks.scanned + chunks.sampled + chunks.pruned + chunks.unread

@@ -1,14 +1,15 @@
 """Where each of a job's chunks can be scanned, and what it would cost there.
 
 The cost of a byte is learnt from the job's own reports. A machine is passed over for a chunk that
-it could not read, and for a while after it has failed or been late for this job.
+it could not read, and for a while after it has failed or been late for this job. If no other is
+left to read that chunk, it tries again now and then: the file may be back, or it may be the last.
 
 A chunk whose block will do goes to the block's home. It is scanned elsewhere, from its file, only
 if the home is away or so late that this costs no more than has been waited.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from functools import cached_property
 from math import inf
 from operator import attrgetter
@@ -25,6 +26,7 @@ from foresum.planner.pool import Group, Machine
 
 MEASURED = 4
 """The reports after which a job's pace is taken as known."""
+REREAD_SECONDS = 5.0
 
 
 class ScanPlacer:
@@ -34,7 +36,8 @@ class ScanPlacer:
         self._tuning = dispatcher.tuning.planner
         self.pace, self._paces = BYTE_SECONDS, 0
         """Seconds a byte at full speed, and how many reports it rests on."""
-        self._unreadable: dict[int, set[str]] = defaultdict(set)
+        self._unreadable: dict[int, dict[str, float]] = defaultdict(dict)
+        """By chunk, when each machine last failed to read it."""
         self._stolen = BitMap()
         """Taken from a machine that was behind with them. They need not go to their homes."""
         self._resting: dict[str, float] = {}
@@ -79,7 +82,7 @@ class ScanPlacer:
         """A rescue passes over a chunk's home, if that is not among the machines."""
 
         def takers(chunk: int) -> Iterable[str]:
-            failed = self._unreadable.get(chunk, ())
+            failed = self._passed_over(chunk, now) if chunk in self._unreadable else ()
             able = (name for name in self._chunks[chunk].holders or machines if name not in failed)
             if not barred:
                 return able
@@ -152,10 +155,16 @@ class ScanPlacer:
                 slowdown = min(slowdown, 2.0)  # or a straggler would excuse the next one
             self.pace *= 1 + (slowdown - 1) / min(self._paces, 8)
 
-    def _note_unreadable(self, machine: Machine, chunk: int) -> bool:
+    def _passed_over(self, chunk: int, now: float) -> Container[str]:
+        failed, usable = self._unreadable[chunk], self.dispatcher.usable(now)
+        if any(n in usable and n not in failed for n in self._chunks[chunk].holders or usable):
+            return failed
+        return [name for name, when in failed.items() if now < when + REREAD_SECONDS]
+
+    def _note_unreadable(self, machine: Machine, chunk: int, now: float) -> bool:
         """False once no machine is left to try."""
         failed, holders = self._unreadable[chunk], self._chunks[chunk].holders
-        failed.add(machine.name)
+        failed[machine.name] = now
         self._leave_home([chunk])
         is_tried = not holders and len(failed) >= self._tuning.tries
-        return not (is_tried or failed.issuperset(holders or self.dispatcher.machines))
+        return not (is_tried or failed.keys() >= set(holders or self.dispatcher.machines))

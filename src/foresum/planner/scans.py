@@ -206,7 +206,7 @@ class Scans(ScanPlacer):
             grant.asked, grant.is_stolen = 0, False
         elif outcome.chunk is not None:
             done = BitMap([outcome.chunk])
-            has_hope = self._note_unreadable(machine, outcome.chunk)
+            has_hope = self._note_unreadable(machine, outcome.chunk, now)
             if not has_hope and outcome.chunk not in self.counted:
                 raise ChunkError(outcome.message, outcome.chunk)
             self.obstacle = outcome.message

@@ -10,8 +10,11 @@ as its runs may hold chunks that have left the table. So each snapshot is wholly
 
 import asyncio
 import time
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from math import inf
 
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.following import MOVE_SECONDS, Following
@@ -24,9 +27,10 @@ from foresum.ledger import Change, View, revision_of
 from foresum.model.codec import ChunkSet
 from foresum.model.control import Loss
 from foresum.model.entry import FENCE
-from foresum.model.errors import Fenced, TableError, Unavailable
+from foresum.model.errors import Error, Fenced, JobStopped, TableError, Unavailable
 from foresum.model.job import Job, Pin
 from foresum.model.snapshot import Manifest
+from foresum.planner.budget import Budget
 
 MOST_MOVES, MOST_EARLY_MOVES = 1000, 5
 """Files may go faster than a job reads them. The last moves are kept for one that would fail."""
@@ -35,6 +39,10 @@ HASTY_MOVES, LULL_SECONDS, REST_SECONDS = 100, 3.0, 30.0
 YOUNG_SECONDS = 1.0
 """An exact answer is right for its version. Only one that took so little is worth doing again."""
 LOOK_GAP = 0.25
+QUIET_SECONDS = 1.0
+"""A job that waits longer for its table to take a loss says so."""
+MOST_REREADS = 5
+"""Of files that are back as they were. If they were not seen to be away, it has one."""
 
 
 def resumable(job: Job, last: Manifest) -> Manifest:
@@ -50,6 +58,7 @@ class Moves:
 
     def __init__(self, store: JobStore, following: Following, repinning: Repinning) -> None:
         self._store, self._following, self._repinning = store, following, repinning
+        self._rereads: LRUCache[tuple[str, float], int] = LRUCache(4096)
 
     async def before_first(self, job: Job, epoch: int, began: float, first: Manifest) -> bool:
         is_done = first.exact and (job.stale or first.elapsed > YOUNG_SECONDS)
@@ -64,11 +73,13 @@ class Moves:
         return False
 
     async def after_loss(self, job: Job, epoch: int, loss: Loss) -> bool:
+        """Raises `JobStopped` at its deadline, and `Fenced` if it is to read the file again."""
         pin = next(pin for pin in job.pins if pin.table == loss.table)
-        if not await self._await_change(pin, loss.chunk) or job.moves >= MOST_MOVES:
-            return False
-        if job.moves >= HASTY_MOVES:
-            await self._await_lull(pin)
+        async with self._waiting(job, epoch):
+            if not await self._await_change(job, pin, loss.chunk) or job.moves >= MOST_MOVES:
+                return False
+            if job.moves >= HASTY_MOVES:
+                await self._await_lull(pin)
         return await self._move(job, pin, epoch)
 
     async def from_retired(self, job: Job, epoch: int) -> bool:
@@ -91,12 +102,37 @@ class Moves:
         left = [job.table, *(pin.table for pin in job.others.values())]
         await self._commit(renewed, left, epoch, fence)
 
-    async def _await_change(self, pin: Pin, chunk: int) -> bool:
+    @asynccontextmanager
+    async def _waiting(self, job: Job, epoch: int) -> AsyncIterator[None]:
+        """It has no planner meanwhile, to say why it waits or to heed its deadline."""
+
+        async def say() -> None:
+            await asyncio.sleep(QUIET_SECONDS)
+            with suppress(Error):
+                await self._store.settle(
+                    lambda view: rules.conclude(
+                        view, job.id, epoch, "running", f"waiting for {why}", 0
+                    )
+                )
+
+        budget, why = Budget(job.request, job.submitted, 0.0), "its table's files to settle"
+        saying = asyncio.create_task(say())
+        try:
+            async with asyncio.timeout(
+                budget.seconds(time.time()) if job.request.deadline else None
+            ):
+                yield
+        except TimeoutError:
+            raise JobStopped(f"{budget.lateness(inf)}, while it waited for {why}") from None
+        finally:
+            saying.cancel()
+
+    async def _await_change(self, job: Job, pin: Pin, chunk: int) -> bool:
         """Whether the table now has that file otherwise, or not at all. If not, it is damaged.
 
         A table keeps a file until its holder has been looked at, and any new one is whole.
         """
-        following, began = self._following, time.monotonic()
+        following, began, rereads = self._following, time.monotonic(), 1
         lost = await self._repinning.chunk(pin.table, chunk)
         while True:
             following.suspect(pin.lineage)
@@ -110,13 +146,21 @@ class Moves:
                 if await self._repinning.chunk(entry.table, chunk) != lost:
                     return True
                 if not following.describe(entry, began).refresh_problem:
+                    self._reread(job, rereads)
                     return False
-            waited = time.monotonic() - began
+            waited, rereads = time.monotonic() - began, MOST_REREADS
             if entry and entry.refresh_problem and waited > SETTLING_SECONDS:
                 return False
             if waited > MOVE_SECONDS:
                 raise Unavailable("its table's files cannot be checked")
             await asyncio.sleep(LOOK_GAP)
+
+    def _reread(self, job: Job, most: int) -> None:
+        """A file that is as it was may only have been away, as when its folder is moved back."""
+        key = job.id, job.submitted
+        if (count := self._rereads.get(key, 0)) < most:
+            self._rereads[key] = count + 1
+            raise Fenced("its file is as it was, and is read again")
 
     async def _await_lull(self, pin: Pin) -> None:
         """A job that cannot keep ahead of a deletion outlasts it, and wastes little work."""

@@ -35,6 +35,7 @@ from foresum.model.errors import (
     ChunkError,
     Error,
     Fenced,
+    JobStopped,
     NeedsRows,
     QueryError,
     TableError,
@@ -183,14 +184,16 @@ class Ownership:
         with suppress(Fenced):
             tenure = self._tenure(order.job, order.epoch)
             async with tenure.turn:
-                message = order.message
+                state, message = order.state, order.message
                 if self.moves and order.loss:
                     try:
                         moving = self.moves.after_loss(tenure.job, order.epoch, order.loss)
                         await self._move(tenure, moving)
                     except TableError as refusal:
                         message = f"{message}, and {refusal}"
-                facts = order.job, order.epoch, order.state, message[:4000]
+                    except JobStopped as late:
+                        state, message = "stopped", str(late)
+                facts = order.job, order.epoch, state, message[:4000]
                 try:
                     await self._commit(tenure, lambda v: rules.conclude(v, *facts, time.time()))
                 except Exception:  # its planner will not say so again
@@ -321,8 +324,8 @@ class Ownership:
             if not await moving:
                 return
         except Error as error:
-            if isinstance(error, TableError) and not isinstance(error, ChunkError):
-                raise  # as its table would refuse a new job
+            if isinstance(error, TableError | JobStopped) and not isinstance(error, ChunkError):
+                raise  # it is out of time, or its table would refuse a new job
             log.warning("cannot move the job yet: %s", error, extra={"job": tenure.job.id})
         self._drop(tenure)
         raise Fenced(f"job {tenure.job.id} moves to its table's new version")

@@ -43,7 +43,7 @@ class Repinning:
         )
 
     async def has_left_holders(self, job: Job, pin: Pin) -> bool:
-        """Whether its newest version does without the absent holders of some of its chunks.
+        """Whether its newest version does without an absent holder of some chunk.
 
         A pinned table's must still have the same files.
         """
@@ -54,7 +54,12 @@ class Repinning:
         files = [{(c.path, c.fingerprint) for c in table.chunks} for table in (old, new)]
         are_absent = self._catalog.are_absent
         needed = {c.path for c in new.chunks if are_absent(c.holders)}
-        is_freed = any(are_absent(c.holders) and c.path not in needed for c in old.chunks)
+        kept = {(c.path, holder) for c in new.chunks for holder in c.holders}
+        is_freed = any(
+            are_absent((holder,)) and (c.path, holder) not in kept and c.path not in needed
+            for c in old.chunks
+            for holder in c.holders
+        )
         return is_freed and (pin.follows or files[0] == files[1])
 
     async def renewed(self, job: Job) -> Job:

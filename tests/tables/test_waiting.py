@@ -1,0 +1,59 @@
+"""A job that has failed on a file, while its coordinator finds out what has become of that."""
+
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.coordinator.jobs import moving
+from foresum.model.control import Conclude, Loss
+from tests.durability.conftest import is_inline, ledger, node, start
+from tests.durability.rig import ANN, COUNT, until
+
+__all__ = ["is_inline", "ledger", "node", "start"]
+
+
+@pytest.fixture
+def table(node, monkeypatch):
+    """It has the file as it was. Its `refresh_problem` is for the test to set."""
+    table = Mock(refresh_problem=None)
+    following = Mock(catch_up=AsyncMock(return_value=table), describe=lambda *_: table)
+    node.ownership.moves = moving.Moves(node.store, following, AsyncMock())
+    monkeypatch.setattr(moving, "SETTLING_SECONDS", 3600)
+    return table
+
+
+async def lose_a_file(node):
+    job, progress = node.store.jobs["a"]
+    loss = Loss(job.table, 0)
+    await node.ownership.conclude(Conclude("a", progress.epoch, "failed", "it is missing", loss))
+
+
+async def test_it_says_that_it_waits_and_reads_a_file_that_has_come_back(node, table):
+    await node.jobs.submit("a", ANN, COUNT)
+    for starts in 2, 3:
+        table.refresh_problem = "its folder is missing"
+        node.spawn(lose_a_file(node))
+        await until(lambda: "waiting for its table" in node.store.jobs["a"].progress.message)
+        table.refresh_problem = None
+        await until(lambda starts=starts: len(node.planner.starts) == starts)
+    assert node.store.jobs["a"].progress.state == "running"
+
+
+async def test_a_file_that_was_not_seen_to_be_away_is_read_once_more(node, table):
+    await node.jobs.submit("a", ANN, COUNT)
+    await lose_a_file(node)
+    assert node.store.jobs["a"].progress.state == "running"
+    await until(lambda: len(node.planner.starts) == 2)
+    await lose_a_file(node)
+    progress = node.store.jobs["a"].progress
+    assert (progress.state, progress.message) == ("failed", "it is missing")
+
+
+async def test_its_deadline_ends_the_wait(node, table):
+    await node.jobs.submit("a", ANN, replace(COUNT, deadline=0.2))
+    table.refresh_problem = "a file is being written"
+    node.spawn(lose_a_file(node))
+    await until(lambda: "a" not in node.store.running)
+    progress = node.store.jobs["a"].progress
+    assert progress.state == "stopped" and "deadline of 0.2 s" in progress.message

@@ -8,8 +8,8 @@
   they had scans waiting. And scans that were small in bytes went on passing, though those before them took 10 s.
 - **Fix.** A coordinator scales its arrivals by its share of the waiting jobs. Only a user with no scan waiting is spared.
   No scan passes while a crowd of those that did is overdue. The first two gave a steady 45 jobs, and the third about 25.
-  Each figure is one run, at a load of 80 to 220. Recovery still took 20 s and 21 s, against 14 to 18 s in the earlier runs
-  that passed: refused clients go on trying for 15 s. The cost: more of a flood's small scans are refused.
+  Each figure is one run, at a load of 80 to 220. Recovery took 20 s with the first two, and 7 s and 21 s with all, against
+  14 to 18 s in the earlier runs that recovered: refused clients go on trying for 15 s. The cost: more of a flood's small scans are refused.
 - **Test.** `test_a_flood_is_known_as_one_though_two_thirds_of_it_come_through_others`,
   `test_a_user_who_has_a_scan_waiting_is_not_spared_as_part_of_a_burst` and
   `test_none_while_a_crowd_of_those_that_were_let_in_is_overdue`.

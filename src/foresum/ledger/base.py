@@ -82,5 +82,5 @@ async def retried(read: Callable[[], Awaitable[T]], tries: Sequence[float]) -> T
                 return done.pop().result()
         raise TimeoutError
     finally:
-        for each in sent:
-            each.cancel()
+        for left in sent:
+            left.cancel()

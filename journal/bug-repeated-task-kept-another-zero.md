@@ -1,6 +1,6 @@
 # A task that was done again repeated some groups and lost others
 
-- **Found by.** A search for the mistake of [listed rows](bug-lost-worker-repeats-listed-rows.md) elsewhere. For 45 queries,
+- **Found by.** A search for the mistake of [listed rows](bug-lost-worker-repeats-listed-rows.md) elsewhere. For 38 queries,
   it put each stage together from the parts of two different scans.
 - **How it showed.** An outer `GROUP BY zero::TEXT` over 997 groups, whose key held both 0.0 and -0.0, gave 1,010 rows. So
   did one over `min(zero)`, and intervals of a month and of 30 days did alike. It showed on a real pool too. Sorts, limits,

@@ -2,7 +2,9 @@
 
 from msgspec.structs import replace
 
+from foresum.model.synopsis import Synopsis
 from foresum.model.table import Logged
+from foresum.synopses.lifecycle import trusted
 from foresum.synopses.samples.layers import order_of
 from tests.samples.lab import Lab
 
@@ -16,3 +18,13 @@ def test_the_same_files_read_another_way_have_other_packs(tmp_path):
         replace(table, chunks=[replace(chunk, logged=Logged("", (("kind", v),)))]) for v in "ab"
     ]
     assert len({order_of(each, "rank", 0, each.everything).id for each in tables}) == len(tables)
+
+
+def test_an_earlier_releases_samples_are_not_kept_where_a_log_gives_values(tmp_path):
+    """Their ids did not cover those values."""
+    table = Lab(tmp_path).fill(1, rows=10)
+    packs = [order_of(table, "rank", 0, table.everything)]
+    old = Synopsis(table.summaries, packs=packs, edition=1)
+    for values, kept in ((), packs), ((("kind", "a"),), []):
+        lake = replace(table, chunks=[replace(table.chunks[0], logged=Logged("", values))])
+        assert trusted(old, lake).packs == kept

@@ -1,16 +1,21 @@
 """Rows that an earlier release stored are read as this one would have stored them."""
 
+from datetime import timedelta
+
 import duckdb
 import pyarrow as pa
 import pytest
 
+from foresum.client.uploading import rows_of
+from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.upgrading import Upgrades
 from foresum.coordinator.workers import Workers
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.crossing import as_stored
 from foresum.model.entry import Entry
-from tests.tables.rig import add
-from tests.tables.test_turns import catalog_in
+from foresum.model.synopsis import Synopsis
+from tests.tables.rig import add, write
+from tests.tables.test_turns import ROOT, assume_waiting, catalog_in
 
 
 async def stored(entries, rows, **fields):
@@ -45,3 +50,36 @@ async def test_a_small_tables_rows_that_lack_their_types(
         old = await stored(entries, as_stored(rows) if is_noted else rows, table=table, lineage="l")
         new = await Upgrades(entries, Workers(), catalog.refresher).for_job(old)
         assert (new.lookup, new.is_deferred) == ((old.lookup, False) if is_kept else (None, True))
+
+
+async def test_an_uploads_durations_beside_a_column_that_would_now_be_refused(engine, tmp_path):
+    long = pa.array([10**50], pa.decimal256(60))
+    async with catalog_in(tmp_path) as (catalog, _):
+        old = await stored(catalog._entries, pa.table({"long": long, "d": [timedelta(hours=49)]}))
+        new = await catalog.following.for_job(old, is_joined=True)
+        rows = table_from_bytes(await catalog._entries.blobs.get(new.lookup))
+        assert rows["long"].to_pylist() == [10**50]
+        days = engine.query("SELECT day(d) FROM t", t=rows.select(["d"]))
+        assert days[0].to_pylist() == [2]
+
+
+async def test_an_upload_can_still_be_repeated(tmp_path):
+    frame = pa.table({"d": [timedelta(hours=49)]})
+    async with catalog_in(tmp_path) as (catalog, _):
+        old = await stored(catalog._entries, frame)
+        attempt = catalog.attempt(Call("again", "t"), assume_waiting)
+        new = await catalog.put_lookup(attempt, "t", rows_of(frame), False, ROOT)
+        assert (new.version, new.guard) == (old.version, old.guard)
+
+
+async def test_a_job_that_read_the_entry_just_before_its_upgrade(engine, tmp_path):
+    write(tmp_path / "a.parquet", {"x": [1]})
+    table = add(engine, tmp_path / "a.parquet")
+    async with catalog_in(tmp_path) as (catalog, _):
+        entries = catalog._entries
+        synopsis = await entries.store_synopsis(Synopsis(table.summaries, edition=1), table, None)
+        fields = {"table": await entries.store(table), "synopsis": synopsis, "lineage": "l"}
+        old = await stored(entries, pa.table({"x": [1]}), **fields)
+        upgrades = Upgrades(entries, Workers(), catalog.refresher)
+        first, second = [await upgrades.for_job(old) for _ in range(2)]
+        assert second.synopsis == first.synopsis != synopsis

@@ -8,10 +8,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from foresum.model.nesting import with_leaves
-from foresum.model.spelling import PER_SECOND, types_in
-
-DAY = 86_400
+from foresum.model.intervals import with_intervals
 
 
 def rows_of(frame: Any) -> pa.Table:
@@ -31,12 +28,7 @@ def rows_of(frame: Any) -> pa.Table:
     elif isinstance(frame, Mapping):
         _refuse_unaligned(frame)
         frame = {name: _column(name, column) for name, column in frame.items()}
-    rows = pa.table(frame)
-    for place, field in enumerate(rows.schema):
-        if any(map(_may_last, types_in(field.type))):
-            column = with_leaves(rows[place], _intervals)
-            rows = rows.set_column(place, field.with_type(column.type), column)
-    return rows
+    return with_intervals(pa.table(frame))
 
 
 def _refuse_unaligned(columns: Mapping[Any, Any]) -> None:
@@ -49,10 +41,6 @@ def _refuse_unaligned(columns: Mapping[Any, Any]) -> None:
                 f"{series[0][0]} and {name} have different indexes. To pair them by label, make "
                 "a DataFrame of them. To pair them by place, give each one's `.array`"
             )
-
-
-def _may_last(kind: pa.DataType) -> bool:
-    return bool(pa.types.is_duration(kind.value_type if pa.types.is_dictionary(kind) else kind))
 
 
 def _with_index(frame: Any) -> Any:
@@ -109,18 +97,3 @@ def _holds_objects(value: object) -> bool:
     return is_array or (
         isinstance(value, list | tuple | set) and not isinstance(value, pa.MonthDayNano)
     )
-
-
-def _intervals(durations: pa.Array) -> pa.Array:
-    """With whole days as days, as DuckDB reads a frame."""
-    if not pa.types.is_duration(durations.type):
-        return durations
-    counts, scale = (
-        durations.cast(pa.int64()).fill_null(0).to_numpy(),
-        PER_SECOND[durations.type.unit],
-    )
-    days, rest = np.divmod(np.abs(counts), DAY * scale)
-    parts = np.sign(counts) * days, np.sign(counts) * rest * (10**9 // scale)
-    values = [(0, *each) for each in zip(*(part.tolist() for part in parts), strict=True)]
-    nulls = durations.is_null().to_numpy(zero_copy_only=False)
-    return pa.array(values, pa.month_day_nano_interval(), mask=nulls)

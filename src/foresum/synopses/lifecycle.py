@@ -76,10 +76,15 @@ def build(
 
 
 def trusted(synopsis: Synopsis, table: Table) -> Synopsis:
-    """Of an older edition's, only the row samples: they give no exact answer, and prune nothing."""
+    """Of an older edition's, only the row samples: they give no exact answer, and prune nothing.
+
+    A partitioned lake's may be those of an earlier table of its name, with other partition values.
+    """
     if synopsis.edition == EDITION:
         return synopsis
     summaries = complete(None, pa.array(table.ids), table.summaries)
+    if any(chunk.logged and chunk.logged.values for chunk in table.chunks):
+        return Synopsis(summaries, edition=EDITION)
     packs = [pack for pack in synopsis.packs if pack.part in SAMPLES]
     return Synopsis(summaries, synopsis.recipe, packs, edition=EDITION)
 

@@ -9,6 +9,8 @@ from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar, cast
 
+from msgspec.structs import replace
+
 from foresum.blobs import Blobs, blob_id, owner_of
 from foresum.ledger import Change, Ledger
 from foresum.model.codec import ChunkSet, decode, encode
@@ -92,6 +94,20 @@ class Entries:
         if kind in (Table, Synopsis):
             return cast(T, await self.versions.load(blob, cast(Any, kind)))
         return await asyncio.to_thread(decode, await self.blobs.get_or_draft(blob), kind)
+
+    async def synopsis_of(self, entry: Entry) -> Synopsis | None:
+        """One that no coordinator has whole is taken from the entry, so that it is built again."""
+        if entry.synopsis is None:
+            return None
+        with suppress(NotFound):
+            return await self.load(entry.synopsis, Synopsis)
+        while True:
+            now, revision = await self.read(entry.name)
+            if now is None or now.synopsis != entry.synopsis:
+                return None
+            await self.load(now.table, Table)  # without which it could not be built
+            if await self.write(replace(now, synopsis=None, sampled=False), revision):
+                return None
 
     async def store(self, value: Table | Places, like: str | None = None) -> str:
         """An id for an entry to name. `like` is an earlier version of a table, to share with."""

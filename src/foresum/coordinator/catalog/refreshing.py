@@ -250,7 +250,8 @@ class Refresher:
             if version:
                 new = replace(new, **{field: getattr(version, field) for field in OF_A_VERSION})
             if version and version.chunks and entry.synopsis:
-                stored = await self._entries.load(entry.synopsis, Synopsis)
+                if (stored := await self._entries.synopsis_of(entry)) is None:
+                    continue
                 carried = await self._entries.store_carried(
                     stored, before, found.table, entry.synopsis
                 )

@@ -1,9 +1,13 @@
 """Other Arrow types for an upload's columns, which hold the same values."""
 
+from contextlib import suppress
+
 import pyarrow as pa
 
+from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.crossing import STORED
 from foresum.model.errors import TableError
+from foresum.model.intervals import with_intervals
 from foresum.model.lexing import literal
 from foresum.model.nesting import with_leaves
 from foresum.model.spelling import types_in
@@ -33,6 +37,19 @@ def readable(rows: pa.Table) -> pa.Table:
             noted = field.with_metadata((field.metadata or {}) | {STORED: enum})
             rows = rows.set_column(place, noted, rows[place])
     return rows
+
+
+def renewed(data: bytes | memoryview) -> memoryview | None:
+    """An earlier release's upload, as it would now be stored. None if that is the same.
+
+    A column that would now be refused stays as it is, so that the others can still be read.
+    """
+    rows = old = table_from_bytes(data)
+    for place in range(old.num_columns):
+        with suppress(pa.ArrowException, TableError):
+            alone = readable(with_intervals(old.select([place])))
+            rows = rows.set_column(place, alone.field(0), alone[0])
+    return None if rows.schema.equals(old.schema, check_metadata=True) else table_to_bytes(rows)
 
 
 def _is_foreign(kind: pa.DataType) -> bool:

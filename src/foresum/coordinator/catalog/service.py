@@ -219,6 +219,9 @@ class Catalog:
                 self.access.require_table(caller, old, "replace")
             elif old and not (old.uploader in (None, caller.user) and may_change(caller, old)):
                 raise _taken(old)  # whatever the rows, or they could be guessed
+            is_repeated = old and old.is_lookup and not replace
+            if old and is_repeated and await self.following.for_job(old, is_joined=False) != old:
+                return await step()  # an earlier release's, as it would now be stored
             counted = await self._admit_upload(old, caller.user, entry.size)
             if old and not replace:
                 is_same = old.is_lookup and old.lookup == entry.lookup

@@ -12,7 +12,6 @@ import asyncio
 import time
 from contextlib import suppress
 
-import pyarrow as pa
 from cachetools import LRUCache
 from msgspec.structs import replace
 
@@ -22,11 +21,10 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.surveying import await_workers, inspect_chunks
 from foresum.coordinator.workers import Workers
-from foresum.model.codec import ChunkSet, table_from_bytes, table_to_bytes
+from foresum.model.codec import ChunkSet, table_from_bytes
 from foresum.model.crossing import needs_note, stored_types
 from foresum.model.entry import Entry
-from foresum.model.errors import Error, Fenced, TableError, Unavailable
-from foresum.model.synopsis import Synopsis
+from foresum.model.errors import Error, Fenced, NotFound, TableError, Unavailable
 from foresum.model.table import EDITION, NO_TABLE, Chunk, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
@@ -38,19 +36,24 @@ RETRY_SECONDS = 30.0
 class Upgrades:
     def __init__(self, entries: Entries, workers: Workers, refresher: Refresher) -> None:
         self._entries, self._workers, self._refresher = entries, workers, refresher
-        self._current = LRUCache[str, bool](1 << 16)
-        """Lineages, and uploads' blobs. One that is up to date stays so."""
+        self._current = LRUCache[str, set[str]](1 << 16)
+        """Lineages, and uploads' blobs. One that is up to date stays so.
+
+        Each has the blobs that its upgrade replaced, as a job may have read its entry before that.
+        """
         self._tried: dict[str, float] = {}
         self._under_way: dict[str, asyncio.Task[None]] = {}
         self._background = Background()
 
     async def for_job(self, entry: Entry) -> Entry:
         """The entry to pin. Raises `TableError` if its files can no longer be taken as they are."""
-        if entry.table is None or entry.lineage in self._current:
+        replaced = self._current.get(entry.lineage)
+        if entry.table is None or (replaced is not None and replaced.isdisjoint(entry.blobs)):
             return entry
-        if entry.lineage not in self._under_way:
-            self._under_way[entry.lineage] = self._background.start(self._upgrade(entry))
-        await asyncio.shield(self._under_way[entry.lineage])
+        if replaced is None:
+            if entry.lineage not in self._under_way:
+                self._under_way[entry.lineage] = self._background.start(self._upgrade(entry))
+            await asyncio.shield(self._under_way[entry.lineage])
         return (await self._entries.require(entry.name))[0]
 
     async def retyped(self, entry: Entry) -> Entry:
@@ -58,13 +61,10 @@ class Upgrades:
         is_known = entry.is_retyped or is_given(entry.name) or entry.lookup in self._current
         if is_known or not entry.lookup:
             return entry
-        rows = old = table_from_bytes(await self._entries.blobs.get(entry.lookup))
-        with suppress(pa.ArrowException):  # its other columns can still be read
-            rows = await asyncio.to_thread(retyping.readable, old)
-        if rows.schema.equals(old.schema, check_metadata=True):
-            self._current[entry.lookup] = True
+        old = await self._entries.blobs.get(entry.lookup)
+        if (data := await asyncio.to_thread(retyping.renewed, old)) is None:
+            self._current[entry.lookup] = set()
             return entry
-        data = await asyncio.to_thread(table_to_bytes, rows)
         while True:
             now, revision = await self._entries.require(entry.name)
             new = replace(
@@ -107,7 +107,8 @@ class Upgrades:
             if outdated:
                 raise _awaiting(entry.name, table.by_id[outdated.min()])
             if await self._learn_units(entry.name, table):
-                self._current[entry.lineage] = True
+                now, _ = await self._entries.require(entry.name)
+                self._current[entry.lineage] = entry.blobs - now.blobs
         except TableError as error:
             raise TableError(
                 f"{entry.name} was added by an older release, which may have misread it: {error}. "
@@ -149,9 +150,10 @@ class Upgrades:
             columns = (await self._entries.load(entry.table, Table)).layout.columns
             if not (noted := {column.name for column in columns if needs_note(column.type)}):
                 return
-            rows = table_from_bytes(await self._entries.blobs.get(entry.lookup))
-            if noted.issubset(stored_types(rows.schema)):
-                return
+            with suppress(NotFound):  # or they are lost
+                rows = table_from_bytes(await self._entries.blobs.get(entry.lookup))
+                if noted.issubset(stored_types(rows.schema)):
+                    return
             entry = replace(entry, lookup=None, is_deferred=True, surveys=entry.surveys + 1)
             if await self._entries.write(entry, revision):
                 return
@@ -159,10 +161,8 @@ class Upgrades:
     async def _set_aside(self, name: str) -> None:
         while True:
             entry, revision = await self._entries.require(name)
-            if entry.synopsis is None:
-                return
-            stored = await self._entries.load(entry.synopsis, Synopsis)
-            if stored.edition == EDITION:
+            stored = await self._entries.synopsis_of(entry)
+            if stored is None or stored.edition == EDITION:
                 return
             table = await self._entries.load(entry.table, Table)
             rest = await self._entries.store_synopsis(trusted(stored, table), table, None)

@@ -187,6 +187,9 @@ class Upkeep:
         async def wanted() -> list[Pack]:
             nonlocal entries, contents
             entries = await self._entries.all()  # first: a job pins only what a table has named
+            for entry in entries:
+                if entry.synopsis not in contents:  # if it is lost, the next sweep does without it
+                    await self._entries.synopsis_of(entry)
             blobs = {entry.synopsis for entry in entries if entry.synopsis} | await pinned()
             contents = {blob: contents.get(blob) or await self._contents(blob) for blob in blobs}
             return [pack for held in contents.values() for pack in held.packs]
@@ -251,7 +254,7 @@ class Upkeep:
         if entry is None or not entry.wants_synopses or entry.lineage != due.lineage:
             raise Fenced(f"{name} is gone")
         table = await self._entries.load(entry.table, Table)
-        previous = await self._entries.load(entry.synopsis, Synopsis) if entry.synopsis else None
+        previous = await self._entries.synopsis_of(entry)
         demands, newest = self._traffic.recent(entry)
         keys = {demand_key(name, table.layout), *(previous.forebears if previous else ())}
         demands = [demand for demand in demands if demand.table in keys]

@@ -231,7 +231,9 @@ class PlannerProcess:
 
     async def _load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
         listed = await self._versions.load(table, Table)
-        return listed, await self._versions.load(synopsis, Synopsis) if synopsis else None
+        with suppress(NotFound):  # without one that is lost, every chunk is scanned
+            return listed, await self._versions.load(synopsis, Synopsis) if synopsis else None
+        return listed, None
 
     async def _source(self, job: Job) -> Source:
         table, synopsis = await self._load(job.table, job.synopsis)

@@ -6,8 +6,8 @@
 
 **Cause:** DuckDB reads an Arrow dictionary as text, whether or not it is ordered.
 
-**Fix:** The coordinator notes such a column as an `ENUM`. That lists only the values that some row has, so it shows
-nothing that a filter took out, and outlives a purge. Categories inside lists or structs stay text, as do those of an
-upload by an earlier release.
+**Fix:** The coordinator notes such a column as an `ENUM`. A first fix listed only the values that some row had, so two
+columns of one category got different types, and compared as text. It lists them all, and a purge leaves out those that no
+such column has. Categories inside lists or structs stay text.
 
 **Test:** `test_ordered_categories_keep_their_order`, in `tests/client/test_uploads.py`.

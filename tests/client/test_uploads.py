@@ -193,3 +193,20 @@ def test_numbers_of_types_that_duckdb_lacks_keep_their_values(db):
 def test_a_column_that_no_query_could_read_is_refused(db, values):
     with pytest.raises(foresum.TableError, match=r"x is (decimal256|dense_union)"):
         db.upload("unreadable", pa.table({"x": values}))
+
+
+def test_columns_that_share_categories_compare_by_them(db):
+    was, now = (pd.Categorical([each], TIERS, ordered=True) for each in ("low", "high"))
+    sql = "SELECT now > was, (lag(was, 1, 'unused') OVER ())::TEXT FROM t"
+    found = answer(db, pd.DataFrame({"was": was, "now": now}), sql)
+    assert [column[0].as_py() for column in found.columns] == [True, "unused"]
+
+
+def test_the_keys_of_an_index_of_several_levels_are_kept(db):
+    found = answer(db, pd.concat({2020: TWICE, 2021: TWICE}), "SELECT DISTINCT * FROM t")
+    assert (len(found), set(found["__index_level_0__"].to_pylist())) == (4, {2020, 2021})
+
+
+def test_an_index_keeps_its_name_beside_two_levels_of_columns(db):
+    frame = TWICE.groupby("k").agg({"x": ["sum", "max"]})
+    assert answer(db, frame, "SELECT k FROM t ORDER BY k")[0].to_pylist() == [1, 3]

@@ -106,7 +106,19 @@ def test_an_upload_keeps_no_unused_value_of_an_enum(cluster, db, depth):
     assert before["v"].to_pylist() == values
     purge(db, "names")
     assert files_with(ERASED, cluster.folder) == []
-    assert db.submit("FROM names").result() == before
+    after = db.submit("FROM names").result()
+    assert (after.schema, after.to_pylist()) == (before.schema, before.to_pylist())
+
+
+def test_categories_keep_their_order_through_purges(cluster, db):
+    kind = pl.Enum(["low", ERASED, "mid", "high"])
+    was, now = pl.Series(["mid", "low"], dtype=kind), pl.Series(["high", "mid"], dtype=kind)
+    db.upload("tiers", pl.DataFrame({"was": was, "now": now}))
+    for _ in range(2):
+        purge(db, "tiers")
+    assert files_with(ERASED, cluster.folder) == []
+    found = db.submit("SELECT bool_and(now > was) AS rose, max(now) AS top FROM tiers").result()
+    assert found.to_pylist() == [{"rose": True, "top": "high"}]
 
 
 def hiding_places():

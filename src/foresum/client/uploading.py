@@ -45,14 +45,21 @@ def _refuse_unaligned(columns: Mapping[Any, Any]) -> None:
 
 def _with_index(frame: Any) -> Any:
     """A copy, in which each level of the index is a column, unless it only numbers the rows."""
-    index, frame = frame.index, frame.reset_index(drop=True)
+    index, frame, kept = frame.index, frame.reset_index(drop=True), []
     for place, name in enumerate(index.names):
         level = index.get_level_values(place).to_series().reset_index(drop=True)
-        is_taken = name is not None and name in frame.columns
-        if frame[name].equals(level) if is_taken else name is None and level.dtype.kind in "iu":
+        is_taken = name is not None and name in list(frame.columns)
+        if is_taken and frame[name].equals(level):
             continue
-        frame[f"__index_level_{place}__" if name is None or is_taken else name] = level
-    return frame
+        if name is None and level.dtype.kind in "iu" and (index.nlevels == 1 or _counts(level)):
+            continue
+        kept.append(level.rename(f"__index_level_{place}__" if name is None or is_taken else name))
+    return sys.modules["pandas"].concat([frame, *kept], axis=1) if kept else frame
+
+
+def _counts(level: Any) -> bool:
+    """Whether it has each number from zero up. Beside other levels, any others may be keys."""
+    return set(level) == set(range(level.nunique()))
 
 
 def _column(name: object, values: Any) -> Any:

@@ -4,11 +4,11 @@ from contextlib import suppress
 
 import pyarrow as pa
 
+from foresum.coordinator.catalog import categories
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.crossing import STORED
 from foresum.model.errors import TableError
 from foresum.model.intervals import with_intervals
-from foresum.model.lexing import literal
 from foresum.model.nesting import with_leaves
 from foresum.model.spelling import types_in
 
@@ -33,10 +33,7 @@ def readable(rows: pa.Table) -> pa.Table:
         plain, decoded = bare(field), bare(field, decodes=True)
         if plain != decoded:
             rows = rows.set_column(place, decoded, rows[place].cast(plain.type).cast(decoded.type))
-        if (enum := _enum_of(rows[place])) and STORED not in (field.metadata or {}):
-            noted = field.with_metadata((field.metadata or {}) | {STORED: enum})
-            rows = rows.set_column(place, noted, rows[place])
-    return rows
+    return categories.noted(rows)
 
 
 def renewed(data: bytes | memoryview) -> memoryview | None:
@@ -80,19 +77,6 @@ def _native(name: str, column: "pa.ChunkedArray") -> "pa.ChunkedArray":
     if any(map(_is_foreign, types_in(native.type))):
         raise TableError(f"{name} is {column.type}, which no query can read. Give it another type")
     return native
-
-
-def _enum_of(column: "pa.ChunkedArray") -> str | None:
-    """The type that keeps the order of categories of text. It names only those that a row has."""
-    if not (pa.types.is_dictionary(column.type) and column.type.ordered and len(column)):
-        return None
-    if column.type.value_type not in (pa.string(), pa.large_string(), pa.string_view()):
-        return None
-    coded = column.cast(pa.dictionary(pa.int32(), pa.large_string(), True)).combine_chunks()
-    used = coded.dictionary.take(coded.indices.unique().drop_null().sort()).drop_null()
-    names = used.unique().to_pylist()
-    is_spelt = names and not any("\0" in name for name in names)
-    return f"ENUM({', '.join(map(literal, names))})" if is_spelt else None
 
 
 def bare(field: "pa.Field", decodes: bool = False, is_in_array: bool = False) -> "pa.Field":

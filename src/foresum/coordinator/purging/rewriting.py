@@ -13,12 +13,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from foresum.coordinator.catalog import categories
 from foresum.coordinator.catalog.retyping import bare
 from foresum.model.codec import table_from_bytes, table_to_bytes
 
 
 def rewritten(data: bytes | memoryview) -> memoryview:
-    rows = table_from_bytes(data)
+    rows = categories.narrowed(table_from_bytes(data))
     fields = [bare(field) for field in rows.schema]
     columns = [_values(c.cast(field.type)) for c, field in zip(rows.columns, fields, strict=True)]
     return table_to_bytes(pa.table(columns, schema=pa.schema(fields)))

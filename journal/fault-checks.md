@@ -934,3 +934,27 @@ partitions, lost disks or changing files, and did not recompute early answers fr
 087dcea runs each of those tests with one worker and with two. Another reviewer found them as strict as the first form in what the
 manual promises, and all four cases of damage fail with the source of 33f79d1. With two workers they allow eight jobs for one that
 reads only blocks, so a planner that misroutes chunks now and then would pass.
+
+## Statements, cancels, purges, restores, a lone coordinator and 136 workers
+
+[The manual](../docs/promises.md#results) has the five clean runs. There were three more, besides the short test:
+
+| Run | Outcome |
+| --- | --- |
+| 136 workers, seed 3301, first | The harness crashed at a partition, whose rules were too long for an argument of `nft`. Nothing was judged. |
+| The same, second | **Failed** after 18 faults: c0 stayed unfit, [by a bug of the harness](bug-skewed-nodes-stayed-slow.md). Its 1,678 jobs had no wrong answer. |
+| `--statements --purges --restores 1 --faults 6 --jobs 8 --seed 1`, with an earlier form of the statements' checks | Clean |
+
+No run found a bug in the product. To see that they could, two runs on a lone coordinator had bugs put into a copy of the source:
+
+| Bug | Caught as |
+| --- | --- |
+| A backup leaves out some jobs, the views and the newest audit records | `durable`, `recovers`, `statements` and `audit`, after the restore |
+| `CREATE TABLE AS` stores its table though the name was written meanwhile | `statements` |
+| A statement that has taken effect can be cancelled | `recovers`, in a run of 50 faults. One of 8 missed it. |
+| A purge neither sweeps blobs nor rewrites the ledger's files | `purges`, after both of its purges |
+| A purge only fails to rewrite the ledger's files | **Missed**, in a run with one purge. Later writes had probably overwritten the value. |
+
+So a short run shows little, and `tests/purge` remains the check of the ledger's files. A run has only two or three purges, as each
+waits for jobs on a busy pool, for absent nodes and for the search. The restored backups of seeds 2803 and 2804 were early ones, with
+256 and 122 jobs. Those of 2801 and 2802 had 595 and 1,528 in all.

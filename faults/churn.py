@@ -66,13 +66,19 @@ class History:
     def had(self, values: Counter[int], since: float, until: float) -> bool:
         return any(s.began <= until and since <= s.ended and s.values == values for s in self.spans)
 
+    def nearest(self, values: Counter[int]) -> str:
+        span = min(self.spans[::-1], key=lambda s: len((s.values - values) + (values - s.values)))
+        more, less = dict(values - span.values), dict(span.values - values)
+        return f"that of {span.began:.1f} to {span.ended:.1f}, with {more} and without {less}"
+
 
 def rows(*values: int) -> pa.Table:
     return pa.table({"x": pa.array([value for value in values for _ in range(ROWS)], pa.int64())})
 
 
 def parquet(value: int) -> bytes:
-    pq.write_table(rows(value), sink := pa.BufferOutputStream())
+    """All are of one size."""
+    pq.write_table(rows(value), sink := pa.BufferOutputStream(), compression="none")
     return sink.getvalue().to_pybytes()
 
 
@@ -85,12 +91,20 @@ def _write(path: Path, value: int) -> Path:
 def _in_folders(
     world: World, history: History, dice: random.Random, root: Path, source: str
 ) -> Steps:
-    """Files move to new folders, twice in a row, are rewritten in place, and lose their mount."""
+    """Files move to new folders, twice in a row, are rewritten in place, and lose their mount.
+
+    One that has just moved is overwritten, and not emptied first. A new file with no footer has no
+    rows, so the files would really be in a state without it, which could hide one that was missed.
+    """
     values, mount, disk = itertools.count(FILES), root / "mount", root.with_name("disk")
-    files = {_write(root / f"{n % 3}/{n}/a.parquet", n): n for n in range(4, FILES)}
+    files = {_write(root / f"{n % 3}/{n}/a.parquet", n): n for n in range(8, FILES)}
+    still = {_write(root / f"still/{n}.parquet", n): n for n in range(4, 8)}
     for n in range(4):
         _write(disk / f"{n}.parquet", n)
     mount.mkdir()
+
+    def present() -> list[int]:
+        return [*range(4), *still.values(), *files.values()]
 
     def attach() -> object:
         return command("mount", "--bind", disk, mount) if world.can_mount else disk.rename(mount)
@@ -113,8 +127,11 @@ def _in_folders(
                 old.parent.rmdir() if dice.random() < 0.9 else None
                 time.sleep(dice.random() / 30)
         files[path] = next(values)
-        with history.becoming([*range(4), *files.values()]):
-            _write(path, files[path])
+        with history.becoming(present()), path.open("r+b", buffering=0) as file:
+            file.write(parquet(files[path]))
+        still[path := dice.choice(sorted(still))] = next(values)
+        with history.becoming(present()):
+            _write(path, still[path])
         if step % 40 == 6:
             history.unmounted.append(away := Span(Counter(), time.monotonic()))
             detach()

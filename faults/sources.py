@@ -98,7 +98,7 @@ class Trial:
                 if not (answer.is_excused or (is_away and "/mount/" in answer.error)):
                     yield f"{what} failed: {answer.error}"
             elif not (answer.stale or history.had(answer.values, *span)):
-                yield f"{what} is fresh, and of no state: {sorted(answer.values.elements())}"
+                yield f"{what} is fresh, and of no state then: {history.nearest(answer.values)}"
             elif answer.stale and self.source in churn.GROWING and answer.received < calm_until:
                 yield f"{what} is stale with no fault on: {answer.stale}"
         if (last := self.answers[-1]).stale or last.values != history.spans[-1].values:

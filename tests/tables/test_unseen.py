@@ -267,3 +267,16 @@ def test_a_file_that_was_left_out_is_not_forgotten_with_its_worker(cluster, db, 
     put(first / "c.parquet", x=[2])
     eventually(lambda: db.table(name).info.chunks == 2)
     assert "b.parquet" in answer(db, f"SELECT sum(x) FROM {name}")[1]
+
+
+@pytest.mark.parametrize("inside", ["disk", "disk/day=1"])
+def test_a_mount_that_goes_just_after_its_listing_is_not_taken_for_deleted(tmp_path, inside):
+    """Its folders are asked about a moment later, and must not be noted as they then are."""
+    put(tmp_path / inside / "a.parquet", x=[1])
+    held = {inside: f"{inside}/a.parquet"}
+    noted = check_folders(CheckFolders([inside], [], {}, held), tmp_path).identities
+    (tmp_path / "disk").rename(tmp_path / "away")
+    (tmp_path / "disk").mkdir()
+    noted = check_folders(CheckFolders([inside], [], noted, held), tmp_path).identities
+    found = check_folders(CheckFolders([], [inside], noted, held), tmp_path)
+    assert found.unmounted == {inside: "disk"}

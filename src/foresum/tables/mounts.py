@@ -32,8 +32,8 @@ class CheckFolders(Struct, frozen=True):
     """Those that held some, and hold none now."""
     noted: dict[str, int]
     """The `identities` of the last reply."""
-    missed: dict[str, str] = {}
-    """For each emptied folder, one of the files that it held."""
+    witnesses: dict[str, str] = {}
+    """For each of those folders, one of the files that it held."""
     bare: list[str] = []
     """Folders in which another worker found nothing."""
 
@@ -68,15 +68,29 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         nearest = next((above for above in chain if (base / above).is_dir()), chain[-1])
         if mounts := [each for each in chain if is_lost(each)]:
             unmounted[folder] = mounts[-1]
-        elif folder in order.missed and (base / order.missed[folder]).is_file():
+        elif folder in order.witnesses and (base / order.witnesses[folder]).is_file():
             unmounted[folder] = folder  # it was away only while it was listed
         elif not (is_same(nearest) or is_cleared(nearest) or _has_files(base / nearest)):
             unmounted[folder] = nearest
     holding, kept = with_parents(order.holding), with_parents(unmounted)
     identities = {folder: _identity(base / folder) for folder in holding}
     identities |= {f + MOUNTED: 1 for f in holding if is_mounted(f)}
+    changed = {f for f in holding if order.noted.get(f, identities[f]) != identities[f]}
+    kept += changed - _still_holding(order, base, changed, identities)
+    identities |= {
+        f + MOUNTED: 1 for f in holding if f not in changed and f + MOUNTED in order.noted
+    }
     identities |= _only(order.noted, kept + [f + MOUNTED for f in kept])
     return Folders(identities, unmounted, [f for f in order.bare if _has_files(base / f)])
+
+
+def _still_holding(
+    order: CheckFolders, base: Path, folders: set[str], identities: Mapping[str, int]
+) -> set[str]:
+    """A disk may have gone since it was listed, and its bare mount point must not be noted."""
+    there = (f for f in order.holding if folders and (base / order.witnesses.get(f, f)).is_file())
+    found = folders.intersection(with_parents(there))
+    return {folder for folder in found if _identity(base / folder) == identities[folder]}
 
 
 def with_parents(folders: Iterable[str]) -> list[str]:

@@ -57,8 +57,8 @@ async def check_folders(
             for some in (files, held.get(holder, []))
         )
         emptied = sorted(before.keys() - now.keys() - set(looks.seen[holder].deleted))
-        missed = {folder: before[folder] for folder in emptied}
-        order = CheckFolders(sorted(now), emptied, places.folders.get(holder, {}), missed)
+        witnesses = now | {folder: before[folder] for folder in emptied}
+        order = CheckFolders(sorted(now), emptied, places.folders.get(holder, {}), witnesses)
         orders.append((order, [looks.by[holder]], CALL_SECONDS))
     return dict(zip(listings, await ask_each(workers, orders, Folders), strict=True))
 

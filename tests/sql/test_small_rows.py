@@ -40,6 +40,7 @@ def rows(table):
         "SELECT map(list(name) FILTER (id > 0), list(rate) FILTER (T.id > 0))['eur'] FROM {} t",
         "SELECT map(list(name), list((SELECT rate FROM small WHERE id = t.id)))['eur'] FROM {} t",
         "SELECT arg_min((SELECT rate FROM small WHERE id = t.id), name) FROM {} t",
+        "SELECT map(a, c)['eur'] FROM (SELECT list(name) a, list(rate) b, b AS c FROM {})",
         "SELECT list(rate)[list_position(list(name), 'eur')] FROM {}",
         "SELECT list(rate)[list_position(split(string_agg(name), ','), 'eur')] FROM {}",
         "SELECT r FROM (SELECT unnest(a) n, unnest(b) r FROM "
@@ -68,6 +69,8 @@ def test_lists_pair_up(desk, sql, table):
         f"SELECT id, row_number() OVER (ORDER BY id) FROM ({CAST}) ORDER BY id",
         f"WITH c AS ({CAST}) SELECT a.id, row_number() OVER (ORDER BY a.id) "
         "FROM c a JOIN c b ON a.id = b.id + 1 ORDER BY 1",
+        "SELECT a FROM (SELECT first(name ORDER BY id) a, first(code::INT ORDER BY id) FROM small)",
+        "SELECT a FROM (SELECT list(id ORDER BY id) a, list(code::INT ORDER BY id) b FROM small)",
         "SELECT lag(id) OVER (ORDER BY id) FROM (SELECT * REPLACE (code::INT AS code) FROM small)",
         f"SELECT row_number() OVER (ORDER BY p) FROM ({CAST}) s(p, x)",
         f"SELECT row_number() OVER (ORDER BY p) FROM ({CAST}) s(p)",

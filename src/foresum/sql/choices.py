@@ -15,7 +15,7 @@ from foresum.sql.parse import Node, is_table, walk
 from foresum.sql.picks import settle_picks
 from foresum.sql.sums import make_exact
 from foresum.sql.ties import break_ties
-from foresum.sql.unread import unread_columns
+from foresum.sql.unread import unread_columns, unread_items
 
 RESULT_PREFIX = "stage "
 """Of the names of stages' results."""
@@ -29,6 +29,7 @@ _SCHEMAS = ("main", "system")
 
 def settle_calls(drafter: Drafter, query: Node) -> None:
     """Every window, and the aggregates of all but the large tables' rows."""
+    unread = unread_columns(query)
     for select in _selects(query):
         calls = [node for node in _own_nodes(select) if node.get("class") == "WINDOW"]
         own = list(filter(is_aggregate, _own_nodes(select)))
@@ -36,9 +37,13 @@ def settle_calls(drafter: Drafter, query: Node) -> None:
         for call in calls if is_large else calls + own:
             _settle(drafter, call)
         is_ordered = is_over_sorted(select) or (not is_large and _is_over_result(select))
-        own = list(filter(is_aggregate, own))
-        order_lists(drafter, select, own, is_ordered)
-        settle_picks(drafter, select, [c for c in calls if c["class"] == "WINDOW"] + own)
+        calls = [*(c for c in calls if c["class"] == "WINDOW"), *filter(is_aggregate, own)]
+        items = unread_items(select, unread.get(id(select), frozenset()))
+        idle = set(map(id, walk({"items": items})))
+        for is_idle in (False, True):  # so that no value that is unread becomes a sort key
+            some = [call for call in calls if (id(call) in idle) == is_idle]
+            order_lists(drafter, select, list(filter(is_aggregate, some)), is_ordered)
+            settle_picks(drafter, select, some)
 
 
 def settle_finished(drafter: Drafter, query: Node) -> None:

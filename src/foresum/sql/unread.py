@@ -55,6 +55,13 @@ def unread_below(select: Node, unread: Names) -> Names:
     return (computed & unread if stars else computed) - names
 
 
+def unread_items(select: Node, unread: Names) -> list[Node]:
+    """Of those columns, the ones that no later item reads by its alias."""
+    items = select["select_list"]
+    named = ((i, item) for i, item in enumerate(items) if name_of(item) in unread)
+    return [item for i, item in named if name_of(item) not in _mentioned({"later": items[i + 1 :]})]
+
+
 def name_of(item: Node) -> str:
     return table_key(item["alias"] or item.get("column_names", [""])[-1])
 

@@ -59,7 +59,7 @@ disks.
 nor did one whose files all had other copies.
 
 **Fix.** `Places.unmounted` keeps the folders that a worker lost with a disk, until it lists a file there, and a purge
-bars that worker. A replace counts a holder that now lists nothing as forgotten. A drop before the first purge still
-loses this note, as the cluster never forgot that worker.
+bars that worker. A replace counts a holder that now lists nothing as forgotten. A drop leaves those workers' names
+under `catalog/unmounted/`, for later purges of that name.
 
 **Test.** `test_its_disk_was_not_mounted` in `tests/purge/test_returning.py`.

@@ -160,17 +160,21 @@ def test_dropped_before_its_first_purge(cluster, db, is_added_first):
     pair.check()
 
 
-@pytest.mark.parametrize("how", ["forgotten", "unnoticed", "replaced"])
+@pytest.mark.parametrize("how", ["forgotten", "unnoticed", "replaced", "dropped"])
 def test_its_disk_was_not_mounted(cluster, db, how):
     pair = Pair(cluster, db, f"bare_{how}")
     (disk := pair.down.folder / "chunks").rename(away := pair.down.folder / "away")
     disk.mkdir()
     pair.start()
-    if how == "unnoticed":  # as all its files have other copies
+    if how in ("unnoticed", "dropped"):  # as all its files have other copies
         pair.table.refresh()
     pair.file(pair.up, "b").unlink()
     pair.add_again() if how == "replaced" else pair.table.refresh(forget_absent=how == "forgotten")
+    if how == "dropped":
+        pair.table.drop()
     purge(db, pair.name)
+    if how == "dropped":
+        pair.add_again()
     away.rename(disk)
     pair.check()
 

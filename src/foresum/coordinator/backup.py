@@ -37,12 +37,12 @@ from foresum.model.codec import decode, encode
 from foresum.model.entry import FENCE, GRANTS, TABLES, TOMBSTONES, Entry
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.job import Job, Progress
-from foresum.model.purge import PURGES, Purge
+from foresum.model.purge import PURGES, UNMOUNTED, Purge
 from foresum.wire import Handlers
 
 KEPT = (TOMBSTONES, GRANTS, TABLES, INTENTS, rules.JOB, rules.SNAPSHOT, rules.PROGRESS)
 """These are the backup's alone."""
-MERGED = (OPEN, SEALED, TOKENS, PURGES, ROSTER, NAMES, rules.DELETED)
+MERGED = (OPEN, SEALED, TOKENS, PURGES, UNMOUNTED, ROSTER, NAMES, rules.DELETED)
 """A cluster keeps its own beside the backup's."""
 ABANDONED = "cluster/restoring"
 """An earlier release served with it for ever, if a restore was given up."""

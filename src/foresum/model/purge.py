@@ -12,6 +12,12 @@ PURGES = "catalog/purges/"
 PURGE_BEGUN, PURGE_CLEARED = "catalog/purge-begun", "catalog/purge-cleared"
 """Marks. Any purge writes one with its table's new entry, and the other once the ledger names
 nothing of the old files."""
+UNMOUNTED = "catalog/unmounted/"
+"""By dropped table, the workers whose disks it was missing. A purge of its name bars them."""
+
+
+def unmounted_key(name: str) -> str:
+    return UNMOUNTED + key_of(name).removeprefix(TABLES)
 
 
 def purge_key(name: str) -> str:

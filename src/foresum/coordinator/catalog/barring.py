@@ -12,8 +12,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.looking import Differences, differences
+from foresum.ledger import View
+from foresum.model.codec import decode
 from foresum.model.entry import Places
-from foresum.model.purge import Purge
+from foresum.model.purge import Purge, unmounted_key
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, Listed
 from foresum.tables.listing import WILDCARD
@@ -34,6 +36,11 @@ def may_share_files(*sources: str) -> bool:
     roots = (takewhile(lambda part: not WILDCARD.search(part), parts) for parts in paths)
     is_nested = all(len(set(parts)) == 1 for parts in zip(*roots, strict=False))
     return is_nested and all(source.startswith(ON_WORKERS) for source in sources)
+
+
+def unmounted_of(view: View, name: str) -> set[str]:
+    record = view.get(unmounted_key(name))
+    return decode(record.value, set[str]) if record else set()
 
 
 def begun(purge: Purge, last: Purge | None, source: str, forgotten: Set[str]) -> Purge:

@@ -24,6 +24,7 @@ from foresum.coordinator import reach
 from foresum.coordinator.access import Access, made_from, may_change
 from foresum.coordinator.catalog import receipts, retyping, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
+from foresum.coordinator.catalog.barring import unmounted_of
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
@@ -43,6 +44,7 @@ from foresum.model.config import Config
 from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
+from foresum.model.purge import unmounted_key
 from foresum.tables import ON_WORKERS, settle
 
 ROSTER = "catalog/workers"
@@ -248,10 +250,14 @@ class Catalog:
         """Its blobs and samples go once no job needs them. Its files are never touched."""
 
         async def step() -> None:
-            entry, revision = await self._entries.read(name)
+            (entry, revision), left = await self._entries.read(name), {}
             if entry:
                 self.access.require_table(caller, entry, "drop")
-            await attempt.commit(None, revision)
+                with suppress(NotFound, Unavailable):  # a damaged table can still be dropped
+                    if lost := set((await self.refresher.places(entry)).unmounted):
+                        lost |= unmounted_of(self._mirror.records, name)
+                        left = {unmounted_key(name): encode(sorted(lost))}
+            await attempt.commit(None, revision, beside=left)
 
         await attempt.run(step)
 

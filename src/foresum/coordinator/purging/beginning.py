@@ -113,6 +113,7 @@ class Beginning:
         view = self.store.mirror.records
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
         forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
+        forgotten |= barring.unmounted_of(view, name)
         purge = barring.begun(purge, last, old.source if old else "", forgotten)
         if old and old.source:
             return await self._afresh(old, purge)

@@ -4,12 +4,15 @@ import asyncio
 import time
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 import foresum
+from foresum.blobs import LocalBlobStore, blob_id
+from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.jobs import rules
 from foresum.ledger.sqlite import SqliteLedger
-from foresum.model.codec import decode, encode
+from foresum.model.codec import decode, encode, table_to_bytes
 from foresum.model.entry import Entry, key_of
 from foresum.model.job import Job, Progress, Request
 from tests.upgrade.make import TOTALS
@@ -18,9 +21,11 @@ pytestmark = pytest.mark.filterwarnings("ignore:.*new version")
 JOINED = "SELECT count(*) FROM hidden, headless"
 
 
-async def leave_running(questions):
+async def leave_running(questions, *uploads):
     """As the first release recorded them: with no edition, lineage or list of tables."""
     ledger = SqliteLedger(Path("misread/coordinator-0/ledger.sqlite"))
+    for upload in uploads:
+        await ledger.commit({}, {key_of(upload.name): encode(upload)})
 
     async def entry(name):
         return decode((await ledger.get(key_of(name))).value, Entry)
@@ -62,3 +67,15 @@ def test_it_counts_again_what_its_snapshots_had_counted():
         job = foresum.connect(cluster.url).job(job.id)
         assert job.wait_exact(60).moves == 1
         assert job.verify() == []
+
+
+@pytest.mark.parametrize("release", ["format-1"], indirect=True)
+def test_it_reads_an_upload_as_a_new_job_would():
+    tags = pa.FixedSizeListArray.from_arrays(pa.array(["red", "blue"]).dictionary_encode(), 2)
+    data = table_to_bytes(pa.table({"tags": tags}))
+    blob = blob_id(data, OWNER)
+    LocalBlobStore(Path("misread/coordinator-0/blobs")).write(blob, data)
+    questions = {"tagged": ("SELECT max(tags[2]) FROM hidden, tagged", "hidden", "tagged")}
+    asyncio.run(leave_running(questions, Entry(name="tagged", lookup=blob, rows=1)))
+    with foresum.LocalCluster("misread", workers=1, planners=1) as cluster:
+        assert foresum.connect(cluster.url).job("tagged").result(60)[0].to_pylist() == ["blue"]

@@ -1,5 +1,6 @@
 """Pins the tables of a recorded job again, by the same checks as a submit's."""
 
+import asyncio
 from collections.abc import Container
 
 from msgspec.structs import replace
@@ -7,6 +8,8 @@ from msgspec.structs import replace
 from foresum.blobs import Blobs
 from foresum.coordinator import reach
 from foresum.coordinator.access import is_given
+from foresum.coordinator.catalog import retyping
+from foresum.coordinator.catalog.entries import OWNER
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.pinning import staleness
 from foresum.model.access import Guard
@@ -79,10 +82,15 @@ class Repinning:
         return replace(job, edition=EDITION, reads={})
 
     async def _with_lookup(self, job: Job, name: str) -> Job:
-        """Only rows that were read from files can have been misread."""
-        stored = self._catalog.access.entry(name)
-        if is_given(name) or (stored and stored.lookup and stored.is_lookup):
+        """Files are read again. Of an upload, it keeps the rows that it pinned."""
+        if is_given(name):
             return job
+        stored = self._catalog.access.entry(name)
+        if stored and stored.lookup and stored.is_lookup:
+            old = await self._blobs.get(job.lookups[name])
+            if (data := await asyncio.to_thread(retyping.renewed, old)) is None:
+                return job
+            return replace(job, lookups=job.lookups | {name: await self._blobs.put(data, OWNER)})
         if stored is None or stored.guard.id != _guard(job, name).id:
             raise _outdated(f"{name} has since been dropped or replaced")
         entry = await self._for_job(stored, is_joined=True)

@@ -163,6 +163,43 @@ def test_series_are_paired_only_if_their_indexes_agree(db):
     assert rows == {"a": [1, 2], "b": [10, 20], "c": [20, 10]}
 
 
+NOONS = pd.date_range("2024-01-01 12:00", periods=2, tz="UTC")
+PAIRS = pd.DataFrame({"k": [1, 2], "at": NOONS})
+
+
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        (pd.Index([1, 2]), pd.Index([1, 2], "Int64")),
+        (pd.Index([1, 2]), pd.Index([1, 2], "int64[pyarrow]")),
+        (pd.Index([1, np.nan]), pd.Index([1, None], "Int64")),
+        (NOONS, NOONS.tz_convert("Asia/Tokyo")),
+        (
+            pd.MultiIndex.from_frame(PAIRS),
+            pd.MultiIndex.from_frame(PAIRS.convert_dtypes(dtype_backend="pyarrow")),
+        ),
+    ],
+)
+def test_the_same_labels_in_another_type_pair_series(db, one, other):
+    low = pd.Series([1, 2], one)
+    with pytest.raises(foresum.TableError, match="different indexes"):
+        db.upload("paired", {"a": low, "b": pd.Series([20, 10], other[::-1])})
+    table = db.upload("paired", {"a": low, "b": pd.Series([10, 20], other)})
+    rows = db.submit("FROM paired ORDER BY a").result().to_pydict()
+    table.drop()
+    assert rows == {"a": [1, 2], "b": [10, 20]}
+
+
+def test_a_tensor_of_half_floats_keeps_its_values(db):
+    halves = np.array([[0.1, 2], [3, 4]], np.float16)
+    tensor = pa.FixedShapeTensorArray.from_numpy_ndarray(halves)
+    rows = pa.table({"x": tensor, "inner": pa.StructArray.from_arrays([tensor], ["x"])})[1:]
+    table = db.upload("tensors", rows)
+    found = db.submit("FROM tensors").result().to_pylist()
+    table.drop()
+    assert found == [{"x": [3, 4], "inner": {"x": [3, 4]}}]
+
+
 def test_numbers_of_types_that_duckdb_lacks_keep_their_values(db):
     half, cents = pa.array(np.array([0.1], np.float16)), [Decimal("1.25")]
     rows = pa.table(

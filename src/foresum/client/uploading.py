@@ -36,11 +36,20 @@ def _refuse_unaligned(columns: Mapping[Any, Any]) -> None:
     pandas = sys.modules.get("pandas")
     series = [(n, v) for n, v in columns.items() if pandas and isinstance(v, pandas.Series)]
     for name, values in series[1:]:
-        if not values.index.equals(series[0][1].index):
+        first = series[0][1].index
+        if not (values.index.equals(first) or _labels(values.index) == _labels(first)):
             raise ValueError(
                 f"{series[0][0]} and {name} have different indexes. To pair them by label, make "
                 "a DataFrame of them. To pair them by place, give each one's `.array`"
             )
+
+
+def _labels(index: Any) -> list[list[object]]:
+    """Each level's values. `Index.equals` also tells apart their dtypes, zones and nulls."""
+    levels = map(index.get_level_values, range(index.nlevels))
+    return [
+        np.where(level.isna(), np.array(None), level.astype(object)).tolist() for level in levels
+    ]
 
 
 def _with_index(frame: Any) -> Any:

@@ -53,6 +53,8 @@ def _is_foreign(kind: pa.DataType) -> bool:
     """Whether DuckDB has no such type."""
     if pa.types.is_dictionary(kind):
         return any(map(_is_foreign, types_in(kind.value_type)))
+    if isinstance(kind, pa.BaseExtensionType):
+        return any(map(_is_foreign, types_in(kind.storage_type)))
     if pa.types.is_decimal(kind):
         return bool(pa.types.is_decimal256(kind) or not 0 <= kind.scale <= kind.precision)
     return bool(pa.types.is_float16(kind) or isinstance(kind, pa.DenseUnionType))
@@ -61,6 +63,8 @@ def _is_foreign(kind: pa.DataType) -> bool:
 def _native(name: str, column: "pa.ChunkedArray") -> "pa.ChunkedArray":
     def number(values: "pa.Array") -> "pa.Array":
         kind = values.type
+        if isinstance(values, pa.ExtensionArray) and _is_foreign(kind):
+            return with_leaves(pa.chunked_array([values.storage]), number).chunk(0)
         if pa.types.is_decimal(kind) and _is_foreign(kind):
             scale = min(max(kind.scale, 0), DECIMAL_DIGITS)
             digits = min(max(kind.precision - kind.scale, 0) + scale, DECIMAL_DIGITS)

@@ -12,6 +12,7 @@ from pyiceberg.io.pyarrow import PyArrowFileIO
 
 from foresum.model.errors import TableError, Unavailable
 from foresum.tables import s3
+from foresum.tables.lakes.iceberg import _catalog
 from tests.tables.rig import add
 from tests.tables.test_lakes import catalog, iceberg, read, rows
 
@@ -23,6 +24,7 @@ def described(monkeypatch):
     """Gives the source of `n.t` in a catalog at that address."""
 
     def source(uri):
+        _catalog.cache_clear()
         monkeypatch.setattr(catalogs._ENV_CONFIG, "get_catalog_config", lambda _: {"uri": uri})
         return f"iceberg://{uuid.uuid4().hex if uri.startswith('http') else 'lake'}/n.t"
 
@@ -75,6 +77,15 @@ def test_a_rest_catalogs_faults_pass(engine, rest, monkeypatch, fault):
         add(engine, rest.source, table)
     rest.faults.clear()
     assert read(engine, add(engine, rest.source, table)) == [{"x": 1}]
+
+
+@pytest.mark.parametrize("name", ["ServerError", "SlowDown"])
+def test_a_tables_name_is_no_sign_of_an_outage(engine, catalog, described, tmp_path, name):
+    with pytest.raises(TableError, match="NoSuchTable"):
+        add(engine, described(catalog.properties["uri"]).replace("n.t", f"n.{name}"))
+    (log := tmp_path / name / "metadata").mkdir(parents=True)
+    with pytest.raises(TableError):
+        add(engine, log / "v1.metadata.json")
 
 
 def test_a_catalog_reads_no_file_by_itself(engine, catalog, described, monkeypatch):

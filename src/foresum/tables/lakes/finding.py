@@ -30,7 +30,8 @@ OUT_OF_REACH = re.compile(
     r"|ServerError|TooManyRequestsError|Connection (aborted|broken|refused|reset)"
     r"|database is locked|server closed the connection"
 )
-"""The libraries tell only in words that a store or a catalog is away, slow or overloaded."""
+"""The libraries tell only in words that a store or a catalog is away, slow or overloaded. The
+same words may be in a table's name or path, which errors quote."""
 NEXT_CAUSE = re.compile(r"\s*(\x1b\[\d+m)?↳(\x1b\[\d+m)? *")
 """deltalake draws this for a terminal, in place of each colon."""
 FORMATS = {"delta": "Delta Lake", "iceberg": "Iceberg"}
@@ -118,7 +119,8 @@ class Source:
             cause = str(error) if isinstance(error, Error | OSError) else repr(error)
             cause = NEXT_CAUSE.sub(": ", cause)
             may_pass = isinstance(error, Unavailable) or storage.is_passing(error)
-            may_pass |= not isinstance(error, Error) and bool(OUT_OF_REACH.search(cause))
+            if not (isinstance(error, Error) or type(error).__name__.startswith("NoSuch")):
+                may_pass |= bool(OUT_OF_REACH.search(cause.replace(self._root, "")))
             message = f"cannot read the {FORMATS[format]} table {self._source}: {cause[:1000]}"
             kind = HasDeletes if isinstance(error, HasDeletes) else TableError
             raise (Unavailable if may_pass else kind)(message) from error

@@ -165,6 +165,11 @@ class Dialect(Struct, frozen=True, array_like=True):
     ending: Ending = "line"
     null_words: tuple[str, ...] = ()
     """For JSON: the columns with no type whose strings are words such as `NA`, not only empty."""
+    doubtful_totals: tuple[tuple[str, str, str], ...] = ()
+    """Rows that sum the others, perhaps by chance: a label's column, its digest, and the sum's."""
+    mere_names: tuple[str, ...] = ()
+    """Digests of labels like those of totals, on rows that are too small to be any. A shape holds
+    no value itself, as that may be hidden from a user, or purged."""
 
 
 class Shape(Struct, frozen=True, array_like=True):

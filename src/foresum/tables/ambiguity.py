@@ -5,7 +5,7 @@ it only left a column as text, there is a note, for the table's warnings and for
 """
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 import pyarrow as pa
 
@@ -16,6 +16,7 @@ from foresum.model.types import FLOATS, is_moment, is_numeric
 from foresum.tables.conversion import DOUBLE_WHOLE, IN_MICROSECONDS, would_round
 from foresum.tables.dialect import STATE_HEADER
 from foresum.tables.schema import UNTYPED, type_at
+from foresum.tables.totals import counted_twice
 
 FIGURES = re.compile(r"\W{0,2}\d[\d\W]*|\d\d?\W[A-Za-z]{3,9}\W\d{2,4}\b.*")
 
@@ -24,6 +25,13 @@ def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> 
     """`examples` has each shape, with the name of one file."""
     if reader.header is None:
         _refuse_lone_headers(examples)
+    stated = {name.lower() for name in reader.types}
+    for shape, column, summed in _doubtful_totals(examples):
+        if column.lower() not in stated:
+            raise TableError(
+                f"{examples[shape]} {counted_twice(summed)}. If its label is only a name, "
+                f"state {column} as VARCHAR in `types`"
+            )
     endings = {shape.dialect.ending: path for shape, path in examples.items()}
     if "block" in endings and "open" not in endings:  # some writers never end their last lines
         raise TableError(
@@ -45,6 +53,15 @@ def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> 
                 f"every point in {shape.dialect.doubtful_points[0]} of {path} has three digits "
                 f'after it, and {why}, so it may part thousands. State `decimal` as "," or "."'
             )
+
+
+def _doubtful_totals(shapes: Collection[Shape]) -> Iterator[tuple[Shape, str, str]]:
+    """Those whose labels no other file shows to be mere names."""
+    names = {name for shape in shapes for name in shape.dialect.mere_names}
+    for shape in shapes:
+        for column, label, summed in shape.dialect.doubtful_totals:
+            if label not in names:
+                yield shape, column, summed
 
 
 def _refuse_lone_headers(examples: Mapping[Shape, str]) -> None:
@@ -131,7 +148,12 @@ def refuse_far_times(
 
 def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[str, str]:
     """By name, for each column that is read as text but may not be meant so, the reason."""
-    found = {}
+    spelt = {column.name.lower(): column.name for column in layout.columns}
+    found = {
+        spelt[name.lower()]: f"{name} labels a row that may be a total. "
+        f"It is counted as a row, since the type of {name} is stated"
+        for _, name, _ in _doubtful_totals(layout.shapes)
+    }
     for i, column in enumerate(layout.columns):
         if column.type != "VARCHAR" or column.name in layout.stated:
             continue

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from enum import IntEnum
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -10,23 +9,12 @@ from msgspec.structs import replace
 from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError
 from foresum.model.table import Column, ReaderOptions, Shape
-from foresum.model.types import is_numeric
-from foresum.tables import copies, records, spelling, unfinished
+from foresum.tables import copies, records, spelling, totals, unfinished
 from foresum.tables.dialect import STATE_HEADER, read_head
 from foresum.tables.spelling import BOOLEAN, NOTHING, TEXT, TIMES, WHOLES
-from foresum.tables.text import ANY_TOTAL, PLAIN_TOTAL, USUAL_TOTAL, Summary, TextFile, is_total
+from foresum.tables.text import Summary, TextFile
 
 COMPARED_ROWS = 100_000
-TOTAL_ERROR = 0.02
-"""A total of values that were rounded later is off by their rounding, up to this share."""
-FEWEST_PARTS = 1.25
-"""How many rows a total stands for, on average, if it is more than a repeated value."""
-
-
-class Match(IntEnum):
-    """What a column says about rows that are labelled as totals."""
-
-    NO, BLANK, EQUAL, SUM = range(4)
 
 
 def examine(
@@ -38,7 +26,8 @@ def examine(
     is_tsv: bool = False,
 ) -> tuple[Shape, Summary]:
     """`stated` has the types that the user gave, by lower-case name."""
-    dialect, names, quoted_numbers, has_bare_numbers = read_head(path, compression, reader, is_tsv)
+    head = read_head(path, compression, reader, is_tsv)
+    dialect, names, quoted_numbers, has_bare_numbers, first = head
     numbers = spelling.fractions(reader.decimal, dialect.separator)
     options = [
         spelling.of_type(stated[name.lower()], reader, numbers)
@@ -55,9 +44,9 @@ def examine(
         if (summary.pop("spans_lines", False) or is_wrapped) and reader.quoting is None:
             _refuse_bare_quotes(path, shape, summary["rows"])
         if summary.pop("has_total", False):
-            _refuse_totals(file, shape)
+            shape = replace(shape, dialect=totals.judge(file, shape))
         if dialect.has_header:
-            _refuse_names_as_values(file, shape, bool(reader.header or reader.columns))
+            _refuse_names_as_values(file, shape, first, bool(reader.header or reader.columns))
         for i, column in enumerate(shape.columns):
             is_found = column.name.lower() not in stated
             if i in quoted_numbers and column.type == "DOUBLE" and is_found:
@@ -118,78 +107,26 @@ def _refuse_bare_quotes(path: Path, shape: Shape, rows: int) -> None:
         )
 
 
-def _refuse_names_as_values(file: TextFile, shape: Shape, is_stated: bool) -> None:
+def _refuse_names_as_values(
+    file: TextFile, shape: Shape, first: list[str], is_stated: bool
+) -> None:
     """A header may come again, or a first line of words be a row. One name alone shows neither,
     as a list of words may hold its own heading."""
-    columns = enumerate(zip(shape.columns, file.fields, strict=True))
-    named = {field: column for i, (column, field) in columns if column.name != f"column{i}"}
-    if len(named) < 2 or any(column.type != "VARCHAR" for column in named.values()):
+    named = [each for each in zip(first, file.fields, shape.columns, strict=True) if each[0]]
+    if len(named) < 2 or any(column.type != "VARCHAR" for _, _, column in named):
         return
-    matches = [f"trim({f}, ' ' || chr(65279)) = {literal(c.name)}" for f, c in named.items()]
+    matches = [f"trim({field}, ' ' || chr(65279)) = {literal(name)}" for name, field, _ in named]
     if file.aggregate(f"count(*) FILTER ({' AND '.join(matches)})"):
+        skip = shape.dialect.skip + 1 + "".join(first).count("\n")
         raise ValueError(
             "its header comes again below, as when files are joined. Remove those lines. "
+            f"If they are true rows, state `header` as false, `skip` as {skip} and the `columns`. "
             "If it has no header, state `header` as false"
         )
     counts = ", ".join(f"count(*) FILTER ({match})" for match in matches)
     if not is_stated and file.aggregate(f"least({counts})"):
         raise ValueError(
             f"each field of its first line is found below it, as a row's may be. {STATE_HEADER}"
-        )
-
-
-def _refuse_totals(file: TextFile, shape: Shape) -> None:
-    """Each kind of label is tried, since a row that only has such a name would spoil the sum."""
-    fields = [f for c, f in zip(shape.columns, file.fields, strict=True) if c.type == "VARCHAR"]
-    counts = {0}
-    for label in PLAIN_TOTAL, USUAL_TOTAL, ANY_TOTAL:
-        if (count := file.aggregate(f"count(*) FILTER ({is_total(fields, label)})")) not in counts:
-            _refuse_labelled(file, shape, fields, label)
-        counts.add(count)
-
-
-def _refuse_labelled(file: TextFile, shape: Shape, texts: list[str], label: str) -> None:
-    """A row is one of totals if it is labelled so, and has the sum of the others in a column.
-
-    Or several are, which add up to that once, twice or three times, as subtotals do. But a flag or
-    a year matches by chance, where a total stands for no more rows than itself. So such a match
-    must be exact, and the other columns must bear it out. A column that is mostly 0 proves nothing.
-    """
-    columns = list(zip(shape.columns, file.fields, strict=True))
-    labelled, is_plain = f"(({is_total(texts, label)}) IS true)", is_total(texts, PLAIN_TOTAL)
-    labels = f"count_if({labelled})"
-    verdicts = {}
-    for column, field in (pair for pair in columns if is_numeric(pair[0].type)):
-        spelt = spelling.recall(shape.dialect, column.name, "DOUBLE")
-        value = f"nullif({spelling.parsed(field, spelt)}::DOUBLE, 'nan')"
-        places = rf"max(length(regexp_extract({spelling.plain(field, spelt)}, '\.(\d*)', 1)))"
-        rest = f"sum({value}) FILTER (NOT {labelled})"
-        own, parts = (f"count(*) FILTER ({value} != 0 AND {n} {labelled})" for n in ("", "NOT"))
-        exact = f"1e-9 * abs({rest})"
-        rounding = f"count(*) / 2 / 10 ** least({places}, 2) + {exact}"
-        is_placed = f"{places} > 0 OR {labels} > 1 OR last({labelled}) OR bool_or({is_plain})"
-        room = f"if({is_placed}, least({TOTAL_ERROR} * abs({rest}), {rounding}), {exact})"
-        errors = [f"abs(max({value}) FILTER ({labelled}) - {rest})"]
-        errors += [
-            f"if({labels} >= {n}, abs(sum({value}) FILTER ({labelled}) / {n} - {rest}), NULL)"
-            for n in (1, 2, 3)
-        ]
-        sums = (
-            f"({error} < {room} AND {parts} >= {FEWEST_PARTS} * {totals})"
-            for error, totals in zip(errors, [1, own, f"{own} / 2", f"{own} / 3"], strict=True)
-        )
-        is_equal, is_full = f"least({', '.join(errors)}) < {exact}", f"2 * {own} >= {labels}"
-        is_telling = f"max(abs({value})) > 1 AND 2 * {labels} < count(*)"
-        verdicts[column.name] = file.aggregate(
-            f"CASE WHEN {own} = 0 AND (count({value}) FILTER ({labelled}) = 0 OR {rest} = 0) "
-            f"THEN {Match.BLANK} WHEN NOT {is_full} THEN if({is_equal}, {Match.BLANK}, {Match.NO}) "
-            f"WHEN {' OR '.join(sums)} OR ({is_equal} AND {is_telling}) THEN {Match.SUM} "
-            f"WHEN {is_equal} THEN {Match.EQUAL} ELSE {Match.NO} END"
-        )
-    least = Match.SUM if Match.NO in verdicts.values() or label == ANY_TOTAL else Match.EQUAL
-    if name := next((name for name, verdict in verdicts.items() if verdict >= least), None):
-        raise ValueError(
-            f"it has a row of totals, so {name} would be counted twice. Remove that row"
         )
 
 

@@ -52,6 +52,8 @@ class Head(NamedTuple):
     quoted_numbers: set[int]
     """The columns that have numbers in quotes."""
     has_bare_numbers: bool
+    first: list[str]
+    """The fields of its first line, whatever names are stated."""
 
 
 def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool = False) -> Head:
@@ -69,7 +71,7 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
                 break
             skip += 1
     if not lines:
-        return Head(Dialect(compression), [], set(), False)
+        return Head(Dialect(compression), [], set(), False, [])
     dialect = replace(dialect, skip=skip, quoting=stated.quoting or "double")
     candidates = [replace(dialect, separator=one) for one in stated.separator or separators]
     dialect = _best(lines, candidates, is_tsv, stated.header is not False)
@@ -83,7 +85,8 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
     if stated.columns and len(stated.columns) != len(rows[0]):
         raise ValueError(f"it has {len(rows[0])} fields, but `columns` has {len(stated.columns)}")
     names = stated.columns or (rows[0] if dialect.has_header else [""] * len(rows[0]))
-    return Head(dialect, _tidy(names), *_quoted_numbers(lines[dialect.has_header :], dialect))
+    quoted = _quoted_numbers(lines[dialect.has_header :], dialect)
+    return Head(dialect, _tidy(names), *quoted, rows[0])
 
 
 def verify_archive(path: Path, compression: str) -> None:

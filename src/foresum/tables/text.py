@@ -83,6 +83,11 @@ class TextFile:
         found = self._engine.query(f"SELECT {value} FROM {self._rows} WHERE {condition} LIMIT 1")
         return found[0][0].as_py() if len(found) else None
 
+    def distinct(self, field: str, condition: str, limit: int) -> list[str]:
+        """The starts of a field's lowest values in the rows that meet a condition."""
+        values = f"SELECT DISTINCT left({field}, 60) FROM {self._rows} WHERE {condition}"
+        return list(self._engine.query(f"{values} ORDER BY 1 LIMIT {limit}")[0].to_pylist())
+
     def _kept(self, i: int, chosen: Spelling, summary: Summary) -> Spelling:
         """The spelling, or a DECIMAL in the place of a DOUBLE that would lose digits."""
         name, field = self._shape.columns[i].name, self.fields[i]

@@ -1,0 +1,88 @@
+"""A row that may be a total or a header is not counted in silence, and a true one can be kept."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from foresum.model.errors import TableError
+from foresum.tables import amending
+from tests.tables.rig import add, contents, table_of
+
+CHANCE = "shop,n\nAldi,1\nCostco,2\nTotal Wine,3\n"
+
+
+@pytest.mark.parametrize("name", ["Total Wine", "Acme Total"])
+def test_a_name_that_sums_the_others_on_some_days_is_a_name(engine, tmp_path, name):
+    dice, shops = random.Random(0), ["Aldi", name, "Costco", "Target"]
+    days = [[dice.randrange(10) for _ in shops] for _ in range(20)] + [[1, 6, 2, 3]]
+    texts = ["shop,n\n" + "".join(map("{},{}\n".format, shops, day)) for day in days]
+    table = table_of(engine, tmp_path, *texts)
+    assert len(contents(engine, table)) == 84
+    assert not table.layout.notes
+    (new := tmp_path / "new.csv").write_text(texts[-1])
+    assert len(add(engine, tmp_path, table).chunks) == 22
+    witnesses = {chunk.path for chunk in amending.extract(table, [str(new)]).chunks}
+    for path in set(tmp_path.glob("*.csv")) - {new, *map(Path, witnesses)}:
+        path.unlink()
+    assert len(add(engine, tmp_path).chunks) == len(witnesses) + 1 < 10
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        "shop,n\na,5\nb,4\nTotal Gym,1\n",
+        "shop,n\na,5\nb,4\nTotal Wine,20\n",
+        "shop,n\na,5\nb,-4\nTotal Wine,2\n",
+        "shop,n\na,5\nb,4\nTotal Wine,0\n",
+        "shop,n,rate\na,5,0.9\nb,4,0.1\nTotal Wine,20,0.5\n",
+    ],
+)
+def test_a_total_that_does_not_add_up_excuses_no_other(engine, tmp_path, other):
+    with pytest.raises(TableError, match=r"0\.csv.* row of totals"):
+        table_of(engine, tmp_path, CHANCE, other)
+
+
+def test_a_stated_type_keeps_a_name_like_a_total(engine, tmp_path):
+    with pytest.raises(TableError, match="only a name, state shop as VARCHAR in `types`"):
+        table_of(engine, tmp_path, CHANCE)
+    table = table_of(engine, tmp_path, types={"Shop": "text"})
+    assert len(contents(engine, table)) == 3
+    assert "may be a total" in dict(table.layout.notes)["shop"]
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "a,1\nb,2\nTotal,3\n",
+        "a,1\nb,2\nEast Total,3\nc,4\nWest Total,4\nGrand Total,7\n",
+        "a,1000.25\nb,2000.50\nReport Total,3000.75\n",
+    ],
+)
+def test_a_sure_total_is_refused_whatever_is_stated(engine, tmp_path, rows):
+    other = "k,n\na,5\nb,4\nTotal,1\nReport Total,1\n"
+    with pytest.raises(TableError, match="row of totals"):
+        table_of(engine, tmp_path, f"k,n\n{rows}", other, types={"k": "VARCHAR"})
+
+
+@pytest.mark.parametrize("header", ["k,n", "k,k", ",k,n", "column0,column1"])
+def test_a_header_comes_again_under_other_names(engine, tmp_path, header):
+    names = list("abc")[: header.count(",") + 1]
+    text = 2 * (f"{header}\n" + 60 * (",".join("1" * len(names)) + "\n"))
+    with pytest.raises(TableError, match="header comes again"):
+        table_of(engine, tmp_path, text, header=True, columns=tuple(names))
+
+
+def test_a_row_may_equal_the_stated_names(engine, tmp_path):
+    table = table_of(engine, tmp_path, "k,v\na,b\n", header=True, columns=("a", "b"))
+    assert contents(engine, table) == [("a", "b")]
+
+
+@pytest.mark.parametrize("titles", [0, 2])
+def test_a_row_that_equals_the_header_can_be_kept(engine, tmp_path, titles):
+    text = titles * "A graph\n" + "source,target\na,b\nsource,target\n"
+    advice = f"`header` as false, `skip` as {titles + 1} and the `columns`"
+    with pytest.raises(TableError, match=advice):
+        table_of(engine, tmp_path, text, header=True, skip=titles)
+    table = table_of(engine, tmp_path, header=False, skip=titles + 1, columns=("source", "target"))
+    assert contents(engine, table) == [("a", "b"), ("source", "target")]

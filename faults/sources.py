@@ -1,8 +1,11 @@
 """Changes the sources of `faults.churn` under their jobs while nodes fail, and checks the answers.
 
 An exact answer that is not stale must be of a state that the files had, from 30 s before its submit
-on. A job may fail only by naming a file whose mount was lost. Until the first fault, a table that
-gains a file each second is never stale. In the end every table is fresh, and is as its files are.
+on. A job may fail only by naming a file whose mount was lost, and until the first fault every
+submit is taken. In the end every table is fresh, and is as its files are.
+
+The tables that keep gaining files start first. Until the others join them, and may fill the pool,
+they must be seen to grow and never be stale.
 """
 
 import json
@@ -18,14 +21,16 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from math import inf
 from pathlib import Path
 from typing import Any
 
 import click
+from pyarrow import fs
 from pyiceberg.catalog.sql import SqlCatalog
 
 import foresum
-from benchmarks.seaweed import Proxy, environment, seaweed
+from benchmarks.seaweed import KEY, SECRET, Proxy, environment, seaweed
 from faults import churn, sandbox
 from faults.beside import PATIENCE
 from faults.changes import FRESH_SECONDS
@@ -35,7 +40,7 @@ from faults.load import Load
 from faults.record import EXCUSED, Fault, Mishap, Record
 from faults.schedule import play, possible_kinds
 
-LEAST_STEPS, ASKERS = 12, 2
+LEAST_STEPS, LEAST_GROWTH, ASKERS = 12, 20, 2
 
 
 @dataclass
@@ -56,6 +61,8 @@ class Trial:
     source: Callable[..., churn.Steps]
     history: churn.History = field(default_factory=churn.History)
     answers: list[Answer] = field(default_factory=list)
+    growth: float = 1.0
+    """Files a second, if it is a growing one."""
 
     @property
     def name(self) -> str:
@@ -65,7 +72,7 @@ class Trial:
         """All but the growing ones rest now and then, or some would never be fresh."""
         for number, _ in enumerate(steps, 1):
             if self.source in churn.GROWING:
-                pause = self.history.spans[0].began + number + 1 - time.monotonic()
+                pause = self.history.spans[0].began + (number + 1) / self.growth - time.monotonic()
             else:
                 pause = dice.uniform(2, 10) if number % 8 == 0 else dice.uniform(0, 1)
             if ending.wait(max(pause, 0)) and number >= LEAST_STEPS:
@@ -86,8 +93,15 @@ class Trial:
         self.answers.append(answer)
         return answer
 
-    def breaches(self, calm_until: float) -> Iterator[str]:
+    def has_grown(self, by: float = inf) -> bool:
+        """Whether its answers have shown that by then, if it is a growing one."""
+        counts = (len(a.values or ()) for a in list(self.answers) if a.received < by)
+        return self.source not in churn.GROWING or max(counts, default=0) > LEAST_GROWTH
+
+    def breaches(self, alone_until: float, calm_until: float) -> Iterator[str]:
         history = self.history
+        if not self.has_grown(alone_until):
+            yield f"{self.name} was not seen to grow with no fault on"
         for answer in self.answers:
             span = answer.sent - FRESH_SECONDS, answer.received
             what = f"{self.name}: job {answer.job} at {answer.sent:.1f}"
@@ -95,11 +109,12 @@ class Trial:
                 is_away = any(
                     s.began < span[1] and answer.sent < s.ended for s in history.unmounted
                 )
-                if not (answer.is_excused or (is_away and "/mount/" in answer.error)):
+                is_excused = answer.is_excused and answer.received >= calm_until
+                if not (is_excused or (is_away and "/mount/" in answer.error)):
                     yield f"{what} failed: {answer.error}"
             elif not (answer.stale or history.had(answer.values, *span)):
                 yield f"{what} is fresh, and of no state then: {history.nearest(answer.values)}"
-            elif answer.stale and self.source in churn.GROWING and answer.received < calm_until:
+            elif answer.stale and self.source in churn.GROWING and answer.received < alone_until:
                 yield f"{what} is stale with no fault on: {answer.stale}"
         if (last := self.answers[-1]).stale or last.values != history.spans[-1].values:
             yield f"{self.name} does not end as its files are: {last}"
@@ -132,9 +147,16 @@ def _world(out: Path, sandboxed: bool) -> Iterator[tuple[churn.World, dict[str, 
     (out / "s3").mkdir(parents=True)
     catalog = SqlCatalog("lake", uri=uri, warehouse=(out / "iceberg").as_uri())
     catalog.create_namespace("n")
-    with seaweed(out / "s3") as (port, store), Proxy(port, 0.02, host=host) as proxy:
+    with seaweed(out / "s3") as (port, _), Proxy(port, 0.02, host=host) as proxy:
         os.environ.pop("AWS_SESSION_TOKEN", None)
         os.environ |= environment(port) | {"AWS_ALLOW_HTTP": "true", "AWS_REGION": "us-east-1"}
+        store = fs.S3FileSystem(  # SeaweedFS may clear away an upload that is in parts
+            access_key=KEY,
+            secret_key=SECRET,
+            region="us-east-1",
+            endpoint_override=f"http://127.0.0.1:{port}",
+            allow_delayed_open=True,
+        )
         world = churn.World(out, out / "chunks/w0", store, catalog, sandboxed)
         yield world, environment(proxy.port, host) | {"PYICEBERG_CATALOG__LAKE__URI": uri}
 
@@ -169,23 +191,30 @@ def _churning(scene: Scene, world: churn.World, trials: list[Trial], seed: int) 
 @click.command(help=__doc__)
 @click.option("--out", type=click.Path(resolve_path=True, path_type=Path), required=True)
 @click.option("--calm", default=60.0, show_default=True, help="Seconds before the first fault.")
+@click.option("--growth", default=1.0, show_default=True, help="Files a second, of two tables.")
 @click.option("--faults", default=50, show_default=True, help="To inject, at least.")
 @click.option("--seed", default=0, show_default=True)
-def main(out: Path, calm: float, faults: int, seed: int) -> None:
-    sandboxed, trials = sandbox.enter(), list(map(Trial, churn.SOURCES))
+def main(out: Path, calm: float, growth: float, faults: int, seed: int) -> None:
+    sandboxed, trials = sandbox.enter(), [Trial(each, growth=growth) for each in churn.SOURCES]
     warnings.simplefilter("ignore", UserWarning)
     with _world(out, sandboxed) as (world, variables):
         options = {"sandboxed": sandboxed, "settings": "planners = 1", "environment": variables}
         cluster = Cluster(out, 3, 3 * ["standard"], **options)
         (record := Record(out)).begin()
         scene = Scene(cluster, Load(cluster.access, record, [], seed))
-        with cluster.running(record), _churning(scene, world, trials, seed):
-            time.sleep(calm)
-            calm_until = time.monotonic()
-            play(scene, record, possible_kinds(sandboxed), seed, faults)
+        growing = [trial for trial in trials if trial.source in churn.GROWING]
+        others = [trial for trial in trials if trial.source not in churn.GROWING]
+        with cluster.running(record), _churning(scene, world, growing, seed):
+            time.sleep(calm / 2)
+            wait_until(lambda: all(trial.has_grown() for trial in growing), PATIENCE, 0.5)
+            alone_until = time.monotonic()
+            with _churning(scene, world, others, seed):
+                time.sleep(calm / 2)
+                calm_until = time.monotonic()
+                play(scene, record, possible_kinds(sandboxed), seed, faults)
     events = record.events()
     broken = [str(event) for event in events if isinstance(event, Mishap)]
-    broken += [breach for trial in trials for breach in trial.breaches(calm_until)]
+    broken += [breach for trial in trials for breach in trial.breaches(alone_until, calm_until)]
     verdict = {
         "faults": Counter(event.kind for event in events if isinstance(event, Fault)),
         "calm": {

@@ -17,7 +17,9 @@ did, 11 of 12, on a busy machine; none was wrong.
 A file could still dodge two listings in a row, by moving again each time. On a local disk inotify tells of that. A
 file is missed only if it leaves one path and reaches another during the listing, so a listing in which both were heard
 is never used. Nor is one that has a loss, heard an arrival, and began to watch a folder, where a departure may have
-gone unheard. A source that only grows or only shrinks pays nothing.
+gone unheard. That doubt once ended when a torn listing was told of, and an independent test then found a file missing
+from 75 of 1,971 fresh answers. It now lasts until a listing is sound. So after a loss, a source that gains folders faster than
+it can be listed is stale until that pauses. A source that only grows or only shrinks pays nothing.
 
 **Why the rest cannot be closed:** S3 and network mounts tell of no change, and give no snapshot. A file that moves
 to the part that has been listed, during each of n listings, gives the very replies that its deletion would. So a

@@ -11,14 +11,14 @@ from pathlib import Path
 import pytest
 
 import faults
-from faults import churn
+from faults import churn, sources
 from faults.sources import Answer, Trial
 
 
 @pytest.mark.skipif(not shutil.which("weed"), reason="SeaweedFS is not installed")
 def test_a_fresh_answer_is_of_a_state_that_the_files_had(tmp_path):
     """And the tables that keep gaining files answer, and are not stale."""
-    options = "--out", tmp_path / "run", "--calm", "25", "--faults", "2"
+    options = "--out", tmp_path / "run", "--calm", "20", "--growth", "5", "--faults", "2"
     words = [sys.executable, "-m", "faults.sources", *options]
     code = subprocess.call(words, cwd=Path(faults.__file__).parent.parent)
     verdict = json.loads((tmp_path / "run/verdict.json").read_text())
@@ -37,11 +37,16 @@ def test_a_fresh_answer_is_of_a_state_that_the_files_had(tmp_path):
         (Answer(35, 36, values=Counter([1]), stale="it may differ"), "with no fault on"),
         (Answer(20, 21, error="cannot read t/mount/0.parquet"), ""),
         (Answer(20, 21, error="cannot read t/1/0.parquet"), "failed"),
+        (Answer(30, 31, error="Unavailable", is_excused=True), "failed"),
+        (Answer(59, 61, error="Unavailable", is_excused=True), ""),
         (Answer(30, 31, error="cannot read t/mount/0.parquet"), "failed"),
     ],
 )
-def test_the_check_finds_each_kind_of_breach(answer, breach):
-    trial = Trial(churn.growing_in_s3, answers=[answer, Answer(70, 71, values=Counter([1, 2]))])
+def test_the_check_finds_each_kind_of_breach(answer, breach, monkeypatch):
+    both = Answer(50, 51, values=Counter([1, 2]))
+    trial = Trial(churn.growing_in_s3, answers=[answer, both])
     trial.history.spans = [churn.Span(Counter([1]), 0, 11), churn.Span(Counter([1, 2]), 10)]
     trial.history.unmounted = [churn.Span(Counter(), 18, 22)]
-    assert [breach in found for found in trial.breaches(60)] == [True] * bool(breach)
+    assert "not seen to grow" in next(trial.breaches(60, 60))
+    monkeypatch.setattr(sources, "LEAST_GROWTH", 1)
+    assert [breach in found for found in trial.breaches(60, 60)] == [True] * bool(breach)

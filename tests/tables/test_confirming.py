@@ -6,7 +6,7 @@ from itertools import count
 import pytest
 
 from foresum.tables import Listed, listing, storage
-from foresum.tables.confirming import Listings, apply
+from foresum.tables.confirming import Listings, Stirs, apply
 from foresum.tables.watching import TORN
 from tests.tables.test_watching import Caller, put
 
@@ -155,3 +155,15 @@ async def test_nor_can_it_by_way_of_a_folder_that_is_not_yet_watched(tmp_path, m
     monkeypatch.setattr(listing, "_names", names)
     monkeypatch.setattr(listing.Walk, "again", again)
     assert not (await (caller := Caller(tmp_path)).look()).doubt and len(caller.files) == 3
+
+
+def test_a_loss_stays_in_doubt_after_a_torn_listing_was_told_of():
+    """Its file goes on through new folders, from which no departure is heard."""
+    listings, both = Listings(), {path: Listed(path, 1, 1) for path in "ab"}
+    one, unheard = {"a": both["a"]}, Stirs(has_arrival=True, has_new_folder=True)
+    for found in both, both, one:
+        listings.add("ab", found)
+    for _ in range(3):
+        assert listings.add("ab", one, unheard) is None and not listings.is_settled
+        listings.release()
+    assert listings.add("ab", one) is not None and listings.is_settled

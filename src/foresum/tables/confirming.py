@@ -34,9 +34,9 @@ class Listings:
         self._held: Changes = {}
         self._has_gained, self._has_lost = False, True
         """Of the latest listing. Nothing tells what the first one has missed."""
-        self._is_first = self._may_lack = True
-        """Whether what is held may lack a file: it has a loss, or the first listing."""
-        self._is_moving = False
+        self._is_first = self._holds_first = True
+        self._is_moving = self._may_lack = False
+        """Whether there is a loss that no sound listing has confirmed, though it was told of."""
 
     @property
     def is_settled(self) -> bool:
@@ -55,10 +55,12 @@ class Listings:
         )
         is_torn = (self._has_gained and has_lost) or (self._has_lost and has_gained)
         stirs = stirs or Stirs()
-        may_have_left = stirs.has_departure or (stirs.has_new_folder and self._may_lack)
+        may_lack = self._may_lack or self._holds_first
+        may_have_left = stirs.has_departure or (stirs.has_new_folder and may_lack)
         self._is_moving = stirs.has_arrival and may_have_left
         sound = None if is_torn or self._is_moving else self.release()
-        self._may_lack |= self._is_first or None in changes.values()
+        self._may_lack = (self._may_lack and sound is None) or None in changes.values()
+        self._holds_first |= self._is_first
         self._has_gained, self._has_lost = has_gained, has_lost or (self._is_first and has_gained)
         self._is_first = False
         self._held |= changes
@@ -67,7 +69,7 @@ class Listings:
 
     def release(self) -> Changes:
         """The changes up to the latest listing, sound or not."""
-        held, self._held, self._may_lack = self._held, {}, False
+        held, self._held, self._holds_first = self._held, {}, False
         return held
 
 

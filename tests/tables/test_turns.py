@@ -21,7 +21,7 @@ from foresum.model.access import Caller
 from foresum.model.api import NewTable
 from foresum.model.codec import encode
 from foresum.model.config import Config, Member
-from foresum.model.entry import Entry
+from foresum.model.entry import Entry, key_of
 from foresum.model.errors import Fenced
 
 ROOT = Caller("root", True, True)
@@ -85,3 +85,29 @@ async def test_a_refresh_during_every_survey_starves_no_add(tmp_path, names_revi
             with pytest.raises(Fenced):
                 await add()
         assert ((await add()).rows, len(surveys)) == (7, 1)
+
+
+@pytest.mark.xfail(reason="it must look at the files after the last refresh", strict=True)
+async def test_refreshes_with_no_gap_starve_no_replace_of_the_same_source(tmp_path):
+    async with catalog_in(tmp_path) as (catalog, mirror):
+        refreshes = iter(range(1, 21))
+
+        async def refresh():
+            if number := next(refreshes, None):
+                entry = Entry(name="t", source=str(tmp_path), surveys=number)
+                await mirror.commit(Change({}, {key_of("t"): encode(entry)}))
+
+        async def survey(entry, *_):
+            await refresh()
+            return replace(entry, rows=7)
+
+        async def past(*_):
+            return Past()
+
+        await refresh()
+        catalog.refresher = SimpleNamespace(first_version=survey, caught_up=survey, past=past)
+        catalog._workers.live["w"] = None
+        attempt = catalog.attempt(Call("add", "t", arrived=time.monotonic()), assume_waiting)
+        added = await catalog.add(attempt, "t", NewTable(str(tmp_path), replace=True), ROOT)
+        assert added.rows == 7
+        assert next(refreshes, None), "it ended only once the refreshes had"

@@ -21,3 +21,6 @@ A run of CI failed the layout's test with two workers. It gave a job eight tries
 may scan the files of a slower one, and on three shared cores up to a quarter of jobs did. Its cluster now waits for each
 block's worker, and the first job must read every block. A new test pauses a worker, and sees its files scanned. A test of
 groups took a node's lowest process id for its leader, which fails once ids wrap around.
+
+The test of a job that meets a deleted file before its first snapshot failed once under load. It deleted one file of three,
+so another could be scanned and published first. All of the job's files are now replaced, and the assertions are the same.

@@ -95,7 +95,10 @@ def test_a_job_that_meets_a_deleted_file_before_its_first_snapshot_moves(
     sql = f"SELECT x * {ROWS} + k, count(*) FROM {name} GROUP BY ALL"
     with paused([pid for node in cluster.nodes[1:] for pid in node.pids]):
         jobs = [db.submit(sql, reuse=False), db.submit(sql, reuse=False)]
-        shutil.rmtree(tmp_path / "day=0")
+        put(tmp_path, 3)
+        put(tmp_path, 4)
+        for day in range(3):  # all of them, or one that is left may give a snapshot first
+            shutil.rmtree(tmp_path / f"day={day}")
     for job in jobs:
         assert job.result()[1].to_pylist() == [ROWS // 2] * 4
         assert job.snapshot(1).table_version != before and not job.snapshot(1).stale

@@ -7,9 +7,12 @@ text, as the manual says.
 
 **Cause:** A column of only such words has no type, so it took that of the other files.
 
-**Fix:** The file's dialect notes the columns that have such words. Beside numbers or booleans they make the column
-text, with a note. Beside times or objects, where a word can be no code, it is still null, and so is an empty string.
-Each such column costs one more read, up to its first word, when the file is added.
+**Tried, and undone:** Such a word made the column text. An independent test of that change showed it to be worse: one
+new file whose only value was `"N/A"` turned a live numeric column into text at the next refresh. `sum` then failed,
+`min` of 9 and 100 was '100', and other files' `""` stopped being null.
 
-**Test:** `test_a_json_word_beside_numbers_is_text_however_the_rows_are_filed`, in
+**Now:** Not fixed. A file that has only such words under a key takes the other files' type, and its words are null, as
+in CSV. So the result still depends on how the rows are filed. The manual says so, and stating `VARCHAR` keeps the words.
+
+**Test:** `test_a_new_json_file_of_null_words_leaves_a_columns_type`, in
 `tests/tables/test_ordinary_files.py`.

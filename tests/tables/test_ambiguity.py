@@ -175,6 +175,17 @@ def test_a_new_file_whose_times_no_type_would_hold_is_left_out(engine, tmp_path,
     assert ask(engine, add(engine, tmp_path, before), "SELECT count(t) FROM t") == [(1,)]
 
 
+def test_a_far_time_keeps_out_no_other_file_of_its_shape(engine, tmp_path):
+    write(tmp_path / "fine.parquet", {"t": pa.array([1], pa.timestamp("ns"))})
+    table = add(engine, tmp_path)
+    for years in (2024,), (9999, 2025), (1, 9998, 2026):
+        for year in years:
+            write(tmp_path / f"{year}.parquet", {"t": [datetime(year, 1, 1)]})
+        table = add(engine, tmp_path, table)
+    found = ask(engine, table, "SELECT year(t) FROM t ORDER BY t")
+    assert found == [(1970,), (2024,), (2025,), (2026,)]
+
+
 def test_a_time_beyond_a_finer_type_fails_and_is_not_null(engine, tmp_path, monkeypatch):
     """An earlier release took such a table."""
     monkeypatch.setattr(ambiguity, "refuse_far_times", lambda *_: None)

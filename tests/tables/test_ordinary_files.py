@@ -185,18 +185,38 @@ def test_one_files_map_holds_an_empty_object_beside_other_values(
         assert found["k7"] == usual
 
 
+@pytest.mark.parametrize("last", ["Indonesian", "Bahasa Indonesia", "Congo"])
+def test_a_language_or_another_codes_place_may_be_in_a_header(engine, tmp_path, last):
+    table = table_of(engine, tmp_path, f"ID,English,{last}\nAA,Cat,Kucing\nAB,Dog,Anjing\n")
+    assert list(types(table)) == ["ID", "English", last]
+    assert len(contents(engine, table)) == 2
+
+
 @pytest.mark.parametrize("value", ["1", "1.10", "true"])
-def test_a_json_word_beside_numbers_is_text_however_the_rows_are_filed(engine, tmp_path, value):
-    table = table_of(engine, tmp_path, '{"x":"NA"}', f'{{"x":{value}}}', suffix="jsonl")
-    assert contents(engine, table) == [("NA",), (value,)]
-    assert "0.jsonl" in dict(table.layout.notes)["x"]
-    (tmp_path / "0.jsonl").unlink()
-    assert contents(engine, add(engine, tmp_path, table)) == [(json.loads(value),)]
+def test_a_new_json_file_of_null_words_leaves_a_columns_type(engine, tmp_path, value):
+    before = table_of(engine, tmp_path, f'{{"x":{value}}}', '{"x":""}', suffix="jsonl")
+    (tmp_path / "2.jsonl").write_text('{"x":"N/A"}\n')
+    for table in add(engine, tmp_path, before), add(engine, tmp_path):
+        assert types(table) == types(before)
+        assert contents(engine, table) == [(json.loads(value),), (None,), (None,)]
+    as_text = add(engine, tmp_path, types={"x": "VARCHAR"})
+    assert contents(engine, as_text) == [(value,), ("",), ("N/A",)]
 
 
 @pytest.mark.parametrize(
     "text",
-    ["ID,Indonesia\nDE,Germany\n", "ID,Idaho\nOH,Ohio\n", "COD,DR Congo\nFRA,France\nUSA,US\n"],
+    [
+        "ID,Indonesia\nDE,Germany\n",
+        "ID,Republic of Indonesia\nFR,French Republic\n",
+        "Jakarta,Indonesien,ID\nParis,Frankreich,FR\n",
+        "ID,Indonesian\nEN,English\n",
+        "ID,IND,Bahasa Indonesia\nDE,DEU,Deutsch\n",
+        "id,IDN,Indonesia\nde,DEU,Germany\n",
+        "ID,Idaho\nOH,Ohio\n",
+        "ID,State of Idaho\nOH,State of Ohio\n",
+        "COD,DR Congo\nFRA,France\nUSA,US\n",
+        "CC,Cocos (Keeling) Islands\nFR,France\n",
+    ],
 )
 def test_a_place_whose_code_is_a_heading_is_not_taken_for_a_header(engine, tmp_path, text):
     with pytest.raises(TableError, match="written as the rows are"):

@@ -39,6 +39,15 @@ class ChunkError(TableError):
         """The chunk's id. It does not cross a link."""
 
 
+class FarTimes(TableError):
+    """Some files have times that their column's type does not reach."""
+
+    def __init__(self, message: str, reasons: dict[str, str] | None = None) -> None:
+        super().__init__(message)
+        self.reasons = reasons or {}
+        """By path. They do not cross a link."""
+
+
 class HasDeletes(TableError):
     """A table's log says that rows of its files are deleted, which Foresum does not apply."""
 

@@ -163,8 +163,6 @@ class Dialect(Struct, frozen=True, array_like=True):
     has_sure_point: bool = False
     """Whether, with no commas between its fields, it has a point that cannot part thousands."""
     ending: Ending = "line"
-    null_words: tuple[str, ...] = ()
-    """For JSON: the columns with no type whose strings are words such as `NA`, not only empty."""
     doubtful_totals: tuple[tuple[str, str, str], ...] = ()
     """Rows that sum the others, perhaps by chance: a label's column, its digest, and the sum's."""
     mere_names: tuple[str, ...] = ()

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 import pyarrow as pa
 
 from foresum.engine import Engine
-from foresum.model.errors import TableError
+from foresum.model.errors import FarTimes, TableError
 from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Shape
 from foresum.model.types import FLOATS, is_moment, is_numeric
 from foresum.tables.conversion import DOUBLE_WHOLE, IN_MICROSECONDS, would_round
@@ -138,12 +138,15 @@ def refuse_far_times(
         for end in ends if kind != column.type and is_moment(column.type) else ():
             far = f"SELECT abs(epoch({end})) >= {2**63 / 1e9} FROM summaries"
             flags = engine.query(far, summaries=summaries.select([end]))[0].to_pylist()
-            if True in flags:
-                raise TableError(
-                    f"{column.name} is {kind}, which holds only the years 1678 to 2261, but "
-                    f"{chunks[flags.index(True)].path} has others. State its type in `types` as "
-                    f"{IN_MICROSECONDS[kind]}, which has no nanoseconds"
-                )
+            reasons = {
+                chunk.path: f"{column.name} is {kind}, which holds only the years 1678 to 2261, "
+                f"but {chunk.path} has others. State its type in `types` as "
+                f"{IN_MICROSECONDS[kind]}, which has no nanoseconds"
+                for chunk, is_far in zip(chunks, flags, strict=True)
+                if is_far
+            }
+            if reasons:
+                raise FarTimes(next(iter(reasons.values())), reasons)
 
 
 def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[str, str]:
@@ -163,9 +166,6 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
         if layout.format == "parquet":
             continue
         is_typed_elsewhere = bool(set(kinds) - {"", "VARCHAR", UNTYPED})
-        wordy = (c.path for c in chunks if column.name in layout.shapes[c.shape].dialect.null_words)
-        if is_typed_elsewhere and (path := next(wordy, None)):
-            found[column.name] = f"{opening} {path} has strings such as 'NA'. Use TRY_CAST"
         facts = (summaries[f"{fact}{i}"].to_pylist() for fact in ("min", "max", "odd"))
         for chunk, low, high, odd in zip(chunks, *facts, strict=True):
             if low is not None and (is_typed_elsewhere or any(map(FIGURES.fullmatch, (low, high)))):

@@ -28,7 +28,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.errors import TableError
+from foresum.model.errors import FarTimes, TableError
 from foresum.model.table import (
     EDITION,
     Chunk,
@@ -217,17 +217,29 @@ class Survey:
             if self._previous is None or self._doubted or self._declared:
                 raise
         copies = (copy for copies in self._copies.values() for copy in copies.values())
-        refused = dict.fromkeys(sorted({copy.shape for copy in copies if copy.row is not None}), "")
-        for shape in list(refused):  # find the shapes whose columns do not fit with the others'
-            del refused[shape]
-            try:
-                self._assemble(engine, refused)
-            except TableError as error:
-                refused[shape] = str(error)
+        shapes = sorted({copy.shape for copy in copies if copy.row is not None})
+        refused: dict[int | str, str] = dict.fromkeys(shapes, "")
+        for shape in shapes:  # find the shapes whose columns do not fit with the others'
+            refused = self._admitting(engine, shape, refused)
         return self._assemble(engine, refused)
 
-    def _assemble(self, engine: Engine, refused: Mapping[int, str]) -> Table:
-        """`refused` says why new files of some shapes are to be left out."""
+    def _admitting(
+        self, engine: Engine, shape: int, refused: dict[int | str, str]
+    ) -> dict[int | str, str]:
+        """What is refused once a shape has been tried, if need be without some of the files."""
+        trial = {key: why for key, why in refused.items() if key != shape}
+        while True:
+            try:
+                self._assemble(engine, trial)
+                return trial
+            except TableError as error:
+                files = error.reasons if isinstance(error, FarTimes) else {}
+                if files.keys() <= trial.keys():
+                    return refused | {shape: str(error)}
+                trial.update(files.items())
+
+    def _assemble(self, engine: Engine, refused: Mapping[int | str, str]) -> Table:
+        """`refused` says why new files of some shapes, or at some paths, are to be left out."""
         self.left_out, self.unsure, self.uncounted = [], [], set()
         next_id = self._previous.next_id if self._previous else 0
         kept: list[Chunk] = []
@@ -236,8 +248,9 @@ class Survey:
         for path in sorted(self._copies.keys() | self._problems.keys()):
             try:
                 chunk, row = self._reconcile(path, next_id)
-                if row is not None and chunk.shape in refused:
-                    raise TableError(f"cannot take {path}: {refused[chunk.shape]}")
+                why = refused.get(path, refused.get(chunk.shape))
+                if row is not None and why is not None:
+                    raise TableError(f"cannot take {path}: {why}")
             except TableError as error:
                 if self._previous is None or path in self._doubted or self._declared:
                     raise

@@ -29,8 +29,16 @@ HEADING = re.compile(
     r"province|city|airport|carrier|company|product|unit|title|category|type|status|value"
 )
 """What heads a list of codes, and is seldom in one."""
-PLACE = re.compile(r"(?i)indon[eé]si\w+|idaho|.*\b([ck]ongo|cocos)\b.*")
-"""Those whose standard codes are headings too: ID, CD, COD and CC."""
+CONGO = re.compile(r"(?i)\b[ck]ongo\b")
+PLACES = {
+    "ID": re.compile(r"(?i)(?<!bahasa )\bindon[eé]si(?!an\b)|\bidaho\b"),
+    "CD": CONGO,
+    "COD": CONGO,
+    "CC": re.compile(r"(?i)\bcocos\b"),
+}
+"""By their standard codes, which are headings too."""
+LANGUAGE = re.compile(r"(?i)\bindon[eé]si")
+"""Its code is ID too."""
 ADDRESS = re.compile(r"[^\s@]+@[^\s@]+\.\w+|\w+://\S+")
 EXCEL_HINT = re.compile(r"sep=(.)\s*")
 NUMBER = re.compile(r"[-+]?[\d.,]*\d([eE][-+]?\d+)?")
@@ -197,7 +205,7 @@ def _is_like_its_rows(names: list[str], rows: list[list[str]]) -> bool:
     def case(text: str) -> tuple[bool, bool]:
         return text[:1].isupper(), text.isupper()
 
-    if any(map(HEADING.fullmatch, names)) and not any(map(PLACE.fullmatch, names)):
+    if any(map(HEADING.fullmatch, names)) and not _explains_its_code(names):
         return False
     columns = list(zip(names, *rows, strict=True)) if rows else []
     has_codes = any(
@@ -208,6 +216,15 @@ def _is_like_its_rows(names: list[str], rows: list[list[str]]) -> bool:
         case(name) in map(case, below) and not any(map(VALUE.fullmatch, below))
         for name, *below in columns
     )
+
+
+def _explains_its_code(names: list[str]) -> bool:
+    """Whether the line says what its code stands for. After other words, a language is a name."""
+    words = [name for name in names if not CODE.fullmatch(name)]
+    if "ID" in names and any(map(LANGUAGE.search, words[:1])):
+        return True
+    codes = PLACES.keys() & map(str.upper, names)
+    return any(PLACES[code].search(word) for code in codes for word in words)
 
 
 def _tidy(header: Iterable[str]) -> list[str]:

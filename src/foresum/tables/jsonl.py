@@ -130,17 +130,7 @@ def examine(
     for i, column in enumerate(read):
         if column.type == UNTYPED:
             del summary[f"nulls{i}"]  # it may have empty objects, which are not null
-    wordy = _null_words(engine, path, shape, structure)
-    return replace(shape, dialect=replace(shape.dialect, null_words=wordy)), summary
-
-
-def _null_words(
-    engine: Engine, path: Path, shape: Shape, structure: dict[str, Any]
-) -> tuple[str, ...]:
-    columns = tuple(c for c in shape.columns if c.type == UNTYPED and structure[c.name] != "NULL")
-    file = TextFile(engine, path, "jsonl", replace(shape, columns=columns))
-    pairs = enumerate(zip(columns, file.fields, strict=True))
-    return tuple(c.name for i, (c, field) in pairs if file.find(i, f"trim({field}) <> ''"))
+    return shape, summary
 
 
 def _mixes(column: Column, is_stated: bool) -> bool:

@@ -40,7 +40,6 @@ class _Holder(NamedTuple):
     column: Column
     quirks: set[Quirk]
     path: str
-    has_null_words: bool = False
 
 
 @lru_cache(maxsize=1024)
@@ -166,8 +165,7 @@ def unify(
         for column in shape.columns:
             found = holders.setdefault(column.name.lower(), [])
             if column.name.lower() not in overridden:
-                has_words = column.name in shape.dialect.null_words
-                found.append(_Holder(column, shape.quirks_of(column.name), path, has_words))
+                found.append(_Holder(column, shape.quirks_of(column.name), path))
     for column in partitions:
         found = holders.setdefault(column.name.lower(), [])
         if all(holder.column.type != "VARCHAR" for holder in found):  # a folder's name is text too
@@ -200,7 +198,7 @@ def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str 
     name = holders[0].column.name
     has_zone = any(is_instant(holder.column.type) for holder in holders)
     files: dict[str, str] = {}
-    for column, quirks, path, _ in holders:
+    for column, quirks, path in holders:
         kind = column.type
         if "int96" in quirks and kind == "TIMESTAMP" and has_zone:
             kind = "TIMESTAMP WITH TIME ZONE"  # as Spark and Hive mean it
@@ -218,9 +216,6 @@ def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str 
             "another, whose own is empty or is there twice"
         )
     wide = stated or widest(engine, files, is_text)
-    may_be_codes = not stated and _family(wide or "") in ("number", "BOOLEAN")
-    if may_be_codes and any(holder.has_null_words for holder in holders):
-        wide = "VARCHAR"  # as in one file. Beside times or objects, "NA" can only mean null
     if wide is None or name.lower() in RESERVED:
         where = " and ".join(f"{kind} in {path}" for kind, path in files.items())
         why = "its name is reserved" if wide else "no one type holds them all. State one in `types`"

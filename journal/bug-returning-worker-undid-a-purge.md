@@ -63,3 +63,5 @@ bars that worker. A replace counts a holder that now lists nothing as forgotten.
 under `catalog/unmounted/`, for later purges of that name.
 
 **Test.** `test_its_disk_was_not_mounted` in `tests/purge/test_returning.py`.
+
+Those two notes were [later narrowed](bug-purge-barred-a-live-worker.md) to the folders that were lost.

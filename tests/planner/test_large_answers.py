@@ -6,14 +6,18 @@ from types import SimpleNamespace
 
 import pytest
 
-from foresum.blobs.local import RESERVE, SMALL
+from foresum.blobs.local import RESERVE, SMALL, LocalBlobStore, blob_id
+from foresum.blobs.pages import PageWriter
 from foresum.model.config import Limits
 from foresum.model.control import PutPage
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.job import Request
+from foresum.model.tasks import Reduce
+from simulation.counting import Query
 from tests.blobs.test_blobs import three  # noqa: F401
 from tests.durability.conftest import ledger  # noqa: F401
 from tests.durability.rig import ANN, COUNT, Node
+from tests.planner.test_reduction import WIDE, may_fail, meddle, play  # noqa: F401
 
 PAGE = 2 * SMALL
 pages = ((b"%d" % number).ljust(PAGE) for number in count())
@@ -36,6 +40,22 @@ async def store(blobs, jobs):
     """A page of each job in turn."""
     for job in jobs:
         await blobs.put(next(pages), job, is_page=True)
+
+
+def test_its_job_ends_failed_by_itself(play, may_fail, meddle, disks, tmp_path):  # noqa: F811
+    def store_pages(_, task, __):
+        try:
+            for number in range(8 if isinstance(task, Reduce) else 0):
+                page = bytes([number]) * PAGE
+                writer.write(blob_id(page, "job"), page)
+        except Exception as error:
+            return error
+
+    local = LocalBlobStore(tmp_path / "store")
+    disks[local._folder.parent], writer = 4, PageWriter(local)
+    meddle(store_pages)
+    last = play(Query(**WIDE), chunks=8)[0]
+    assert last.state == "failed" and "has filled a coordinator's disk" in str(last)
 
 
 @pytest.mark.parametrize(

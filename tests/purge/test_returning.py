@@ -179,6 +179,53 @@ def test_its_disk_was_not_mounted(cluster, db, how):
     pair.check()
 
 
+def spread(cluster, db, name):
+    """Each worker has a file of its own in each of two folders. Gives the table's last folder."""
+    for node in cluster.nodes[1:]:
+        for part in "both", node.name:
+            file = put(node.folder / f"chunks/{name}/{part}/{node.name}.parquet", ["kept"])
+    db.add_table(name, f"workers:{name}").wait()
+    return file.parent
+
+
+def test_a_narrower_source_bars_no_live_worker(cluster, db):
+    spread(cluster, db, "narrow")
+    db.add_table("narrow", f"workers:narrow/{cluster.nodes[1].name}", replace=True)
+    purge(db, "narrow")
+    assert db.add_table("narrow", "workers:narrow", replace=True).refresh().info.rows == 4
+
+
+@pytest.mark.parametrize("is_dropped_first", [False, True])
+def test_a_lost_folder_bars_none_beside_it(cluster, db, is_dropped_first):
+    folder = spread(cluster, db, name := f"beside{is_dropped_first}")
+    away = folder.rename(cluster.nodes[2].folder / name)
+    folder.mkdir()
+    table = db.table(name).refresh(forget_absent=True)
+    if not is_dropped_first:
+        purge(db, name)
+    table.drop()
+    purge(db, name)
+    table = db.add_table(name, f"workers:{name}")
+    assert table.refresh().info.rows == 3
+    away.rename(folder)
+    with pytest.raises(foresum.TableError, match=r"on worker-1 .* purged"):
+        table.refresh()
+    assert db.table(name).info.rows == 3
+
+
+def test_a_disk_that_came_back_before_the_purge_is_not_barred(cluster, db):
+    folder = spread(cluster, db, "back")
+    away = folder.rename(cluster.nodes[2].folder / "back")
+    folder.mkdir()
+    db.table("back").refresh(forget_absent=True).drop()
+    away.rename(folder)
+    table = db.add_table("back", "workers:back")
+    purge(db, "back")
+    table.drop()
+    purge(db, "back")
+    assert db.add_table("back", "workers:back").refresh().info.rows == 4
+
+
 def test_its_return_purges_no_later_table_of_that_name(pair):
     purge(db := pair.db, pair.name)
     between = db.submit(f"SELECT count(*) FROM {pair.name}")

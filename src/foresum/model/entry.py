@@ -51,9 +51,9 @@ class Places(Struct, frozen=True):
     forgotten: list[str] = []
     """The holders that were given up as gone for good, and have listed no file since."""
     unmounted: dict[str, list[str]] = {}
-    """By worker, the folders that it lost with a disk, and in which it has listed no file since."""
+    """By worker, the folders and trees (`a/`) lost with a disk, with no file listed since."""
     barred: dict[str, float] = {}
-    """By forgotten holder, the Unix time of a purge. Its older files may have been erased."""
+    """By forgotten holder or lost folder, the Unix time of a purge. Older files may be erased."""
 
 
 class View(Struct, frozen=True):

@@ -13,7 +13,7 @@ PURGE_BEGUN, PURGE_CLEARED = "catalog/purge-begun", "catalog/purge-cleared"
 """Marks. Any purge writes one with its table's new entry, and the other once the ledger names
 nothing of the old files."""
 UNMOUNTED = "catalog/unmounted/"
-"""By dropped table, the workers whose disks it was missing. A purge of its name bars them."""
+"""By dropped table, the folders whose disks it was missing. A purge of its name bars them."""
 
 
 def unmounted_key(name: str) -> str:

@@ -2,9 +2,12 @@
 
 A bar is never lifted, as the disk that has the old files may be mounted at any later time. It
 holds only for files from before the purge, so touching one has it counted.
+
+A bar's key is a forgotten worker's name, or a name and a scope that it lost with a disk.
 """
 
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Collection, Iterable, Mapping, Set
+from functools import cache
 from itertools import takewhile
 from pathlib import PurePosixPath
 from typing import NamedTuple
@@ -12,6 +15,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.looking import Differences, differences
+from foresum.coordinator.catalog.mounting import folder_of, scopes_of
 from foresum.ledger import View
 from foresum.model.codec import decode
 from foresum.model.entry import Places
@@ -21,6 +25,8 @@ from foresum.tables import ON_WORKERS, Listed
 from foresum.tables.listing import WILDCARD
 from foresum.tables.watching import Seen
 
+WITHIN = "\0"
+
 
 class Past(NamedTuple):
     """What a new table takes over from the last one of its name."""
@@ -28,6 +34,7 @@ class Past(NamedTuple):
     table: Table | None = None
     forgotten: frozenset[str] = frozenset()
     barred: Mapping[str, float] = {}
+    places: Places = Places()
 
 
 def may_share_files(*sources: str) -> bool:
@@ -38,9 +45,23 @@ def may_share_files(*sources: str) -> bool:
     return is_nested and all(source.startswith(ON_WORKERS) for source in sources)
 
 
-def unmounted_of(view: View, name: str) -> set[str]:
+def unmounted_in(places: Places) -> set[str]:
+    return {key for holder, lost in places.unmounted.items() for key in _keys(holder, lost)}
+
+
+def unmounted_of(view: View, name: str, table: Table | None) -> set[str]:
+    """What dropped tables of that name were missing, less where the present one has files."""
     record = view.get(unmounted_key(name))
-    return decode(record.value, set[str]) if record else set()
+    lost = decode(record.value, set[str]) if record else set()
+    for holder in _holders(lost):
+        paths = (c.path for c in (table.chunks if table else ()) if holder in c.holders)
+        lost -= _keys(holder, scopes_of(set(map(folder_of, paths))))
+    return lost
+
+
+def wholly(barred: Iterable[str]) -> set[str]:
+    """The workers that have a bar on all their folders."""
+    return {key for key in barred if WITHIN not in key}
 
 
 def begun(purge: Purge, last: Purge | None, source: str, forgotten: Set[str]) -> Purge:
@@ -70,13 +91,13 @@ def at_first(past: Past, seen: Mapping[str, Seen]) -> dict[str, set[str]]:
     """
     if not past.barred:
         return {}
-    others = {(f.path, f.size) for h in seen.keys() - past.barred for f in seen[h].files}
+    others = {(f.path, f.size) for h in seen for f, at in _bars(h, seen[h], past.barred) if not at}
     found = {}
-    for holder in seen.keys() & past.barred:
+    for holder in seen.keys() & _holders(past.barred):
         new = {file.path for file in seen[holder].files}
         if past.table:
             new = set(differences(past.table, holder, seen[holder]).new)
-        older = _older(seen[holder], new, past.barred[holder])
+        older = _older(holder, seen[holder], new, past.barred)
         found[holder] = {f.path for f in older if (f.path, f.size) not in others}
     return found
 
@@ -92,7 +113,7 @@ def later(
 
     A copy of a chunk that stays is let in, since it joins that chunk only if it is the same.
     """
-    if not (barred := seen.keys() & places.barred):
+    if not (barred := seen.keys() & _holders(places.barred)):
         return {}
     lost = {(holder, path) for holder, found in changes.items() for path in found.lost}
 
@@ -101,9 +122,28 @@ def later(
         holders = chunk.holders if chunk and chunk.size == file.size else ()
         return any(h not in dropped and (h, file.path) not in lost for h in holders)
 
-    older = {h: _older(seen[h], set(changes[h].new), places.barred[h]) for h in barred}
+    older = {h: _older(h, seen[h], set(changes[h].new), places.barred) for h in barred}
     return {h: {f.path for f in files if not may_join(f)} for h, files in older.items()}
 
 
-def _older(seen: Seen, paths: Set[str], purged: float) -> list[Listed]:
-    return [file for file in seen.files if file.path in paths and file.stamp < purged * 1e9]
+def _older(holder: str, seen: Seen, paths: Set[str], barred: Mapping[str, float]) -> list[Listed]:
+    files = _bars(holder, seen, barred)
+    return [f for f, purged in files if purged and f.path in paths and f.stamp < purged * 1e9]
+
+
+def _bars(holder: str, seen: Seen, barred: Mapping[str, float]) -> list[tuple[Listed, float]]:
+    """Each file with the time of its latest bar, or 0."""
+
+    @cache
+    def latest(folder: str) -> float:
+        return max(barred.get(key, 0.0) for key in {holder, *_keys(holder, scopes_of({folder}))})
+
+    return [(file, latest(folder_of(file.path))) for file in seen.files]
+
+
+def _keys(holder: str, scopes: Iterable[str]) -> set[str]:
+    return {holder + WITHIN + scope for scope in scopes}
+
+
+def _holders(keys: Iterable[str]) -> set[str]:
+    return {key.partition(WITHIN)[0] for key in keys}

@@ -2,7 +2,7 @@
 
 import asyncio
 import posixpath
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
@@ -12,7 +12,7 @@ from foresum.model.entry import Places
 from foresum.model.errors import Error, TableError
 from foresum.model.table import Table
 from foresum.tables import SHARED, Listed, s3
-from foresum.tables.mounts import CheckFolders, Folders
+from foresum.tables.mounts import CheckFolders, Folders, with_parents
 
 WITNESS_SECONDS = 2.0
 
@@ -94,19 +94,42 @@ def keep_unmounted(
     return sorted(problems)
 
 
+async def check_replaced(
+    workers: Workers, looks: Looks, held: Mapping[str, list[Listed]], places: Places
+) -> dict[str, Folders]:
+    """The folders of a table that is being replaced, which the new source need not cover."""
+    holders, orders = list(held.keys() & looks.seen.keys()), []
+    for holder in holders:
+        order = CheckFolders([], sorted(_folders(held[holder])), places.folders.get(holder, {}))
+        orders.append((order, [looks.by[holder]], CALL_SECONDS))
+    return dict(zip(holders, await ask_each(workers, orders, Folders), strict=True))
+
+
 def still_unmounted(
     places: Places, folders: Mapping[str, Folders], looks: Looks
 ) -> dict[str, list[str]]:
     """The table may have let go of their files, which a purge must then keep from returning."""
     left = {holder: set(lost) for holder, lost in places.unmounted.items()}
     for holder in folders.keys() - {SHARED}:
-        left.setdefault(holder, set()).update(folders[holder].unmounted)
+        for folder, mount in folders[holder].unmounted.items():
+            left.setdefault(holder, set()).update((folder, f"{mount}/"))
     for holder in left.keys() & looks.seen.keys():
-        left[holder].difference_update(
-            map(_folder, looks.seen[holder].files if left[holder] else ())
-        )
+        left[holder] -= scopes_of(_folders(looks.seen[holder].files))
     return {holder: sorted(lost) for holder, lost in left.items() if lost}
 
 
+def scopes_of(folders: set[str]) -> set[str]:
+    """Those that cover these folders' files. A scope that ends in a slash is a whole tree."""
+    return folders | {f"{above}/" for above in with_parents(folders)}
+
+
+def folder_of(path: str) -> str:
+    return posixpath.dirname(path) or "."
+
+
 def _folder(file: Listed) -> str:
-    return posixpath.dirname(file.path) or "."
+    return folder_of(file.path)
+
+
+def _folders(files: Iterable[Listed]) -> set[str]:
+    return set(map(_folder, files))

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog import surveying
 from foresum.coordinator.catalog.attempts import Attempt
-from foresum.coordinator.catalog.barring import Past, left_by, may_share_files
+from foresum.coordinator.catalog.barring import Past, left_by, may_share_files, wholly
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.looking import Looker, Looks
 from foresum.coordinator.catalog.lookups import Lookups
@@ -165,9 +165,9 @@ class Refresher:
             with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
                 table, places = await self.table(old), await self.places(old)
                 away = surveying.expected(old.source, table, places) - self._workers.live.keys()
-                away.update(places.forgotten, places.unmounted, table.holders, forgotten)
-                return Past(table, frozenset(away), places.barred | barred)
-        return Past(None, frozenset({*barred, *forgotten}), barred)
+                away.update(places.forgotten, forgotten)
+                return Past(table, frozenset(away), places.barred | barred, places)
+        return Past(None, frozenset(wholly(barred) | forgotten), barred)
 
     async def _last_purge(self, name: str) -> Purge | None:
         record = await self._entries.ledger.get(purge_key(name))

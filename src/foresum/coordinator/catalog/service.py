@@ -24,7 +24,7 @@ from foresum.coordinator import reach
 from foresum.coordinator.access import Access, made_from, may_change
 from foresum.coordinator.catalog import receipts, retyping, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
-from foresum.coordinator.catalog.barring import unmounted_of
+from foresum.coordinator.catalog.barring import unmounted_in, unmounted_of
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
@@ -254,8 +254,16 @@ class Catalog:
             if entry:
                 self.access.require_table(caller, entry, "drop")
                 with suppress(NotFound, Unavailable):  # a damaged table can still be dropped
-                    if lost := set((await self.refresher.places(entry)).unmounted):
-                        lost |= unmounted_of(self._mirror.records, name)
+                    view, lost = (
+                        self._mirror.records,
+                        unmounted_in(await self.refresher.places(entry)),
+                    )
+                    if unmounted_key(name) in view:
+                        table = None
+                        with suppress(NotFound, Unavailable):
+                            table = await self.refresher.table(entry) if entry.table else None
+                        lost |= unmounted_of(view, name, table)
+                    if lost or unmounted_key(name) in view:
                         left = {unmounted_key(name): encode(sorted(lost))}
             await attempt.commit(None, revision, beside=left)
 

@@ -22,6 +22,7 @@ from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.looking import Looker, Looks, differences
 from foresum.coordinator.catalog.mounting import (
     check_folders,
+    check_replaced,
     keep_unmounted,
     note_folders,
     refuse_unmounted,
@@ -91,8 +92,11 @@ async def survey(
     folders = await check_folders(looker.workers, source, looks, listings, {}, Places())
     found = await asyncio.to_thread(Survey, name, listings, None, source, reader, _declared(seen))
     table = await _inspect(looker.workers, found)
-    forgotten = barring.still_forgotten(past.forgotten, seen)
+    held = await asyncio.to_thread(_as_listings, past.table) if past.table else {}
+    replaced = await check_replaced(looker.workers, looks, held, past.places)
+    forgotten = barring.still_forgotten(past.forgotten | (held.keys() - seen.keys()), seen)
     places = Places(sorted(seen), forgotten=forgotten, barred=dict(past.barred))
+    places = replace(places, unmounted=still_unmounted(past.places, replaced, looks))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
     return Surveyed(table, places, _told(erased), _doubts(seen))
 

@@ -113,7 +113,8 @@ class Beginning:
         view = self.store.mirror.records
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
         forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
-        forgotten |= barring.unmounted_of(view, name)
+        table = await self.refresher.table(old) if old and old.source else None
+        forgotten |= barring.unmounted_of(view, name, table)
         purge = barring.begun(purge, last, old.source if old else "", forgotten)
         if old and old.source:
             return await self._afresh(old, purge)
@@ -141,7 +142,7 @@ class Beginning:
         absent = _absent(old, table, places)
         unseen = ChunkSet(c.id for c in table.chunks if not absent.isdisjoint(c.holders))
         barred = places.barred | barring.left_by(purge, old.source)
-        barred |= dict.fromkeys([*places.forgotten, *places.unmounted], purge.began)
+        barred |= dict.fromkeys([*places.forgotten, *barring.unmounted_in(places)], purge.began)
         if barred != places.barred:
             old = replace(old, places=await self.entries.store(replace(places, barred=barred)))
         purge = replace(purge, barred=purge.barred | barred)

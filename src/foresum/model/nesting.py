@@ -4,6 +4,8 @@ from collections.abc import Callable
 
 import pyarrow as pa
 
+from foresum.model.taking import members_of, taken
+
 
 def with_leaves(column: pa.ChunkedArray, change: Callable[[pa.Array], pa.Array]) -> pa.ChunkedArray:
     """`change` gives plain values of another type, or the very array that it was given."""
@@ -15,7 +17,7 @@ def with_leaves(column: pa.ChunkedArray, change: Callable[[pa.Array], pa.Array])
 def _changed(array: pa.Array, change: Callable[[pa.Array], pa.Array]) -> pa.Array:
     kind, types = array.type, pa.types
     if types.is_struct(kind):
-        parts = list(array.flatten())
+        parts = members_of(array)
     elif types.is_dictionary(kind):
         parts = [array.dictionary]
     elif isinstance(array, pa.ListArray | pa.LargeListArray | pa.FixedSizeListArray):
@@ -26,7 +28,7 @@ def _changed(array: pa.Array, change: Callable[[pa.Array], pa.Array]) -> pa.Arra
     if all(new is old for new, old in zip(inner, parts, strict=True)):
         return array
     if types.is_dictionary(kind):
-        return inner[0].take(array.indices)
+        return taken(inner[0], array.indices)
     fields = [kind.field(i).with_type(each.type) for i, each in enumerate(inner)]
     if types.is_struct(kind):
         return pa.StructArray.from_arrays(inner, fields=fields, mask=array.is_null())

@@ -9,6 +9,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from foresum.model.taking import members_of
+
 Column: TypeAlias = pa.Array | pa.ChunkedArray
 
 PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
@@ -63,7 +65,7 @@ def parts_of(array: pa.Array) -> list[pa.Array]:
     """A list's or a map's items, or the fields of a struct or of DuckDB's kind of union."""
     if pa.types.is_union(array.type):
         return [array.field(n) for n in range(array.type.num_fields)]
-    return list(array.flatten()) if pa.types.is_struct(array.type) else [_as_list(array).flatten()]
+    return members_of(array) if pa.types.is_struct(array.type) else [_as_list(array).flatten()]
 
 
 def _as_list(array: pa.Array) -> pa.Array:

@@ -11,8 +11,8 @@ from foresum.model.errors import TableError
 from foresum.model.intervals import with_intervals
 from foresum.model.nesting import with_leaves
 from foresum.model.spelling import types_in
+from foresum.model.taking import UNVIEWED, members_of, taken
 
-UNVIEWED = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 TYPE_NOTES = b"ARROW:", STORED
 DECIMAL_DIGITS = 38
 
@@ -28,7 +28,8 @@ def readable(rows: pa.Table) -> pa.Table:
             column = _native(field.name, rows[place])
             rows = rows.set_column(place, field := field.with_type(column.type), column)
         if _has_coded_rows(field.type):
-            column = _uncoded(rows[place].combine_chunks())
+            pieces = rows[place].chunks or [pa.nulls(0, field.type)]
+            column = pa.chunked_array(map(_uncoded, pieces))
             rows = rows.set_column(place, field := field.with_type(column.type), column)
         plain, decoded = bare(field), bare(field, decodes=True)
         if plain != decoded:
@@ -84,7 +85,7 @@ def _native(name: str, column: "pa.ChunkedArray") -> "pa.ChunkedArray":
 
 
 def bare(field: "pa.Field", decodes: bool = False, is_in_array: bool = False) -> "pa.Field":
-    """With only the metadata that names a type, and no dictionary that Parquet cannot take."""
+    """With only the metadata that names a type, and no dictionary of views."""
     kind = field.type
     is_in_array |= pa.types.is_fixed_size_list(kind)
     inner = [bare(kind.field(i), decodes, is_in_array) for i in range(kind.num_fields)]
@@ -116,10 +117,10 @@ def _uncoded(array: "pa.Array") -> "pa.Array":
     if not _has_coded_rows(kind):
         return array
     if pa.types.is_dictionary(kind):
-        return _uncoded(array.dictionary).take(array.indices)
-    array, nulls = pa.concat_arrays([array]), array.is_null()  # so that it is no slice
+        return taken(_uncoded(array.dictionary), array.indices)
+    array, nulls = taken(array), array.is_null()  # so that it is no slice
     if pa.types.is_struct(kind):
-        members = list(map(_uncoded, array.flatten()))
+        members = list(map(_uncoded, members_of(array)))
         return pa.StructArray.from_arrays(members, kind.names, mask=nulls)
     if pa.types.is_map(kind):
         keys, items = _uncoded(array.keys), _uncoded(array.items)

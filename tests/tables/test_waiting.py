@@ -1,5 +1,7 @@
 """A job that has failed on a file, while its coordinator finds out what has become of that."""
 
+import time
+from math import inf
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -57,3 +59,20 @@ async def test_its_deadline_ends_the_wait(node, table):
     await until(lambda: "a" not in node.store.running)
     progress = node.store.jobs["a"].progress
     assert progress.state == "stopped" and "deadline of 0.2 s" in progress.message
+
+
+async def test_a_damaged_file_waits_for_no_periodic_listing_and_is_read_only_once_more(node, table):
+    """Nothing has stirred, so the table counts as checked only once it is listed whole."""
+    following, listings = node.ownership.moves._following, []
+
+    def describe(entry, since=-inf):
+        is_checked = max(listings, default=-inf) >= since
+        return Mock(refresh_problem=None if is_checked else "they have not been checked")
+
+    following.describe = describe
+    following.list_whole = AsyncMock(side_effect=lambda _: listings.append(time.monotonic()))
+    await node.jobs.submit("a", ANN, COUNT)
+    await lose_a_file(node)
+    await until(lambda: len(node.planner.starts) == 2)
+    await lose_a_file(node)
+    assert (node.store.jobs["a"].progress.state, len(listings)) == ("failed", 2)

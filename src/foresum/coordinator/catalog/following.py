@@ -162,6 +162,11 @@ class Following:
             raise Unavailable(f"cannot check {follower.entry.name}: {follower.unchecked}")
         return follower.entry
 
+    async def list_whole(self, entry: Entry) -> None:
+        """So that the next round proves it checked. A watched source is seldom listed whole."""
+        places, holders = await self._refresher.places(entry), self._looker.holders(entry.source)
+        await self._looker.look(entry.source, places, holders, is_thorough=True)
+
     def _has_drifted(self, entry: Entry) -> bool:
         follower = self._followers.get(entry.lineage)
         return bool(entry.pinned and follower and follower.drifted)

@@ -148,7 +148,11 @@ class Moves:
                 if not following.describe(entry, began).refresh_problem:
                     self._reread(job, rereads)
                     return False
-            waited, rereads = time.monotonic() - began, MOST_REREADS
+            if entry is None or following.describe(entry).refresh_problem:
+                rereads = MOST_REREADS
+            else:
+                await following.list_whole(entry)
+            waited = time.monotonic() - began
             if entry and entry.refresh_problem and waited > SETTLING_SECONDS:
                 return False
             if waited > MOVE_SECONDS:

@@ -9,6 +9,6 @@ with `there is no blob`. Nothing built it again, and no table's packs were swept
 
 **Fix:** `Entries.synopsis_of` takes one that no coordinator has from the table's entry, so that it is built again.
 It does so only while the table's own version can be read. A job that has pinned a lost one scans the files.
-Earlier jobs still name the blob, so backups fail until it is put back or they are deleted, as the error says.
+Earlier jobs still name the blob: see `bug-lost-synopsis-failed-backups.md`.
 
 **Test:** `tests/durability/test_lost_synopsis.py`.

@@ -6,10 +6,12 @@ from pathlib import Path
 import pytest
 
 import foresum
+from foresum.cluster import operate
 from foresum.ledger.sqlite import SqliteLedger
 from foresum.model.codec import decode
 from foresum.model.entry import Entry, key_of
 from foresum.model.versions import Root
+from tests.purge.test_leftovers import purge
 from tests.tables.rig import write
 
 ROWS = 30_000
@@ -45,3 +47,32 @@ def test_a_lone_coordinators_damaged_copy(tmp_path):
         for name, files in zip(names, (3, 2), strict=True):
             assert db.submit(SQL.format(name)).result(60)[0][0].as_py() == files * sum(range(ROWS))
             assert db.table(name).wait().info.samples == "stored"
+
+
+def test_earlier_jobs_that_name_it_hold_up_no_backup_or_purge(tmp_path):
+    names, jobs, saved = ("rootless", "partless"), {}, tmp_path / "backup.tar"
+    with foresum.LocalCluster(tmp_path / "cluster", workers=1, planners=1) as cluster:
+        db = foresum.connect(cluster.url)
+        for seed, name in enumerate(names):
+            write(tmp_path / f"{name}/0.parquet", {"x": range(ROWS)})
+            db.add_table(name, tmp_path / name, seed=seed).wait()
+            job = db.submit(SQL.format(name))
+            jobs[job.id] = job.result(60)
+        db.upload("other", {"x": [1]})
+    asyncio.run(damage(tmp_path / "cluster/coordinator-0", names))
+
+    def check(db):
+        assert len(db.submit("FROM system.tables").result(60)) == 3
+        for id, answer in jobs.items():
+            assert db.job(id).result(60) == answer and db.job(id).compiled().plan
+
+    with foresum.LocalCluster(tmp_path / "cluster", workers=1, planners=1) as cluster:
+        assert len(operate.backup(cluster.config, saved).lost) == 2
+        check(db := foresum.connect(cluster.url))
+        purge(db, "other")
+    with foresum.LocalCluster(workers=1, planners=1) as cluster:
+        operate.restore(cluster.config, saved)
+        check(db := foresum.connect(cluster.url))
+        for name in names:
+            assert db.table(name).wait().info.samples == "stored"
+        operate.backup(cluster.config, saved)

@@ -20,6 +20,8 @@ def backup(config: Config, file: Path) -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the draft is removed
     saved = operate.backup(config, file)
     click.echo(f"Saved {len(saved.records):,} records and {len(saved.blobs):,} blobs.", err=True)
+    if saved.lost:
+        click.echo(f"Left out {len(saved.lost):,} lost blobs, which only synopses had.", err=True)
 
 
 @click.command()

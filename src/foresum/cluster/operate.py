@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from msgspec import DecodeError
+from msgspec.structs import replace
 
 from foresum.blobs import blob_id, owner_of
 from foresum.coordinator.backup import loading_order
@@ -90,25 +91,33 @@ async def _save(config: Config, tar: tarfile.TarFile) -> Dumped:
         header.size = len(data)
         tar.addfile(header, io.BytesIO(data))
 
-    saved: set[str] = set()
+    saved, lost = set[str](), set[str]()
     doubted = ""
     with closing(AnyCoordinator(config)) as cluster:
         dumped = await cluster.call(Dump(), Dumped)
-        while unsaved := [id for id in dumped.blobs if id not in saved]:
+        while unsaved := _unsaved(dumped, saved | lost.intersection(dumped.derived)):
             for id in unsaved:
                 try:
                     seconds = SECONDS if id == doubted else 0.0
                     add(f"blobs/{id}", await cluster.call(GetBlob(id), bytes, seconds))
                     saved.add(id)
-                except (NotFound, Unavailable):  # it may have been swept, so take a later moment
+                except (NotFound, Unavailable) as error:  # it may be swept, so take a later moment
                     dumped = await cluster.call(Dump(), Dumped)
                     if id == doubted and id in dumped.blobs:
-                        raise
+                        if isinstance(error, Unavailable) or id not in dumped.derived:
+                            raise
+                        lost.add(id)
                     doubted = id
                     break
+    kept = [id for id in dumped.blobs if id in saved]
+    dumped = replace(dumped, blobs=kept, derived=[], lost=_unsaved(dumped, saved))
     add(CHECKSUM, _checksum(ledger := encode(dumped)))
     add(LEDGER, ledger)
     return dumped
+
+
+def _unsaved(dumped: Dumped, saved: set[str]) -> list[str]:
+    return [id for id in dumped.blobs if id not in saved]
 
 
 def _checksum(data: bytes) -> bytes:

@@ -117,7 +117,7 @@ class Backups:
         else:
             raise Unavailable("a purge has yet to delete its jobs")
         records = {k: record.value for k, record in view.items() if k.startswith(KEPT + MERGED)}
-        return Dumped(records, list(self._retention.named))
+        return Dumped(records, list(self._retention.named), derived=self._retention.derived())
 
     async def _begin(self, attempt: str) -> None:
         """No commit can expect a range to be empty. So it is looked at again once it is closed."""

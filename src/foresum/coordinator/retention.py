@@ -11,7 +11,8 @@ names:
   such a blob expects the fence that it read before it wrote the blob, or saw it named.
 
 A table's version is a root, which names more blobs. They count as named while it is, and no table's
-blob is removed while any root is unread. The fence restarts the submits in flight, so a table that
+blob is removed while any root is unread. A synopsis is derived, so its root holds up nothing once
+every coordinator is known to lack it. The fence restarts the submits in flight, so a table that
 grows each second has its old blobs removed in batches.
 
 Old jobs expire in the order in which the ledger says they ended. No wall clock is trusted.
@@ -64,6 +65,15 @@ def blobs_named(key: str, value: bytes) -> list[str]:
     return [name for name in names if name]
 
 
+def _synopses_named(key: str, value: bytes) -> set[str]:
+    names: Iterable[str | None] = ()
+    if key.startswith(rules.JOB):
+        names = (pin.synopsis for pin in decode(value, Job).pins)
+    elif key.startswith(entries.TABLES):
+        names = [decode(value, Entry).synopsis]
+    return {name for name in names if name}
+
+
 def _is_a_tables(id: str) -> bool:
     return owner_of(id) == entries.OWNER or is_root(id)
 
@@ -76,6 +86,10 @@ class Retention:
         self._parts: dict[str, list[str]] = {}
         """Of each root that is named."""
         self._unread: set[str] = set()
+        self._synopses: set[str] = set()
+        """Those that are named."""
+        self._lost: set[str] = set()
+        """Of those, the unread ones that no coordinator had when they were last looked for."""
         self._fenced_at = float("-inf")
         self._by_key: dict[str, list[str]] = {}
         self._newly_named: set[str] = set()
@@ -114,9 +128,11 @@ class Retention:
                     parts = list(map(sys.intern, decode(await self._blobs.get(root), Root).parts))
                 except NotFound:  # it is no longer named, or is lost, or is yet to be put back
                     missing.add(root)
+                    self._lost |= {root} & self._synopses & self._unread
                     continue
                 if root in self._unread:
                     self._unread.remove(root)
+                    self._lost.discard(root)
                     self._parts[root] = parts
                     self._name(parts)
 
@@ -125,17 +141,22 @@ class Retention:
             await self.read_roots()
 
     async def require_roots(self) -> None:
-        """When this returns, `named` has every part of every version that the ledger names."""
+        """When this returns, `named` has all the parts of each root but a lost synopsis's."""
         await self.read_roots()
-        while missing := set(self._unread):
+        while missing := self._unread - self._lost:
             await self._store.mirror.sync()  # the others may have swept what it no longer names
             await self.read_roots()
-            if lost := missing & self._unread:
+            if lost := missing & self._unread - self._lost:
                 keys = [key for key, names in self._by_key.items() if not lost.isdisjoint(names)]
                 raise NotFound(
                     f"no coordinator has the blob {min(lost)}. Put it back, or drop the table and "
                     f"delete the jobs that need it: {in_brief(keys)}"
                 )
+
+    def derived(self) -> list[str]:
+        """The blobs that are named only as synopses, or as their parts."""
+        parts = Counter(part for root in self._synopses for part in self._parts.get(root, ()))
+        return [*self._synopses, *(id for id, count in parts.items() if count == self.named[id])]
 
     async def repair(self, ids: set[str]) -> None:
         lacking = await asyncio.to_thread(self._blobs.local.lacks, ids) if ids else []
@@ -255,7 +276,8 @@ class Retention:
             return set()
         running = set(map(owner_for, self._store.running))
         unnamed = {id for id in ids - self.named.keys() if owner_of(id) not in running}
-        return {id for id in unnamed if not (self._unread and _is_a_tables(id))}
+        unread = self._unread - self._lost
+        return {id for id in unnamed if not (unread and _is_a_tables(id))}
 
     async def _raise_fence(self) -> None:
         """Another coordinator's will do, as it too comes after the blobs were condemned."""
@@ -271,6 +293,7 @@ class Retention:
                 self._name(names)
                 if not key.startswith(rules.SNAPSHOT):
                     self._unread.update(n for n in names if is_root(n) and n not in self._parts)
+                    self._synopses |= _synopses_named(key, record.value)
             self._release(old)
 
     def _name(self, names: list[str]) -> None:
@@ -283,5 +306,6 @@ class Retention:
             if not self.named[name]:
                 del self.named[name]
                 self._released.add(name)
-                self._unread.discard(name)
+                for ids in self._unread, self._synopses, self._lost:
+                    ids.discard(name)
                 self._release(self._parts.pop(name, []))

@@ -16,6 +16,10 @@ class Dumped(Struct, frozen=True):
     format: int = 4
     """In format 1, no snapshot's record holds its manifest. In 2, no table is private. In 3, there
     is no checksum, and a job that makes a table has no intent."""
+    derived: list[str] = []
+    """Those of the blobs that only synopses consist of. A backup can do without them."""
+    lost: list[str] = []
+    """In a backup: those that no coordinator had, and that `blobs` therefore leaves out."""
 
 
 class BeginRestore(Struct, frozen=True):

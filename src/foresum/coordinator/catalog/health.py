@@ -1,12 +1,14 @@
 """How a table stands, in the few words that metrics and system tables share."""
 
 import asyncio
+from contextlib import suppress
 from typing import Literal
 
 from async_lru import alru_cache
 
 from foresum.blobs import Blobs
 from foresum.model.entry import Entry
+from foresum.model.errors import NotFound
 from foresum.model.synopsis import Synopsis
 from foresum.synopses.census import Part, census
 
@@ -34,7 +36,9 @@ class Censuses:
         self._versions, self._of = blobs.versions, alru_cache(1024)(self._take)
 
     async def of(self, entry: Entry) -> dict[str, Part]:
-        return await self._of(entry.synopsis) if entry.synopsis else {}
+        with suppress(NotFound):  # one that is lost is about to be built again
+            return await self._of(entry.synopsis) if entry.synopsis else {}
+        return {}
 
     async def _take(self, blob: str) -> dict[str, Part]:
         return await asyncio.to_thread(census, await self._versions.load(blob, Synopsis))

@@ -7,6 +7,7 @@ name, so a caller can reach no other file.
 """
 
 import random
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -111,5 +112,7 @@ def _checked(body: bytes, plan: Plan, inputs: Inputs) -> Repeatable:
 async def _inputs(blobs: Blobs, planners: Planners, encoded: bytes) -> Inputs:
     job = decode(encoded, Job)
     table = await blobs.versions.load(job.table, Table)
-    packs = (await blobs.versions.load(job.synopsis, Synopsis)).packs if job.synopsis else []
+    packs: list[Pack] = []
+    with suppress(NotFound):  # its plan does not need a synopsis that is lost
+        packs = (await blobs.versions.load(job.synopsis, Synopsis)).packs if job.synopsis else []
     return Inputs(await planners.compiled(job), table, packs)

@@ -2,13 +2,14 @@
 
 from foresum.ledger.base import Change, Ledger, Record, Update, View, revision_of
 from foresum.ledger.etcd import EtcdLedger
-from foresum.ledger.member import EtcdMember
+from foresum.ledger.member import BARRIERS, EtcdMember
 from foresum.ledger.memory import MemoryLedger
 from foresum.ledger.mirror import Mirror
 from foresum.ledger.sqlite import SqliteLedger
 from foresum.ledger.standing import WriteOff
 
 __all__ = [
+    "BARRIERS",
     "Change",
     "EtcdLedger",
     "EtcdMember",

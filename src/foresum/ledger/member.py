@@ -39,7 +39,8 @@ from foresum.model.errors import Error, Unavailable
 from foresum.system import drafted, sync
 from foresum.wire import Channel, Handlers, tls
 
-BARRIER = "cluster/barrier"
+BARRIERS = "cluster/barrier/"
+"""A member writes its own at each start: before it copies blobs if there is a quorum, and after."""
 SHORTEST_WAIT, LONGEST_WAIT = 0.05, 0.5
 ALARM_SECONDS = 0.5
 UNVETTED = "it has yet to be compared with the others'"
@@ -351,7 +352,7 @@ class EtcdMember:
         while True:
             with suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(2):
-                    await self._own.commit({}, {BARRIER: b""})
+                    await self._own.commit({}, {BARRIERS + self._me.name: b""})
                 return
             await asyncio.sleep(0.02)
 
@@ -361,7 +362,7 @@ class EtcdMember:
             if name in everyone and everyone[name].state == "running":
                 with suppress(Unavailable, TimeoutError):
                     async with asyncio.timeout(2):
-                        await ledger.commit({}, {BARRIER: b""})
+                        await ledger.commit({}, {BARRIERS + self._me.name: b""})
                     self._ledgers = {name: ledger} | self._ledgers
                     return True
         return False

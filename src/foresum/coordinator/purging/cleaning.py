@@ -3,6 +3,9 @@
 Its folder has a mark of the last purge that its disk was cleaned after, and of that purge's
 ledger. So a disk that was away, has been rolled back or has had another ledger is cleaned, whatever
 the record says of it.
+
+One that starts may copy old blobs, or an old log, from one that is not clean yet. So it removes its
+barrier only once it has cleaned up, and until then whoever is struck off lists it in their place.
 """
 
 import asyncio
@@ -16,13 +19,14 @@ from pathlib import Path
 
 from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.catalog.surveying import in_brief
+from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import QUOTING, is_earlier, purge_of
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
 from foresum.coordinator.restoring import LEDGER_ID
-from foresum.ledger import revision_of
+from foresum.ledger import BARRIERS, revision_of
 from foresum.model.codec import decode
 from foresum.model.errors import Error, TableError
 from foresum.model.purge import PURGE_CLEARED, PURGES, Purge
@@ -60,9 +64,6 @@ class Cleaner:
             self._cleaned = (self.folder / MARK).read_text()
 
     async def run(self) -> None:
-        if any(purge.coordinators for purge in self.purges.values()):
-            await _trying(self.sweep)  # it may have copied old blobs from a peer as it started
-
         steps = self._clear_ledger, self._list_holders, self._clean_workers, self._clean_self
         async with asyncio.TaskGroup() as group:
             for step in *steps, self._tell_waits:
@@ -126,7 +127,9 @@ class Cleaner:
     async def _clean_self(self, tell: Tell) -> None:
         purges, cleared = self._cleared(), revision_of(self._view, PURGE_CLEARED)
         mark = f"{self._view[LEDGER_ID].value.decode()} {cleared}"
-        if cleared and self._cleaned != mark:
+        started = revision_of(self._view, barrier := BARRIERS + self.name)
+        has_copied = started and any(purge.coordinators for purge in purges.values())
+        if cleared and (self._cleaned != mark or has_copied):
             tell(f"{self.name} is sweeping its blobs and rewriting its ledger's files")
             await self.sweep()
             await self.scrub()
@@ -139,7 +142,12 @@ class Cleaner:
                 draft.write_text(mark)
             self._cleaned = mark
             log.info("this coordinator's disk is clean of all that has been purged")
-        await self._strike_off(purges, {self.name}, set())
+        elif cleared and started:  # if there was no quorum, it copied before it could say so
+            await self.sweep()
+        await self._store.settle(partial(rules.forget, key=barrier, up_to=started))
+        if any(self.name in purge.coordinators for purge in purges.values()):
+            await self._store.mirror.sync()  # to see who has started during the sweep
+            await self._strike_off(purges, {self.name}, set())
 
     async def _outlast_spills(self) -> None:
         folders = list(self.folder.glob("spill-*"))

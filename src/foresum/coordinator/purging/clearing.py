@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
-from foresum.ledger import Change, View
+from foresum.ledger import BARRIERS, Change, View
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.entry import key_of
 from foresum.model.purge import PURGE_CLEARED, Purge
@@ -60,8 +60,12 @@ def mark_cleared(view: View, key: str, revision: int) -> Change | None:
 def strike_off(
     view: View, key: str, revision: int, coordinators: Set[str], workers: Set[str]
 ) -> Change | None:
+    """Those that have started, and not swept since, may have copied from the ones that go."""
     old = purge_of(view, key)
     new = replace(old, coordinators=old.coordinators - coordinators, workers=old.workers - workers)
+    if old.coordinators & coordinators:
+        started = {name.removeprefix(BARRIERS) for name in view if name.startswith(BARRIERS)}
+        new = replace(new, coordinators=new.coordinators | started)
     if not (new.coordinators or new.workers):
         new = replace(new, waits={})
     return _changed(view, key, revision, new)

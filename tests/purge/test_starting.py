@@ -1,0 +1,52 @@
+"""A coordinator that starts copies blobs from the others, and one of them may not be clean yet."""
+
+import shutil
+
+import foresum
+from faults.decoding import files_with
+from foresum.model.versions import is_root
+from tests.purge.test_leftovers import ERASED, is_over, purge, put
+from tests.waiting import eventually
+
+
+def blobs(node):
+    return node.folder / "blobs/v1"
+
+
+def test_a_clean_coordinator_that_copies_a_purged_blob_is_waited_for_again(tmp_path):
+    with foresum.LocalCluster(coordinators=3, workers=1, planners=1) as cluster:
+        db, (_, wiped, late, _) = foresum.connect(cluster.url), cluster.nodes
+        db.add_table("other", put(tmp_path / "other.parquet", ["kept"]), samples=False)
+        db.upload("people", {"email": [ERASED]})
+        eventually(lambda: any(ERASED.encode() in f.read_bytes() for f in settled(late)))
+        [erased] = [f.name for f in settled(late) if ERASED.encode() in f.read_bytes()]
+        late.kill()
+        db.table("people").drop()
+        purge(db, "people")
+        eventually(lambda: db.last_purge("people").absent == (late.name,))
+
+        roots = [f for node in cluster.nodes[:3] for f in settled(node) if is_root(f.name)]
+        for root in roots:  # without which one that starts sweeps no table's blob
+            root.rename(root.with_suffix(f"{root.suffix}-aside"))
+        late.start()
+        cluster.wait()
+        wiped.kill()
+        shutil.rmtree(wiped.folder)
+        wiped.start()
+        eventually((blobs(wiped) / erased).exists)
+        wiped.kill()
+        for aside in blobs(late).glob("*-aside"):
+            aside.rename(str(aside).removesuffix("-aside"))
+
+        def awaited():
+            return (info := db.last_purge("people")).working + info.absent
+
+        eventually(lambda: late.name not in awaited())
+        assert awaited() == (wiped.name,)
+        wiped.start()
+        eventually(lambda: is_over(db, "people"))
+        assert files_with(ERASED, cluster.folder) == []
+
+
+def settled(node):
+    return [file for file in blobs(node).iterdir() if file.suffix != ".part"]

@@ -126,6 +126,18 @@ def test_a_job_that_makes_or_only_names_a_table_is_closed_and_purged(users, name
         ann.job(job.id)
 
 
+def test_an_idle_statement_is_purged_with_the_table_beneath_its_view(users, name):
+    root, ann, bob = users
+    ann.upload(name, rows(1))
+    run(ann, f"CREATE VIEW {name}_view AS FROM {name}")
+    sql = f"CREATE TABLE IF NOT EXISTS events AS FROM {name}_view WHERE x = 1"
+    own, strangers = run(ann, sql), run(bob, sql)
+    assert name not in strangers.compiled().job.guards
+    root.purge(name)
+    with pytest.raises(NotFound):
+        ann.job(own.id)
+
+
 def test_an_alias_is_not_a_table(users, name):
     root, ann, bob = users
     ann.upload(name, rows(1), private=False)

@@ -40,6 +40,7 @@ from foresum.model.api import Outline
 from foresum.model.config import Limits
 from foresum.model.entry import FENCE, Entry, is_name
 from foresum.model.errors import (
+    Denied,
     Error,
     Fenced,
     NeedsRows,
@@ -209,7 +210,8 @@ class Submits:
             with suppress(*[] if is_needed else [QueryError]):
                 reads = await self._ownership.planners.table_names(caller.user, request.sql)
                 unread = await self._resolver.unread(caller, request.sql, reads)
-        done = done._replace(unread=tuple(filter(is_name, reads + unread)))
+        named = list(filter(is_name, reads + unread))
+        done = done._replace(unread=(*named, *self._under_views(caller, named)))
         if not is_needed:
             return done._replace(settle=partial(changes.record_idle, statement))
         if change.tag == "CREATE TABLE":
@@ -224,6 +226,14 @@ class Submits:
             outline = await self.describe(caller, Request(request.sql))
             view = view_of(request.sql, reads, unread, outline)
         return done._replace(settle=partial(changes.apply, statement, view))
+
+    def _under_views(self, caller: Caller, names: list[str]) -> list[str]:
+        """The other tables whose values a text may quote, if its user could have read them."""
+        access, found = self._catalog.access, set[str]()
+        for name in names:
+            with suppress(Denied):
+                found |= {access.table(caller, each.name).name for each in access.beneath([name])}
+        return sorted(name for name in found if name.lower() not in map(str.lower, names))
 
     def _only_table(self, sql: str) -> list[str]:
         """The planner lets a lookup go unnamed, and does not look into a CTE that is not used."""

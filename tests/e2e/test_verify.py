@@ -10,6 +10,7 @@ from foresum.bench.adlog import AdLog
 from foresum.client.verification import Verification
 from foresum.model.api import Compiled
 from foresum.model.codec import ChunkSet, encode
+from foresum.model.job import EDITION
 from foresum.model.table import Chunk
 from foresum.model.tasks import Read, Scan
 
@@ -30,6 +31,20 @@ def test_every_snapshot_of_a_job_matches_its_recomputation(db, sql):
     job = db.submit(sql, reuse=False)
     versions = range(1, job.wait_exact().version + 1)
     assert [job.verify(version) for version in versions] == [[] for _ in versions]
+
+
+def test_only_an_earlier_releases_float_sum_may_differ_by_its_rounding(db):
+    job = db.submit("SELECT sum(bid_cpm) AS bids FROM events")
+    true, compiled = job.wait_exact().manifest, job.compiled()
+
+    def faults(edition, factor):
+        cells = pa.table({"v0": [true.answer.cells["v0"][0].as_py() * factor]})
+        manifest = replace(true, answer=replace(true.answer, cells=cells))
+        old = replace(compiled, job=replace(compiled.job, edition=edition))
+        return list(Verification(db._transport, old).faults(foresum.Snapshot(manifest, db._store)))
+
+    assert faults(0, 1 + 1e-15) == []
+    assert faults(0, 1.001) == faults(EDITION, 1 + 1e-15) == ["the values of bids differ"]
 
 
 def test_a_wrong_value_or_chunk_list_is_caught(db):

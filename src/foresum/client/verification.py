@@ -19,7 +19,7 @@ from foresum.engine import Engine
 from foresum.estimate import Estimator
 from foresum.model.api import Compiled
 from foresum.model.codec import ChunkSet, encode, table_from_bytes
-from foresum.model.job import STAGE_MARK
+from foresum.model.job import EDITION, STAGE_MARK
 from foresum.model.snapshot import Answer, Manifest, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
@@ -29,7 +29,8 @@ from foresum.sql.listing import Contest
 
 AT_ONCE, CHUNKS_A_TASK, MEMORY_MB = 32, 4, 16_384
 TOLERANCE = 1e-7
-"""Relative, for estimates, whose float sums depend on how the reads were split."""
+"""Relative, for estimates, whose float sums depend on how the reads were split. So did an
+earlier edition's exact ones."""
 Task = Scan | Read | Probe
 
 
@@ -54,7 +55,8 @@ class Verification:
     def faults(self, snapshot: Snapshot) -> Iterator[str]:
         answer, faults = self.recompute(snapshot.manifest)
         yield from faults
-        yield from differences(self._engine, snapshot, answer, bool(self._plan.order))
+        is_old = self._job.edition < EDITION
+        yield from differences(self._engine, snapshot, answer, bool(self._plan.order), is_old)
 
     def recompute(self, manifest: Manifest) -> tuple[Answer, list[str]]:
         """The answer that its lists give, and what is wrong with them."""
@@ -118,7 +120,7 @@ class Verification:
 
 
 def differences(
-    engine: Engine, snapshot: Snapshot, answer: Answer, is_ordered: bool
+    engine: Engine, snapshot: Snapshot, answer: Answer, is_ordered: bool, is_old: bool = False
 ) -> Iterator[str]:
     """Between a snapshot's rows and those that were recomputed."""
     manifest, stored, cells = snapshot.manifest, snapshot.head(snapshot.num_rows), answer.cells
@@ -131,8 +133,9 @@ def differences(
     if len(stored) != len(cells):
         yield f"it has {len(stored):,} rows in place of {len(cells):,}"
         return
+    tolerance = TOLERANCE if is_old or not manifest.exact else 0
     for column in stored.column_names:
-        if not _agree(stored[column], cells[column], 0 if manifest.exact else TOLERANCE):
+        if not _agree(stored[column], cells[column], tolerance):
             part = column.rstrip("0123456789")
             what = {"v": "values", "lo": "low bounds", "hi": "high bounds", "sub": "subtotals"}
             yield f"the {what[part]} of {manifest.names[int(column[len(part) :])]} differ"

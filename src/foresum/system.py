@@ -7,7 +7,7 @@ import logging
 import os
 import signal
 import sys
-from collections.abc import AsyncIterator, Coroutine, Iterator
+from collections.abc import AsyncIterator, Awaitable, Coroutine, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from datetime import UTC, datetime
 from math import ceil
@@ -64,6 +64,18 @@ def files_under(*folders: Path) -> set[str]:
 
     walks = (found for folder in folders for found in os.walk(folder, onerror=unless_gone))
     return {f"{parent}/{name}" for parent, _, names in walks for name in names}
+
+
+async def wait_for(work: Awaitable[T], seconds: float) -> T:
+    """Python 3.11's loses a cancellation that comes as the work ends, and so a loop lives on."""
+    task = asyncio.current_task()
+    assert task is not None
+    before = task.cancelling()
+    try:
+        return await asyncio.wait_for(work, seconds)
+    finally:
+        if task.cancelling() > before:
+            raise asyncio.CancelledError
 
 
 class Background:

@@ -22,7 +22,7 @@ from msgspec import json
 from foresum.gateway.front import Front, Shortcircuit, Tickets
 from foresum.gateway.listening import serve
 from foresum.model.config import Config, Member
-from foresum.system import TICK, child, state_of, usable_cores
+from foresum.system import TICK, child, state_of, usable_cores, wait_for
 from foresum.wire import Handlers
 from foresum.wire.accepting import BACKLOG
 
@@ -87,7 +87,7 @@ async def _watch(pid: int, ticks: asyncio.StreamReader) -> None:
     silence = 0.0
     while not ticks.at_eof() and silence < HUNG:
         try:
-            await asyncio.wait_for(ticks.read(4096), 2 * TICK)
+            await wait_for(ticks.read(4096), 2 * TICK)
             silence = 0.0
         except TimeoutError:
             silence += 2 * TICK

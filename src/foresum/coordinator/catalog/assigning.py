@@ -46,6 +46,7 @@ from foresum.planner.placement import Placement
 from foresum.planner.pool import NEARLY_IDLE, Machine, Pool
 from foresum.planner.scans import Reporting, Scans
 from foresum.planner.stragglers import Stragglers
+from foresum.system import wait_for
 
 TICK = 0.1
 NO_WORKER_SECONDS = 10.0
@@ -163,7 +164,7 @@ class _Batch:
                     self._settle(now)
                 else:
                     with suppress(TimeoutError):
-                        await asyncio.wait_for(self._stirred.wait(), check_at - now)
+                        await wait_for(self._stirred.wait(), check_at - now)
         finally:
             self._on_delay(None)
             for line in self._lines.values():

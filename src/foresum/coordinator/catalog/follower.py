@@ -26,6 +26,7 @@ from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.coordinator.catalog.surveying import await_workers, expected, in_brief
 from foresum.model.entry import Entry, Places
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
+from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, SHARED
 from foresum.wire import Link
 
@@ -129,7 +130,7 @@ class Follower:
                 self._is_hurried = self._is_hurried or not is_running or self.began < since
                 self._wake.set()
                 left = self.began + patience - time.monotonic() if is_running else patience
-                await asyncio.wait_for(self._ended.wait(), max(left, 0.0))
+                await wait_for(self._ended.wait(), max(left, 0.0))
         return self.tried >= since
 
     async def run(self) -> None:
@@ -156,7 +157,7 @@ class Follower:
             if due <= now:
                 return await asyncio.sleep(GATHER_SECONDS)
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._wake.wait(), due - now)
+                await wait_for(self._wake.wait(), due - now)
         return None
 
     def _is_idle(self) -> bool:

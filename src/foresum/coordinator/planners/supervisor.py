@@ -33,7 +33,7 @@ from foresum.model.errors import Unavailable
 from foresum.model.job import Job
 from foresum.model.purge import ClearScratch
 from foresum.sql import table_names
-from foresum.system import TICK, child, die_with, state_of
+from foresum.system import TICK, child, die_with, state_of, wait_for
 from foresum.wire import Link, Ping
 
 PROGRAM = "foresum.coordinator.planners"
@@ -189,7 +189,7 @@ class Planners:
         while not ticks.at_eof() and unanswered < HUNG:
             has_ticked = False
             with suppress(TimeoutError):
-                has_ticked = bool(await asyncio.wait_for(ticks.read(4096), 2 * TICK))
+                has_ticked = bool(await wait_for(ticks.read(4096), 2 * TICK))
             if planner := self.attached.get(number):
                 is_alive = has_ticked or state_of(pid) == psutil.STATUS_RUNNING
                 planner.silence = 0.0 if is_alive else planner.silence + 2 * TICK

@@ -1,5 +1,6 @@
 """Which table a job moves, and when, after it has failed on a file."""
 
+import shutil
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
@@ -69,6 +70,23 @@ def test_a_file_that_stays_unreadable_fails_the_job_by_its_name(cluster, db, nam
         doomed.write_bytes(b"no table")
     with pytest.raises(foresum.JobStopped, match=r"0\.parquet"):
         job.result(120)
+
+
+def test_a_job_fails_by_a_file_whose_source_is_empty_or_cannot_be_listed(
+    cluster, db, name, doomed, tmp_path
+):
+    """Such a table stays as it was. The jobs wait side by side."""
+    write(tmp_path / "t/0.parquet", {"x": [1, 2]})
+    doomed.parent.symlink_to(doomed.parent.rename(tmp_path / "disk"))
+    tables = [
+        db.add_table(name, f"workers:{name}", samples=False),
+        db.add_table(f"{name}_shared", tmp_path / "t", samples=False),
+    ]
+    for folder in "t", "disk":
+        shutil.rmtree(tmp_path / folder)
+    for job in [db.submit(COUNT.format(table.name), reuse=False) for table in 3 * tables]:
+        with pytest.raises(foresum.JobStopped, match=r"\.parquet: it is missing"):
+            job.result(60)
 
 
 @pytest.mark.parametrize("is_in_place", [False, True])

@@ -12,6 +12,7 @@ rows, and one that would reuse another's answer where a rollup would have checke
 import asyncio
 import time
 import zlib
+from collections.abc import Collection
 from math import inf
 
 from msgspec.structs import replace
@@ -147,6 +148,18 @@ class Following:
         """Have every holder looked at, as a file has been found lost."""
         if follower := self._followers.get(lineage):
             follower.stir(self._looker.holders(follower.entry.source), is_loss=True)
+
+    def is_refused(self, lineage: str, holders: Collection[str], since: float) -> bool:
+        """Whether a chunk's holder has since been looked at, and the table could take nothing.
+
+        Its source is then empty or cannot be listed, say, which no refresh notes in the entry.
+        """
+        if (follower := self._followers.get(lineage)) is None or follower.tried < since:
+            return False
+        present = self._looker.holders(follower.entry.source)
+        return any(
+            holder in follower.doubts and holder in present for holder in holders or [SHARED]
+        )
 
     async def catch_up(self, lineage: str, is_needed: bool) -> Entry | None:
         """The table, once its losses are taken, or soon. None if its jobs keep their versions.

@@ -133,8 +133,9 @@ class Moves:
         A table keeps a file until its holder has been looked at, and any new one is whole.
         """
         following, began, rereads = self._following, time.monotonic(), 1
-        lost = await self._repinning.chunk(pin.table, chunk)
+        lost, listed = await self._repinning.chunk(pin.table, chunk), began
         while True:
+            asked = time.monotonic()
             following.suspect(pin.lineage)
             try:
                 entry = await following.catch_up(pin.lineage, is_needed=True)
@@ -154,6 +155,10 @@ class Moves:
                 await following.list_whole(entry)
             waited = time.monotonic() - began
             if entry and entry.refresh_problem and waited > SETTLING_SECONDS:
+                return False
+            if not (entry and lost and following.is_refused(pin.lineage, lost.holders, asked)):
+                listed = time.monotonic()
+            elif time.monotonic() - listed > SETTLING_SECONDS:
                 return False
             if waited > MOVE_SECONDS:
                 raise Unavailable("its table's files cannot be checked")

@@ -213,6 +213,26 @@ def test_a_lost_folder_bars_none_beside_it(cluster, db, is_dropped_first):
     assert db.table(name).info.rows == 3
 
 
+def test_a_file_that_the_table_has_taken_back_may_move_with_its_folder(cluster, db):
+    first, second = (node.folder / "chunks/moved" for node in cluster.nodes[1:])
+    put(first / "a.parquet", ["kept"])
+    for folder in first, second:
+        put(folder / "disk/old/b.parquet", ["kept"])
+    table = db.add_table("moved", "workers:moved")
+    away = (second / "disk").rename(cluster.nodes[2].folder / "moved")
+    (second / "disk").mkdir()
+    table.refresh()
+    purge(db, "moved")
+    away.rename(second / "disk")
+    table.refresh()
+    (first / "disk/old/b.parquet").unlink()
+    assert table.alter(pinned=True).refresh().info.rows == 2
+    (second / "disk/old").rename(second / "disk/new")
+    assert table.refresh().info.rows == 2
+    (second / "disk/new").rename(second / "disk/newer")
+    assert db.add_table("moved", "workers:moved", replace=True).info.rows == 2
+
+
 def test_a_disk_that_came_back_before_the_purge_is_not_barred(cluster, db):
     folder = spread(cluster, db, "back")
     away = folder.rename(cluster.nodes[2].folder / "back")

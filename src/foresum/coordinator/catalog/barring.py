@@ -1,7 +1,8 @@
 """Keeps what a purge has erased from coming back on the disk of a worker that was forgotten.
 
 A bar is never lifted, as the disk that has the old files may be mounted at any later time. It
-holds only for files from before the purge, so touching one has it counted.
+holds only for files from before the purge, so touching one has it counted. Nor does it hold for
+a file that the table has under another path.
 
 A bar's key is a forgotten worker's name, or a name and a scope that it lost with a disk.
 """
@@ -97,7 +98,7 @@ def at_first(past: Past, seen: Mapping[str, Seen]) -> dict[str, set[str]]:
         new = {file.path for file in seen[holder].files}
         if past.table:
             new = set(differences(past.table, holder, seen[holder]).new)
-        older = _older(holder, seen[holder], new, past.barred)
+        older = _older(holder, seen[holder], new, past.barred, past.table)
         found[holder] = {f.path for f in older if (f.path, f.size) not in others}
     return found
 
@@ -122,13 +123,18 @@ def later(
         holders = chunk.holders if chunk and chunk.size == file.size else ()
         return any(h not in dropped and (h, file.path) not in lost for h in holders)
 
-    older = {h: _older(h, seen[h], set(changes[h].new), places.barred) for h in barred}
+    older = {h: _older(h, seen[h], set(changes[h].new), places.barred, table) for h in barred}
     return {h: {f.path for f in files if not may_join(f)} for h, files in older.items()}
 
 
-def _older(holder: str, seen: Seen, paths: Set[str], barred: Mapping[str, float]) -> list[Listed]:
+def _older(
+    holder: str, seen: Seen, paths: Set[str], barred: Mapping[str, float], table: Table | None
+) -> list[Listed]:
+    """A file that moves with its folder keeps its stamp, and is known by that and its inode."""
     files = _bars(holder, seen, barred)
-    return [f for f, purged in files if purged and f.path in paths and f.stamp < purged * 1e9]
+    older = [f for f, purged in files if purged and f.path in paths and f.stamp < purged * 1e9]
+    held = {copy for chunk in (table.chunks if table and older else ()) for copy in chunk.copies}
+    return [f for f in older if not (f.inode and (holder, f.stamp, f.inode) in held)]
 
 
 def _bars(holder: str, seen: Seen, barred: Mapping[str, float]) -> list[tuple[Listed, float]]:

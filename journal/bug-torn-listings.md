@@ -21,14 +21,23 @@ gone unheard. That doubt once ended when a torn listing was told of, and an inde
 from 75 of 1,971 fresh answers. It now lasts until a listing is sound. So after a loss, a source that gains folders faster than
 it can be listed is stale until that pauses. A source that only grows or only shrinks pays nothing.
 
-**Why the rest cannot be closed:** S3 and network mounts tell of no change, and give no snapshot. A file that moves
+A network mount tells of no change, but a move alters its folders' change times. So a listing that would confirm a loss is
+taken again, up to twice, if it found nothing new though a folder changed behind it. A file that passes through
+`incoming`, `working` and `done` is then found. That costs each loss one more look at every folder: 0.012 s beside a listing
+of 0.31 s, for 2,000 local folders on a busy machine. It was tested on a local disk with no events, and not on NFS.
+The repeats have a bound because folders also change for files that are not the source's: with none, a busy scratch
+folder under `**/*.parquet` would keep a table stale for good after one deletion. Nor can a listing that found changes be
+held to it, as files that only come, or only go, would then be in doubt.
+
+**Why the rest cannot be closed:** S3 tells of no change, and neither it nor a network mount gives a snapshot. A file that moves
 to the part that has been listed, during each of n listings, gives the very replies that its deletion would. So a
 rule that ever takes a deletion after n listings also takes this for one. More listings only ask for more moves, and
 make every deletion later. Two files that arrive during one listing may
 be taken in the other order. Workers' disks are listed one by one.
 
 **Test:** `test_files_that_move_once_are_each_listed_once`, `test_a_file_that_moves_during_a_listing`,
-`test_a_file_on_a_local_disk_cannot_dodge_its_listings`, `test_nor_can_it_by_way_of_a_folder_that_is_not_yet_watched`, in
+`test_a_file_on_a_local_disk_cannot_dodge_its_listings`, `test_nor_can_it_by_way_of_a_folder_that_is_not_yet_watched`,
+`test_a_file_on_a_network_mount_is_sought_while_its_folders_change`, in
 `tests/tables/test_confirming.py`.
 
 Still failing: `test_a_file_that_dodges_two_listings_is_not_taken_for_deleted`, in the same file.

@@ -1,14 +1,17 @@
 """No listing that a move has torn is told of, and one that only grows or shrinks always is."""
 
 import random
+import time
 from itertools import count
 
 import pytest
 
 from foresum.tables import Listed, listing, storage
 from foresum.tables.confirming import Listings, Stirs, apply
-from foresum.tables.watching import TORN
+from foresum.tables.inspection import CLOCK_TICK
+from foresum.tables.watching import TORN, Watch
 from tests.tables.test_watching import Caller, put
+from tests.waiting import eventually
 
 
 def slow_listings(change, files):
@@ -155,6 +158,42 @@ async def test_nor_can_it_by_way_of_a_folder_that_is_not_yet_watched(tmp_path, m
     monkeypatch.setattr(listing, "_names", names)
     monkeypatch.setattr(listing.Walk, "again", again)
     assert not (await (caller := Caller(tmp_path)).look()).doubt and len(caller.files) == 3
+
+
+@pytest.mark.parametrize("hops", [2, 3])
+async def test_a_file_on_a_network_mount_is_sought_while_its_folders_change(
+    tmp_path, monkeypatch, hops
+):
+    """In each listing it moves to a folder that has been read, just before its own is."""
+
+    def names(folder):
+        if places[1:] and folder == f"{tmp_path}/{places[0]}":
+            eventually(has_ticked)
+            (tmp_path / f"{places.pop(0)}/0.csv").rename(tmp_path / f"{places[0]}/0.csv")
+        return sorted(real(folder))
+
+    def has_ticked():
+        return time.time() - (tmp_path / places[1]).stat().st_ctime > CLOCK_TICK
+
+    places, real = list("abcd"[: hops + 1]), listing._names
+    for name in "a/0.csv", *(f"{place}/1.csv" for place in places):
+        put(tmp_path / name)
+    monkeypatch.setattr(storage, "is_remote", lambda _: True)
+    monkeypatch.setattr(Watch, "hear", lambda *_: None)  # another machine moves it
+    await (caller := Caller(tmp_path)).look()
+    monkeypatch.setattr(listing, "_names", names)
+    while places[1:]:
+        assert (await caller.look()).doubt == TORN or len(caller.files) == hops + 2
+    assert not (await caller.look()).doubt and len(caller.files) == hops + 2
+
+
+def test_a_folder_that_changes_for_another_reason_only_delays_a_deletion():
+    listings, both = Listings(), {path: Listed(path, 1, 1) for path in "ab"}
+    for found in both, both, {"a": both["a"]}:
+        listings.add("ab", found)
+    busy = Stirs(has_changed_folder=True)
+    told = [listings.add("ab", {"a": both["a"]}, busy) for _ in range(3)]
+    assert told == [None, None, {"b": None}] and listings.is_settled
 
 
 def test_a_loss_stays_in_doubt_after_a_torn_listing_was_told_of():

@@ -6,8 +6,8 @@ missed file arrives. So a listing that differs from the one before it is held un
 sound unless an arrival was followed by a loss, or a loss by an arrival. A source that only grows,
 or only shrinks, is thus never in doubt.
 
-A file that moves again during the next listing is missed by both. Only a watch can tell of that:
-see `Stirs`, and journal/bug-torn-listings.md.
+A file that moves again during the next listing is missed by both. Only a watch can tell of that,
+though folders' change times hint at it: see `Stirs`, and journal/bug-torn-listings.md.
 """
 
 from collections.abc import Iterable, Mapping
@@ -17,6 +17,8 @@ from foresum.tables.listing import Listed
 
 Changes = dict[str, Listed | None]
 """By path: the file that is there now, if any."""
+MOST_REPEATS = 2
+"""Folders also change for files that are not the source's, so that delays a loss only so often."""
 
 
 class Stirs(NamedTuple):
@@ -26,6 +28,8 @@ class Stirs(NamedTuple):
     has_departure: bool = False
     has_new_folder: bool = False
     """Whether it began to watch a folder, so that a departure from there may have gone unheard."""
+    has_changed_folder: bool = False
+    """With no watch: whether a folder changed after the listing had read it."""
 
 
 class Listings:
@@ -37,6 +41,12 @@ class Listings:
         self._is_first = self._holds_first = True
         self._is_moving = self._may_lack = False
         """Whether there is a loss that no sound listing has confirmed, though it was told of."""
+        self._repeats = 0
+
+    @property
+    def may_lack(self) -> bool:
+        """Whether the next listing is to confirm a loss."""
+        return self._may_lack
 
     @property
     def is_settled(self) -> bool:
@@ -57,11 +67,14 @@ class Listings:
         stirs = stirs or Stirs()
         may_lack = self._may_lack or self._holds_first
         may_have_left = stirs.has_departure or (stirs.has_new_folder and may_lack)
-        self._is_moving = stirs.has_arrival and may_have_left
+        is_repeated = stirs.has_changed_folder and not changes and self._repeats < MOST_REPEATS
+        self._is_moving = is_repeated or (stirs.has_arrival and may_have_left)
         sound = None if is_torn or self._is_moving else self.release()
+        self._repeats = self._repeats + is_repeated if sound is None else 0
         self._may_lack = (self._may_lack and sound is None) or None in changes.values()
         self._holds_first |= self._is_first
-        self._has_gained, self._has_lost = has_gained, has_lost or (self._is_first and has_gained)
+        self._has_gained = has_gained
+        self._has_lost = has_lost or is_repeated or (self._is_first and has_gained)
         self._is_first = False
         self._held |= changes
         apply(changes, self.latest)

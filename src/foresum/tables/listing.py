@@ -144,7 +144,8 @@ class Walk:
         with self._blame(whole):
             root, self._pattern = (whole, []) if (folder / whole).exists() else _split(whole)
         self.root = str(Path(root))
-        self.folders: set[str] = set()
+        self.folders: dict[str, int] = {}
+        """Each with its change time before it was read."""
         self.bare: list[str] = []
         """The folders that hold nothing, as a mount point does without its disk."""
         self.linked: set[str] = set()
@@ -168,7 +169,7 @@ class Walk:
                         raise TableError(
                             f"{twin} and {path} are one folder, whose rows would count twice"
                         )
-                    self.folders.add(path)
+                    self.folders[path] = status.st_ctime_ns
                     if enter:
                         enter(self._real(path), path, status.st_dev)
                     names = _names(self._real(path))
@@ -208,6 +209,20 @@ class Walk:
         except OSError:
             return True
         return self._led_to != {path: (s.st_dev, s.st_ino) for path, s in now.items()}
+
+    def has_changed_folder(self) -> bool:
+        """Each is opened, as NFS would otherwise give the times that it has cached."""
+        for path, stamp in self.folders.items():
+            try:
+                descriptor = os.open(self._real(path), os.O_RDONLY | os.O_DIRECTORY)
+                try:
+                    if os.fstat(descriptor).st_ctime_ns != stamp:
+                        return True
+                finally:
+                    os.close(descriptor)
+            except OSError:
+                return True
+        return False
 
     def may_want(self, path: str) -> bool:
         """Whether it, or something inside it, may be one of the source's files."""

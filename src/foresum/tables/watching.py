@@ -190,6 +190,8 @@ class Watch:
             files, declared, doubt = self._lister.list(self._list, is_thorough)
             self._declare(declared)
             self._watch_log()
+            if self._listings.may_lack and self._walking and not (self._walk or declared):
+                stirs = stirs._replace(has_changed_folder=self._walking.has_changed_folder())
             found = {file.path: file for file in files}
             sound = self._listings.add(found.keys() | self._listings.latest.keys(), found, stirs)
             self._latest_times = _Times(began, began, began if is_thorough else before.thorough)

@@ -25,6 +25,8 @@ no last line end has such a size once in 4,096 times, and is told to end its lin
 **Why the rest cannot be closed:** `b,123` with no line end is what a writer of `b,123456` leaves if it dies, and also
 what `"\n".join(lines)` leaves when it is done. The bytes, times and locks are the same, so any rule gives both the
 same verdict, and RFC 4180 allows the second. Only the writer can tell them apart, by renaming the file when it is done.
+Nor does the table's past tell. Its other files may all end their last lines, or this one may have done so before it
+grew, but the same is true when someone adds a file, or a row, in an editor that writes no last line end.
 
 **Test:** `test_a_last_line_that_is_being_written_is_not_counted`, `test_a_last_line_that_is_written_by_turns_must_lie_still`,
 `test_a_last_line_that_is_cut_at_the_end_of_a_block_is_not_counted`, in `tests/tables/test_unseen.py`.

@@ -65,6 +65,16 @@ def test_a_sure_total_is_refused_whatever_is_stated(engine, tmp_path, rows):
         table_of(engine, tmp_path, f"k,n\n{rows}", other, types={"k": "VARCHAR"})
 
 
+@pytest.mark.xfail(reason="its bytes are also those of a total", raises=TableError, strict=True)
+def test_a_firm_named_total_needs_no_option(engine, tmp_path):
+    assert len(contents(engine, table_of(engine, tmp_path, "k,n\nAral,1\nEsso,2\nTotal,3\n"))) == 3
+
+
+def test_a_firm_named_total_is_kept_if_its_numbers_are_stated_to_be_text(engine, tmp_path):
+    table = table_of(engine, tmp_path, "k,n\nAral,1\nEsso,2\nTotal,3\n", types={"n": "VARCHAR"})
+    assert contents(engine, table) == [("Aral", "1"), ("Esso", "2"), ("Total", "3")]
+
+
 @pytest.mark.parametrize("header", ["k,n", "k,k", ",k,n", "column0,column1"])
 def test_a_header_comes_again_under_other_names(engine, tmp_path, header):
     names = list("abc")[: header.count(",") + 1]

@@ -221,3 +221,17 @@ def test_a_new_json_file_of_null_words_leaves_a_columns_type(engine, tmp_path, v
 def test_a_place_whose_code_is_a_heading_is_not_taken_for_a_header(engine, tmp_path, text):
     with pytest.raises(TableError, match="written as the rows are"):
         table_of(engine, tmp_path, text)
+
+
+def test_days_in_one_file_and_serial_numbers_in_another_are_text_with_a_warning(engine, tmp_path):
+    table = table_of(engine, tmp_path, "k,day\na,2024-01-15\n", "k,day\nb,45306\n")
+    assert contents(engine, table) == [("a", "2024-01-15"), ("b", "45306")]
+    note = dict(table.layout.notes)["day"]
+    assert f"DATE in {tmp_path}/0.csv" in note and f"BIGINT in {tmp_path}/1.csv" in note
+
+
+@pytest.mark.xfail(reason="each way to agree spoils other, ordinary files", strict=True)
+def test_a_json_word_is_read_alike_however_the_rows_are_filed(engine, tmp_path):
+    lines = ['{"x":1}\n', '{"x":"NA"}\n']
+    together = contents(engine, table_of(engine, tmp_path, "".join(lines), suffix="jsonl"))
+    assert contents(engine, table_of(engine, tmp_path, *lines, suffix="jsonl")) == together

@@ -166,6 +166,10 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
         if layout.format == "parquet":
             continue
         is_typed_elsewhere = bool(set(kinds) - {"", "VARCHAR", UNTYPED})
+        typed = {kinds[c.shape]: c.path for c in reversed(chunks) if is_typed_elsewhere}
+        where = [f"{k[:40]} in {p}" for k, p in typed.items() if k not in ("", "VARCHAR", UNTYPED)]
+        if len(where) > 1:  # if no file has it as text, no summary has a value to show
+            found[column.name] = f"{opening} it is {' and '.join(sorted(where)[:4])}"
         facts = (summaries[f"{fact}{i}"].to_pylist() for fact in ("min", "max", "odd"))
         for chunk, low, high, odd in zip(chunks, *facts, strict=True):
             if low is not None and (is_typed_elsewhere or any(map(FIGURES.fullmatch, (low, high)))):

@@ -27,6 +27,19 @@ both would fail a pool that creates on one connection and drops on another, and 
 protocol has no question that every driver answers, so the server cannot ask whether the client still waits. A kept-alive
 HTTP connection is the same case, and a proxy's is shared by many clients.
 
-**Tests.** `test_a_write_that_is_held_up_after_its_begin_undoes_no_later_one`, and
-`test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one` in `tests/stages/test_effects.py`,
-which is expected to fail.
+**The hang-up** is what tells them apart: a client that still waits has a write that is merely concurrent. Every commit
+already checks for it. A late drop was sent 8 times for each gap between its bytes and the hang-up:
+
+| Gap | Took effect over Postgres | Over HTTP |
+| --- | --- | --- |
+| 0, 0.5 and 2 ms | 0 | 0 |
+| 10 ms | 0 | 7 |
+| 50 ms | 8 | 8 |
+
+So what is left is a proxy that passes the hang-up on later than the write, or never. Waiting a second for it, whenever
+another connection has written the name since this one's last reply, was weighed and not built. It only moves the
+window, and such a write would get `40001` from any other in that second.
+
+**Tests.** In `tests/stages/test_effects.py`, `test_a_write_that_is_held_up_after_its_begin_undoes_no_later_one`. These
+are expected to fail: `test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one` and
+`test_a_statement_that_is_held_up_outside_a_transaction_undoes_no_later_one`.

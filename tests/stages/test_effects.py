@@ -5,7 +5,7 @@ import secrets
 import socket
 import struct
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from urllib.parse import urlsplit
 
 import psutil
@@ -215,4 +215,14 @@ def test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one(clus
     held_up = "DELETE", f"tables/{name}"
     ann.upload(name, pa.table({"x": [2]}), replace=True)
     http(cluster, *held_up)
+    assert run(ann, f"FROM {name}") == [2]
+
+
+@pytest.mark.xfail(reason="it is sent as a new one from an idle session would be", strict=True)
+def test_a_statement_that_is_held_up_outside_a_transaction_undoes_no_later_one(cluster, ann, name):
+    with psycopg.connect(cluster.postgres_url, user="ann", autocommit=True) as postgres:
+        held_up = f"DROP TABLE IF EXISTS {name}"
+        ann.upload(name, pa.table({"x": [2]}))
+        with suppress(psycopg.errors.SerializationFailure):
+            postgres.execute(held_up)
     assert run(ann, f"FROM {name}") == [2]

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.catalog import receipts
+from foresum.coordinator.catalog import pausing, receipts
 from foresum.coordinator.catalog.attempts import CATCH_UP_SECONDS
 from foresum.coordinator.catalog.barring import Past
 from foresum.coordinator.catalog.receipts import Call, Receipt
@@ -25,6 +25,7 @@ from foresum.model.entry import Entry, key_of
 from foresum.model.errors import Fenced
 
 ROOT = Caller("root", True, True)
+CONFIG = Config(coordinators=(Member("c", "127.0.0.1", 1),))
 
 
 @asynccontextmanager
@@ -32,10 +33,9 @@ async def catalog_in(folder):
     mirror = Mirror(ledger := SqliteLedger(folder / "ledger.sqlite"))
     following = asyncio.create_task(mirror.run())
     blobs = Blobs(LocalBlobStore(folder / "blobs"), [], None)
-    config = Config(coordinators=(Member("c", "127.0.0.1", 1),))
     try:
         await mirror.reach(0)
-        yield Catalog(ledger, mirror, blobs, Workers(), config), mirror
+        yield Catalog(ledger, mirror, blobs, Workers(), CONFIG), mirror
     finally:
         following.cancel()
         await ledger.close()
@@ -87,18 +87,21 @@ async def test_a_refresh_during_every_survey_starves_no_add(tmp_path, names_revi
         assert ((await add()).rows, len(surveys)) == (7, 1)
 
 
-@pytest.mark.xfail(reason="it must look at the files after the last refresh", strict=True)
 async def test_refreshes_with_no_gap_starve_no_replace_of_the_same_source(tmp_path):
     async with catalog_in(tmp_path) as (catalog, mirror):
-        refreshes = iter(range(1, 21))
+        other = Catalog(catalog._ledger, mirror, catalog._entries.blobs, Workers(), CONFIG)
+        refreshes, asked, followed = iter(range(1, 21)), [], []
 
-        async def refresh():
+        async def refresh(*_):
+            old, revision = await other._entries.read("t")
             if number := next(refreshes, None):
-                entry = Entry(name="t", source=str(tmp_path), surveys=number)
-                await mirror.commit(Change({}, {key_of("t"): encode(entry)}))
+                entry = old or Entry(name="t", source=str(tmp_path), lineage="old")
+                await other._entries.write(replace(entry, surveys=number), revision)
+            followed.append(old and old.rows)
 
         async def survey(entry, *_):
-            await refresh()
+            asked.append(asyncio.create_task(other._refresh(None, "t", False)))
+            await asyncio.wait(asked[-1:], timeout=0.3)  # in vain, if it is kept back
             return replace(entry, rows=7)
 
         async def past(*_):
@@ -106,8 +109,22 @@ async def test_refreshes_with_no_gap_starve_no_replace_of_the_same_source(tmp_pa
 
         await refresh()
         catalog.refresher = SimpleNamespace(first_version=survey, caught_up=survey, past=past)
+        other.refresher = SimpleNamespace(refresh=refresh)
         catalog._workers.live["w"] = None
         attempt = catalog.attempt(Call("add", "t", arrived=time.monotonic()), assume_waiting)
         added = await catalog.add(attempt, "t", NewTable(str(tmp_path), replace=True), ROOT)
         assert added.rows == 7
         assert next(refreshes, None), "it ended only once the refreshes had"
+        await asyncio.gather(*asked)
+        assert len(followed) == len(asked) + 1
+
+
+async def test_a_replace_that_is_given_up_keeps_refreshes_back_only_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(pausing, "SPARE_SECONDS", 0.1)
+    async with catalog_in(tmp_path) as (_, mirror):
+        old = Entry(name="t", lineage="old")
+        await mirror.commit(Change({}, {key_of("t"): encode(old)}))
+        await pausing.pause(mirror, old, 0)
+        began = time.monotonic()
+        await pausing.wait_out(mirror, "T")
+        assert time.monotonic() - began >= 0.1 and list(mirror.records) == [key_of("t")]

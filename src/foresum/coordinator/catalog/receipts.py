@@ -24,6 +24,7 @@ attempts from before it are held to, as its job's id may be used again.
     catalog/receipts/<call>                how the call ended
     catalog/marks/<table>                  the series of the last call on it, at its revision
     catalog/marks/<table>/refreshed
+    catalog/marks/<table>/paused           see `pausing`
     catalog/intents/<table>/<user>/<job>   the series of a job that is to make it
     catalog/floor
 

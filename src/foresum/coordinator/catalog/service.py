@@ -11,6 +11,7 @@ workers' own disks is about to be listed without some of them.
 
 import asyncio
 import secrets
+import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Set
 from contextlib import suppress
 
@@ -22,7 +23,7 @@ from msgspec.structs import replace as changed
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access, made_from, may_change
-from foresum.coordinator.catalog import receipts, retyping, surveying
+from foresum.coordinator.catalog import pausing, receipts, retyping, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
 from foresum.coordinator.catalog.barring import unmounted_in, unmounted_of
 from foresum.coordinator.catalog.columns import Columns
@@ -56,8 +57,9 @@ CATCH_UP_SECONDS = 10.0
 EXPIRY_SECONDS = 10.0
 KEPT_SURVEYS = 64, 60.0
 """How many, and for how many seconds."""
-Surveyed = tuple[Entry, tuple[str, int] | None, dict[str, float]]
-"""A first version, the survey of the old table that it followed, and the bars that it kept to."""
+Surveyed = tuple[Entry, tuple[str, int] | None, dict[str, float], float]
+"""A first version, the survey of the old table that it followed, the bars that it kept to, and the
+seconds that its last look took."""
 MOST_GRANTS, MOST_GRANT_BYTES = 2000, 1 << 19
 
 
@@ -120,14 +122,14 @@ class Catalog:
             pinned=asked.pinned,
             lineage=secrets.token_hex(8),
         )
-        entry, surveyed_after = blank, None
+        entry, surveyed_after, took = blank, None, 0.0
         absent, bars, place = set[str](), dict[str, float](), None
 
         async def step() -> None:
-            nonlocal entry, surveyed_after, bars, place
+            nonlocal entry, surveyed_after, bars, took, place
             attempt.outlast_refreshes()
             if place is None and (kept := self._fenced.pop(place := attempt.place, None)):
-                entry, surveyed_after, bars = kept
+                entry, surveyed_after, bars, took = kept
             old, revision = await self._entries.read(name)
             if old:
                 self.access.require_table(caller, old, "replace")
@@ -136,14 +138,18 @@ class Catalog:
                     raise _taken(old)
                 return await self._refresh(attempt, name, asked.forget_absent)
             rival = old.survey if old and old.source == blank.source else None
+            began = time.monotonic()
             if entry is blank or (await self.refresher.past(blank, old, absent)).barred != bars:
                 forgotten = await self._muster(blank.source, asked.forget_absent)
                 absent.update(forgotten if blank.source.startswith(ON_WORKERS) else ())
                 past = await self.refresher.past(blank, old, absent)
                 entry = await self.refresher.first_version(blank, past)
-                surveyed_after, bars = rival, dict(past.barred)
+                surveyed_after, bars, took = rival, dict(past.barred), time.monotonic() - began
             elif rival != surveyed_after:  # it may have seen newer files
+                if old and rival:
+                    await pausing.pause(self._mirror, old, took)
                 entry, surveyed_after = await self.refresher.caught_up(entry), rival
+                took = time.monotonic() - began
             version = old.version + 1 if old else 1
             private = bool(old and old.guard.private) if asked.private is None else asked.private
             guard = guard_after(old, entry, caller.user, private)
@@ -153,7 +159,7 @@ class Catalog:
             return await attempt.run(step)
         except Fenced:
             if place and entry is not blank:
-                self._fenced[place] = entry, surveyed_after, bars
+                self._fenced[place] = entry, surveyed_after, bars, took
             raise
 
     async def alter(
@@ -378,6 +384,7 @@ class Catalog:
         return {UPLOADS: record.revision if record else 0}
 
     async def _refresh(self, attempt: Attempt, name: str, forget_absent: bool) -> None:
+        await pausing.wait_out(self._mirror, name)
         if forget_absent and (entry := (await self._entries.require(name))[0]).source:
             await self._muster(entry.source, forget_absent)
         await self.refresher.refresh(name, attempt, forget_absent)

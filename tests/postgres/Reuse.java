@@ -27,6 +27,17 @@ public class Reuse {
                 share.setDate(3, Date.valueOf("2026-03-02"));
                 print(share);
             }
+            PreparedStatement daily = db.prepareStatement(
+                "SELECT max(price) FROM jdbc_rows WHERE day = ? AND ts > ? AND ts <= ?");
+            daily.setDate(1, Date.valueOf("2026-03-02"));
+            daily.setDate(2, Date.valueOf("2026-03-02"));
+            daily.setTimestamp(3, Timestamp.valueOf("2026-03-02 10:00:00"));
+            for (int run = 0; run < 9; run++) {
+                // It is then prepared again, with the parameters' types as they were described.
+                if (run == 7) plain.execute("CREATE OR REPLACE TABLE jdbc_rows AS SELECT 0.5 AS price,"
+                    + " DATE '2026-03-02' AS day, TIMESTAMP '2026-03-02 10:00' AS ts");
+                print(daily);
+            }
             PreparedStatement view = db.prepareStatement("SELECT * FROM jdbc_view");
             for (String items : new String[] {"1 AS lo, 2 AS hi", "2 AS hi, 1 AS lo", "9.99 AS lo"}) {
                 plain.execute("CREATE OR REPLACE VIEW jdbc_view AS SELECT " + items);

@@ -83,6 +83,8 @@ def test_jdbc_never_reads_rows_by_an_old_description(shared_cluster, binary):
         "2.5",
         *["856.143"] * 8,
         "0.00999",
+        *["999"] * 7,
+        *["0.5"] * 2,
         *["1"] * 16,
         *["9.99"] * 8,
     ]

@@ -7,6 +7,7 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from psycopg.pq import Format
 
 import foresum
 
@@ -173,7 +174,66 @@ def test_a_reused_statement_follows_its_parameters(pg, binary):
         assert answer.fetchone() == (1000 * value,)
 
 
-@pytest.mark.xfail(reason="the types of open parameters are not inferred", strict=True)
-def test_an_open_parameter_is_described_as_its_place_calls_for(pg):
-    pg.pgconn.prepare(b"open", b"SELECT count(*) FROM sales WHERE price > $1")
-    assert pg.pgconn.describe_prepared(b"open").param_type(0) == 23
+def told(pg, sql):
+    assert not pg.pgconn.prepare(b"", sql.encode()).error_message
+    description = pg.pgconn.describe_prepared(b"")
+    assert not description.error_message
+    return [pg.adapters.types[description.param_type(n)] for n in range(description.nparams)]
+
+
+def send_in_binary(pg, kinds, values):
+    """As asyncpg does."""
+    dumpers = (pg.adapters.get_dumper_by_oid(kind.oid, Format.BINARY) for kind in kinds)
+    data = [bytes(d(type(v)).dump(v)) for d, v in zip(dumpers, values, strict=True)]
+    result = pg.pgconn.exec_prepared(b"", data, [Format.BINARY] * len(data))
+    assert not result.error_message
+    return result.get_value(0, 0) if result.ntuples else None
+
+
+DAY, NOON = dt.date(2026, 3, 2), dt.datetime(2026, 3, 2, 12)
+
+
+@pytest.mark.parametrize(
+    ("condition", "kinds", "values", "count"),
+    [
+        ("price > $1", "numeric", [6], 2),
+        ("price = $1", "numeric", [Decimal("5.5")], 0),
+        ("$1<>price", "numeric", [2**70], 4),
+        ("price = ($1)", "numeric", [5], 1),
+        ("price NOT IN (7, $1, $2)", "numeric numeric", [5, Decimal("6.1")], 2),
+        ("day BETWEEN $1 AND $2 AND region = $3", "date date text", [DAY, DAY, "eu"], 1),
+        ("($1 IS NULL OR day = $1)", "date", [DAY], 2),
+        ("($1::int IS NULL OR price = $1)", "numeric", [5], 1),
+        ("day::timestamp < $1", "timestamp", [NOON], 3),
+        ("day < $1::timestamp with time zone", "timestamptz", [NOON.replace(tzinfo=dt.UTC)], 3),
+        ("ratio = $1 OR hash = $2", "float4 bytea", [0.2, b"\1\2"], 3),
+        ("price * CAST($1 AS float8) > $2", "float8 float8", [0.5, 2.75], 3),
+        ("price > (SELECT avg(price) FROM sales WHERE day <= $1)", "date", [DAY], 2),
+        ("price * $1 > 3", "text", ["0.5"], 2),
+        ("price = $1 OR region = $1", "text", ["5"], 1),
+        ("price = ANY($1::int[])", "text", ["{5,6}"], 2),
+    ],
+)
+def test_an_open_parameter_is_described_as_its_place_calls_for(pg, condition, kinds, values, count):
+    found = told(pg, f"SELECT count(*) FROM sales WHERE {condition}")
+    assert [kind.name for kind in found] == kinds.split()
+    assert int(send_in_binary(pg, found, values)) == count
+
+
+def test_open_parameters_are_inferred_in_any_clause_and_statement(pg):
+    sql = "SELECT day FROM sales GROUP BY 1 HAVING sum(price) > $1 ORDER BY 1 LIMIT $2 OFFSET $3"
+    kinds = told(pg, f"CREATE TABLE pg_inferred AS {sql}")
+    assert [kind.name for kind in kinds] == ["numeric", "int8", "int8"]
+    send_in_binary(pg, kinds, [5, 1, 1])
+    assert pg.execute("FROM pg_inferred").fetchall() == [(dt.date(2026, 3, 3),)]
+    pg.execute("DROP TABLE pg_inferred")
+
+
+def test_a_value_in_text_is_read_as_ever_whatever_type_was_told(pg):
+    told(pg, "SELECT count(*) FROM sales WHERE day = $1 AND price > $2")
+    assert pg.pgconn.exec_prepared(b"", [b"2026-03-02 +05", b"6.5"]).get_value(0, 0) == b"1"
+
+
+def test_a_binary_value_is_inferred_though_its_statement_was_never_described(pg):
+    sql, latest = b"SELECT count(*) FROM sales WHERE day < $1", (2**31 - 1).to_bytes(4)
+    assert pg.pgconn.exec_params(sql, [latest], [0], [Format.BINARY]).get_value(0, 0) == b"4"

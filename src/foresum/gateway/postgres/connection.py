@@ -66,6 +66,8 @@ class Statement(NamedTuple):
     """Of its parameters."""
     promised: list[Heading]
     """Its columns, as it or a portal of it was last described."""
+    told: list[int]
+    """Its parameters' types with the open ones inferred, once those have been needed."""
 
 
 @dataclass
@@ -180,7 +182,7 @@ class Conversation:
     async def _simple_query(self, fields: Fields) -> None:
         for tokens in statements(fields.text()) or [[]]:
             await self._run(
-                Portal(Statement(tokens, [], []), [], []), 0, is_described=is_query(tokens)
+                Portal(Statement(tokens, [], [], []), [], []), 0, is_described=is_query(tokens)
             )
 
     async def _parse(self, fields: Fields) -> None:
@@ -202,7 +204,7 @@ class Conversation:
         used = max((int(t.text[1:]) for t in tokens if t.kind == "parameter"), default=0)
         if used >= 1 << 16:
             raise SqlError("42P02", f"there can be no parameter ${used}")
-        self._statements[name] = Statement(tokens, oids + [0] * (used - len(oids)), [])
+        self._statements[name] = Statement(tokens, oids + [0] * (used - len(oids)), [], [])
         self._unsent.append(message(b"1"))
 
     async def _bind(self, fields: Fields) -> None:
@@ -213,20 +215,35 @@ class Conversation:
             raise SqlError(VIOLATION, f"the statement has {wanted} parameters, not {len(values)}")
         if name not in self._portals and len(self._portals) >= MOST_PORTALS:
             raise SqlError("54000", f"a connection may keep {MOST_PORTALS} portals at most")
-        params = map(types.argument, statement.oids, values, formats_for(codes, wanted))
-        self._portals[name] = Portal(statement, list(params), fields.numbers(2))
+        params = [
+            types.open_argument((await self._told(statement))[number], value)
+            if is_binary and value is not None and oid in types.UNKNOWN
+            else types.argument(oid, value, is_binary)
+            for number, (oid, value, is_binary) in enumerate(
+                zip(statement.oids, values, formats_for(codes, wanted), strict=True)
+            )
+        ]
+        self._portals[name] = Portal(statement, params, fields.numbers(2))
         self._unsent.append(message(b"2"))
+
+    async def _told(self, statement: Statement) -> list[int]:
+        """Even if it was never described, as a pooler prepares again what its client has kept."""
+        tokens, oids, _, told = statement
+        if not told and set(oids) & set(types.UNKNOWN):
+            await self._admit(tokens)
+            told[:] = await self._runner.parameter_types(tokens, oids)
+        return told or oids
 
     async def _describe(self, fields: Fields) -> None:
         if fields.take(1) == b"P":
             self._undescribed = self._portal(fields.text())
             return
-        tokens, oids, promised = self._statement(fields.text())
+        tokens, oids, promised, _ = statement = self._statement(fields.text())
         if is_query(tokens):
             await self._admit(tokens)
             examples = list(map(types.example_of, oids))
             promised[:] = await self._runner.describe(tokens, examples)
-        known = [types.TEXT.oid if oid in types.UNKNOWN else oid for oid in oids]
+        known = await self._told(statement)
         self._unsent.append(message(b"t", struct.pack(f"!H{len(known)}I", len(known), *known)))
         self._unsent.append(_description(tokens, promised, []))
 
@@ -239,7 +256,7 @@ class Conversation:
             self._tell(portal)
 
     def _tell(self, portal: Portal) -> None:
-        tokens, _, promised = portal.statement
+        tokens, _, promised, _ = portal.statement
         promised[:] = portal.headings or []
         self._unsent.append(_description(tokens, promised, portal.formats))
 

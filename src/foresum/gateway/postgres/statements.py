@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.gateway.postgres import catalog, templates, types, untyped
+from foresum.gateway.postgres import catalog, inferring, templates, types, untyped
 from foresum.gateway.postgres.messages import Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.types import Argument
@@ -65,6 +65,11 @@ def change_in(tokens: list[Token]) -> Change | None:
         return None
 
 
+def _query_in(change: list[Token]) -> list[Token]:
+    (query,) = statements(read_statement(spell(change)).query) or [change]
+    return query
+
+
 class StatementRunner:
     def __init__(
         self, session: QuerySession, settings: SessionSettings, label: str, chores: Background
@@ -77,6 +82,12 @@ class StatementRunner:
         params = await self._settled(tokens, arguments)
         return (await self._route(tokens, params, self._describe_job)).headings
 
+    async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
+        """With a type for each that is open."""
+        query = tokens if is_query(tokens) else _query_in(tokens) if change_in(tokens) else []
+        examples = list(map(types.example_of, oids))
+        return await inferring.inferred(query, oids, partial(self.describe, arguments=examples))
+
     async def query(self, tokens: list[Token], arguments: list[Argument]) -> ResultSet:
         async with self._within_timeout():
             return await self._route(tokens, await self._settled(tokens, arguments), self._run_job)
@@ -86,8 +97,7 @@ class StatementRunner:
     ) -> tuple[str, Sequence[str]]:
         """Make or drop a view or a table. Gives its tag and its warnings."""
         async with self._within_timeout() as deadline:
-            (query,) = statements(read_statement(spell(tokens)).query) or [tokens]
-            params = await self._settled(query, arguments)
+            params = await self._settled(_query_in(tokens), arguments)
         request = replace(self._request(tokens, params), stop_when_ready=False)
         manifest = await self._outcome(request, arrived, deadline)
         tag = f"SELECT {manifest.num_rows}" if change.tag == "CREATE TABLE" else change.tag

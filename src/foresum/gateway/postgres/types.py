@@ -14,6 +14,7 @@ from foresum.gateway.postgres.messages import UNSUPPORTED, Fields, Heading, SqlE
 from foresum.model.parameters import Parameter, Typed, portable
 
 EPOCH = dt.datetime(2000, 1, 1)
+DAY = re.compile(r"(\d{4,}-\d\d-\d\d) ([+-]\d\d(:\d\d)*)", re.A)
 NEGATIVE, SPECIAL = 0x4000, {0xC000: "NaN", 0xD000: "Infinity", 0xF000: "-Infinity"}
 
 
@@ -105,6 +106,19 @@ def argument(oid: int, data: bytes | None, is_binary: bool) -> Argument:
     return Untyped(value) if oid in UNKNOWN else as_parameter(value)
 
 
+def open_argument(told: int, data: bytes) -> Argument:
+    """A binary value of no stated type. It is in the form of the type that the client was told."""
+    value = parameter(told, data, True)
+    if isinstance(value, Decimal) and value.is_finite() and value == int(value):
+        value = int(value) if abs(int(value)) < 2**127 else value
+    return Untyped(value) if told == TEXT.oid else as_parameter(value)
+
+
+def has_binary_form(kind: PgType) -> bool:
+    """One that is not its text."""
+    return kind in _BINARY
+
+
 def _null_like(example: Argument) -> Parameter:
     """A null keeps its stated type, so that the statement's columns keep theirs."""
     plain: dict[type, str] = {int: "INTEGER", float: "DOUBLE"}
@@ -153,7 +167,14 @@ def from_text(kind: PgType, text: str) -> Any:
         return _bounded(Decimal(text))
     if kind is BYTEA:
         return bytes.fromhex(text[2:]) if text.startswith("\\x") else text.encode()
+    if kind in (DATE, TIMESTAMP, TIMESTAMPTZ):
+        text = midnight(text) or text
     return Typed(kind.name.upper(), text) if kind in _BINARY else text
+
+
+def midnight(text: str) -> str | None:
+    """Of a date with an offset, as JDBC writes one."""
+    return f"{day[1]} 00:00:00{day[2]}" if (day := DAY.fullmatch(text)) else None
 
 
 def _long(number: int) -> Typed:
@@ -192,6 +213,13 @@ def _after_epoch(micros: int) -> dt.datetime:
     return EPOCH + dt.timedelta(microseconds=micros)
 
 
+def _endless(kind: str, form: str, convert: Callable[[int], Any]) -> Callable[[bytes], Any]:
+    """The least and greatest counts are infinite. asyncpg sends `date.max` so."""
+    most = 1 << 8 * struct.calcsize(form) - 1
+    ends = {-most: Typed(kind, "-infinity"), most - 1: Typed(kind, "infinity")}
+    return _plain(form, lambda count: ends.get(count) or convert(count))
+
+
 _BINARY: dict[PgType, Callable[[bytes], Any]] = {
     BOOL: _plain("?"),
     BYTEA: bytes,
@@ -202,10 +230,12 @@ _BINARY: dict[PgType, Callable[[bytes], Any]] = {
     FLOAT4: _plain("!f", _real),
     FLOAT8: _plain("!d"),
     NUMERIC: _numeric,
-    DATE: _plain("!i", lambda days: EPOCH.date() + dt.timedelta(days)),
+    DATE: _endless("DATE", "!i", lambda days: EPOCH.date() + dt.timedelta(days)),
     TIME: _plain("!q", lambda micros: _after_epoch(micros).time()),
-    TIMESTAMP: _plain("!q", _after_epoch),
-    TIMESTAMPTZ: _plain("!q", lambda micros: _after_epoch(micros).replace(tzinfo=dt.UTC)),
+    TIMESTAMP: _endless("TIMESTAMP", "!q", _after_epoch),
+    TIMESTAMPTZ: _endless(
+        "TIMESTAMPTZ", "!q", lambda micros: _after_epoch(micros).replace(tzinfo=dt.UTC)
+    ),
     INTERVAL: _plain(
         "!qii", lambda us, d, m: Typed("INTERVAL", f"{m} months {d} days {us} microseconds")
     ),

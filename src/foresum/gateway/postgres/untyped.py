@@ -19,7 +19,6 @@ from foresum.model.parameters import Parameter, Typed
 
 FRACTION = re.compile(r"\s*[+-]?(\d+\.\d*|\.\d+|\d+(?=e))(e[+-]?\d{1,3})?\s*", re.I | re.A)
 BYTES = re.compile(r"\\x([0-9a-f]{2})*", re.I)
-DAY = re.compile(r"(\d{4,}-\d\d-\d\d) ([+-]\d\d(:\d\d)*)", re.A)
 TEXTS = {"text", "varchar", "char", "character", "bpchar", "string", "name", "json"}
 SIGNS, SUBQUERIES, CASE = ("<", ">", ":", "!", "="), ("select", "with", "from"), ("case", "end")
 EQUALITY = {"=", "<>", "!=", "==", "is distinct from", "is not distinct from"}
@@ -59,7 +58,7 @@ async def settled(
 
     async def reading(number: int) -> Parameter:
         """The others in doubt are null meanwhile or, where a null will not do, not text."""
-        query, (written, *rest) = _strict(tokens, _places_of(tokens, number)), readings[number]
+        query, (written, *rest) = strict(tokens, _places_of(tokens, number)), readings[number]
         written = Typed("VARCHAR", written) if isinstance(written, str) else written
         for others in (dict.fromkeys(readings), {n: each[-1] for n, each in readings.items()}):
             if await fits(query, others | {number: written}):
@@ -78,8 +77,8 @@ async def settled(
 def _readings(tokens: list[Token], number: int, text: str) -> list[Parameter]:
     """What that parameter may be. The first that fits is meant."""
     places = _places_of(tokens, number)
-    casts = {_cast_of(tokens, at) for at in places}
-    if text.startswith("{") and any(_takes_array(tokens, at) for at in places):
+    casts = {cast_of(tokens, at) for at in places}
+    if text.startswith("{") and any(takes_array(tokens, at) for at in places):
         return _as_lists(_items(text))[: None if casts == {""} else 1]
     if "" in casts and _is_array(text):
         if any(_takes_either(tokens, at) for at in places):
@@ -109,8 +108,8 @@ def respelled(tokens: list[Token]) -> list[Token]:
             if "\\" in text.replace("\\\\", ""):
                 continue
             text = text.replace("\\\\", "\\")
-        is_bytes = _cast_of(tokens, at) == "bytea"
-        if text.startswith("{") and _takes_array(tokens, at):
+        is_bytes = cast_of(tokens, at) == "bytea"
+        if text.startswith("{") and takes_array(tokens, at):
             items = ("NULL" if i is None else _literal(i, is_bytes) for i in _items(text))
             tokens[at] = token._replace(text=f"[{', '.join(items)}]")
         elif is_bytes:
@@ -153,51 +152,53 @@ def _other_reading(text: str) -> Parameter:
         return types.as_parameter(Decimal(text))
     if BYTES.fullmatch(text):
         return types.as_parameter(types.from_text(types.BYTEA, text))
-    return f"{day[1]} 00:00:00{day[2]}" if (day := DAY.fullmatch(text)) else None
+    return types.midnight(text)
 
 
-def _word(tokens: list[Token], at: int) -> str:
+def word_at(tokens: list[Token], at: int) -> str:
     return tokens[at].name if 0 <= at < len(tokens) and tokens[at].kind != "quoted" else ""
 
 
-def _cast_of(tokens: list[Token], at: int) -> str:
+def cast_of(tokens: list[Token], at: int) -> str:
     """The first word of the type that this token is cast to, if it is."""
-    before = _word(tokens, at - 2), _word(tokens, at - 1)
+    before = word_at(tokens, at - 2), word_at(tokens, at - 1)
     is_call = before in (("cast", "("), ("try_cast", "("))
-    is_cast = _word(tokens, at + 1) == ("as" if is_call and _word(tokens, at + 1) != "::" else "::")
+    is_cast = word_at(tokens, at + 1) == (
+        "as" if is_call and word_at(tokens, at + 1) != "::" else "::"
+    )
     return tokens[at + 2].name.lower() if is_cast and at + 2 < len(tokens) else ""
 
 
-def _takes_array(tokens: list[Token], at: int) -> bool:
-    if _cast_of(tokens, at):
-        after = " ".join(_word(tokens, place) for place in range(at + 3, at + 14))
+def takes_array(tokens: list[Token], at: int) -> bool:
+    if cast_of(tokens, at):
+        after = " ".join(word_at(tokens, place) for place in range(at + 3, at + 14))
         more = r"((varying|precision|with|without|time|zone|\( [\d ,]+\)) )*"
         return bool(re.match(more + r"\[ \]", after))
-    is_quantified = _word(tokens, at - 2) in ("any", "all", "some", "unnest")
-    if _word(tokens, at - 1) == "in":
-        return _word(tokens, _opener(tokens, at) - 1) != "position"
-    return is_quantified and _word(tokens, at - 1) == "("
+    is_quantified = word_at(tokens, at - 2) in ("any", "all", "some", "unnest")
+    if word_at(tokens, at - 1) == "in":
+        return word_at(tokens, _opener(tokens, at) - 1) != "position"
+    return is_quantified and word_at(tokens, at - 1) == "("
 
 
 def _takes_either(tokens: list[Token], at: int) -> bool:
     """Whether DuckDB gives text another meaning there than a list, and Postgres gives it none."""
-    before, after = _word(tokens, at - 1), _word(tokens, at + 1)
-    if before == "(" and _word(tokens, at - 2) in ("contains", "len"):
+    before, after = word_at(tokens, at - 1), word_at(tokens, at + 1)
+    if before == "(" and word_at(tokens, at - 2) in ("contains", "len"):
         return after in (",", ")")
-    return after == "[" or (before, after, _word(tokens, at + 2)) == ("(", ")", "[")
+    return after == "[" or (before, after, word_at(tokens, at + 2)) == ("(", ")", "[")
 
 
 def _opener(tokens: list[Token], at: int, pair: tuple[str, str] = ("(", ")")) -> int:
     """The place of the bracket that encloses that token, or -1."""
     depth = 0
     while (at := at - 1) >= 0:
-        depth += (_word(tokens, at) == pair[1]) - (_word(tokens, at) == pair[0])
+        depth += (word_at(tokens, at) == pair[1]) - (word_at(tokens, at) == pair[0])
         if depth < 0:
             break
     return at
 
 
-def _strict(tokens: list[Token], places: list[int]) -> list[Token]:
+def strict(tokens: list[Token], places: list[int]) -> list[Token]:
     """With an ordering for each test of those tokens' equality, which would take any types."""
     changed = list(tokens)
 
@@ -208,7 +209,7 @@ def _strict(tokens: list[Token], places: list[int]) -> list[Token]:
         ]
 
     def word(at: int) -> str:
-        return _word(tokens, at)
+        return word_at(tokens, at)
 
     for at in places:
         before, after = at - 1, at + 1

@@ -3,8 +3,10 @@ import threading
 
 import pytest
 import urllib3
+from click.testing import CliRunner
 
 import foresum
+from foresum.cli import Commands
 
 
 @pytest.fixture
@@ -31,3 +33,18 @@ def test_ctrl_c_is_not_lost_while_a_call_discards_the_last_response(
             patch.setattr(urllib3.HTTPConnectionPool, "urlopen", urlopen)
             db.tables()
         assert db.tables() == []
+
+
+def test_the_command_ends_on_a_ctrl_c_that_falls_in_a_finalizer(press_ctrl_c):
+    class Lock:
+        def __del__(self):
+            press_ctrl_c()
+
+    commands = Commands()
+
+    @commands.command()
+    def work():
+        Lock()
+        threading.Event().wait(30)
+
+    assert CliRunner().invoke(commands, ["work"]).exit_code == 130

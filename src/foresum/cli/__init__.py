@@ -4,8 +4,15 @@ The modules that declare commands import only click when loaded. All that is hea
 the command that needs it, so that help is instant.
 """
 
+import _thread
 import os
+import signal
+import sys
+import threading
+import time
 import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import click
@@ -25,10 +32,32 @@ from foresum.cli import (
 from foresum.model.errors import Error
 
 
+@contextmanager
+def _keeping_interrupts() -> Iterator[None]:
+    """Python drops a Ctrl-C that falls in a finalizer, as of an import's lock. It is sent again."""
+
+    def press_again() -> None:
+        time.sleep(0.05)  # or it would fall in the hook
+        signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGINT)
+
+    def hook(dropped: "sys.UnraisableHookArgs") -> None:
+        if dropped.exc_type is KeyboardInterrupt:
+            _thread.start_new_thread(press_again, ())
+        else:
+            before(dropped)
+
+    before, sys.unraisablehook = sys.unraisablehook, hook
+    try:
+        yield
+    finally:
+        sys.unraisablehook = before
+
+
 class Commands(click.Group):
     def invoke(self, ctx: click.Context) -> Any:
         try:
-            return super().invoke(ctx)
+            with _keeping_interrupts():
+                return super().invoke(ctx)
         except KeyboardInterrupt:
             ctx.exit(query.INTERRUPTED)
         except Error as error:

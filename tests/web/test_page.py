@@ -128,6 +128,42 @@ def test_each_types_extremes_are_shown_as_duckdb_reads_them_back(page, shared_cl
     assert changed(page.execute_script(script)) == spelt
 
 
+def test_nested_numbers_that_are_not_finite_are_not_shown_as_null(home):
+    home.run("SELECT [1, 'inf'::DOUBLE, NULL] AS l, {'a': 'nan'::DOUBLE} AS s FROM events LIMIT 1")
+    home.expect("#grade", "Exact")
+    assert home.texts("td.key") == ["[1.0, Infinity, NULL]", "{a: NaN}"]
+
+
+def test_a_value_that_would_change_its_sign_is_not_shown(home):
+    home.run(f"SELECT {2**127}::UHUGEINT AS n FROM events LIMIT 1")
+    home.expect("main", "A result cannot hold a UHUGEINT")
+    assert home.texts("td") == []
+
+
+def saved(page, format, folder):
+    saving = {"behavior": "allow", "downloadPath": str(folder)}
+    page.execute_cdp_cmd("Browser.setDownloadBehavior", saving)
+    page.find(f"[data-format={format}]").click()
+    page.until(lambda: list(folder.glob(f"*.{format}")))
+    return next(folder.glob(f"*.{format}"))
+
+
+def test_an_interval_is_downloaded_as_parquet(home, tmp_path):
+    home.run("SELECT to_hours(count(*) * 0 + 25) AS span FROM events")
+    home.expect("#grade", "Exact")
+    assert pq.read_table(saved(home, "parquet", tmp_path)).to_pylist() == [{"span": "25:00:00"}]
+
+
+def test_the_bounds_in_a_download_give_way_to_the_querys_own_names(home, db, tmp_path):
+    sql = "SELECT avg(price_micros) AS p, -count(*) AS p_low FROM events"
+    (job := db.submit(sql, stop_when_ready=True)).wait_ready()
+    home.get(f"{home.current_url}#{job.id}")
+    home.expect("thead th", "p_low")
+    with saved(home, "csv", tmp_path).open() as file:
+        (row,) = csv.DictReader(file)
+    assert float(row["p_low"]) < 0 < float(row["p_low_1"]) <= float(row["p"])
+
+
 def test_the_download_of_a_stale_answer_is_named_so(home, db, tmp_path):
     (folder := tmp_path / "rows").mkdir()
     pq.write_table(pa.table({"x": [1]}), folder / "0.parquet")
@@ -137,10 +173,7 @@ def test_the_download_of_a_stale_answer_is_named_so(home, db, tmp_path):
         table.refresh()
     home.run("SELECT x, count(*) FROM page_stale GROUP BY 1")
     home.expect("#grade", "Exact")
-    saving = {"behavior": "allow", "downloadPath": str(tmp_path)}
-    home.execute_cdp_cmd("Browser.setDownloadBehavior", saving)
-    home.find("[data-format=csv]").click()
-    home.until(lambda: list(tmp_path.glob("*.csv")))
+    saved(home, "csv", tmp_path)
     table.drop()
     assert list(tmp_path.glob("*-exact-stale.csv"))
 

@@ -138,6 +138,13 @@ def test_a_stated_type_is_kept(pg):
     assert ask(b"SELECT price FROM sales ORDER BY 1 DESC LIMIT $1::bigint", b"1", 20) == b"1000"
 
 
+@pytest.mark.parametrize("mark", ["%t", "%b"])
+def test_a_time_keeps_its_zone(pg, mark):
+    time = dt.time(10, 0, 0, 5, dt.timezone(-dt.timedelta(hours=3, minutes=30)))
+    answer = pg.execute(f"SELECT max({mark}), typeof({mark}) FROM sales", [time, time])
+    assert answer.fetchone() == ("10:00:00.000005-03:30", "TIME WITH TIME ZONE")
+
+
 @pytest.mark.parametrize(
     ("sql", "expected"),
     [

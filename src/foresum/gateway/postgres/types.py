@@ -59,7 +59,9 @@ TYPES = (
     PgType("bpchar", 1042, 1014, -1, "character"),
     PgType("varchar", 1043, 1015, -1, "character varying"),
 )
-BY_OID, BY_ARRAY = {t.oid: t for t in TYPES}, {t.array: t for t in TYPES}
+TIMETZ = PgType("timetz", 1266, 1270, 12, "time with time zone", "", "00:00:00+00")
+"""Only of parameters. In a result it is text."""
+BY_OID, BY_ARRAY = {t.oid: t for t in (*TYPES, TIMETZ)}, {t.array: t for t in (*TYPES, TIMETZ)}
 UNKNOWN = (0, 705)
 
 
@@ -213,6 +215,10 @@ def _after_epoch(micros: int) -> dt.datetime:
     return EPOCH + dt.timedelta(microseconds=micros)
 
 
+def _zoned(micros: int, seconds_west: int) -> dt.time:
+    return _after_epoch(micros).time().replace(tzinfo=dt.timezone(dt.timedelta(0, -seconds_west)))
+
+
 def _endless(kind: str, form: str, convert: Callable[[int], Any]) -> Callable[[bytes], Any]:
     """The least and greatest counts are infinite. asyncpg sends `date.max` so."""
     most = 1 << 8 * struct.calcsize(form) - 1
@@ -232,6 +238,7 @@ _BINARY: dict[PgType, Callable[[bytes], Any]] = {
     NUMERIC: _numeric,
     DATE: _endless("DATE", "!i", lambda days: EPOCH.date() + dt.timedelta(days)),
     TIME: _plain("!q", lambda micros: _after_epoch(micros).time()),
+    TIMETZ: _plain("!qi", _zoned),
     TIMESTAMP: _endless("TIMESTAMP", "!q", _after_epoch),
     TIMESTAMPTZ: _endless(
         "TIMESTAMPTZ", "!q", lambda micros: _after_epoch(micros).replace(tzinfo=dt.UTC)

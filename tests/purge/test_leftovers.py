@@ -110,6 +110,19 @@ def test_an_upload_keeps_no_unused_value_of_an_enum(cluster, db, depth):
     assert (after.schema, after.to_pylist()) == (before.schema, before.to_pylist())
 
 
+def test_no_list_of_columns_and_no_view_keeps_an_erased_category(cluster, db):
+    frame = pd.DataFrame({"who": pd.Categorical([ERASED, "joe"], ordered=True)})
+    db.upload("ranking", frame)
+    db.submit("CREATE VIEW ranked AS FROM ranking").result()
+    job = db.submit("SELECT data_type FROM information_schema.columns")
+    job.result()
+    db.upload("ranking", frame[frame.who != ERASED], replace=True)
+    purge(db, "ranking")
+    with pytest.raises(foresum.NotFound):
+        db.job(job.id)
+    assert files_with(ERASED, cluster.folder) == []
+
+
 def test_categories_keep_their_order_through_purges(cluster, db):
     kind = pl.Enum(["low", ERASED, "mid", "high"])
     was, now = pl.Series(["mid", "low"], dtype=kind), pl.Series(["high", "mid"], dtype=kind)

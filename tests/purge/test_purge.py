@@ -161,6 +161,18 @@ def db(lone):
             table.drop()
 
 
+def test_the_next_build_learns_nothing_from_the_jobs_that_are_to_go(lone, db, tmp_path):
+    for number in range(4):
+        write(tmp_path, number)
+    table = db.add_table("people", tmp_path).wait()
+    sql = f"SELECT team, sum(spend) FILTER (WHERE email <> '{PLANTED}') FROM people GROUP BY 1"
+    for _ in range(3):
+        db.submit(sql, reuse=False).result()
+    db.purge("people")
+    table.wait()
+    assert files_with(PLANTED, lone.folder) == []
+
+
 def test_a_lone_coordinator_and_files_on_a_worker_that_is_down(lone, db, tmp_path):
     up, down = (node.folder / "chunks/people" for node in lone.nodes[1:])
     for number in range(4):

@@ -64,6 +64,7 @@ from foresum.model.entry import Entry
 from foresum.model.errors import Error, Unavailable
 from foresum.model.lookups import GetLookup
 from foresum.model.machine import Hello
+from foresum.model.purge import PURGES, Purge
 from foresum.sql import table_names
 from foresum.system import take_precedence
 from foresum.tables.watching import Stirred
@@ -223,7 +224,9 @@ class Coordinator:
 
     def _note_demands(self, changes: Mapping[str, Record | None]) -> None:
         for key, record in changes.items():
-            if key.startswith(rules.SNAPSHOT):
+            if record and key.startswith(PURGES):
+                self.catalog.traffic.heed(decode(record.value, Purge))
+            elif key.startswith(rules.SNAPSHOT):
                 id = key.removeprefix(rules.SNAPSHOT).rpartition("/")[0]
                 if record is None or id not in self.store.jobs:
                     self.catalog.traffic.forget(id)

@@ -1,13 +1,15 @@
 """What each table's jobs have asked of its views, and when to choose those again.
 
 A job's demand is committed with its first snapshot. So every coordinator knows the whole traffic,
-after a restart too, for as long as the jobs are kept.
+after a restart too, for as long as the jobs are kept. A demand may quote a value, so a table has
+no traffic while a purge has yet to delete its jobs.
 """
 
 import time
 from collections import defaultdict
 
 from foresum.model.entry import Entry
+from foresum.model.purge import Purge
 from foresum.model.rollup import Demand
 from foresum.model.tuning import RollupTuning
 
@@ -35,6 +37,7 @@ class Traffic:
         """By table, and by job and stage, with the time of its submit."""
         self._tables: dict[str, dict[int, str]] = defaultdict(dict)
         self._insisted: dict[str, float] = {}
+        self._is_purging: dict[str, bool] = {}
 
     def note(self, job: str, submitted: float, demand: Demand, stage: int = 0) -> None:
         self._tables[job][stage] = table = demand.table.rpartition("/")[0]
@@ -43,6 +46,9 @@ class Traffic:
     def forget(self, job: str) -> None:
         for stage, table in self._tables.pop(job, {}).items():
             del self._jobs[table][job, stage]
+
+    def heed(self, purge: Purge) -> None:
+        self._is_purging[purge.table.lower()] = not purge.is_cleared
 
     def recent(self, entry: Entry) -> tuple[list[Demand], float]:
         """The demands, and a time that is no earlier than any of their jobs'."""
@@ -65,7 +71,8 @@ class Traffic:
         return newest
 
     def _of(self, entry: Entry) -> list[tuple[float, Demand]]:
-        return list(self._jobs.get(entry.name.lower(), {}).values())
+        name = entry.name.lower()
+        return [] if self._is_purging.get(name) else list(self._jobs.get(name, {}).values())
 
     def _has_grown(self, entry: Entry, least: int, share: float) -> bool:
         jobs = self._of(entry)

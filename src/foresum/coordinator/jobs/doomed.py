@@ -13,8 +13,8 @@ from foresum.model.codec import decode
 from foresum.model.job import Job
 from foresum.model.purge import PURGE_BEGUN, PURGES, Purge
 
-QUOTING = "system.jobs", "system.tables", "information_schema.views"
-"""A job on these may hold other jobs' SQL, or an error that quotes a file."""
+QUOTING = "system.jobs", "system.tables", "information_schema.views", "information_schema.columns"
+"""A job on these may hold other jobs' SQL, an error that quotes a file, or an ENUM's values."""
 
 
 def purge_of(view: View, key: str) -> Purge:

@@ -183,7 +183,8 @@ class Shape(Struct, frozen=True, array_like=True):
     edition: int = 0
     """The `EDITION` that found it."""
     has_units: bool = False
-    """Of Parquet: whether `quirks` has the units of any durations. 0.2.0 did not look for them."""
+    """Of Parquet: whether `quirks` has the units of any durations, and a small file's footer has
+    been held to its rows. 0.2.0 did neither."""
 
     def quirks_of(self, column: str) -> set[Quirk]:
         return {quirk for name, quirk in self.quirks or () if name == column}

@@ -295,6 +295,18 @@ def _is_a_files_name(path: str) -> bool:
     return "=" not in name and bool(NOTES.fullmatch(name))
 
 
+def set_aside(source: str, paths: list[str]) -> list[str]:
+    """Those of one holder's files that a listing would now leave out for a folder's name."""
+    root = root_of(source, paths[0])
+    pattern = PurePosixPath(source.removeprefix(ON_WORKERS)).parts[len(PurePosixPath(root).parts) :]
+    below = _with_asides([path.removeprefix(root).lstrip("/").split("/") for path in paths])
+    return [
+        path
+        for path, names in zip(paths, below, strict=True)
+        if any(map(asides.is_odd, names[:-1])) and not _takes(path, names, list(pattern))
+    ]
+
+
 def _split(source: str) -> tuple[str, list[str]]:
     """The part that is spelt out, and the patterns for each level below it."""
     parts = source.rstrip("/").split("/")

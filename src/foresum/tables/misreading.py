@@ -3,14 +3,17 @@
 Their chunks get new ids, so that nothing which was derived from those values is used again.
 """
 
+from collections import defaultdict
+
 import numpy as np
 from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
 from foresum.model.table import EDITION, Layout, Shape, Table
-from foresum.tables import copies, partitions
+from foresum.tables import ambiguity, copies, partitions, summaries
 from foresum.tables.conversion import FINE_DECIMAL, fitted, may_lose_fractions
+from foresum.tables.listing import set_aside
 from foresum.tables.storage import is_conclusive
 
 FITTING = 2
@@ -38,15 +41,56 @@ def _may_have_rounded(stored: str, kind: str) -> bool:
     return stored != kind and bool(is_fine or may_lose_fractions(stored, kind))
 
 
-def refuse_misread_folders(table: Table) -> None:
+def without_copies(table: Table, source: str) -> Table | None:
+    """Without the spare copies of partitions, or None if it has none. No file is looked at.
+
+    Raises `TableError` if a folder may be either.
+    """
+    if not _has_old_folders(table):
+        return None
+    held = defaultdict[str, list[str]](list)
+    for chunk in table.chunks:
+        for holder, _, _ in chunk.copies:
+            held[holder].append(chunk.path)
+    spare = {path for paths in held.values() for path in set_aside(source, paths)}
+    if not spare:
+        return None
+    if not (places := [n for n, chunk in enumerate(table.chunks) if chunk.path not in spare]):
+        raise TableError(f"all its files are in spare copies of partitions, such as {min(spare)}")
+    layout, chunks = table.layout, [table.chunks[place] for place in places]
+    numbers = {old: new for new, old in enumerate(dict.fromkeys(c.shape for c in chunks))}
+    shapes = tuple(layout.shapes[old] for old in numbers)
+    names = {n.lower() for s in shapes for n in (*s.partitions, *(c.name for c in s.columns))}
+    columns = tuple(c for c in layout.columns if c.name.lower() in names or c.name in layout.stated)
+    rows = table.summaries.take(places)
+    rows = summaries.convert(Engine(), rows, layout.columns, columns, layout.format != "parquet")
+    shares = summaries.shares(rows, len(columns)) if layout.shares else ()
+    return replace(
+        table,
+        layout=replace(layout, columns=columns, shapes=shapes, shares=shares),
+        chunks=[replace(chunk, shape=numbers[chunk.shape]) for chunk in chunks],
+        summaries=rows,
+    )
+
+
+def _has_old_folders(table: Table) -> bool:
+    is_plain = not any(chunk.logged for chunk in table.chunks[:1])
+    return is_plain and any(s.partitions and s.edition < FITTING for s in table.layout.shapes)
+
+
+def refuse_misread_folders(table: Table, source: str = "") -> None:
     """Raises `TableError` if a folder's text was taken for a value that it is not."""
     layout = table.layout
     stated = {c.name.lower(): c.type for c in layout.columns if c.name in layout.stated}
-    is_plain = not any(chunk.logged for chunk in table.chunks[:1])
-    if stated and is_plain and any(s.partitions and s.edition < FITTING for s in layout.shapes):
-        engine, as_text = Engine(), [key for key, kind in stated.items() if kind == "VARCHAR"]
-        by_folder = partitions.folder_values(engine, table.chunks, layout.shapes, as_text)
-        partitions.refuse_misfits(engine, by_folder, stated)
+    if not _has_old_folders(table):
+        return
+    engine, as_text = Engine(), [key for key, kind in stated.items() if kind == "VARCHAR"]
+    by_folder = partitions.folder_values(engine, table.chunks, layout.shapes, as_text)
+    partitions.refuse_misfits(engine, by_folder, stated)
+    if not layout.outdated:  # or else they are checked as they are inspected again
+        examples = {layout.shapes[chunk.shape]: chunk.path for chunk in reversed(table.chunks)}
+        partitions.refuse_half_stored(examples, source)
+        ambiguity.refuse_rounding(engine, layout, table.chunks, table.summaries)
 
 
 def refuse_changed(before: Table, after: Table) -> None:

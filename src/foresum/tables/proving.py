@@ -6,7 +6,7 @@ are built: see `synopses.witness`. A column that fails gets the quirk `statistic
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,12 +16,14 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from foresum.model.errors import TableError
 from foresum.model.table import Column, Quirk, Shape, Table
 from foresum.tables import s3, storage
 from foresum.tables.parquet import Stored, leaves
 from foresum.tables.quirks import UNITS
 
 BATCH_ROWS = 65_536
+FALSELY_NULL = "is all null, yet has values"
 AS_STORED = frozenset(UNITS.values())
 """With these quirks a column's statistics are believed, and are of the values that are read."""
 
@@ -70,8 +72,15 @@ def disproved(
                 if stated and miscounts(stated, nulls[name]):
                     found[name], unread = None, name if stated.null_count == rows else unread
     if unread:
-        raise ValueError(f"its footer's statistics say that {unread} is all null, yet has values")
+        raise ValueError(f"its footer's statistics say that {unread} {FALSELY_NULL}")
     return [(name, "statistics") for name in found]
+
+
+def refuse_falsely_null(problems: Iterable[str]) -> None:
+    """Of a table's own files. Any other problem fails just the jobs that read the file."""
+    for problem in problems:
+        if FALSELY_NULL in problem:
+            raise TableError(problem)
 
 
 def corrected(table: Table, counted: pa.Table) -> Table | None:

@@ -112,15 +112,17 @@ class Refresher:
         return await self._commit(entry, found, None)
 
     async def mend(self, name: str) -> None:
-        """Make a new version of the same files, if an older release misread some of them."""
+        """Make a new version, if an older release misread some files or counted spare copies."""
         while True:
             entry, _ = await self._entries.require(name)
             if entry.table is None:
                 return
             before = await self.table(entry)
-            await asyncio.to_thread(misreading.refuse_misread_folders, before)
-            if (table := await asyncio.to_thread(misreading.mended, before)) is None:
-                return
+            table = await asyncio.to_thread(misreading.without_copies, before, entry.source)
+            if table is None:
+                await asyncio.to_thread(misreading.refuse_misread_folders, before, entry.source)
+                if (table := await asyncio.to_thread(misreading.mended, before)) is None:
+                    return
             await self.amend(entry, table)
 
     async def inspect_again(self, name: str) -> None:

@@ -5,7 +5,8 @@ the edition that found it, and a survey inspects the files of outdated shapes ag
 takes all those files or fails, so a table that would now be refused answers no query. Whatever an
 older build derived that gives exact answers is set aside, and built again. So are the samples and
 stored rows of files that it misread. Parquet files are also asked for the units of their durations,
-but one that cannot be read holds up nothing, since no job could count it.
+and small ones are held to their footers. One that cannot be read holds up nothing, since no job
+could count it.
 """
 
 import asyncio
@@ -28,7 +29,7 @@ from foresum.model.errors import Error, Fenced, NotFound, TableError, Unavailabl
 from foresum.model.table import EDITION, NO_TABLE, Chunk, Table
 from foresum.synopses.lifecycle import trusted
 from foresum.system import Background
-from foresum.tables import durations
+from foresum.tables import durations, proving
 
 RETRY_SECONDS = 30.0
 
@@ -124,14 +125,17 @@ class Upgrades:
         await await_workers(self._workers, table.holders)
         away = table.beyond(self._workers.live)
         near = [chunk for chunk in unknown if chunk.id not in away]
-        found = durations.found_in(await inspect_chunks(self._workers, near, table.reader))
+        findings = await inspect_chunks(self._workers, near, table.reader)
+        proving.refuse_falsely_null(why for each in findings for why in each.problems.values())
+        found = durations.found_in(findings)
         while (entry := (await self._entries.require(name))[0]).table:
             table = await self._entries.load(entry.table, Table)
             if (noted := await asyncio.to_thread(durations.noted, table, found)) is None:
                 break
             await self._refresher.amend(entry, noted)
         doubted = durations.in_doubt(table)
-        if chunk := next((chunk for chunk in doubted if chunk.id in away), None):
+        awaited = *doubted, *filter(durations.is_small, durations.unknown(table))
+        if chunk := next((chunk for chunk in awaited if chunk.id in away), None):
             raise _awaiting(name, chunk)
         return not doubted
 

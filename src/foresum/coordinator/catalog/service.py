@@ -46,6 +46,7 @@ from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
 from foresum.model.purge import unmounted_key
+from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, settle
 
 ROSTER = "catalog/workers"
@@ -344,7 +345,7 @@ class Catalog:
                     await self._upkeep.look_after(entries)
                     self.following.look_after(list(tables.values()))
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._entries.changed.wait(), TICK_SECONDS)
+                    await wait_for(self._entries.changed.wait(), TICK_SECONDS)
         finally:
             self._mirror.listeners.remove(follow)
             sweeping.cancel()

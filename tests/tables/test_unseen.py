@@ -15,8 +15,8 @@ import foresum
 from foresum.coordinator.catalog import mounting
 from foresum.coordinator.catalog.looking import Looks
 from foresum.model.entry import Places
-from foresum.model.errors import TableError
-from foresum.tables import SHARED, Listed, list_files, listing, settle
+from foresum.model.errors import ChunkError, TableError
+from foresum.tables import SHARED, Listed, list_files, listing, settle, storage
 from foresum.tables.mounts import CheckFolders, check_folders
 from tests.tables.rig import add, ask, write
 from tests.tables.test_freshness import answer
@@ -80,6 +80,20 @@ def test_a_file_with_the_size_and_stamp_of_another_is_still_another(engine, tmp_
     link.unlink()
     link.symlink_to(write(tmp_path / "green", {"x": [2]}))
     assert ask(engine, add(engine, link.parent, table), "SELECT x FROM t") == [(2,)]
+
+
+def test_a_file_that_was_checked_in_the_middle_of_a_write_can_then_be_read(
+    engine, tmp_path, monkeypatch
+):
+    """A write sets the change time as it begins, so the whole file has the stamp of the part."""
+    path = write(tmp_path / "a.parquet", {"x": [1]})
+    table, part = add(engine, path), tmp_path / "part"
+    part.write_bytes(path.read_bytes()[:50])
+    with monkeypatch.context() as patch:
+        patch.setattr(storage, "fingerprint", lambda _, real=storage.fingerprint: real(part))
+        with pytest.raises(ChunkError, match="has changed"):
+            ask(engine, table, "SELECT x FROM t")
+    assert ask(engine, table, "SELECT x FROM t") == [(1,)]
 
 
 class Machines:

@@ -128,14 +128,16 @@ def is_conclusive(path: str, size: int) -> bool:
 
 @dataclass(slots=True)
 class _Examined:
-    fingerprint: str
     unchecked: set[int] = field(default_factory=set)
     """The columns that have no checksums."""
 
 
 @lru_cache(maxsize=2**16)
-def _examine(path: str, stamp: int, inode: int) -> _Examined:
-    return _Examined(fingerprint(Path(path)))
+def _examine(path: str, stamp: int, inode: int, expected: str) -> _Examined:
+    """Only a match is kept. A write sets the stamp as it begins, so a file may yet match."""
+    if fingerprint(Path(path)) != expected:
+        raise ValueError(CHANGED)
+    return _Examined()
 
 
 def check(path: str, chunk: Chunk, wanted: Wanted | None) -> int:
@@ -144,9 +146,7 @@ def check(path: str, chunk: Chunk, wanted: Wanted | None) -> int:
     stamp = status.st_ctime_ns
     if stamp not in chunk.stamps and not is_conclusive(chunk.path, status.st_size):
         raise ValueError(CHANGED)
-    examined = _examine(path, stamp, status.st_ino)
-    if examined.fingerprint != chunk.fingerprint:
-        raise ValueError(CHANGED)
+    examined = _examine(path, stamp, status.st_ino, chunk.fingerprint)
     if wanted and (fresh := set(wanted.columns) - examined.unchecked):
         checked = verify_pages(Path(path), Wanted(fresh, wanted.choose))
         if wanted.choose is None:

@@ -9,6 +9,5 @@ of a subquery's values, or of `COLUMNS(...)`, did not pair up with the list besi
 a subquery or a star for a constant.
 
 **Fix:** That type is asked of `first`. A subquery is a sort key as any value is, and lists beside a star keep DuckDB's order.
-Over a union of large tables, such an `arg_max` is refused.
 
 **Test:** `test_lists_pair_up` and `test_it_gives_duckdbs_answer`, in `tests/sql/test_small_rows.py`.

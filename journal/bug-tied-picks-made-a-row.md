@@ -9,9 +9,7 @@ if one was sorted by `tier` and the other by `tier ASC` or `t.tier`.
 **Cause:** To be repeatable, each call broke its ties by its own value. Lists were matched by their spelling.
 
 **Fix:** `sql/alike.py` finds the calls that see the same rows in the same order, whether or not they name a column's
-table or a default direction. Each such set breaks ties by all its values (`sql/picks.py`). Conditions that are only
-logically equal, as `a < b` and `b > a`, are still not matched. Sorting every call by every other's values would
-match those, but a `PIVOT` of 1,000 columns would then hold a million sort keys. A call that nothing reads stays out of
-the set, as an independent test showed that its failing cast would otherwise fail the query.
+table or a default direction. Each such set breaks ties by all its values (`sql/picks.py`).
+A call that nothing reads stays out of the set, as an independent test showed that its failing cast would otherwise fail the query.
 
 **Test:** `test_picks_that_tie_are_of_one_row` and `test_lists_pair_up`, in `tests/sql/test_small_rows.py`.

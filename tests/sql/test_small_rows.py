@@ -38,6 +38,12 @@ def rows(table):
         "SELECT map(list(name), list(rate))['eur'] FROM (FROM {} ORDER BY id > 0)",
         "SELECT map(list(name ORDER BY id > 0 ASC), list(rate ORDER BY id > 0))['eur'] FROM {}",
         "SELECT map(list(name) FILTER (id > 0), list(rate) FILTER (T.id > 0))['eur'] FROM {} t",
+        "SELECT map(list(name) FILTER (id > 0), list(rate) FILTER (0 < id))['eur'] FROM {}",
+        "SELECT map(list(name) FILTER (name > ''), list(rate) FILTER (rate > 0))['eur'] FROM {}",
+        "SELECT map(list(name) FILTER (id > 0), list(rate) FILTER (id >= 1))['eur'] "
+        "FROM (FROM {} ORDER BY id > 0)",
+        "SELECT map(list(name) FILTER (id IN (SELECT id FROM small)), "
+        "list(rate) FILTER (id <= (SELECT max(id) FROM large)))['eur'] FROM {}",
         "SELECT map(list(name), list((SELECT rate FROM small WHERE id = t.id)))['eur'] FROM {} t",
         "SELECT arg_min((SELECT rate FROM small WHERE id = t.id), name) FROM {} t",
         "SELECT map(a, c)['eur'] FROM (SELECT list(name) a, list(rate) b, b AS c FROM {})",
@@ -107,6 +113,9 @@ def test_a_list_by_itself_rises(desk, table):
     [
         "SELECT arg_max(name, id > 0), max_by(rate, t.id > 0) FROM {} t",
         "SELECT min_by(name, id > 0) FILTER (id < 3), min_by(id, id > 0) FILTER (id < 3) FROM {}",
+        "SELECT min_by(name, id > 0) FILTER (id < 3), min_by(id, id > 0) FILTER (3 > id) FROM {}",
+        "SELECT first(name) FILTER (id < 3), first(id) FILTER (3 > id) "
+        "FROM (FROM {} ORDER BY id > 0)",
         "SELECT first(name ORDER BY id > 0), any_value(rate ORDER BY id > 0 ASC) FROM {}",
         "SELECT arg_max(name, 'x'), arg_max(rate, 'x') FROM {}",
         "SELECT last(name ORDER BY id > 0), last(rate ORDER BY id > 0) FROM {}",
@@ -120,6 +129,42 @@ def test_a_list_by_itself_rises(desk, table):
 def test_picks_that_tie_are_of_one_row(desk, sql, table):
     there = [("gbp", 130), ("eur", 110), ("jpy", 1), ("gbp", 1), ("eur", 2)]
     assert rows(desk.answer(sql.format(table)))[0] in there
+
+
+@pytest.mark.parametrize("source", ["large", "(FROM large ORDER BY id > 0)"])
+def test_lists_of_other_rows_rise_and_read_no_row_that_is_filtered_out(desk, source):
+    items = "list(code::INT) FILTER (code <> '-'), list(-id) FILTER (code = '-' OR id > 5)"
+    assert rows(desk.answer(f"SELECT {items} FROM {source}")) == [([7, 9], [-2])]
+    items = "list(name) FILTER (id = 1), list(rate) FILTER (id > 1)"
+    assert rows(desk.answer(f"SELECT {items} FROM {source}")) == [(["gbp"], [1, 110])]
+
+
+RATE = "(SELECT nullif(rate, 1) FROM small WHERE id = t.id)"
+
+
+@pytest.mark.parametrize(
+    "source", ["(FROM large UNION ALL FROM large) t", "range(5) r(i) LEFT JOIN large t ON i = id"]
+)
+@pytest.mark.parametrize(
+    "items",
+    [
+        f"arg_max({RATE}, name), arg_min({RATE}, name), arg_max_null({RATE}, name)",
+        f"arg_max(name, {RATE}), arg_min(name, {RATE}) FILTER (id < 0)",
+        f"first({RATE} ORDER BY name), last({RATE} ORDER BY name NULLS FIRST)",
+        "arg_min(name, abs(id - (SELECT avg(id) FROM large)))",
+    ],
+)
+def test_a_pick_over_arms_may_hold_a_subquery(desk, items, source):
+    duck = duckdb.connect().register("small", ROWS).register("large", ROWS)
+    sql = f"SELECT {items} FROM {source}"
+    assert rows(desk.answer(sql)) == duck.sql(sql).fetchall()
+
+
+@pytest.mark.parametrize("x", [f"[{RATE}]", f"{{a: {RATE}}}", f"if(id > 1, [{RATE}, id], NULL)"])
+def test_an_extreme_over_arms_may_hold_a_subquery(desk, x):
+    duck = duckdb.connect().register("small", ROWS).register("large", ROWS)
+    sql = f"SELECT min(x), max(x) FROM (SELECT {x} x FROM (FROM large UNION ALL FROM large) t)"
+    assert rows(desk.answer(sql)) == duck.sql(sql).fetchall()
 
 
 def test_picks_of_one_row_pass_over_nulls_as_before(desk):

@@ -1,17 +1,19 @@
 """Aggregates of one SELECT that see the same rows in the same order.
 
 DuckDB hands such calls their rows in step, so two lists pair up, and two picks are of one row.
-Whatever settles their ties must therefore be the same for them all.
+Whatever settles their ties must therefore be the same for them all. Two FILTERs may keep the same
+rows however they are written, so calls that have one go together, and each value is a sort key
+only in the rows that its own calls see.
 """
 
 from collections.abc import Callable
 from copy import deepcopy
 
-from foresum.sql.drafting import Drafter, leaves, outermost, shape
+from foresum.sql.drafting import Drafter, leaves, outermost, shape, slots
 from foresum.sql.parse import Node, place, table_key, walk
 from foresum.sql.read import direction
 
-_OF_ROWS = ("filter", "filter_expr", "partitions", "start", "end", "start_expr", "end_expr")
+_OF_ROWS = ("partitions", "start", "end", "start_expr", "end_expr")
 
 
 def alike(select: Node, calls: list[Node], order: Callable[[Node], list[Node]]) -> list[list[Node]]:
@@ -31,6 +33,24 @@ def alike(select: Node, calls: list[Node], order: Callable[[Node], list[Node]]) 
 
 def values_of(calls: list[Node]) -> list[Node]:
     return list({shape(value_of(call)): value_of(call) for call in calls}.values())
+
+
+def tie_keys(drafter: Drafter, calls: list[Node]) -> list[list[Node]]:
+    """For each call of a set, the values that put its tied rows in order."""
+    seen: dict[bytes, dict[bytes, Node]] = {}
+    for call in calls:
+        only = _filter_of(call) or {}
+        seen.setdefault(shape(value_of(call)), {})[shape(only)] = only
+
+    def key(value: Node, filters: dict[bytes, Node], own: bytes) -> Node:
+        if own in filters:
+            return value
+        either = " OR ".join(slots(parts := list(filters.values()), 1))
+        return drafter.value(f"CASE WHEN {either} THEN _0 END", value, *parts)
+
+    values = list(zip(values_of(calls), seen.values(), strict=True))
+    owns = (shape(_filter_of(call) or {}) for call in calls)
+    return [[key(value, filters, own) for value, filters in values] for own in owns]
 
 
 def value_of(call: Node) -> Node:
@@ -54,7 +74,13 @@ def _rows_of(call: Node, sorts: list[Node]) -> Node:
         [{"by": sort["expression"], "way": direction(sort)} for sort in each]
         for each in (sorts, call.get("orders", []))
     ]
-    return {"sorts": ways} | {part: call.get(part) for part in _OF_ROWS}
+    only = _filter_of(call)
+    is_plain = only and not _has_star(only)
+    return {"sorts": ways, "filter": is_plain or only} | {part: call.get(part) for part in _OF_ROWS}
+
+
+def _filter_of(call: Node) -> Node | None:
+    return call.get("filter") or call.get("filter_expr")
 
 
 def _unqualify(keys: Node, source: Node) -> None:

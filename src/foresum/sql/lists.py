@@ -4,7 +4,7 @@ It is rising, but for two cases in which that would lose what the rows say: rows
 have their list's order, and lists that are read side by side must take their rows in one order.
 """
 
-from foresum.sql.alike import alike, sort_by, sorts_of, values_of
+from foresum.sql.alike import alike, sort_by, sorts_of, tie_keys, values_of
 from foresum.sql.drafting import Drafter, is_sorted, leaves, makes_groups, outermost, subqueries_in
 from foresum.sql.holistic import JOINED, LISTS
 from foresum.sql.parse import Node
@@ -24,8 +24,9 @@ def order_lists(drafter: Drafter, select: Node, calls: list[Node], is_ordered: b
         else:
             is_unnested = not each[0]["distinct"] and _is_unnested(source)
             is_sorted_here = not (is_ordered or is_unnested or len(values) > 1)
-        for call in each if is_sorted_here else ():
-            sort_by(drafter, call, values)
+        if is_sorted_here:
+            for call, keys in zip(each, tie_keys(drafter, each), strict=True):
+                sort_by(drafter, call, keys)
 
 
 def is_over_sorted(select: Node) -> bool:

@@ -6,7 +6,7 @@ Those that see the same rows in the same order take one row: the least by all th
 from copy import deepcopy
 from functools import partial
 
-from foresum.sql.alike import alike, sort_by, sorts_of, values_of
+from foresum.sql.alike import alike, sort_by, sorts_of, tie_keys, values_of
 from foresum.sql.drafting import Drafter, become
 from foresum.sql.parse import Node
 from foresum.sql.reduce import ENDS, EXTREMES
@@ -23,10 +23,10 @@ def settle_picks(drafter: Drafter, select: Node, calls: list[Node]) -> None:
                 continue  # the fold settles it
             if not any(map(sorts_of, each)) and not is_large:
                 continue  # DuckDB takes the first row that it meets
-            for call in each:
+            for call, keys in zip(each, tie_keys(drafter, each), strict=True):
                 if not sorts_of(call):
                     become(call, _as_first(drafter, call) | {"alias": call["alias"]})
-                sort_by(drafter, call, values)
+                sort_by(drafter, call, keys)
 
 
 def _end_of(call: Node) -> str | None:

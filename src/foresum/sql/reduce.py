@@ -1,6 +1,6 @@
 """Each aggregate that a query may run over the table, in terms of those that a plan has."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import cache
 from typing import NamedTuple
@@ -8,7 +8,7 @@ from typing import NamedTuple
 from foresum.engine import Engine
 from foresum.model.macros import PRODUCT_ERROR
 from foresum.model.plan import Function
-from foresum.sql.expression import NULL, ONE, Expr, cast, conjoin, not_null, operator
+from foresum.sql.expression import NULL, ONE, TRUE, Expr, cast, conjoin, not_null, operator
 from foresum.sql.holistic import JOINED, LISTS, TURNED, Holistic, holistic
 from foresum.sql.mistake import unsupported
 from foresum.sql.read import read_expressions, sort_expression
@@ -126,11 +126,21 @@ def reduce(call: Expr, use: Use) -> Expr:
 
 def ties_of(values: list[Expr]) -> dict[Expr, list[Expr]]:
     """By FILTER, sort keys under which these values' lists and picks take tied rows alike."""
-    keys: dict[Expr, dict[Expr, None]] = {}
+    seen: dict[Expr, dict[Expr, None]] = {}
     for call in (part for value in values for part in value.walk() if part.kind == "aggregate"):
         if call.text in _ORDERLY and call.args[1:] and call.args[1].find("name"):
-            keys.setdefault(call.args[0], {})[call.args[1]] = None
-    ties = {only: [sort_expression(x, False, False) for x in each] for only, each in keys.items()}
+            seen.setdefault(call.args[1], {})[call.args[0]] = None
+
+    def keys(only: Expr) -> Iterator[Expr]:
+        """As in `alike.py`, another FILTER may keep the same rows."""
+        for x, filters in seen.items():
+            if only in filters:
+                yield x
+            elif only != TRUE and (others := [each for each in filters if each != TRUE]):
+                yield operator("CASE", *(part for each in others for part in (each, x)), NULL)
+
+    filters = {only for each in seen.values() for only in each}
+    ties = {only: [sort_expression(x, False, False) for x in keys(only)] for only in filters}
     return {only: sorts for only, sorts in ties.items() if sorts[1:]}
 
 

@@ -38,6 +38,8 @@ _CALLS = {
     **{name: f"{name}({{x}}, {{share}})" for name in ("quantile_cont", "quantile_disc")},
     "count_distinct": "count(DISTINCT {x})",
 }
+_BY_ORDER = {"min": "first({x} ORDER BY {x})", "max": "last({x} ORDER BY {x} NULLS FIRST)"}
+"""DuckDB binds no extreme of a nested value that holds a subquery, as that of `arg_max` may."""
 _OF_VALUES = """(SELECT {formula} FROM (
     SELECT _pair.v AS _v, CAST(sum(_pair.n) AS BIGINT) AS _n
     FROM (SELECT unnest({pairs}) AS _pair) GROUP BY 1))"""
@@ -188,8 +190,12 @@ def _unmerged(select: Node) -> Mistake:
 def _call(aggregate: Aggregate) -> str:
     sql = _CALLS[aggregate.function].format(x=aggregate.argument, share=aggregate.quantile)
     only = f" FILTER (WHERE {aggregate.filter})" if aggregate.filter else ""
+    x, kind = aggregate.argument, aggregate.argument_type
+    is_nested = kind.endswith("]") or kind.startswith(("STRUCT", "MAP", "UNION"))
+    if aggregate.function in _BY_ORDER and is_nested and "SELECT" in x:
+        return _BY_ORDER[aggregate.function].format(x=x) + only
     if aggregate.term:
-        return f"{ROUNDED_SUM}({sql}{only}, list({aggregate.argument}){only}, {aggregate.term})"
+        return f"{ROUNDED_SUM}({sql}{only}, list({x}){only}, {aggregate.term})"
     return sql + only
 
 

@@ -57,6 +57,15 @@ def test_sqlalchemy_and_pandas(shared_cluster, db, true_answer):
     engine.dispose()
 
 
+@pytest.mark.xfail(reason="it is sent as `/`, which here keeps the fraction", strict=True)
+def test_sqlalchemys_floor_division_is_floored(shared_cluster):
+    engine = sqlalchemy.create_engine(shared_cluster.postgres_url.replace(":", "+psycopg:", 1))
+    with engine.connect() as connection:
+        found = connection.scalar(sqlalchemy.select(sqlalchemy.literal(15) // 10))
+    engine.dispose()
+    assert found == 1
+
+
 @needs_jdbc
 def test_jdbc(shared_cluster, true_answer):
     url = "jdbc:" + shared_cluster.postgres_url.replace("local@", "")

@@ -154,6 +154,7 @@ def test_a_time_keeps_its_zone(pg, mark):
         ("SELECT max(pg_class), min(pg_class) information_schema FROM sales GROUP BY ()", 4),
         ("SELECT pg_class FROM sales ORDER BY price, pg_class LIMIT 1", 1),
         ("SELECT '{0}'", "{0}"),
+        ("SELECT max(price) * 0.00001 AS numeric FROM sales", Decimal("0.01")),
     ],
 )
 def test_a_users_names_and_texts_are_left_alone(pg, sql, expected):
@@ -244,3 +245,56 @@ def test_a_value_in_text_is_read_as_ever_whatever_type_was_told(pg):
 def test_a_binary_value_is_inferred_though_its_statement_was_never_described(pg):
     sql, latest = b"SELECT count(*) FROM sales WHERE day < $1", (2**31 - 1).to_bytes(4)
     assert pg.pgconn.exec_params(sql, [latest], [0], [Format.BINARY]).get_value(0, 0) == b"4"
+
+
+@pytest.mark.parametrize("cursor", [psycopg.Cursor, psycopg.ClientCursor])
+@pytest.mark.parametrize(
+    ("item", "value", "expected"),
+    [
+        ("%s::numeric", "0.12345", Decimal("0.12345")),
+        ("CAST(%s AS NUMERIC)", 1e-7, Decimal("1e-7")),
+        ("sum(price) * %s::numeric", Decimal("-0.00001"), Decimal("-0.01018")),
+        ("(%s)::numeric", Decimal("-0.12345"), Decimal("-0.12345")),
+        ("CAST((%s::numeric) AS NUMERIC)", "0.12345", Decimal("0.12345")),
+        ("%s::numeric", 10**20, 10**20),
+        ("%s::numeric(9, 2)", "0.12345", Decimal("0.12")),
+        ("0.123 = ANY(%s)", [Decimal(1), Decimal("0.12345")], False),
+        ("%s / CAST(nullif(max(0.000125::float8), 0) AS NUMERIC)", 1, 8000),
+        ("max(0.000125::float8)::numeric / %s", 1, 0.000125),
+    ],
+)
+def test_a_drivers_cast_to_numeric_keeps_every_digit(pg, cursor, item, value, expected):
+    found = cursor(pg).execute(f"SELECT {item}, count(*) FROM sales", [value])
+    assert found.fetchone()[0] == expected
+
+
+def test_bytes_after_the_name_of_their_type_are_read_as_in_postgres(pg):
+    assert pg.execute("SELECT count(*) FROM sales WHERE hash = bytea '\\x0102'").fetchone() == (2,)
+
+
+def test_a_described_cast_to_numeric_takes_any_number_of_places(pg):
+    kinds = told(pg, "SELECT max(price) * $1::numeric FROM sales")
+    for value in map(Decimal, ("0.5", "0.00001", "2")):
+        assert Decimal(send_in_binary(pg, kinds, [value]).decode()) == 1000 * value
+
+
+def test_a_query_of_a_table_knows_its_user(shared_cluster):
+    with psycopg.connect(shared_cluster.postgres_url, user="eu", autocommit=True) as pg:
+        mine = "SELECT price, session_user AS me FROM sales WHERE region = current_user"
+        assert pg.execute(mine).fetchall() == [(7, "eu")]
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="view"):
+            pg.execute(f"CREATE VIEW pg_mine AS {mine}")
+        pg.execute("CREATE TABLE pg_mine AS SELECT 'x' AS session_user, current_user AS me")
+        assert pg.execute("SELECT session_user, me FROM pg_mine").fetchall() == [("x", "eu")]
+        pg.execute("DROP TABLE pg_mine")
+
+
+@pytest.mark.parametrize("cursor", [psycopg.Cursor, psycopg.ClientCursor])
+@pytest.mark.parametrize(
+    ("pattern", "value"),
+    [("LIKE %s", "pg\\_c%"), ("ILIKE %s::text", "PG\\_C%"), ("LIKE %s ESCAPE '!'", "pg!_c%")],
+)
+def test_a_pattern_in_the_catalog_has_postgress_escape(pg, cursor, pattern, value):
+    sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'sales'"
+    found = cursor(pg).execute(f"{sql} AND column_name {pattern}", [value])
+    assert found.fetchall() == [("pg_class",)]

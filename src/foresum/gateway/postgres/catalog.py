@@ -8,6 +8,7 @@ differently is first respelled here, a token at a time.
 import zlib
 from collections.abc import Iterator, Sequence
 from importlib.resources import files
+from itertools import pairwise
 
 import pyarrow as pa
 
@@ -152,7 +153,35 @@ _TYPES = pa.Table.from_pylist(
 )
 
 
+def with_user(tokens: list[Token], tables: list[TableColumns], user: str) -> list[Token]:
+    """For a job. A name that the query gives, or that a table in it has, is left alone."""
+    names = [token.name.lower() for token in tokens]
+    own = {name for before, name in pairwise(names) if before in ("as", ".")}
+    for table in tables:
+        if table.name.lower() in names:
+            own.update(name.lower() for name in (table.name, *table.columns))
+    return [
+        token._replace(text=literal(user))
+        if token.kind == "word" and token.name in USERS - own
+        else token
+        for token in tokens
+    ]
+
+
+def _with_escapes(tokens: list[Token]) -> list[Token]:
+    """Tools escape the `_` in a name with a backslash, which Postgres takes unasked."""
+    names, ends = [token.name for token in tokens] + [""] * 3, set()
+    for at, token in enumerate(tokens):
+        if token.kind in ("string", "parameter") and names[at - 1] in ("like", "ilike"):
+            end = at + 2 * (names[at + 1] == "::")
+            if names[end + 1] not in ("escape", "|", "::", "collate", "(", "varying"):
+                ends.add(end)
+    escape = Token("sign", "ESCAPE '\\'", " ")
+    return [each for at, token in enumerate(tokens) for each in (token, escape)[: 1 + (at in ends)]]
+
+
 def respell(tokens: list[Token], params: Sequence[Parameter], user: str) -> str:
+    tokens = _with_escapes(tokens) if reads_catalog(tokens) else tokens
     tokens = [
         token._replace(text=_literal(params[int(token.text[1:]) - 1]))
         if token.kind == "parameter" and 0 < int(token.text[1:]) <= len(params)

@@ -15,8 +15,8 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.gateway.postgres import catalog, inferring, templates, types, untyped
-from foresum.gateway.postgres.messages import Heading, SqlError
+from foresum.gateway.postgres import catalog, inferring, numerics, templates, types, untyped
+from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import QuerySession
@@ -98,6 +98,9 @@ class StatementRunner:
         """Make or drop a view or a table. Gives its tag and its warnings."""
         async with self._within_timeout() as deadline:
             params = await self._settled(_query_in(tokens), arguments)
+            written, tokens = tokens, await self._with_user(tokens)
+        if tokens != written and change.tag == "CREATE VIEW":
+            raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
         request = replace(self._request(tokens, params), stop_when_ready=False)
         manifest = await self._outcome(request, arrived, deadline)
         tag = f"SELECT {manifest.num_rows}" if change.tag == "CREATE TABLE" else change.tag
@@ -135,18 +138,29 @@ class StatementRunner:
         if catalog.reads_catalog(tokens) or not has_from:
             result = (await self._evaluate(tokens, params))._replace(names_vary=bool(params))
         else:
-            result = await as_job(self._request(tokens, params))
+            result = await as_job(self._request(await self._with_user(tokens), params))
+            result = result._replace(names_vary=numerics.turn_on_parameters(tokens))
         if params:  # a decimal's digits may turn on their values
             return result._replace(headings=[h._replace(modifier=-1) for h in result.headings])
         return result
 
+    async def _with_user(self, tokens: list[Token]) -> list[Token]:
+        """A job would take `current_user` for DuckDB's."""
+        if not any(token.name in catalog.USERS for token in tokens):
+            return tokens
+        front, caller = self._session.front, self._session.caller
+        tables = await _patiently(lambda: front.ask(ListColumns(caller)))
+        return catalog.with_user(tokens, tables, caller.user)
+
     def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
+        tokens = numerics.respelled(tokens, params)
         tokens = untyped.respelled(_plain_limits(catalog.unqualified(tokens)))
         sql = spell(templates.respelled(tokens))
         return replace(self._settings.request(sql), params=params or None)
 
     async def _evaluate(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:
         front, caller, settings = self._session.front, self._session.caller, self._settings
+        tokens = numerics.respelled(tokens, params)
         sql = catalog.respell(templates.respelled(untyped.respelled(tokens)), params, caller.user)
         needs_tables = catalog.reads_catalog(tokens) or "to_regclass" in sql
         tables = await _patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []

@@ -108,7 +108,7 @@ def respelled(tokens: list[Token]) -> list[Token]:
             if "\\" in text.replace("\\\\", ""):
                 continue
             text = text.replace("\\\\", "\\")
-        is_bytes = cast_of(tokens, at) == "bytea"
+        is_bytes = "bytea" in (cast_of(tokens, at), word_at(tokens, at - 1))
         if text.startswith("{") and takes_array(tokens, at):
             items = ("NULL" if i is None else _literal(i, is_bytes) for i in _items(text))
             tokens[at] = token._replace(text=f"[{', '.join(items)}]")

@@ -1,0 +1,96 @@
+"""Casts to a bare `NUMERIC`, which keeps every digit in Postgres and three places in DuckDB.
+
+Drivers write such a cast by themselves, on a value and on a divisor. A value's is widened to hold
+it. One beside a division is to `DOUBLE`, which the division would make of it anyway.
+"""
+
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from decimal import Decimal
+
+from foresum.gateway.postgres import types
+from foresum.gateway.postgres.untyped import word_at
+from foresum.model.lexing import Token, spell
+from foresum.model.parameters import Parameter, Typed
+
+NAMES = "numeric", "decimal"
+DIGITS, PLACES, MOST_DIGITS = 18, 3, 38
+NUMBER = re.compile(r"-?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?", re.I | re.A)
+
+
+def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
+    changed, opened = list(tokens), []
+    for at, token in enumerate(tokens):
+        if token.text == "(":
+            opened.append(at)
+        elif token.text == ")" and opened:
+            call = opened.pop() - 1
+            is_cast = word_at(tokens, call) == "cast" and word_at(tokens, at - 2) == "as"
+            divides = _is_slash(tokens, call - 1) or _is_slash(tokens, at + 1)
+            if is_cast and divides and _is_bare(tokens, at - 1):
+                changed[at - 1] = tokens[at - 1]._replace(text="DOUBLE")
+        elif token.text == "::" and _is_bare(tokens, at + 1) and _is_slash(tokens, at + 2):
+            changed[at + 1] = tokens[at + 1]._replace(text="DOUBLE")
+        if _is_cast(tokens, at) and (kind := _holding(_value(tokens, at, params))):
+            changed[at + 2] = tokens[at + 2]._replace(text=kind)
+    return changed
+
+
+def turn_on_parameters(tokens: list[Token]) -> bool:
+    return any(t.kind == "parameter" and _is_cast(tokens, at) for at, t in enumerate(tokens))
+
+
+def _is_bare(tokens: list[Token], at: int) -> bool:
+    return word_at(tokens, at) in NAMES and word_at(tokens, at + 1) != "("
+
+
+def _is_cast(tokens: list[Token], at: int) -> bool:
+    return _is_bare(tokens, at + 2) and word_at(tokens, at + 1) in ("::", "as")
+
+
+def _is_slash(tokens: list[Token], at: int) -> bool:
+    return [word_at(tokens, at + step) == "/" for step in (-1, 0, 1)] == [False, True, False]
+
+
+def _value(tokens: list[Token], at: int, params: Sequence[Parameter]) -> Parameter:
+    """That ends at this token, if it is all that is cast. A number may be several tokens."""
+    cast, is_bracketed = word_at(tokens, at + 1), word_at(tokens, at) == ")"
+    if is_bracketed:  # as JDBC writes ('0.5'::numeric) for a parameter
+        at = max(at - (3 if _is_cast(tokens, at - 3) else 1), 0)
+    starts = range(max(at - 5, 0), at + 1)
+    start = next((n for n in starts if NUMBER.fullmatch(spell(tokens[n : at + 1]))), None)
+    first, opening = at if start is None else start, ["cast", "("] * (cast == "as")
+    opening += ["("] * is_bracketed
+    if [word_at(tokens, n) for n in range(first - len(opening), first)] != opening:
+        return None
+    if (token := tokens[at]).kind == "parameter":
+        return params[number - 1] if 0 < (number := int(token.text[1:])) <= len(params) else None
+    if start is not None:
+        return spell(tokens[start : at + 1])
+    return token.value if token.kind == "string" else None
+
+
+def _numbers(value: object) -> Iterator[Decimal]:
+    if isinstance(value, Typed):
+        value = value.value
+    with suppress(ValueError, ArithmeticError):
+        if isinstance(value, str) and value.startswith("{"):
+            value = types.text_array(types.TEXT, value)
+        if isinstance(value, list):
+            for item in value:
+                yield from _numbers(item)
+        elif (number := Decimal(str(value))).is_finite():
+            yield number
+
+
+def _holding(value: Parameter) -> str | None:
+    """None if DuckDB's own type does."""
+    numbers = list(_numbers(value))
+    places = max([PLACES, *(-int(number.as_tuple().exponent) for number in numbers)])
+    digits = places + max([1, *(number.adjusted() + 1 for number in numbers)])
+    if digits > MOST_DIGITS:
+        return "DOUBLE"
+    if digits > DIGITS or places > PLACES:
+        return f"DECIMAL({max(digits, DIGITS)}, {places})"
+    return None

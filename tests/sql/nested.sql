@@ -295,3 +295,97 @@ SELECT 1 AS m, 'x' AS w, count(*), grouping(w) FROM events GROUP BY ROLLUP (1, w
 -- an alias for one of two columns of one name
 WITH r(price) AS (SELECT id AS k, name, zip AS k FROM upload UNION ALL SELECT id, name, zip FROM events ORDER BY 1 LIMIT 17)
 SELECT price, avg(r.k) FROM r GROUP BY 1;
+
+-- a struct named after its keys
+SELECT to_json(struct_pack(k, n)) AS j FROM (SELECT k, count(*) n FROM events GROUP BY k);
+
+-- a struct named after aliases, a lookup's column and a column in another case
+SELECT to_json(struct_pack(g, _m0, ZIP)) AS j, count(*) FROM (SELECT k, k + 1 AS g, zip FROM u)
+  JOIN tiers USING (k) GROUP BY 1;
+
+-- a struct named after columns that changed places
+SELECT count(*) FROM (SELECT k AS zip, zip AS k FROM events) WHERE struct_pack(k, zip).k = 1;
+
+-- a struct named after a parameter and an aggregate
+SELECT to_json(list_transform([k], lambda z: struct_pack(z))) AS a, to_json(struct_pack(max(id))) AS b
+  FROM events GROUP BY k;
+
+-- a method of an outer column in a subquery over a lookup
+SELECT count(*) FROM (SELECT name || 'z' AS name FROM events) WHERE EXISTS (FROM tiers WHERE _m0 < name.reverse());
+
+-- a correlated IN with GROUP BY ALL
+SELECT count(*) FROM events o WHERE price IN (SELECT price FROM archive a WHERE a.k = o.k AND zip = 1 GROUP BY ALL);
+
+-- a correlated scalar with GROUP BY ALL
+SELECT count(*) FROM events o WHERE (SELECT k FROM archive a WHERE a.id = o.id + 300 GROUP BY ALL) > 1;
+
+-- a correlated count that GROUP BY ALL groups by an outer column
+SELECT count(*) FROM events o WHERE (SELECT count(*) + o.zip FROM archive a WHERE a.k = o.k + 3 GROUP BY ALL) > 0;
+
+-- a subquery of the inner rows in a correlated IN
+SELECT count(*) FROM events o
+  WHERE zip IN (SELECT (SELECT max(i) FROM range(9) r(i) WHERE i = zip) FROM archive a WHERE a.id = o.id + 300);
+
+-- an alias in a correlated EXISTS, with an outer column's name
+SELECT count(*) FROM (SELECT k, 0 AS w FROM tiers) o
+  WHERE EXISTS (SELECT price * 2 AS v, v + 1 AS w FROM archive a WHERE a.k = o.k AND w > 5);
+
+-- an alias in a correlated IN, with an outer column's name
+SELECT count(*) FROM (SELECT k, zip, 0 AS w FROM events) o
+  WHERE zip IN (SELECT zip + 0 AS w FROM archive a WHERE a.k = o.k AND w > 1);
+
+-- a correlated EXISTS of empty lists
+SELECT count(*) FROM events o
+  WHERE EXISTS (SELECT unnest(list_filter([zip], lambda z: z > 2)) FROM archive a WHERE a.id = o.id + 300);
+
+-- an inner and an outer list unnested in step
+SELECT count(*) FROM events o
+  WHERE 11 IN (SELECT unnest([zip, 10]) + unnest([o.zip, 0]) FROM archive a WHERE a.id = o.id + 300);
+
+-- equal intervals in a correlated condition
+SELECT count(*) FROM events o WHERE EXISTS (SELECT 1 FROM archive a WHERE a.k = o.k
+  AND o.ts - INTERVAL 1 MONTH + CASE WHEN zip = 1 THEN INTERVAL 1 MONTH ELSE INTERVAL 30 DAY END = o.ts);
+
+-- both zeros in a correlated condition
+SELECT count(*) FROM events o
+  WHERE EXISTS (SELECT 1 FROM archive a WHERE a.k = o.k AND signbit((zip - 2) * 0e0 * o.zip));
+
+-- a struct and a method in a correlated condition
+SELECT count(*) FROM events o WHERE EXISTS (SELECT 1 FROM archive a
+  WHERE to_json(struct_pack(zip, w := o.k))->>'zip' = '1' AND name.replace('a', o.name) = o.name);
+
+-- guarded casts in a correlated condition
+SELECT count(*) FROM events o WHERE EXISTS (SELECT 1 FROM archive a WHERE a.k = o.k
+  AND try(coalesce(name::INT, o.k)) IS NULL AND CASE WHEN o.k > 100 THEN name::INT > 0 ELSE zip = 1 END);
+
+-- a guarded cast in a padded join
+SELECT count(*), count(e.id) FROM tiers t LEFT JOIN events e
+  ON e.k = t.k AND CASE WHEN t.k > 100 THEN e.name::INT > 0 ELSE e.zip < 3 END;
+
+-- a correlated CTE beside a table with its outer name
+SELECT count(*) FROM events
+  WHERE EXISTS (WITH c AS (SELECT i FROM range(9) r(i) WHERE i = k) SELECT 1 FROM tiers JOIN c ON i = tiers.k);
+
+-- correlated CTEs that use each other, over lookups
+SELECT k, (WITH c(j) AS (SELECT i FROM range(9) r(i) WHERE i < k), d AS (SELECT j FROM labels, c)
+  SELECT count(*) FROM labels WHERE id IN (FROM d)) AS n FROM tiers;
+
+-- a correlated CTE in a lateral subquery
+SELECT k, n FROM tiers, (WITH c AS (SELECT i FROM range(9) r(i) WHERE i < k) SELECT count(*) n FROM labels, c);
+
+-- a padded join whose lookup is named like a struct column
+SELECT count(*), count(e.id) FROM (SELECT k AS zip, k FROM tiers) geo LEFT JOIN events e
+  ON e.zip = geo.zip AND geo.k > 0;
+
+-- a padded join on the column of an earlier USING
+SELECT count(*), count(e.id) FROM tiers JOIN tiers b USING (k) LEFT JOIN events e ON e.zip = k;
+
+-- a padded join on the column of a full join's USING
+SELECT count(*), count(e.id) FROM tiers FULL JOIN labels USING (k) LEFT JOIN events e ON e.zip = k;
+
+-- the column of a USING beside a stage of one row
+SELECT count(*) FROM events JOIN tiers USING (k), (SELECT max(k) k FROM archive) WHERE k < 3;
+
+-- a correlated average plus a subquery over a large table
+SELECT count(*) FROM events o
+  WHERE id > (SELECT avg(id) - 300 + (SELECT max(k) FROM events) FROM archive a WHERE a.k = o.k);

@@ -19,6 +19,7 @@ from tests.sql.desk import Desk
 from tests.sql.messy import difference
 
 CASES = dict(re.findall(r"-- (.*)\n([^;]*);", Path(__file__).with_name("nested.sql").read_text()))
+EXISTS = "SELECT count(*) FROM events o WHERE EXISTS (SELECT {} FROM archive a WHERE a.k = o.k {})"
 
 
 def with_union(sql):
@@ -54,6 +55,15 @@ def test_it_gives_duckdbs_answer(places, case):
         ("SELECT list(id) FROM ((FROM events ORDER BY k) UNION ALL FROM archive)", "sorted arms"),
         ("FROM tiers t LEFT JOIN LATERAL (FROM events WHERE k = t.k) ON true", "not supported"),
         ("SELECT e FROM events e", "no column e"),
+        (EXISTS.format("(SELECT max(a.id))", ""), "This correlated subquery"),
+        (EXISTS.format("1", "ORDER BY sum(id)"), "This correlated subquery"),
+        (EXISTS.format("zip, count(*)", "GROUP BY ALL"), "This correlated subquery"),
+        (EXISTS.format("unnest((SELECT range(zip - o.k)))", ""), "This correlated subquery"),
+        (
+            "FROM tiers WHERE EXISTS (WITH c AS (FROM archive WHERE name = _m0) "
+            "FROM (SELECT 'a' AS _m0), c)",
+            "A CTE that reads a large table",
+        ),
     ],
 )
 def test_what_is_not_handled_is_refused_so_that_a_small_table_runs_whole(places, sql, name):

@@ -7,7 +7,6 @@ are rewritten to ask for just that. A second pass over a rewritten SELECT keeps 
 
 from copy import deepcopy
 
-from foresum.engine import quote
 from foresum.sql.alike import sort_by, sorts_of
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed
 from foresum.sql.lists import is_over_sorted, order_lists
@@ -24,7 +23,6 @@ _TOP_K = """list_transform(
     list_slice(list_sort(list_transform(map_entries(_0), lambda _e: {
         'rank': -_e.value::BIGINT, 'x': _e.key})), 1, _1),
     lambda _e: _e.x)"""
-_SCHEMAS = ("main", "system")
 
 
 def settle_calls(drafter: Drafter, query: Node) -> None:
@@ -70,9 +68,6 @@ def _own_nodes(select: Node) -> list[Node]:
 
 def _settle(drafter: Drafter, call: Node) -> None:
     name = call["function_name"].lower()
-    if (receiver := call["qualified_name"]["path"][:-1]) and receiver[0].lower() not in _SCHEMAS:
-        first = drafter.value(f"f({'.'.join(map(quote, receiver))})")["arguments"]  # of `x.f()`
-        become(call, renamed(call, name) | {"arguments": first + call["arguments"]})
     args = [argument["expression"] for argument in call["arguments"]]
     if not args:
         return

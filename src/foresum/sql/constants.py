@@ -10,6 +10,7 @@ from collections.abc import Iterator, Set
 from foresum.engine import literal
 from foresum.model.types import INTEGERS
 from foresum.sql.drafting import Drafter, become, is_subquery, outermost
+from foresum.sql.join import shared_names
 from foresum.sql.parse import Node, children, table_key, walk
 
 LONGEST_LIST = 1000
@@ -80,9 +81,12 @@ class Constants:
             {table_key(c.name) for c in drafter.columns(alone)},
         )
 
+        joins = [node for node in walk(select["from_table"]) if node.get("type") == "JOIN"]
+        merged = {table_key(name) for each in joins for name in shared_names(each, names, names)}
+
         def is_ours(node: Node) -> bool:
             *path, name = map(table_key, node.get("column_names") or [""])
-            return name in names and path in ([], [alias])
+            return name in names and (path == [alias] or not (path or name in merged))
 
         where = {"where": select["where_clause"]}
         if not any(outermost(where, lambda node: node.get("class") == "LAMBDA")):
@@ -116,7 +120,7 @@ def _apart_from(node: Node, source: Node) -> Iterator[Node]:
 
 
 def _names(node: Node) -> list[str]:
-    return [*node.get("column_names", ()), *node.get("qualified_name", {}).get("path", [""])[:-1]]
+    return list(node.get("column_names", ()))
 
 
 def _constant(text: str | None, kind: str) -> str:

@@ -7,6 +7,7 @@ it is computed for each value of their inner sides.
 """
 
 from collections.abc import Iterator
+from copy import deepcopy
 
 from foresum.model.types import INTEGERS
 from foresum.sql.drafting import (
@@ -25,6 +26,7 @@ from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.parse import Node, aggregates, place, table_key, walk
 
 _ZERO_IF_EMPTY = {"count", "count_star", "approx_count_distinct", "regr_count", "entropy"}
+_LAZY_OPERATORS = ("OPERATOR_TRY", "OPERATOR_COALESCE")
 
 
 def decorrelate(drafter: Drafter, subquery: Node, host: Node) -> None:
@@ -39,36 +41,63 @@ def decorrelate(drafter: Drafter, subquery: Node, host: Node) -> None:
     parts = conditions(select["where_clause"])
     own = [part for part in parts if _binds(drafter, select, part)]
     ties = [part for part in parts if not any(part is each for each in own)]
-    if not all(drafter.binds(s["subquery"]["node"]) for s in outermost({"t": ties}, is_subquery)):
+    sorts = {"sorts": select["modifiers"]}
+    inner = outermost({"ties": ties} | sorts, is_subquery)
+    if not all(drafter.binds(each["subquery"]["node"]) for each in inner) or _unnests(sorts):
         raise _refusal(subquery)
     rows = {"from_table": select["from_table"], "where_clause": _all(drafter, own)}
-    if aggregates(select):
+    is_grouped = select["aggregate_handling"] == "FORCE_AGGREGATES"
+    if aggregates(select | {"aggregate_handling": ""}):
         _aggregate(drafter, subquery, host, rows, ties)
     elif subquery["subquery_type"] != "SCALAR" or makes_groups(select):
+        if "EXISTS" in subquery["subquery_type"] and not is_grouped:
+            needed = [item for item in select["select_list"] if _counts(select, ties, item)]
+            select["select_list"] = needed or [drafter.value("1")]
         _distinct(drafter, subquery, rows, ties)
     else:
         raise _refusal(subquery)
 
 
+def _counts(select: Node, ties: list[Node], item: Node) -> bool:
+    """Whether an item may bear on the number of rows: by its alias, or by making or merging."""
+    others = [each for each in select["select_list"] if each is not item]
+    names = {table_key(n["column_names"][0]) for n in walk({"_": ties + others}) if _is_column(n)}
+    is_named = table_key(item["alias"]) in names
+    return is_named or bool(_unnests(item)) or any(map(is_aggregate, walk(item)))
+
+
 def _distinct(drafter: Drafter, subquery: Node, rows: Node, ties: list[Node]) -> None:
-    select = subquery["subquery"]["node"]
-    if "EXISTS" in subquery["subquery_type"]:
-        select |= {"select_list": [drafter.value("1")], "modifiers": []}
-    if any(item["class"] == "STAR" for item in select["select_list"]):
+    select, name = subquery["subquery"]["node"], _name(subquery)
+    kept = {"kept": [ties, select["select_list"]]}
+    if any(outermost(kept, lambda node: node.get("class") == "STAR")):
         raise _refusal(subquery)
+    local = set(_with_parameters(kept))
+    guarded = {id(n) for guard in outermost(kept, _is_guard) for n in walk(guard) if n is not guard}
+    are_in_step = all(_binds(drafter, rows, call) for call in _unnests(kept))
 
     def is_own(node: Node) -> bool:
-        is_value = "class" in node and any(outermost(node, _is_column)) and id(node) not in local
-        return is_value and _binds(drafter, rows, node)
+        if "class" not in node or id(node) in local or not any(map(_is_column, walk(node))):
+            return False
+        is_whole = _is_column(node) or is_subquery(node)
+        if (id(node) in guarded and not is_whole) or (_unnests(node) and not are_in_step):
+            return False
+        is_fixed = not any(outermost(node, _is_column)) and _stands_alone(drafter, node)
+        return not is_fixed and _binds(drafter, rows, node)
 
-    local = set(_with_parameters({"kept": [ties, select["select_list"]]}))
-
-    values, name = dict[bytes, Node](), _name(subquery)
-    for use in list(outermost({"kept": [ties, select["select_list"]]}, is_own)):
-        values.setdefault(key := shape(use), dict(use))
-        become(use, drafter.value(f"{name}k{list(values).index(key)}"))
-    items = slots(list(values.values()), 0, f"{name}k") or ["true"]
-    beneath = drafter.query(f"SELECT DISTINCT {', '.join(items)}", *values.values()) | rows
+    compared = {id(side) for node in walk(kept) for side in _compared(node)}
+    compared |= {id(item) for item in select["select_list"] if not item["alias"]}
+    values, texts = dict[bytes, Node](), list[Node]()
+    for use in list(outermost(kept, is_own)):
+        value = values.setdefault(key := shape(use), use | {"alias": ""})
+        if id(use) not in compared and _has_twins(_type(drafter, rows, value)):
+            texts.append(drafter.value("CAST(_0 AS VARCHAR)", deepcopy(value)))
+        become(use, drafter.value(f"{name}k{list(values).index(key)}") | {"alias": use["alias"]})
+    found = [*values.values(), *texts]
+    items = ", ".join(slots(found, 0, f"{name}k") or ["true"])
+    is_of_rows = drafter.binds(drafter.query(f"SELECT *, {items}", *found) | rows)
+    if not is_of_rows or _needs_rows(drafter, rows, kept):
+        raise _refusal(subquery)
+    beneath = drafter.query(f"SELECT DISTINCT {items}", *found) | rows
     select["from_table"] = drafter.source(f"_0 AS {name}", beneath)
     select["where_clause"] = _all(drafter, ties)
     select["modifiers"] = [m for m in select["modifiers"] if m["type"] == "DISTINCT_MODIFIER"]
@@ -81,17 +110,22 @@ def _aggregate(drafter: Drafter, subquery: Node, host: Node, rows: Node, ties: l
     keys, calls = [inner for inner, _ in pairs], [dict(use) for use in uses]
     items = slots(keys, 0, f"{name}k") + slots(calls, len(keys), f"{name}a")
     beneath = drafter.query(f"SELECT {', '.join(items)} GROUP BY ALL", *keys, *calls) | rows
-    if not pairs or not drafter.binds(beneath):
+    if not (pairs and uses and drafter.binds(beneath)):
         raise _refusal(subquery)
     equalities = " AND ".join(f"{name}k{i} = _{i}" for i in range(len(pairs)))
     condition = drafter.value(equalities, *(outer for _, outer in pairs))
     is_filter = any(outermost({"where": host["where_clause"]}, lambda node: node is subquery))
     is_joined = is_filter and subquery["subquery_type"] == "SCALAR"
     is_joined = is_joined and bool(drafter.rows_in(host["from_table"]))
+    if select["aggregate_handling"] == "FORCE_AGGREGATES":  # a key would make no rows of no rows
+        is_joined = is_joined and select["select_list"][0] is uses[0]
     for i, use in enumerate(uses):
         value = f"{name}a{i}" if is_joined else f"min({name}a{i})"
         is_count = use["function_name"].lower() in _ZERO_IF_EMPTY
-        become(use, drafter.value(f"coalesce({value}, 0)" if is_count else value))
+        value = f"coalesce({value}, 0)" if is_count else value
+        become(use, drafter.value(value) | {"alias": use["alias"]})
+    if _needs_rows(drafter, rows, {"items": select["select_list"]}):
+        raise _refusal(subquery)
     if not is_joined:
         select |= {"from_table": drafter.source(f"_0 AS {name}", beneath), "modifiers": []}
         select["where_clause"] = condition
@@ -119,6 +153,38 @@ def _sides(
                 if len(kinds) == 1 or kinds <= set(INTEGERS):
                     return inner, outer
     raise _refusal(subquery)
+
+
+def _needs_rows(drafter: Drafter, rows: Node, kept: Node) -> bool:
+    """Whether a name is left that may be one of theirs. Without them, it would be an outer one."""
+    local = set(_with_parameters(kept))
+    inner = (each["subquery"]["node"] for each in walk(kept) if is_subquery(each))
+    local |= {id(node) for query in inner if drafter.binds(query) for node in walk(query)}
+    names = (node for node in walk(kept) if _is_column(node) and id(node) not in local)
+    return any(_binds(drafter, rows, name) for name in names)
+
+
+def _stands_alone(drafter: Drafter, value: Node) -> bool:
+    return drafter.binds(drafter.query("SELECT _0", value))
+
+
+def _is_guard(node: Node) -> bool:
+    """Whether it may leave a part unevaluated, or catch its error."""
+    is_lazy = node.get("class") in ("CASE", "LAMBDA") or node.get("type") in _LAZY_OPERATORS
+    return is_lazy or node.get("function_name", "").lower() == "if"
+
+
+def _unnests(node: Node) -> list[Node]:
+    return list(outermost(node, lambda each: each.get("function_name", "").lower() == "unnest"))
+
+
+def _compared(node: Node) -> list[Node]:
+    return [node["left"], node["right"]] if node.get("class") == "COMPARISON" else []
+
+
+def _has_twins(kind: str) -> bool:
+    """Whether equal values may differ, as a month and 30 days do, or the two zeros."""
+    return any(word in kind for word in ("INTERVAL", "FLOAT", "DOUBLE", "VARIANT"))
 
 
 def _with_parameters(expressions: Node) -> Iterator[int]:

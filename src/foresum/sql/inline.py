@@ -3,36 +3,80 @@
 All uses of one CTE share one query node. That is how later passes know them to be the same.
 """
 
+from typing import NamedTuple
+
+from foresum.engine import quote
+from foresum.sql.drafting import Drafter, become, is_subquery, leaves
 from foresum.sql.mistake import Mistake, unsupported
-from foresum.sql.parse import Node, children, is_table, place, stored_name, table_key
+from foresum.sql.parse import Node, children, is_table, place, stored_name, table_key, walk
 
 MOST_TABLES = 200
 """The most tables and CTEs that a query may read, counting each use at any depth."""
 
 
-def inline(query: Node) -> None:
-    if _expand(query, {}) > MOST_TABLES:
+class Cte(NamedTuple):
+    host: Node
+    """The query whose WITH had it."""
+    value: Node
+    reads: int
+    uses: list[Node]
+
+
+def inline(query: Node) -> list[Cte]:
+    """Gives them, each after those that it uses."""
+    ctes: list[Cte] = []
+    if _expand(query, {}, ctes) > MOST_TABLES:
         raise Mistake(f"The query reads tables and CTEs more than {MOST_TABLES} times.")
+    return ctes
 
 
-def _expand(node: Node, scope: dict[str, tuple[Node, int]]) -> int:
+def keep_correlated(drafter: Drafter, query: Node, ctes: list[Cte]) -> None:
+    """One that uses an outer query's columns stays a CTE, as a nearer table could take its names.
+
+    Nothing is nearer than that query where it stands first in the FROM of its own host.
+    """
+    if all(cte.host is query for cte in ctes):
+        return
+    beneath = [node["right"] for node in walk(query) if node.get("type") == "JOIN"]
+    nested = set(map(id, walk({"within": [*beneath, *filter(is_subquery, walk(query))]})))
+    for number, cte in enumerate(ctes):
+        first = leaves(cte.host["from_table"])[0] if "from_table" in cte.host else None
+        if id(cte.host) not in nested or all(use is first for use in cte.uses):
+            continue
+        with drafter.open():
+            if drafter.binds(cte.value["query_node"]):
+                continue
+            if drafter.reads_large(cte.value):
+                if drafter.binds(query):
+                    what = "A CTE that reads a large table and an outer query's columns"
+                    raise unsupported(what, place(cte.uses[0]), "Write it as a subquery.")
+                continue
+        name = f"_cte {number}"
+        cte.host["cte_map"]["map"].append({"key": name, "value": cte.value})
+        for use in cte.uses:
+            aliases = {key: use[key] for key in ("alias", "column_name_alias")}
+            become(use, drafter.source(quote(name)) | aliases)
+
+
+def _expand(node: Node, scope: dict[str, Cte], ctes: list[Cte]) -> int:
     """Returns how many tables and CTEs the node reads."""
     if "cte_map" in node:
         for entry in node["cte_map"]["map"]:
-            cte = entry["value"]
-            scope = {**scope, table_key(entry["key"]): (cte, _expand(cte, scope))}
+            ctes.append(Cte(node, entry["value"], _expand(entry["value"], scope, ctes), []))
+            scope = {**scope, table_key(entry["key"]): ctes[-1]}
         node["cte_map"]["map"] = []
     for side in ("left", "right") if node.get("type") == "JOIN" else ():
         if node[side]["type"] == "TABLE_FUNCTION":  # only a table or a subquery is a lookup
             node[side] = _as_subquery(node[side])
     if not is_table(node):
-        return sum(_expand(child, scope) for child in children(node))
+        return sum(_expand(child, scope, ctes) for child in children(node))
     node["table_name"] = stored_name(node)
     if node["at_clause"]:
         raise unsupported("AT (time travel)", place(node))
     if table_key(node["table_name"]) not in scope:
         return 1
-    cte, reads = scope[table_key(node["table_name"])]
+    _, cte, reads, uses = scope[table_key(node["table_name"])]
+    uses.append(node)
     renamed = node["column_name_alias"]
     subquery = {
         "type": "SUBQUERY",

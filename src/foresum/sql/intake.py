@@ -21,7 +21,7 @@ from foresum.sql.check import check
 from foresum.sql.choices import settle_calls, settle_finished
 from foresum.sql.clock import stop_clock
 from foresum.sql.drafting import Drafter
-from foresum.sql.inline import inline
+from foresum.sql.inline import inline, keep_correlated
 from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
 from foresum.sql.nanoseconds import cut_nanoseconds
 from foresum.sql.parameters import fill, has_marks
@@ -36,6 +36,7 @@ from foresum.sql.parse import (
     unparse,
     walk,
 )
+from foresum.sql.spelling import spell_out
 from foresum.sql.ties import sort_by_position
 
 _parser = cache(Engine)
@@ -86,9 +87,11 @@ def take_in(
     with pointing_into(sql):
         check(query := query if sql == request.sql else parse(engine, sql))
         _name_columns(engine, query)
-        inline(query)
+        ctes = inline(query)
         lookups = _lookups_named(filter(is_table, walk(query)), layouts, lookups)
         drafter = Drafter(engine, layouts, lookups)
+        spell_out(drafter, query)
+        keep_correlated(drafter, query, ctes)
         sort_by_position(drafter, query)
         stop_clock(drafter, query, now)
         cut_nanoseconds(engine, query, [c for x in layouts.values() for c in x.columns], lookups)

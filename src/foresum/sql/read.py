@@ -121,9 +121,7 @@ class Reader:
         return value
 
     def _arguments(self, node: Node) -> list[Expr]:
-        """With the `x` of `x.f()` first."""
-        receiver = node["qualified_name"]["path"][:-1]
-        args = [self._path(receiver, place(node))] if receiver else []
+        args = []
         for argument in node["arguments"]:
             value, name = self.read(argument["expression"]), argument["name"]
             args.append(

@@ -67,7 +67,7 @@ class Lookups:
         def select(items: str) -> Node:
             return parse(self.engine, f"SELECT {items}") | {"from_table": join}
 
-        relations = list(_visible(join))
+        relations = list(visible(join))
         for number, relation in enumerate(relations):
             relation["alias"] = relation["alias"] or relation.get("table_name") or f"#{number}"
         if len({table_key(each["alias"]) for each in relations}) < len(relations):
@@ -170,14 +170,14 @@ def _given(sql: str, paths: list[Path], values: dict[Path, Expr]) -> Expr:
     return Expr("form", f"(SELECT _inner.* FROM {scope}, ({verbatim(sql)}) AS _inner)", args)
 
 
-def _visible(node: Node) -> Iterator[Node]:
+def visible(node: Node) -> Iterator[Node]:
     """The relations whose columns a FROM clause offers."""
     if node["type"] != "JOIN" or node["alias"]:
         yield node
         return
-    yield from _visible(node["left"])
+    yield from visible(node["left"])
     if node["join_type"] not in ("SEMI", "ANTI"):
-        yield from _visible(node["right"])
+        yield from visible(node["right"])
 
 
 def _offered_by(node: Node, columns: list[Binding]) -> list[Binding]:

@@ -297,6 +297,8 @@ class _Cutter:
                 node["subquery"] = {"node": drafter.query("FROM _0 LIMIT 2", query)}
             if is_subquery(node):
                 self._query(node["subquery"]["node"])
+            else:  # it gave way to its select list
+                self._subqueries(node, host)
 
     def _distinct(self, query: Node) -> Node:
         names = [quote(column.name) for column in self.drafter.columns(query)]

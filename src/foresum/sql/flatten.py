@@ -122,7 +122,11 @@ class Flattener:
             block.order = [
                 Sort(value, *direction(each))
                 for each in order["orders"]
-                for value in self._sort_keys(each["expression"], block.columns, resolve)
+                for value in (
+                    [binding.value for binding in block.columns]
+                    if _is_by_all(order["orders"])
+                    else self._sort_keys(each["expression"], block.columns, resolve)
+                )
                 if value.find("name", "window")
             ]
             if not (block.order or block.cut):  # all its rows tie, and so go by their values
@@ -210,8 +214,6 @@ class Flattener:
         self, node: Node, columns: list[Binding], resolve: Callable[[Expr], Expr]
     ) -> list[Expr]:
         """A name is the last alias, or else the only column that is shown under it."""
-        if node["class"] == "STAR" and node["columns"] and not node["expr"]:
-            return [binding.value for binding in columns]
         written = self._read(node)
         named = [b for b in columns if written.kind == "name" and b.is_named(written.text)]
         aliased, plain = [b for b in named if b.is_alias], [b for b in named if b.is_column]
@@ -343,6 +345,14 @@ class Flattener:
 
     def _reads_table(self, node: Node) -> bool:
         return any(is_table(each, self._table) for each in walk(node))
+
+
+def _is_by_all(orders: list[Node]) -> bool:
+    """DuckDB takes a lone `COLUMNS(*)` for ALL. Any other stands for its tables' columns."""
+    key = orders[0]["expression"]
+    is_star = len(orders) == 1 and key["class"] == "STAR" and key["columns"]
+    parts = "expr", "exclude_list", "qualified_exclude_list", "replace_list"
+    return bool(is_star and not any(key[part] for part in parts))
 
 
 def _by_position(written: Expr, columns: list[Binding]) -> Expr | None:

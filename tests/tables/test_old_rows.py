@@ -1,6 +1,8 @@
 """Rows that an earlier release stored are read as this one would have stored them."""
 
+import asyncio
 from datetime import timedelta
+from unittest.mock import AsyncMock, Mock
 
 import duckdb
 import pyarrow as pa
@@ -14,6 +16,7 @@ from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.crossing import as_stored
 from foresum.model.entry import Entry
 from foresum.model.synopsis import Synopsis
+from tests.durability.rig import until
 from tests.tables.rig import add, write
 from tests.tables.test_turns import ROOT, assume_waiting, catalog_in
 
@@ -83,3 +86,23 @@ async def test_a_job_that_read_the_entry_just_before_its_upgrade(engine, tmp_pat
         upgrades = Upgrades(entries, Workers(), catalog.refresher)
         first, second = [await upgrades.for_job(old) for _ in range(2)]
         assert second.synopsis == first.synopsis != synopsis
+
+
+async def test_many_tables_are_upgraded_a_few_at_a_time_and_a_job_waits_for_none_of_them():
+    upgrades = Upgrades(AsyncMock(), Mock(), Mock())
+    entries = [Entry(name=f"t{n}", table="version", lineage=str(n)) for n in range(50)]
+    begun, may_end = [], asyncio.Event()
+
+    async def upgrade(entry):
+        begun.append(entry)
+        if entry is not entries[-1]:
+            await may_end.wait()
+        upgrades._current[entry.lineage] = set()
+
+    upgrades._upgrade = upgrade
+    upgrades.look_after(entries)
+    await until(lambda: begun)
+    await upgrades.for_job(entries[-1])
+    assert len(begun) < 10
+    may_end.set()
+    await until(lambda: len(begun) == len(entries))

@@ -12,6 +12,7 @@ could count it.
 import asyncio
 import time
 from contextlib import suppress
+from math import inf
 
 from cachetools import LRUCache
 from msgspec.structs import replace
@@ -32,6 +33,8 @@ from foresum.system import Background
 from foresum.tables import durations, proving
 
 RETRY_SECONDS = 30.0
+UNASKED_AT_ONCE = 4
+"""Of tables that no job waits for. Or else a job would wait behind them all."""
 
 
 class Upgrades:
@@ -44,7 +47,7 @@ class Upgrades:
         """
         self._tried: dict[str, float] = {}
         self._under_way: dict[str, asyncio.Task[None]] = {}
-        self._background = Background()
+        self._background, self._turns = Background(), asyncio.Semaphore(UNASKED_AT_ONCE)
 
     async def for_job(self, entry: Entry) -> Entry:
         """The entry to pin. Raises `TableError` if its files can no longer be taken as they are."""
@@ -80,14 +83,16 @@ class Upgrades:
         """So that the first job seldom has to wait."""
 
         async def upgrade(entry: Entry) -> None:
-            with suppress(Error):
-                await self.for_job(entry)
+            async with self._turns:
+                self._tried[entry.lineage] = time.monotonic()
+                with suppress(Error):
+                    await self.for_job(entry)
 
         now = time.monotonic()
         self._tried = {key: at for key, at in self._tried.items() if now < at + RETRY_SECONDS}
         for entry in entries if self._workers.live else ():
             if entry.table and not (entry.lineage in self._current or entry.lineage in self._tried):
-                self._tried[entry.lineage] = now
+                self._tried[entry.lineage] = inf  # until its turn
                 self._background.start(upgrade(entry))
 
     def stop(self) -> None:

@@ -5,15 +5,17 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
+from foresum.coordinator.access import Access
 from foresum.coordinator.catalog.receipts import RECEIPTS, Receipt
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.moving import Moves
+from foresum.coordinator.jobs.repinning import Repinning
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.clearing import blank_receipts
 from foresum.ledger import Record
-from foresum.model.access import Guard
+from foresum.model.access import Caller, Guard
 from foresum.model.codec import encode
-from foresum.model.entry import Entry, View
+from foresum.model.entry import Entry, View, key_of
 from foresum.model.errors import Fenced, NotFound
 from foresum.model.job import Job, Progress, Request
 from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
@@ -75,3 +77,20 @@ async def test_an_earlier_releases_statement_is_on_the_tables_that_its_text_name
     job = Job("j", "ann", 0.0, Request(""), "", None, guards={"v": Guard()}, written=written)
     beginning = Beginning(Mock(), Mock(jobs={"j": (job, None)}), Mock(), frozenset(), Mock())
     assert await beginning.jobs_on(table) == [job] * is_on
+
+
+@pytest.mark.parametrize("named", ["Pay", "paid"])
+async def test_an_earlier_releases_job_is_on_the_tables_of_its_unused_ctes(named):
+    def job(id, sql):
+        return Job(id, "ann", 0.0, Request(sql), "", None, edition=2)
+
+    unused = job("unused", f"WITH x AS (FROM {named} WHERE name = ?) SELECT 1")
+    plain = job("plain", "WITH pay AS (SELECT 'paid' AS paid) FROM pay")
+    records = {key_of("paid"): Record(encode(Entry(name="paid", view=View("", ("pay",), {}))), 1)}
+    records[key_of("pay")] = Record(encode(Entry(name="pay")), 1)
+    store = Mock(jobs={j.id: (j, None) for j in (unused, plain)}, mirror=Mock(records=records))
+    assert await Beginning(Mock(), store, Mock(), frozenset(), Mock()).jobs_on("pay") == [unused]
+    renewed = await Repinning(Mock(), Mock(), ()).renewed(unused)
+    for each, readers in (unused, ["ann"]), (renewed, ["ann"]), (plain, ["ann", "bob"]):
+        callers = (Caller(user, False, False) for user in ("ann", "bob"))
+        assert [c.user for c in callers if Access(records).may_read_job(c, each)] == readers

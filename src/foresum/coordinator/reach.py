@@ -5,19 +5,25 @@ version. Only running ones are rewritten, as purges and retention go by their re
 """
 
 from collections.abc import Iterable
+from contextlib import suppress
+from functools import cache, lru_cache
 
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
+from foresum.engine import Engine
 from foresum.model.access import Guard
-from foresum.model.errors import Error
-from foresum.model.job import Job
+from foresum.model.entry import is_name
+from foresum.model.errors import Error, QueryError
+from foresum.model.job import EDITION, Job
 from foresum.model.table import Table
+from foresum.sql.reads import tables_mentioned
 
 UNKNOWN = "(unknown)", Guard(private=True)
 """Stands for a table whose name has not been learnt. Only operators may read it."""
 _names: dict[str, str] = {}
 """By version. That is a hash, so it has one name for good."""
+_parser = cache(Engine)
 
 
 def tables_of(job: Job) -> list[tuple[str, Guard]]:
@@ -31,9 +37,25 @@ def tables_of(job: Job) -> list[tuple[str, Guard]]:
         if job.table:
             tables.append((_names[job.table], Guard()) if job.table in _names else UNKNOWN)
     tables = [(name, _kept_for(job.user, guard)) for name, guard in tables]
+    listed = {name.lower() for name, _ in tables}
+    unread = (name for name in mentioned_in(job) if name.lower() not in listed)
+    tables += [(name, Guard(job.id, job.user, private=True)) for name in unread]
     if job.makes:
         tables.append((job.makes.name, Guard(job.id, job.user, private=True)))
     return tables
+
+
+def mentioned_in(job: Job) -> tuple[str, ...]:
+    """An earlier release listed no table of a CTE that is not used, nor kept its guard."""
+    sql = job.request.sql
+    return _mentioned(sql) if job.edition < EDITION and "with" in sql.lower() else ()
+
+
+@lru_cache(maxsize=1 << 14)
+def _mentioned(sql: str) -> tuple[str, ...]:
+    with suppress(QueryError):
+        return tuple(filter(is_name, tables_mentioned(_parser(), sql)))
+    return ()
 
 
 def _kept_for(user: str, guard: Guard) -> Guard:

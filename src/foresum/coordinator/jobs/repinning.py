@@ -68,7 +68,8 @@ class Repinning:
     async def renewed(self, job: Job) -> Job:
         """With every table as this edition reads it. Raises `TableError` if one cannot be had."""
         await reach.learn(self._blobs, [job], must=True)
-        job = replace(job, guards=job.guards or dict(reach.tables_of(job)))
+        listed = dict(reach.tables_of(replace(job, makes=None)))
+        job = replace(job, guards=listed | job.guards)
         entries = filter(None, map(self._catalog.access.entry, filter(is_name, job.guards)))
         if job.visible and any(entry.view for entry in entries):
             raise _outdated("it reads a view of columns that may be hidden from its user")

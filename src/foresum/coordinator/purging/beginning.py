@@ -12,6 +12,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from foresum.coordinator import reach
+from foresum.coordinator.access import Access
 from foresum.coordinator.catalog import barring
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
@@ -102,7 +103,13 @@ class Beginning:
             with suppress(NotFound):
                 await reach.learn(self.entries.blobs, [job], must=True)
         wanted.add(reach.UNKNOWN[0])
-        return [job for job in jobs if wanted.intersection(map(str.lower, _names_in(job)))]
+        access = Access(self.store.mirror.records)
+
+        def is_on(job: Job) -> bool:
+            beneath = (entry.name for entry in access.beneath(reach.mentioned_in(job)))
+            return not wanted.isdisjoint(map(str.lower, chain(_names_in(job), beneath)))
+
+        return list(filter(is_on, jobs))
 
     async def _prepare(
         self, name: str, user: str, old: Entry | None, jobs: list[Job]

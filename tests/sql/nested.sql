@@ -389,3 +389,9 @@ SELECT count(*) FROM events JOIN tiers USING (k), (SELECT max(k) k FROM archive)
 -- a correlated average plus a subquery over a large table
 SELECT count(*) FROM events o
   WHERE id > (SELECT avg(id) - 300 + (SELECT max(k) FROM events) FROM archive a WHERE a.k = o.k);
+
+-- GROUP BY ALL of a star of constants, over no rows
+SELECT *, count(*) FROM (SELECT 'web' AS source FROM events WHERE id < 0) GROUP BY ALL;
+
+-- GROUP BY ALL of a constant's alias, over no rows
+SELECT 5 AS z, z + 1 AS y, count(*) FROM events WHERE id < 0 GROUP BY ALL;

@@ -77,10 +77,13 @@ class Flattener:
                 _apart(g, f"key {i}") if g in groups[i + 1 :] else g for i, g in enumerate(groups)
             ]
         elif node["aggregate_handling"] == "FORCE_AGGREGATES":
-            plain = [b.value for b in columns if not b.value.find("aggregate", "window")]
-            items = (self._read(item) for item in node["select_list"] if item["class"] != "STAR")
-            named = [as_column(scope.qualify(item)) for item in items if item.find("name")]
-            groups = [value for value in plain if value.find("name") or value in named]
+            # An item is a key if it names a column, even one that is a constant beneath.
+            opaque = [b._replace(value=Expr("name", b.name)) for b in scope.bindings]
+            groups = [
+                shown.value
+                for shown, written in zip(columns, self._select_list(node, opaque)[1], strict=True)
+                if written.value.find("name") and not shown.value.find("aggregate", "window")
+            ]
         put = self._unnested(rows, groups)
         cut = Cut(list(map(put, groups)), node["group_sets"] or [list(range(len(groups)))])
 

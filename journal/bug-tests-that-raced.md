@@ -24,3 +24,6 @@ groups took a node's lowest process id for its leader, which fails once ids wrap
 
 The test of a job that meets a deleted file before its first snapshot failed once under load. It deleted one file of three,
 so another could be scanned and published first. All of the job's files are now replaced, and the assertions are the same.
+
+The test of Tab failed if its process had run a test that leaves a table called `prices` on the shared cluster. It now
+sees only its own two tables.

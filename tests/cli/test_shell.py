@@ -26,9 +26,11 @@ def test_a_bad_setting_is_refused(shared_cluster, entry):
     assert "such as 0.05" in complaint or "table, csv, json" in complaint
 
 
-def test_tab_offers_the_names_that_fit(db):
+def test_tab_offers_the_names_that_fit(db, monkeypatch):
     odd = pa.table({"price list": [1], "primary": [2], "pri\x1bvate": [3]})
     table = db.upload("odd_names", odd)
+    ours = [each for each in db.tables() if each.name in ("events", "odd_names")]
+    monkeypatch.setattr(db, "tables", lambda: ours)  # other tests leave theirs, such as `prices`
 
     def offered(text, earlier=""):
         document = Document(text.replace("|", ""), text.index("|"))

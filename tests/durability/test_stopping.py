@@ -3,6 +3,7 @@
 import asyncio
 import os
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -11,13 +12,15 @@ from foresum.coordinator.catalog.follower import Follower
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.model.config import Config, Member
 from foresum.model.entry import Entry
+from foresum.model.table import NO_TABLE
 
 
 def follower():
     async def look():
         pass
 
-    follower = Follower(Entry(name="t", source="/logs"), True, None, None, None)
+    refresher = AsyncMock(**{"table.return_value": NO_TABLE})
+    follower = Follower(Entry(name="t", source="/logs"), True, None, None, refresher)
     follower._round = look
     return follower.run(), lambda: follower.stir(())
 

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 from foresum.client.uploading import rows_of
+from foresum.coordinator.catalog.follower import Follower
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.upgrading import Upgrades
 from foresum.coordinator.workers import Workers
@@ -18,6 +19,7 @@ from foresum.model.entry import Entry
 from foresum.model.synopsis import Synopsis
 from tests.durability.rig import until
 from tests.tables.rig import add, write
+from tests.tables.test_misreading import as_of_the_last_release
 from tests.tables.test_turns import ROOT, assume_waiting, catalog_in
 
 
@@ -106,3 +108,18 @@ async def test_many_tables_are_upgraded_a_few_at_a_time_and_a_job_waits_for_none
     assert len(begun) < 10
     may_end.set()
     await until(lambda: len(begun) == len(entries))
+
+
+async def test_a_follower_leaves_an_outdated_table_to_its_upgrade(engine, tmp_path):
+    (tmp_path / "a.csv").write_text("k,v\n1,2\n")
+    new = add(engine, tmp_path / "a.csv")
+    versions = {"old": as_of_the_last_release(new), "new": new}
+    refresher = Mock(table=AsyncMock(side_effect=lambda entry: versions[entry.table]))
+    follower = Follower(Entry(name="t", table="old"), True, Mock(), Mock(), refresher)
+    follower._round = AsyncMock()
+    following = asyncio.create_task(follower.run())
+    await until(lambda: refresher.table.called or follower._round.called)
+    assert not follower._round.called
+    follower.learn(Entry(name="t", table="new", surveys=1))
+    await until(lambda: follower._round.called)
+    following.cancel()

@@ -40,6 +40,7 @@ HOLDER_SECONDS = 10.0
 """A worker whose own disk hangs holds up the others' changes for no longer."""
 UNSETTLED_SECONDS = 30.0
 """Files that never hold still are taken as they come after so long, and the table is then stale."""
+UPGRADE_GAP = 0.2
 GATHER_SECONDS = 0.02
 """Changes come in bursts."""
 log = logging.getLogger(__name__)
@@ -134,6 +135,8 @@ class Follower:
         return self.tried >= since
 
     async def run(self) -> None:
+        with suppress(Error):  # which its rounds will meet too, and tell of
+            await self._await_upgrade()
         while True:
             self._is_hurried, self._is_running, self.began = False, True, time.monotonic()
             try:
@@ -146,6 +149,16 @@ class Follower:
             self._ended.set()
             self._ended = asyncio.Event()
             await self._pause()
+
+    async def _await_upgrade(self) -> None:
+        """A round would inspect all its outdated files. `upgrading` does a few tables at a time."""
+        while True:
+            table = await self._refresher.table(entry := self.entry)
+            old = table.layout.outdated
+            if not (old and any(chunk.shape in old for chunk in table.chunks)):
+                return
+            while self.entry.table == entry.table:
+                await asyncio.sleep(UPGRADE_GAP)
 
     async def _pause(self) -> None:
         while not self._is_hurried:

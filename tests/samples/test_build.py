@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.synopses import local
+from foresum.synopses.kinds import merged_pack
 from foresum.synopses.samples import Sizes
+from foresum.synopses.samples.packfile import rows_of
 from tests.samples.lab import SALES, SMALL, assert_whole, down_to
 
 
@@ -240,3 +242,20 @@ def test_a_table_added_again_after_its_folder_was_renamed_gets_no_old_rows(lab):
     (lab.data / "day=1").rename(lab.data / "day=2")
     lab.table = None
     assert lab.over_packs(lab.build().packs, "SELECT DISTINCT day FROM s") == [(2,)]
+
+
+@pytest.mark.parametrize("now", ["n % 5 AS k, n, n / 7 AS v", "n, n / 7 AS v"])
+def test_packs_are_merged_after_columns_have_moved_or_gone(lab, now):
+    first = lab.write(0, "n, n % 5 AS k, n / 7 AS v")
+    lab.write(1, now)
+    old = lab.build().packs[-1]
+    parts = {old: lab.store.fetch_bytes(old.id)}
+    first.unlink()
+    lab.write(2, now)
+    new = lab.build().packs[-1]
+    parts[new] = lab.store.fetch_bytes(new.id)
+    order = replace(new, chunks=old.chunks | new.chunks)
+    _, data = merged_pack(lab.engine, lab.table.layout, None, order, parts)
+    rows = rows_of(data, order.chunks).to_pylist()
+    assert len(rows) == old.rows + new.rows
+    assert all(row["v"] == row["n"] / 7 for row in rows)

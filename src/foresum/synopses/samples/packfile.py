@@ -28,7 +28,11 @@ OWN_TYPES = {"_chunk": "UINTEGER", "_weight": "DOUBLE"}
 
 def write_pack(layout: Layout, rows: pa.Table) -> bytes:
     """Of a row sample."""
-    return encode_pack({column.name: column.type for column in layout.columns} | OWN_TYPES, rows)
+    return encode_pack(_sample_types(layout), rows)
+
+
+def _sample_types(layout: Layout) -> dict[str, str]:
+    return {column.name: column.type for column in layout.columns} | OWN_TYPES
 
 
 def encode_pack(types: dict[str, str], rows: pa.Table) -> bytes:
@@ -108,13 +112,13 @@ class PackFile:
 
 
 def conformed(engine: Engine, layout: Layout, data: bytes | memoryview) -> bytes | memoryview:
-    """A row sample's pack, with the columns and types that its table has now."""
+    """A row sample's pack, with just the columns that its table has now, in their order."""
     file = PackFile(data)
-    if not (changed := [c for c in layout.columns if file.types.get(c.name) != c.type]):
+    if [*file.types.items()] == [*_sample_types(layout).items()]:
         return data
     rows = file.read(list(file.types), keep_dictionaries=False)
     columns = dict(zip(rows.column_names, rows.columns, strict=True))
-    for column in changed:
+    for column in (c for c in layout.columns if file.types.get(c.name) != c.type):
         old = pa.table({"v": columns.get(column.name, pa.nulls(len(rows)))})
         value = cast_sql("v", file.types.get(column.name), column.type)
         value += "::VARCHAR" * is_given_as_text(column.type)

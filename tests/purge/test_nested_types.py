@@ -11,6 +11,7 @@ import pytest
 
 from foresum.coordinator.catalog.retyping import readable
 from foresum.coordinator.purging.rewriting import rewritten
+from foresum.engine import Engine
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.errors import TableError
 from foresum.model.intervals import with_intervals
@@ -63,6 +64,8 @@ ODD = {
     "duration": struct(sparse(WORDS), NUMBERS.cast(pa.duration("s"))),
     "decimal": struct(sparse(WORDS), pa.array([Decimal(1)] * 4, pa.decimal256(5))),
     "nulls": struct(sparse(WORDS), pa.nulls(4)),
+    "lists of nulls": struct(WORDS, pa.array([[None] * 3] * 4)),
+    "lists with a null member": pa.array([[{"x": x, "y": None}] * 3 for x in WORDS.to_pylist()]),
 }
 BOUNDS = [0, 1, 2, 3, 4]
 HIDING = {
@@ -116,6 +119,18 @@ def test_in_a_container(container, odd):
     column = HIDING[container](ODD[odd])
     for rows in column, column[1:], column[:0], pa.chunked_array([column[2:], column[:2]]):
         check(rows)
+
+
+@pytest.mark.parametrize("odd", ["coded", "coded views", "runs", "lists with a null member"])
+@pytest.mark.parametrize("outer", [*sorted(HIDING.keys() - {"dense", "coded"}), "bare runs"])
+def test_duckdb_reads_the_values(outer, odd):
+    boxes, engine = HIDING | {"bare runs": runs, "none": lambda v: v}, Engine()
+    for inner in "none", "struct", "list", "list view", "array", "map", "union", "bare runs":
+        column = boxes[outer](boxes[inner](ODD[odd]))
+        stored = table_to_bytes(readable(pa.table({"v": column})[1:]))
+        for data in stored, rewritten(stored):
+            found = engine.query("FROM t", t=table_from_bytes(data))
+            assert found[0].to_pylist() == column[1:].to_pylist(), inner
 
 
 def test_a_null_struct_with_a_union_is_spelt():

@@ -118,6 +118,8 @@ class Job(Struct, frozen=True):
     """If it makes a table: by each made table that it reads, in lower case, what went into that."""
     is_input: bool = False
     """Of a stage: whether only its exact answer is of use."""
+    originals: dict[str, str] = {}
+    """Of each lookup that it reads a copy of, with a wider ENUM, the blob id that was copied."""
 
     @property
     def pins(self) -> list[Pin]:

@@ -32,11 +32,38 @@ def _changed(array: pa.Array, change: Callable[[pa.Array], pa.Array]) -> pa.Arra
     fields = [kind.field(i).with_type(each.type) for i, each in enumerate(inner)]
     if types.is_struct(kind):
         return pa.StructArray.from_arrays(inner, fields=fields, mask=array.is_null())
-    if types.is_map(kind):
-        other = pa.map_(*fields[0].type)
-    elif types.is_large_list(kind):
-        other = pa.large_list(*fields)
-    else:
-        other = pa.list_(fields[0], getattr(kind, "list_size", -1))
+    return with_children(array, inner, fields)
+
+
+def children(array: pa.Array) -> list[pa.Array]:
+    """One for each field of its type. It must be no slice."""
+    kind = array.type
+    if pa.types.is_struct(kind) or pa.types.is_union(kind):
+        return [array.field(i) for i in range(kind.num_fields)]
+    return [array.run_ends, array.values] if pa.types.is_run_end_encoded(kind) else [array.values]
+
+
+def with_children(array: pa.Array, inner: list[pa.Array], fields: list[pa.Field]) -> pa.Array:
+    """Arrow's cast knows few containers, and cuts short a list's members of the null type."""
+    kind = _holding(array.type, [f.with_type(c.type) for f, c in zip(fields, inner, strict=True)])
     own = array.buffers()[: kind.num_buffers]
-    return pa.Array.from_buffers(other, len(array), own, offset=array.offset, children=inner)
+    return pa.Array.from_buffers(kind, len(array), own, offset=array.offset, children=inner)
+
+
+def _holding(kind: pa.DataType, fields: list[pa.Field]) -> pa.DataType:
+    types = pa.types
+    if types.is_struct(kind):
+        return pa.struct(fields)
+    if types.is_union(kind):
+        return pa.union(fields, kind.mode, kind.type_codes)
+    if types.is_run_end_encoded(kind):
+        return pa.run_end_encoded(*(field.type for field in fields))
+    if types.is_map(kind):
+        return pa.map_(*fields[0].type, keys_sorted=kind.keys_sorted)
+    if types.is_list_view(kind):
+        return pa.list_view(*fields)
+    if types.is_large_list_view(kind):
+        return pa.large_list_view(*fields)
+    if types.is_large_list(kind):
+        return pa.large_list(*fields)
+    return pa.list_(fields[0], getattr(kind, "list_size", -1))

@@ -103,9 +103,14 @@ def _union(array: pa.Array, rows: Rows) -> pa.Array:
     return pa.Array.from_buffers(kind, len(rows), own, children=members)
 
 
-def _runs(array: pa.Array, rows: Rows) -> pa.Array:
+def runs_at(array: pa.Array, rows: Rows) -> Rows:
+    """The number of the run that each of those rows is in."""
     found = np.searchsorted(array.run_ends.to_numpy(), array.offset + rows, side="right")
-    runs = np.where(rows == NULL, NULL, found)
+    return np.where(rows == NULL, NULL, found)
+
+
+def _runs(array: pa.Array, rows: Rows) -> pa.Array:
+    runs = runs_at(array, rows)
     last = np.flatnonzero(np.diff(runs, append=NULL - 1))
     parts = [pa.array(last + 1, array.type.run_end_type), _taken(array.values, runs[last])]
     return pa.Array.from_buffers(array.type, len(rows), [None], children=parts)

@@ -12,11 +12,13 @@ import re
 from collections.abc import Awaitable, Callable, Container, Iterable
 from contextvars import ContextVar
 
+import pyarrow as pa
 from async_lru import alru_cache
 from cachetools import LRUCache
 
 from foresum.blobs import Blobs
 from foresum.coordinator.access import Access
+from foresum.coordinator.catalog import categories
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.model.access import WITHHELD, Caller
 from foresum.model.api import Outline
@@ -58,6 +60,8 @@ class Columns:
         self._of = alru_cache(1024)(self._load)
         self._sql_types = alru_cache(1024)(self._load_sql_types)
         self._narrowed: LRUCache[tuple[str, frozenset[str]], str] = LRUCache(1024)
+        self._schema = alru_cache(256)(self._load_schema)
+        self._widened: LRUCache[tuple[str, bytes], str] = LRUCache(1024)
         self._views: LRUCache[bytes, dict[str, str]] = LRUCache(1024)
         self.describe: Callable[[Caller, Request, bool], Awaitable[Outline]] | None = None
         """Given once jobs can be compiled."""
@@ -137,6 +141,30 @@ class Columns:
             data = await asyncio.to_thread(table_to_bytes, rows.replace_schema_metadata())
             blob = self._narrowed[lookup, columns] = await self._blobs.put(data, OWNER)
         return blob
+
+    async def widened(self, uploads: dict[str, str], named: Container[str]) -> dict[str, str]:
+        """By name, copies of those whose ENUM lacks categories that it shares with another's."""
+        if len(uploads) < 2:
+            return {}
+        schemas = {name: await self._schema(lookup) for name, lookup in uploads.items()}
+        shared, copies = categories.shared(schemas.values()), {}
+        for name, lookup in uploads.items():
+            if changes := list(categories.changes(schemas[name], shared)):
+                if (blob := self._widened.get(key := (lookup, encode(changes)), "")) not in named:
+                    rows = table_from_bytes(await self._blobs.get(lookup))
+                    data = await asyncio.to_thread(
+                        table_to_bytes, categories.changed(rows, changes)
+                    )
+                    blob = self._widened[key] = await self._blobs.put(data, OWNER)
+                copies[name] = blob
+        return copies
+
+    async def with_parts(self, rows: pa.Table, lookups: Iterable[str]) -> pa.Table:
+        """A made table's rows, whose ENUMs stay comparable as those that its query read are."""
+        return categories.inherited(rows, [await self._schema(lookup) for lookup in lookups])
+
+    async def _load_schema(self, lookup: str) -> pa.Schema:
+        return table_from_bytes(await self._blobs.get(lookup)).schema
 
     async def _load_sql_types(self, lookup: str) -> dict[str, str]:
         return sql_types(table_from_bytes(await self._blobs.get(lookup)).schema)

@@ -2,38 +2,37 @@
 
 from contextlib import suppress
 
+import numpy as np
 import pyarrow as pa
 
 from foresum.coordinator.catalog import categories
 from foresum.model.codec import table_from_bytes, table_to_bytes
-from foresum.model.crossing import STORED
 from foresum.model.errors import TableError
 from foresum.model.intervals import with_intervals
-from foresum.model.nesting import with_leaves
+from foresum.model.nesting import children, with_children, with_leaves
 from foresum.model.spelling import types_in
-from foresum.model.taking import UNVIEWED, members_of, taken
+from foresum.model.taking import runs_at, taken
 
-TYPE_NOTES = b"ARROW:", STORED
 DECIMAL_DIGITS = 38
+_CODED = pa.DictionaryType, pa.RunEndEncodedType
+_SHELTERING = pa.StructType, pa.ListType, pa.LargeListType, pa.MapType
+"""Within any other container, a dictionary is exposed: DuckDB may take it for its indices."""
 
 
 def readable(rows: pa.Table) -> pa.Table:
     """Without the numbers and dictionaries that DuckDB cannot read.
 
-    It takes a dictionary inside a list of fixed size for its indices, and one of structs can break
-    it. It ignores the order of one, so that is noted.
+    A dictionary or runs of nested values can break it. It ignores the order of a dictionary, so
+    that is noted.
     """
     for place, field in enumerate(rows.schema):
         if any(map(_is_foreign, types_in(field.type))):
             column = _native(field.name, rows[place])
             rows = rows.set_column(place, field := field.with_type(column.type), column)
-        if _has_coded_rows(field.type):
+        if _has_bad_codes(field.type):
             pieces = rows[place].chunks or [pa.nulls(0, field.type)]
-            column = pa.chunked_array(map(_uncoded, pieces))
-            rows = rows.set_column(place, field := field.with_type(column.type), column)
-        plain, decoded = bare(field), bare(field, decodes=True)
-        if plain != decoded:
-            rows = rows.set_column(place, decoded, rows[place].cast(plain.type).cast(decoded.type))
+            column = pa.chunked_array(map(_decoded, pieces))
+            rows = rows.set_column(place, field.with_type(column.type), column)
     return categories.noted(rows)
 
 
@@ -84,49 +83,28 @@ def _native(name: str, column: "pa.ChunkedArray") -> "pa.ChunkedArray":
     return native
 
 
-def bare(field: "pa.Field", decodes: bool = False, is_in_array: bool = False) -> "pa.Field":
-    """With only the metadata that names a type, and no dictionary of views."""
-    kind = field.type
-    is_in_array |= pa.types.is_fixed_size_list(kind)
-    inner = [bare(kind.field(i), decodes, is_in_array) for i in range(kind.num_fields)]
-    if pa.types.is_dictionary(kind):
-        values = UNVIEWED.get(kind.value_type, kind.value_type)
-        is_decoded = decodes and is_in_array
-        kind = values if is_decoded else pa.dictionary(kind.index_type, values, kind.ordered)
-    elif pa.types.is_struct(kind):
-        kind = pa.struct(inner)
-    elif pa.types.is_map(kind):
-        kind = pa.map_(*inner[0].type, keys_sorted=kind.keys_sorted)
-    elif pa.types.is_large_list(kind):
-        kind = pa.large_list(*inner)
-    elif pa.types.is_list(kind) or pa.types.is_fixed_size_list(kind):
-        kind = pa.list_(inner[0], getattr(kind, "list_size", -1))
-    metadata = {k: v for k, v in (field.metadata or {}).items() if k.startswith(TYPE_NOTES)}
-    return pa.field(field.name, kind, field.nullable, metadata or None)
+def _has_bad_codes(kind: pa.DataType, is_exposed: bool = False) -> bool:
+    """Whether it has a dictionary or runs of more than plain values, or an exposed dictionary."""
+    kind = getattr(kind, "storage_type", kind)
+    if isinstance(kind, _CODED):
+        values = getattr(kind.value_type, "storage_type", kind.value_type)
+        is_plain = not (values.num_fields or isinstance(values, _CODED))
+        return not is_plain or (is_exposed and pa.types.is_dictionary(kind))
+    is_exposed |= not isinstance(kind, _SHELTERING)
+    return any(_has_bad_codes(kind.field(i).type, is_exposed) for i in range(kind.num_fields))
 
 
-def _has_coded_rows(kind: pa.DataType) -> bool:
-    """Whether it has a dictionary of nested values, at any depth. Arrow casts none of those."""
-    if pa.types.is_dictionary(kind):
-        return bool(pa.types.is_nested(getattr(kind.value_type, "storage_type", kind.value_type)))
-    return any(_has_coded_rows(kind.field(i).type) for i in range(kind.num_fields))
-
-
-def _uncoded(array: "pa.Array") -> "pa.Array":
+def _decoded(array: "pa.Array") -> "pa.Array":
+    """With no dictionary, and no runs but those of plain values."""
     kind = array.type
-    if not _has_coded_rows(kind):
+    if not _has_bad_codes(kind, is_exposed=True):
         return array
+    if isinstance(array, pa.ExtensionArray):
+        return _decoded(array.storage)
     if pa.types.is_dictionary(kind):
-        return taken(_uncoded(array.dictionary), array.indices)
-    array, nulls = taken(array), array.is_null()  # so that it is no slice
-    if pa.types.is_struct(kind):
-        members = list(map(_uncoded, members_of(array)))
-        return pa.StructArray.from_arrays(members, kind.names, mask=nulls)
-    if pa.types.is_map(kind):
-        keys, items = _uncoded(array.keys), _uncoded(array.items)
-        return pa.MapArray.from_arrays(array.offsets, keys, items, mask=nulls)
-    if pa.types.is_fixed_size_list(kind):
-        return pa.FixedSizeListArray.from_arrays(_uncoded(array.values), kind.list_size, mask=nulls)
-    if pa.types.is_list(kind) or pa.types.is_large_list(kind):
-        return type(array).from_arrays(array.offsets, _uncoded(array.values), mask=nulls)
-    return array
+        return taken(_decoded(array.dictionary), array.indices)
+    if pa.types.is_run_end_encoded(kind):
+        return taken(_decoded(array.values), pa.array(runs_at(array, np.arange(len(array)))))
+    array = taken(array)  # so that it is no slice
+    fields = [kind.field(i) for i in range(kind.num_fields)]
+    return with_children(array, list(map(_decoded, children(array))), fields)

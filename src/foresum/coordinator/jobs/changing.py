@@ -183,6 +183,7 @@ class Changes:
         call = Call(job.id, name, beside=record, series=intent.value.decode() if intent else "")
         attempt = self._catalog.attempt(call, assume_waiting, partial(_both, rule, beside))
         rows = as_stored(manifest.values(cells))
+        rows = await self._catalog.columns.with_parts(rows, job.lookups.values())
         await self._catalog.put_lookup(attempt, name, rows, replaces, caller, private or None, job)
         return None
 

@@ -22,6 +22,7 @@ from typing import NamedTuple
 from cachetools import TTLCache
 from msgspec.structs import replace
 
+from foresum.coordinator.access import is_given
 from foresum.coordinator.audit import records
 from foresum.coordinator.catalog.entries import key_of
 from foresum.coordinator.catalog.service import Catalog
@@ -56,6 +57,7 @@ from foresum.model.statements import Change, read_statement
 
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 WORD = re.compile(r"\w+")
+PIVOT = re.compile(r"(?i)\bpivot(_wider)?\b")
 LISTING_SECONDS = 2.0
 TRIES = 3
 RECHECK_SECONDS = 0.25
@@ -225,6 +227,9 @@ class Submits:
         if change.verb == "create":
             outline = await self.describe(caller, Request(request.sql))
             view = view_of(request.sql, reads, unread, outline)
+            below = [e.view for e in self._catalog.access.beneath(named) if e.view]
+            if any(PIVOT.search(each.sql) for each in (view, *below)):
+                view = replace(view, columns={})  # their names may be values, which a purge erases
         return done._replace(settle=partial(changes.apply, statement, view))
 
     def _under_views(self, caller: Caller, names: list[str]) -> list[str]:
@@ -379,6 +384,9 @@ class Submits:
         for name, blob in lookups.items():
             if (columns := visible.get(name.lower())) is not None:
                 lookups[name] = await narrowed(blob, frozenset(columns), self._named)
+        uploads = {n: b for n, b in lookups.items() if entries[n].is_lookup and not is_given(n)}
+        copies = await self._catalog.columns.widened(uploads, self._named)
+        job, lookups = replace(job, originals={n: uploads[n] for n in copies}), lookups | copies
         return replace(job, lookups=lookups, groups=tuple(sorted(caller.groups)), visible=visible)
 
     def _visible(self, caller: Caller, entries: Iterable[Entry]) -> ColumnsByTable:

@@ -9,20 +9,30 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.coordinator.catalog import categories
-from foresum.coordinator.catalog.retyping import bare
 from foresum.model.codec import table_from_bytes, table_to_bytes
+from foresum.model.crossing import STORED
+from foresum.model.nesting import children, with_children
 from foresum.model.taking import taken
+
+TYPE_NOTES = b"ARROW:", STORED, categories.PART
 
 
 def rewritten(data: bytes | memoryview) -> memoryview:
     rows = categories.narrowed(table_from_bytes(data))
-    fields = [bare(field) for field in rows.schema]
-    columns = [_values(c.cast(field.type)) for c, field in zip(rows.columns, fields, strict=True)]
+    columns = list(map(_values, rows.columns))
+    fields = [_bare(f).with_type(c.type) for f, c in zip(rows.schema, columns, strict=True)]
     return table_to_bytes(pa.table(columns, schema=pa.schema(fields)))
 
 
+def _bare(field: "pa.Field") -> "pa.Field":
+    """With only the metadata that names a type."""
+    metadata = {k: v for k, v in (field.metadata or {}).items() if k.startswith(TYPE_NOTES)}
+    return pa.field(field.name, field.type, field.nullable, metadata or None)
+
+
 def _values(column: "pa.ChunkedArray") -> "pa.ChunkedArray":
-    return pa.chunked_array((_without_unused(taken(c)) for c in column.chunks), column.type)
+    pieces = column.chunks or [pa.nulls(0, column.type)]
+    return pa.chunked_array(_without_unused(taken(piece)) for piece in pieces)
 
 
 def _without_unused(array: "pa.Array") -> "pa.Array":
@@ -37,10 +47,5 @@ def _without_unused(array: "pa.Array") -> "pa.Array":
         return pa.DictionaryArray.from_arrays(places, values, ordered=kind.ordered)
     if not kind.num_fields:
         return array
-    if pa.types.is_struct(kind) or pa.types.is_union(kind):
-        parts = [array.field(i) for i in range(kind.num_fields)]
-    else:
-        parts = [array.run_ends] if pa.types.is_run_end_encoded(kind) else []
-        parts.append(array.values)
-    own = array.buffers()[: kind.num_buffers]
-    return pa.Array.from_buffers(kind, len(array), own, children=list(map(_without_unused, parts)))
+    parts = list(map(_without_unused, children(array)))
+    return with_children(array, parts, [_bare(kind.field(i)) for i in range(kind.num_fields)])

@@ -126,7 +126,7 @@ class JobAnswers:
         )
 
     def _changed(self, job: Job) -> tuple[str, ...]:
-        read = job.lookups | {name: pin.table for name, pin in job.others.items()}
+        read = job.lookups | job.originals | {name: pin.table for name, pin in job.others.items()}
         return tuple(
             entry.name
             for name, blob in read.items()

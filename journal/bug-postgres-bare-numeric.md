@@ -13,3 +13,7 @@ of any other expression, which a user wrote, is still DuckDB's.
 
 **Test:** `test_a_drivers_cast_to_numeric_keeps_every_digit` and
 `test_a_described_cast_to_numeric_takes_any_number_of_places`, in `tests/postgres/test_values.py`.
+
+An independent test of that fix found four regressions. A product in 18 digits overflowed, so a widened value now has 19
+or more. A `BIGINT` did not fit beside 28 places, so more than 19 make a `DOUBLE`. A function's bracket was taken for
+JDBC's. And a divided cast no longer matched its group's key, so both now change. The same test has them.

@@ -10,3 +10,7 @@
 as it would keep its maker's name for every reader. Other protocols still give what DuckDB does.
 
 **Test:** `test_a_query_of_a_table_knows_its_user`, in `tests/postgres/test_values.py`.
+
+An independent test of that fix found that it replaced a query's own column of that name, if that had no `AS`. Now the
+query is compiled with the word disguised, which works only if it is the query's own. An item keeps its heading.
+`test_a_name_for_the_user_may_be_a_querys_own` shows both.

@@ -261,11 +261,41 @@ def test_a_binary_value_is_inferred_though_its_statement_was_never_described(pg)
         ("0.123 = ANY(%s)", [Decimal(1), Decimal("0.12345")], False),
         ("%s / CAST(nullif(max(0.000125::float8), 0) AS NUMERIC)", 1, 8000),
         ("max(0.000125::float8)::numeric / %s", 1, 0.000125),
+        ("round(max(price::int * %s::numeric))", 0.1 + 0.2, 300),
+        ("max(price::bigint * 1000000000000 > %s::numeric)", Decimal(1) / 3, True),
+        ("round(exp(20.00000000000000)::numeric) + %s", 0, 485165195),
     ],
 )
 def test_a_drivers_cast_to_numeric_keeps_every_digit(pg, cursor, item, value, expected):
     found = cursor(pg).execute(f"SELECT {item}, count(*) FROM sales", [value])
     assert found.fetchone()[0] == expected
+
+
+@pytest.mark.parametrize("key", ["price::numeric", "CAST(price AS NUMERIC)"])
+def test_a_divided_cast_is_still_its_groups_key(pg, key):
+    sql = f"SELECT {key} / 2 FROM sales GROUP BY {key} ORDER BY 1 DESC LIMIT 1"
+    assert pg.execute(sql).fetchone() == (500,)
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        (
+            "WITH c(current_role) AS (SELECT max(region) FROM sales) SELECT current_role FROM c",
+            "own",
+        ),
+        ("SELECT current_role FROM (SELECT max(region) current_role FROM sales)", "own"),
+        ('SELECT current_role FROM (SELECT max(region) "current_role" FROM sales)', "own"),
+        ("SELECT z.current_user FROM (SELECT current_user, count(*) FROM sales) z", "local"),
+        ("SELECT current_user AS current_user, count(*) FROM sales", "local"),
+        ("SELECT current_user, count(*) FROM sales ORDER BY current_user", "local"),
+    ],
+)
+def test_a_name_for_the_user_may_be_a_querys_own(pg, sql, expected):
+    (own,) = pg.execute("SELECT max(region) FROM sales").fetchone()
+    found = pg.execute(sql)
+    assert found.fetchone()[0] == {"own": own}.get(expected, expected)
+    assert found.description[0].name.startswith("current_")
 
 
 def test_bytes_after_the_name_of_their_type_are_read_as_in_postgres(pg):
@@ -292,7 +322,12 @@ def test_a_query_of_a_table_knows_its_user(shared_cluster):
 @pytest.mark.parametrize("cursor", [psycopg.Cursor, psycopg.ClientCursor])
 @pytest.mark.parametrize(
     ("pattern", "value"),
-    [("LIKE %s", "pg\\_c%"), ("ILIKE %s::text", "PG\\_C%"), ("LIKE %s ESCAPE '!'", "pg!_c%")],
+    [
+        ("LIKE %s", "pg\\_c%"),
+        ("ILIKE %s::pg_catalog.text", "pg\\_c%"),
+        ("ILIKE %s::text", "PG\\_C%"),
+        ("LIKE %s ESCAPE '!'", "pg!_c%"),
+    ],
 )
 def test_a_pattern_in_the_catalog_has_postgress_escape(pg, cursor, pattern, value):
     sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'sales'"

@@ -8,7 +8,6 @@ differently is first respelled here, a token at a time.
 import zlib
 from collections.abc import Iterator, Sequence
 from importlib.resources import files
-from itertools import pairwise
 
 import pyarrow as pa
 
@@ -153,21 +152,6 @@ _TYPES = pa.Table.from_pylist(
 )
 
 
-def with_user(tokens: list[Token], tables: list[TableColumns], user: str) -> list[Token]:
-    """For a job. A name that the query gives, or that a table in it has, is left alone."""
-    names = [token.name.lower() for token in tokens]
-    own = {name for before, name in pairwise(names) if before in ("as", ".")}
-    for table in tables:
-        if table.name.lower() in names:
-            own.update(name.lower() for name in (table.name, *table.columns))
-    return [
-        token._replace(text=literal(user))
-        if token.kind == "word" and token.name in USERS - own
-        else token
-        for token in tokens
-    ]
-
-
 def _with_escapes(tokens: list[Token]) -> list[Token]:
     """Tools escape the `_` in a name with a backslash, which Postgres takes unasked."""
     names, ends = [token.name for token in tokens] + [""] * 3, set()
@@ -181,7 +165,7 @@ def _with_escapes(tokens: list[Token]) -> list[Token]:
 
 
 def respell(tokens: list[Token], params: Sequence[Parameter], user: str) -> str:
-    tokens = _with_escapes(tokens) if reads_catalog(tokens) else tokens
+    tokens = _with_escapes(unqualified(tokens)) if reads_catalog(tokens) else tokens
     tokens = [
         token._replace(text=_literal(params[int(token.text[1:]) - 1]))
         if token.kind == "parameter" and 0 < int(token.text[1:]) <= len(params)

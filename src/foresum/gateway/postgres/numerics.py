@@ -16,25 +16,37 @@ from foresum.model.parameters import Parameter, Typed
 
 NAMES = "numeric", "decimal"
 DIGITS, PLACES, MOST_DIGITS = 18, 3, 38
+MOST_PLACES = 19
+"""With more, a `BIGINT` that it is compared with would not fit."""
 NUMBER = re.compile(r"-?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?", re.I | re.A)
 
 
 def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
-    changed, opened = list(tokens), []
+    changed, casts = list(tokens), dict(_casts(tokens))
+    has_keys = any(word_at(tokens, at) == "group" for at in range(len(tokens)))
+    keys = {tokens[at - 2].name for at, divides in casts.items() if divides and has_keys}
+    for at, divides in casts.items():
+        if divides or tokens[at - 2].name in keys:  # or it would no longer match its key
+            changed[at] = tokens[at]._replace(text="DOUBLE")
+    for at in range(len(tokens)):
+        if _is_cast(tokens, at) and (kind := _holding(_value(tokens, at, params))):
+            changed[at + 2] = tokens[at + 2]._replace(text=kind)
+    return changed
+
+
+def _casts(tokens: list[Token]) -> Iterator[tuple[int, bool]]:
+    """The place of each one's type, and whether it is beside a division."""
+    opened = []
     for at, token in enumerate(tokens):
         if token.text == "(":
             opened.append(at)
         elif token.text == ")" and opened:
             call = opened.pop() - 1
             is_cast = word_at(tokens, call) == "cast" and word_at(tokens, at - 2) == "as"
-            divides = _is_slash(tokens, call - 1) or _is_slash(tokens, at + 1)
-            if is_cast and divides and _is_bare(tokens, at - 1):
-                changed[at - 1] = tokens[at - 1]._replace(text="DOUBLE")
-        elif token.text == "::" and _is_bare(tokens, at + 1) and _is_slash(tokens, at + 2):
-            changed[at + 1] = tokens[at + 1]._replace(text="DOUBLE")
-        if _is_cast(tokens, at) and (kind := _holding(_value(tokens, at, params))):
-            changed[at + 2] = tokens[at + 2]._replace(text=kind)
-    return changed
+            if is_cast and _is_bare(tokens, at - 1):
+                yield at - 1, _is_slash(tokens, call - 1) or _is_slash(tokens, at + 1)
+        elif token.text == "::" and _is_bare(tokens, at + 1):
+            yield at + 1, _is_slash(tokens, at + 2)
 
 
 def turn_on_parameters(tokens: list[Token]) -> bool:
@@ -64,6 +76,13 @@ def _value(tokens: list[Token], at: int, params: Sequence[Parameter]) -> Paramet
     opening += ["("] * is_bracketed
     if [word_at(tokens, n) for n in range(first - len(opening), first)] != opening:
         return None
+    if (
+        is_bracketed
+        and first > 1
+        and tokens[first - 2].kind == "word"
+        and not tokens[first - 1].before
+    ):
+        return None  # the bracket is a function's
     if (token := tokens[at]).kind == "parameter":
         return params[number - 1] if 0 < (number := int(token.text[1:])) <= len(params) else None
     if start is not None:
@@ -85,12 +104,12 @@ def _numbers(value: object) -> Iterator[Decimal]:
 
 
 def _holding(value: Parameter) -> str | None:
-    """None if DuckDB's own type does."""
+    """None if DuckDB's own type does. A product in 18 digits or fewer stays within 18."""
     numbers = list(_numbers(value))
     places = max([PLACES, *(-int(number.as_tuple().exponent) for number in numbers)])
     digits = places + max([1, *(number.adjusted() + 1 for number in numbers)])
-    if digits > MOST_DIGITS:
+    if digits > MOST_DIGITS or places > MOST_PLACES:
         return "DOUBLE"
     if digits > DIGITS or places > PLACES:
-        return f"DECIMAL({max(digits, DIGITS)}, {places})"
+        return f"DECIMAL({max(digits, DIGITS + 1)}, {places})"
     return None

@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.gateway.postgres import catalog, inferring, numerics, templates, types, untyped
+from foresum.gateway.postgres import catalog, inferring, numerics, templates, types, untyped, users
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.types import Argument
@@ -98,7 +98,7 @@ class StatementRunner:
         """Make or drop a view or a table. Gives its tag and its warnings."""
         async with self._within_timeout() as deadline:
             params = await self._settled(_query_in(tokens), arguments)
-            written, tokens = tokens, await self._with_user(tokens)
+            written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
         request = replace(self._request(tokens, params), stop_when_ready=False)
@@ -138,19 +138,29 @@ class StatementRunner:
         if catalog.reads_catalog(tokens) or not has_from:
             result = (await self._evaluate(tokens, params))._replace(names_vary=bool(params))
         else:
-            result = await as_job(self._request(await self._with_user(tokens), params))
+            result = await as_job(self._request(await self._with_user(tokens, params), params))
             result = result._replace(names_vary=numerics.turn_on_parameters(tokens))
         if params:  # a decimal's digits may turn on their values
             return result._replace(headings=[h._replace(modifier=-1) for h in result.headings])
         return result
 
-    async def _with_user(self, tokens: list[Token]) -> list[Token]:
-        """A job would take `current_user` for DuckDB's."""
-        if not any(token.name in catalog.USERS for token in tokens):
+    async def _with_user(
+        self,
+        tokens: list[Token],
+        params: list[Parameter],
+        query_in: Callable[[list[Token]], list[Token]] = list,
+    ) -> list[Token]:
+        if not users.words_in(tokens, []):
             return tokens
         front, caller = self._session.front, self._session.caller
         tables = await _patiently(lambda: front.ask(ListColumns(caller)))
-        return catalog.with_user(tokens, tables, caller.user)
+        words = users.words_in(query_in(tokens), tables)
+        for word in sorted(words):
+            with suppress(QueryError):
+                probe = users.disguised(query_in(tokens), {word})
+                await self._describe_job(self._request(probe, params))
+                words.remove(word)
+        return users.with_user(tokens, words, caller.user)
 
     def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
         tokens = numerics.respelled(tokens, params)

@@ -27,7 +27,7 @@ _TOP_K = """list_transform(
 
 def settle_calls(drafter: Drafter, query: Node) -> None:
     """Every window, and the aggregates of all but the large tables' rows."""
-    unread = unread_columns(query)
+    unread = unread_columns(drafter, query)
     for select in _selects(query):
         calls = [node for node in _own_nodes(select) if node.get("class") == "WINDOW"]
         own = list(filter(is_aggregate, _own_nodes(select)))
@@ -46,7 +46,7 @@ def settle_calls(drafter: Drafter, query: Node) -> None:
 
 def settle_finished(drafter: Drafter, query: Node) -> None:
     """What only holds for a query that reads no large table, or no longer does."""
-    unread = unread_columns(query)
+    unread = unread_columns(drafter, query)
     for each in {id(node): node for node in walk(query) if "cte_map" in node}.values():
         if not drafter.reads_large(each):
             break_ties(drafter, each, unread.get(id(each), frozenset()))

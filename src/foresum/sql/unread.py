@@ -4,15 +4,20 @@ DuckDB never evaluates them, so a rewrite must not either: one may hold a cast t
 search goes by names, and takes a column to be read wherever it cannot tell.
 """
 
+import re
 from collections.abc import Iterator
 
-from foresum.sql.drafting import clauses, leaves, outermost
+from foresum.model.errors import QueryError
+from foresum.sql.drafting import Drafter, clauses, is_aggregate, leaves, outermost
 from foresum.sql.parse import Node, children, modifier, position, table_key, walk
 
 Names = frozenset[str]
 
+_REPEAT = re.compile(r"(.+)[_:]\d+")
+"""DuckDB's name for a subquery's second column of one name."""
 
-def unread_columns(query: Node) -> dict[int, Names]:
+
+def unread_columns(drafter: Drafter, query: Node) -> dict[int, Names]:
     """By the id of each query in this one."""
     found: dict[int, Names] = {}
 
@@ -21,7 +26,7 @@ def unread_columns(query: Node) -> dict[int, Names]:
             for child in children(node):
                 visit(child, Names())
             return
-        names = names & _computed(node) - _sorted_or_filtered(node)
+        names = names and names & _computed(node) - _sorted_or_filtered(drafter, node)
         found[id(node)] = found.get(id(node), names) & names
         visit(clauses(node), Names())
         for arm in node.get("children", ()):
@@ -39,31 +44,49 @@ def unread_columns(query: Node) -> dict[int, Names]:
 def unread_below(select: Node, unread: Names) -> Names:
     """Of the columns of its FROM, given those of its own."""
     source, items = select["from_table"], select["select_list"]
-    read = [item for item in items if item["class"] != "STAR" and name_of(item) not in unread]
+    idle = set(map(id, unread_items(select, unread)))
+    read = [item for item in items if item["class"] != "STAR" and id(item) not in idle]
     parts = {"items": read, "rest": clauses(select, "select_list"), "on": list(_joining(source))}
-    names, stars = _mentioned(parts), [item for item in items if item["class"] == "STAR"]
-    tables = {table_key(leaf.get("alias", "")) for leaf in leaves(source)} | {"unnamed_subquery"}
+    stars = [item for item in items if item["class"] == "STAR"]
+    names = _mentioned(parts | {"stars": stars})
+    tables = {table_key(leaf.get("alias", "")) for leaf in leaves(source)}
     ties = {id(n) for each in walk(parts) if each.get("class") == "WINDOW" for n in _ties(each)}
     for node in walk(parts):
         is_whole = node.get("class") in ("STAR", "POSITIONAL_REFERENCE") and id(node) not in ties
-        is_row = table_key(".".join(node.get("column_names", "."))) in tables
+        name = table_key(".".join(node.get("column_names", ".")))
+        is_row = name in tables or re.fullmatch(r"unnamed_subquery\d*", name)
         if is_whole or is_row or node.get("ref_type") == "NATURAL":
             return Names()
-    if any(star["columns"] or star["replace_list"] or star["rename_list"] for star in stars):
+    if any(star[part] for star in stars for part in ("columns", "replace_list", "rename_list")):
         return Names()
     computed = Names().union(*(_computed(leaf) for leaf in _subqueries(select)))
     return (computed & unread if stars else computed) - names
 
 
 def unread_items(select: Node, unread: Names) -> list[Node]:
-    """Of those columns, the ones that no later item reads by its alias."""
-    items = select["select_list"]
-    named = ((i, item) for i, item in enumerate(items) if name_of(item) in unread)
-    return [item for i, item in named if name_of(item) not in _mentioned({"later": items[i + 1 :]})]
+    """Of those columns, the ones that no item that is read uses by its alias."""
+    found = []
+    for item in reversed(select["select_list"] if unread else ()):
+        if name_of(item) in unread:
+            found.append(item)
+        else:
+            unread -= _mentioned(item)
+    return found
 
 
 def name_of(item: Node) -> str:
+    """Nothing, if it may stand for several columns."""
+    if _may_spread(item):
+        return ""
     return table_key(item["alias"] or item.get("column_names", [""])[-1])
+
+
+def _may_spread(node: Node) -> bool:
+    name = node.get("function_name", "").lower()
+    if node.get("class") == "STAR" or name == "unnest":
+        return True
+    is_closed = "cte_map" in node or node.get("type") == "OPERATOR_UNPACK"
+    return not is_closed and any(map(_may_spread, children(node)))
 
 
 def _subqueries(select: Node) -> list[Node]:
@@ -97,13 +120,25 @@ def _joining(source: Node) -> Iterator[Node]:
 
 def _ties(window: Node) -> Iterator[Node]:
     """What `ties.py` has added."""
-    last = [sort["expression"] for sort in window["orders"][1:][-1:]]
+    lists = window["orders"], window["arg_orders"]
+    last = [sort["expression"] for sorts in lists for sort in sorts[1:][-1:]]
     return walk({"rows": [each for each in last if each.get("function_name") == "row"]})
 
 
 def _mentioned(node: Node) -> Names:
-    lists = (each.get(key, ()) for each in walk(node) for key in ("column_names", "using_columns"))
-    return Names(table_key(name) for names in lists for name in names)
+    names: list[str] = []
+    for each in walk(node):
+        names += [*each.get("column_names", ()), *each.get("using_columns", ())]
+        names.append(each.get("relation_name", ""))  # `z.*` may be of a struct
+    return _with_originals(names)
+
+
+def _with_originals(names: list[str]) -> Names:
+    found = list(filter(None, names))
+    for name in found:
+        if repeat := _REPEAT.fullmatch(name):
+            found.append(repeat[1])
+    return Names(map(table_key, found))
 
 
 def _computed(query: Node) -> Names:
@@ -119,11 +154,25 @@ def _computed(query: Node) -> Names:
     return Names(names - {""})
 
 
-def _sorted_or_filtered(query: Node) -> Names:
-    """Its columns that it may read itself. A sort by position is taken for a broken tie."""
+def _sorted_or_filtered(drafter: Drafter, query: Node) -> Names:
+    """Its columns that it may read itself."""
     if query["type"] != "SELECT_NODE" or modifier(query, "DISTINCT"):
         return _computed(query)
-    items = query["select_list"]
-    places = (position(key) for key in query["group_expressions"])
-    keys = [name_of(item) for at in places if at for item in items[at - 1 : at]]
-    return _mentioned(clauses(query, "select_list")) | Names(keys)
+    items, rest = query["select_list"], clauses(query, "select_list")
+    sorts = [sort["expression"] for sort in (modifier(query, "ORDER") or {"orders": []})["orders"]]
+    keys = [*query["group_expressions"], *sorts]
+    if any(key["class"] == "STAR" for key in keys):
+        return _computed(query)
+    names, places = list(map(name_of, items)), list(filter(None, map(position, keys)))
+    used = []
+    if query["aggregate_handling"] == "FORCE_AGGREGATES":
+        if any(item["class"] == "STAR" for item in items):
+            return _computed(query)
+        used = [name_of(item) for item in items if not any(outermost(item, is_aggregate))]
+    if places and any(map(_may_spread, items[: max(places)])):
+        try:
+            names = [column.name for column in drafter.columns(query)]
+        except QueryError:  # it is correlated
+            return _computed(query)
+    used += [name for at in places for name in names[at - 1 : at]]
+    return _mentioned(rest) | _with_originals(used)

@@ -48,11 +48,27 @@ def _in_windows(drafter: Drafter, select: Node, unread: Names) -> None:
     for window in list(filter(_tells_peers_apart, windows)):
         before = deepcopy(window)
         if aggregates(select):
-            _extend(drafter, window["orders"], _keys(drafter, select))
+            _extend(drafter, _last_sorts(window), _keys(drafter, select))
         elif not any(outermost(window, lambda node: node.get("class") == "STAR")):
-            _extend(drafter, window["orders"], [_whole_row(drafter, select, unread)])
+            _extend(drafter, _last_sorts(window), [_whole_row(drafter, select, unread)])
         if not drafter.binds(select):  # it is correlated, or has no FROM
             become(window, before)
+
+
+def _last_sorts(window: Node) -> list[Node]:
+    """The sort keys to add to. A call with its own sees its frame, whose peers must stay peers."""
+    sorts: list[Node] = window["orders"]
+    if not window["arg_orders"] or _is_by_rows(window):
+        return sorts
+    own: list[Node] = window["arg_orders"]
+    known = {shape(sort["expression"]) for sort in own}
+    varying = (sort for sort in sorts if sort["expression"]["class"] != "CONSTANT")
+    own += [deepcopy(sort) for sort in varying if shape(sort["expression"]) not in known]
+    return own
+
+
+def _is_by_rows(window: Node) -> bool:
+    return not any(unit in window[end] for end in ("start", "end") for unit in ("RANGE", "GROUPS"))
 
 
 def _whole_row(drafter: Drafter, select: Node, unread: Names) -> Node:
@@ -70,9 +86,8 @@ def _tells_peers_apart(window: Node) -> bool:
     name, frame = window["function_name"].lower(), (window["start"], window["end"])
     if not window["orders"] or name in BY_PEERS or window["exclude_clause"] != "NO_OTHER":
         return False
-    is_by_rows = not any(unit in end for end in frame for unit in ("RANGE", "GROUPS"))
     is_first = name == "first_value" and frame == ("UNBOUNDED_PRECEDING", "CURRENT_ROW_RANGE")
-    return name in _FRAMELESS or is_by_rows or (is_first and not window["ignore_nulls"])
+    return name in _FRAMELESS or _is_by_rows(window) or (is_first and not window["ignore_nulls"])
 
 
 def _keys(drafter: Drafter, select: Node) -> list[Node]:

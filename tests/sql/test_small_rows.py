@@ -266,3 +266,107 @@ def test_each_form_of_sum_is_rounded_once(desk, sql):
 def test_such_sums_keep_duckdbs_names_and_types(desk, sql):
     duck = duckdb.connect().register("small", ROWS).register("large", ROWS)
     assert desk.answer(sql) == duck.sql(sql).to_arrow_table()
+
+
+LISTS = "(SELECT list(name) a, list(rate) b FROM small)"
+BOXED = "(SELECT list(name) a, {'b': list(rate)} AS z FROM small)"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT d FROM (SELECT b AS c, map(a, c)['eur'] AS d FROM {LISTS})",
+        f"SELECT e FROM (SELECT b AS c, c AS d, map(a, d)['eur'] AS e FROM {LISTS})",
+        f"SELECT map(a, b)['eur'] FROM (SELECT a, z.* FROM {BOXED})",
+        f"SELECT map(a, b)['eur'] FROM (SELECT a, unnest(z) FROM {BOXED})",
+        f"SELECT map(a, b)['eur'] FROM (SELECT a, unnest(z) AS y FROM {BOXED})",
+        "SELECT map(a, b)['eur'] FROM (SELECT list(name) a, unnest({b: list(rate)}) z FROM small)",
+        "SELECT map(a, b_1)['eur'] FROM (SELECT list(name) a, 0 AS b, list(rate) b FROM small)",
+        f"SELECT map(a, b_1)['eur'] FROM (FROM (SELECT 0 AS b), {LISTS})",
+        f"SELECT map(a, y)['eur'] FROM (SELECT a, COLUMNS('b') AS 'y\\0', yb AS y FROM {LISTS})",
+        f"SELECT map(a, unnamed_subquery2['b'])['eur'] FROM (SELECT 1), {LISTS}",
+        f"SELECT map(a, b.list_concat([]))['eur'] FROM {LISTS}",
+    ],
+)
+def test_lists_pair_up_however_they_are_read(desk, sql):
+    assert rows(desk.answer(sql)) == [(110,)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT n FROM (SELECT n, r FROM {} ORDER BY 2 LIMIT 1)",
+        "SELECT n FROM (SELECT * EXCLUDE (k) FROM {} ORDER BY 2 LIMIT 1)",
+        "SELECT n FROM (SELECT r, n FROM {} ORDER BY ALL LIMIT 1)",
+        "SELECT min(n) FROM (SELECT r // 120 AS q, max(n) n FROM {} GROUP BY ALL)",
+    ],
+)
+def test_picks_are_of_one_row_where_one_only_sorts_or_groups(desk, sql):
+    columns = {"k": [1, 1, 2], "name": ["b", "a", "c"], "rate": [1, 130, 110]}
+    desk.lookups["tied"] = pa.table(columns)
+    picks = "(SELECT k, first(name ORDER BY k) n, first(rate ORDER BY k) r FROM tied GROUP BY k)"
+    whole = pa.table({"k": [1, 2], "n": ["a", "c"], "r": [130, 110]})
+    expected = duckdb.connect().register("whole", whole).sql(sql.format("whole")).fetchall()
+    assert rows(desk.answer(sql.format(picks))) == expected
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT id FROM (SELECT id, n AS m, m + 1 AS o FROM ({CAST} ORDER BY id) ORDER BY 1)",
+        f"SELECT id FROM (FROM ({CAST}) ORDER BY 1)",
+        f"SELECT id FROM (SELECT id, lag(n) OVER (ORDER BY id) AS m FROM ({CAST}) ORDER BY id)",
+        f"SELECT row_number(ORDER BY -id) OVER (ORDER BY id // 2) FROM ({CAST}) ORDER BY id",
+    ],
+)
+def test_a_column_that_only_unread_ones_use_is_not_computed(desk, sql):
+    assert rows(desk.answer(sql)) == duckdb.connect().register("small", ROWS).sql(sql).fetchall()
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["small", "small GROUP BY id", "(SELECT id FROM large GROUP BY id) JOIN small USING (id)"],
+)
+@pytest.mark.parametrize("frame", ["", "RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING"])
+def test_a_window_call_with_its_own_order_sees_its_peers(desk, source, frame):
+    calls = ["first_value(id", "row_number(", "lag(id", "lead(id", "ntile(2"]
+    items = ", ".join(f"{call} ORDER BY -id) OVER (ORDER BY id // 2 {frame})" for call in calls)
+    sql = f"SELECT id, {items} FROM {source} ORDER BY ALL"
+    duck = duckdb.connect().register("small", ROWS).register("large", ROWS)
+    assert rows(desk.answer(sql)) == duck.sql(sql).fetchall()
+
+
+def test_rows_that_tie_in_a_calls_own_order_go_by_the_windows_and_then_their_values(desk):
+    call = "row_number(ORDER BY id > 0) OVER (ORDER BY id // 2)"
+    sql = f"SELECT name, {call} FROM (SELECT name, id FROM small ORDER BY id DESC) ORDER BY 1"
+    assert rows(desk.answer(sql)) == [("eur", 2), ("gbp", 1), ("jpy", 3)]
+
+
+ZERO = "((id - 2.5)::DOUBLE * 0)"
+MONTH = "if(id = 2, INTERVAL 1 MONTH, INTERVAL 30 DAY)"
+ARMS = "(FROM large WHERE id < 3 UNION ALL FROM large WHERE id = 3)"
+
+
+@pytest.mark.parametrize("source", ["large", ARMS])
+@pytest.mark.parametrize("x", [ZERO, f"{ZERO}::FLOAT", f"[{ZERO}]", MONTH, f"{{a: [{MONTH}]}}"])
+def test_a_list_keeps_values_that_only_compare_equal(desk, x, source):
+    texts = f"list_transform(list({x}), lambda v: v::TEXT)"
+    lists = texts, f"split(string_agg({x}, ';'), ';')", f"split(string_agg(DISTINCT {x}, ';'), ';')"
+    sql = f"SELECT {', '.join(f'list_sort({each})' for each in lists)} FROM {source}"
+    assert rows(desk.answer(sql)) == duckdb.connect().register("large", ROWS).sql(sql).fetchall()
+
+
+@pytest.mark.parametrize("source", ["large", ARMS])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT arg_min({x}, id)::TEXT, arg_max({x}, id)::TEXT, arg_max({x} - 2, id) FROM {t}",
+        "SELECT first({x} ORDER BY id)::TEXT, first(name ORDER BY id) FROM {t}",
+        "SELECT min(z::TEXT) FROM (SELECT arg_min({x}, id) z FROM {t} GROUP BY id > 2)",
+        "SELECT arg_min({x}, id)::TEXT, (SELECT count(*) FROM large) FROM {t}",
+        "SELECT arg_min({x}, id) FILTER (id > 5), max(struct_pack(by := id, x := id / 2)) FROM {t}",
+    ],
+)
+def test_a_pick_keeps_the_sign_of_a_zero(desk, sql, source):
+    sql = sql.format(x=ZERO, t=source)
+    assert rows(desk.answer(sql)) == duckdb.connect().register("large", ROWS).sql(sql).fetchall()

@@ -16,6 +16,11 @@ def is_moment(type: str) -> bool:
     return type == "DATE" or (type.startswith("TIMESTAMP") and "[" not in type)
 
 
+def has_twins(kind: str) -> bool:
+    """Whether equal values may differ, as a month and 30 days do, or the two zeros."""
+    return any(word in kind for word in ("INTERVAL", "FLOAT", "DOUBLE", "VARIANT"))
+
+
 def decimal_scale(kind: str) -> int:
     """The digits after the point in a type of exact numbers."""
     return int(kind.rstrip(")").partition(",")[2] or 0)

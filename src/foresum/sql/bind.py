@@ -22,6 +22,7 @@ from foresum.sql.join import Join
 from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.reduce import Primitive
 from foresum.sql.summary import serial_of
+from foresum.sql.twins import told_apart
 
 T = TypeVar("T")
 
@@ -47,13 +48,15 @@ class Binder:
 
     def aggregation(self, cut: Cut) -> tuple[tuple[Key, ...], tuple[Aggregate, ...]]:
         keys = [key.sql for key in cut.keys]
-        arguments = [p.argument.sql for p in cut.primitives]
-        results = [f"({_call(p)} OVER ()){'[1]' * p.is_listed}" for p in cut.primitives]
+        shown = iter(self.types([p.shown.sql for p in cut.primitives if p.shown]))
+        calls = [told_apart(p, next(shown)) if p.shown else p for p in cut.primitives]
+        arguments = [p.argument.sql for p in calls]
+        results = [f"({_call(p)} OVER ()){'[1]' * p.is_listed}" for p in calls]
         types = iter(self.types(keys + arguments + results))
         typed_keys = tuple(Key(sql, next(types)) for sql in keys)
         argument_types = [next(types) for _ in arguments]
-        filters = self.booleans([p.filter for p in cut.primitives])
-        primitives = (p._replace(filter=f) for p, f in zip(cut.primitives, filters, strict=True))
+        filters = self.booleans([p.filter for p in calls])
+        primitives = (p._replace(filter=f) for p, f in zip(calls, filters, strict=True))
         return typed_keys, tuple(map(_aggregate, primitives, argument_types, types))
 
     def columns_of(self, relation: Expr) -> list[Column]:

@@ -28,6 +28,7 @@ from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
 from foresum.sql.parse import Node, place, walk
 from foresum.sql.relations import Lookups
 from foresum.sql.series import is_series
+from foresum.sql.twins import with_signs
 from foresum.sql.untangle import untangle
 from foresum.sql.windows import settle
 
@@ -63,6 +64,7 @@ def compile_query(
         if named:
             columns = output_columns(engine, named, table, layout, lookups)
         plan = steps[0] if steps else below(engine, block, table, layout, lookups)
+        block = with_signs(block, plan)
         if outer is None:
             steps = (_step(engine, plan, block),) if block.has_windows else ()
             plan = _above(plan, block, columns)
@@ -109,7 +111,7 @@ def _stacked(
             if steps and any(each.formula for each in block.cut.primitives):
                 return None  # `list` and its like see the groups in their order
             plan = below(engine, block, table, layout, {} if steps else lookups)
-            steps.append(_step(engine, plan, block))
+            steps.append(_step(engine, plan, with_signs(block, plan)))
             kinds = types_over(engine, plan, [binding.value for binding in block.columns])
             layout = Layout("parquet", tuple(Column(f"v{i}", k) for i, k in enumerate(kinds)))
     except (Tangled, Mistake, QueryError):

@@ -9,7 +9,7 @@ it is computed for each value of their inner sides.
 from collections.abc import Iterator
 from copy import deepcopy
 
-from foresum.model.types import INTEGERS
+from foresum.model.types import INTEGERS, has_twins
 from foresum.sql.drafting import (
     Drafter,
     become,
@@ -89,7 +89,7 @@ def _distinct(drafter: Drafter, subquery: Node, rows: Node, ties: list[Node]) ->
     values, texts = dict[bytes, Node](), list[Node]()
     for use in list(outermost(kept, is_own)):
         value = values.setdefault(key := shape(use), use | {"alias": ""})
-        if id(use) not in compared and _has_twins(_type(drafter, rows, value)):
+        if id(use) not in compared and has_twins(_type(drafter, rows, value)):
             texts.append(drafter.value("CAST(_0 AS VARCHAR)", deepcopy(value)))
         become(use, drafter.value(f"{name}k{list(values).index(key)}") | {"alias": use["alias"]})
     found = [*values.values(), *texts]
@@ -180,11 +180,6 @@ def _unnests(node: Node) -> list[Node]:
 
 def _compared(node: Node) -> list[Node]:
     return [node["left"], node["right"]] if node.get("class") == "COMPARISON" else []
-
-
-def _has_twins(kind: str) -> bool:
-    """Whether equal values may differ, as a month and 30 days do, or the two zeros."""
-    return any(word in kind for word in ("INTERVAL", "FLOAT", "DOUBLE", "VARIANT"))
 
 
 def _with_parameters(expressions: Node) -> Iterator[int]:

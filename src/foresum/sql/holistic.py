@@ -52,6 +52,7 @@ def holistic(name: str, args: list[Expr], sorts: list[Expr]) -> Holistic | None:
         return Holistic(value, f"list(repeat([{x}], {{1}}) ORDER BY {order})")
     if name in JOINED and len(varying) == 1:
         gap = rest[0] if rest else "','"
+        x = f"CAST({x} AS VARCHAR)"
         text = f"concat(repeat(concat({x}, {gap}), {{1}} - 1), {x})"
         return Holistic(value, f"string_agg({text}, {gap} ORDER BY {order})", skips_nulls=True)
     if name in _COUNTING and not (sorts or varying[1:]) and len(rest) == (name == "approx_top_k"):

@@ -32,6 +32,8 @@ class Primitive(NamedTuple):
     """Whether that was given a list of shares, for which DuckDB has other types."""
     is_mirrored: bool = False
     """Whether its share was given from the top."""
+    shown: Expr | None = None
+    """The part of its argument that must come out as it went in. See `twins.py`."""
 
 
 Use = Callable[[Primitive], Expr]
@@ -203,7 +205,7 @@ def _quantiles(
 
 
 def _at_extreme(function: Function, x: Expr, by: Expr, condition: Expr, use: Use) -> Expr:
-    return Expr("field", "x", (use(Primitive(function, _pair(by, x), condition)),))
+    return Expr("field", "x", (use(Primitive(function, _pair(by, x), condition, shown=x)),))
 
 
 def _pair(by: Expr, x: Expr) -> Expr:
@@ -276,7 +278,8 @@ def _formulas() -> dict[str, Expr]:
 
 def _from_values(name: str, condition: Expr, args: list[Expr], listed: Holistic, use: Use) -> Expr:
     present = conjoin([condition, not_null(args[0])]) if listed.skips_nulls else condition
-    found = use(Primitive("holistic", listed.value, present, formula=listed.formula))
+    shown = args[0] if name in LISTS or name.removesuffix(" distinct") in JOINED else None
+    found = use(Primitive("holistic", listed.value, present, formula=listed.formula, shown=shown))
     if name in LISTS:
         return _call("flatten", found)
     if name == "histogram":

@@ -30,6 +30,7 @@ from foresum.sql.read import sort_key
 from foresum.sql.reduce import UNMERGED
 from foresum.sql.relations import Lookups
 from foresum.sql.sums import TERMS
+from foresum.sql.twins import with_signs
 from foresum.sql.windows import settle
 
 _CALLS = {
@@ -67,7 +68,8 @@ def _planned(
         block = flattener.select(select)
     block = block if block.cut else block.listed()
     block.require_named(drafter.columns(select))
-    return block, below(drafter.engine, block, "", layout, drafter.lookups_of(select))
+    plan = below(drafter.engine, block, "", layout, drafter.lookups_of(select))
+    return with_signs(block, plan), plan
 
 
 def _over(drafter: Drafter, sql: str, rows: Node) -> Node:

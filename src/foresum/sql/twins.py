@@ -1,0 +1,41 @@
+"""Values that compare equal and yet differ: a month and 30 days, or 0.0 and -0.0.
+
+A list's state holds each distinct value once, and a pick's is an extreme of a struct, in which
+DuckDB drops a zero's sign. So where the type has such twins, that struct gains a field that tells
+them apart.
+"""
+
+from foresum.model.plan import Plan
+from foresum.model.types import FLOATS, has_twins
+from foresum.sql.block import Block
+from foresum.sql.expression import Expr, cast, operator
+from foresum.sql.reduce import Primitive
+
+
+def told_apart(primitive: Primitive, kind: str) -> Primitive:
+    """`kind` is the type of what it shows."""
+    assert primitive.shown
+    if kind in FLOATS:
+        mark = Expr("call", "signbit", (primitive.shown,))
+    elif primitive.formula and has_twins(kind):
+        mark = cast(primitive.shown, "VARCHAR")
+    else:
+        return primitive
+    struct = primitive.argument
+    text = f"{struct.text.removesuffix(')')}, twin := {{}})"
+    return primitive._replace(argument=Expr("form", text, (*struct.args, mark)))
+
+
+def with_signs(block: Block, plan: Plan) -> Block:
+    """Each float that is picked gets its sign back. `plan` has all up to the block's groups."""
+    assert block.cut
+    signed = {}
+    for i, (asked, made) in enumerate(zip(block.cut.primitives, plan.aggregates, strict=True)):
+        if asked.shown and not asked.formula and asked.argument.sql != made.argument:
+            x, is_minus = (Expr("field", name, (Expr("name", f"a{i}"),)) for name in ("x", "twin"))
+            signed[x] = operator("CASE", is_minus, operator("-", Expr("call", "abs", (x,))), x)
+
+    def change(value: Expr) -> Expr:
+        return signed[value] if value.kind == "field" and value in signed else value.map(change)
+
+    return block.map(change) if signed else block

@@ -11,3 +11,6 @@ also over lookups alone.
 also reads a large table is refused.
 
 **Test:** `tests/sql/test_nested.py`, with "a correlated CTE beside a table with its outer name", among others.
+
+An independent test of that fix found it refused a CTE that only reads a stage. The stages inside a kept CTE are now cut
+out first. It also found three small faults in the rewrites of that commit, which have cases beside this one.

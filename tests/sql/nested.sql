@@ -395,3 +395,21 @@ SELECT *, count(*) FROM (SELECT 'web' AS source FROM events WHERE id < 0) GROUP 
 
 -- GROUP BY ALL of a constant's alias, over no rows
 SELECT 5 AS z, z + 1 AS y, count(*) FROM events WHERE id < 0 GROUP BY ALL;
+
+-- a correlated CTE that reads a stage
+WITH c AS (SELECT k, sum(price) z FROM archive GROUP BY k)
+SELECT k, (WITH e AS (SELECT z FROM c WHERE c.k = o.k) SELECT max(z) FROM labels, e) AS z FROM tiers o;
+
+-- a lookup's own column beside a correlated aggregate
+SELECT k, (SELECT max(price) - (SELECT max(i) FROM range(9) r(i), labels WHERE id = o.k)
+  FROM archive a WHERE a.k = o.k) AS x FROM tiers o;
+
+-- a method of a table called main
+SELECT main.name.upper() AS x, count(*) FROM events AS main GROUP BY 1;
+
+-- a correlated EXISTS that unnests a struct
+SELECT k FROM tiers o WHERE EXISTS (SELECT unnest({'a': zip, 'b': id}) FROM archive a WHERE a.k = o.k);
+
+-- a struct named after a parameter and an alias in another case
+SELECT count(*) AS "N", to_json(struct_pack(n)) AS a,
+  to_json(list_transform([1], lambda K: struct_pack(K))) AS b FROM events;

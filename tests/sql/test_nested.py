@@ -62,7 +62,7 @@ def test_it_gives_duckdbs_answer(places, case):
         (
             "FROM tiers WHERE EXISTS (WITH c AS (FROM archive WHERE name = _m0) "
             "FROM (SELECT 'a' AS _m0), c)",
-            "A CTE that reads a large table",
+            "rows of the large table archive",
         ),
     ],
 )

@@ -73,7 +73,7 @@ def _distinct(drafter: Drafter, subquery: Node, rows: Node, ties: list[Node]) ->
         raise _refusal(subquery)
     local = set(_with_parameters(kept))
     guarded = {id(n) for guard in outermost(kept, _is_guard) for n in walk(guard) if n is not guard}
-    are_in_step = all(_binds(drafter, rows, call) for call in _unnests(kept))
+    are_in_step = all(_is_of_a_list(drafter, rows, call) for call in _unnests(kept))
 
     def is_own(node: Node) -> bool:
         if "class" not in node or id(node) in local or not any(map(_is_column, walk(node))):
@@ -158,8 +158,12 @@ def _sides(
 def _needs_rows(drafter: Drafter, rows: Node, kept: Node) -> bool:
     """Whether a name is left that may be one of theirs. Without them, it would be an outer one."""
     local = set(_with_parameters(kept))
-    inner = (each["subquery"]["node"] for each in walk(kept) if is_subquery(each))
-    local |= {id(node) for query in inner if drafter.binds(query) for node in walk(query)}
+    for query in (each for each in walk(kept) if "cte_map" in each):
+        if drafter.binds(query):
+            local.update(map(id, walk(query)))
+        elif query["type"] == "SELECT_NODE":
+            own = filter(_is_column, walk(clauses(query)))
+            local.update(id(name) for name in own if _binds(drafter, query, name))
     names = (node for node in walk(kept) if _is_column(node) and id(node) not in local)
     return any(_binds(drafter, rows, name) for name in names)
 
@@ -176,6 +180,12 @@ def _is_guard(node: Node) -> bool:
 
 def _unnests(node: Node) -> list[Node]:
     return list(outermost(node, lambda each: each.get("function_name", "").lower() == "unnest"))
+
+
+def _is_of_a_list(drafter: Drafter, rows: Node, unnest: Node) -> bool:
+    """And of one of theirs. A struct gives several columns."""
+    first, *options = (argument["expression"] for argument in unnest["arguments"])
+    return not options and _binds(drafter, rows, first) and _type(drafter, rows, first)[-1] == "]"
 
 
 def _compared(node: Node) -> list[Node]:

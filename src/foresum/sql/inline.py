@@ -46,11 +46,8 @@ def keep_correlated(drafter: Drafter, query: Node, ctes: list[Cte]) -> None:
         with drafter.open():
             if drafter.binds(cte.value["query_node"]):
                 continue
-            if drafter.reads_large(cte.value):
-                if drafter.binds(query):
-                    what = "A CTE that reads a large table and an outer query's columns"
-                    raise unsupported(what, place(cte.uses[0]), "Write it as a subquery.")
-                continue
+            if drafter.reads_large(cte.value) and not drafter.binds(query):
+                continue  # it has a mistake, or a PIVOT whose values are not yet known
         name = f"_cte {number}"
         cte.host["cte_map"]["map"].append({"key": name, "value": cte.value})
         for use in cte.uses:

@@ -8,42 +8,49 @@ from contextlib import suppress
 from foresum.engine import quote
 from foresum.model.errors import QueryError
 from foresum.sql.drafting import Drafter, become, renamed
-from foresum.sql.parse import Node, children, name_items, place
+from foresum.sql.parse import Node, children, name_items, place, table_key, walk
 
-_SCHEMAS = ("main", "system")
+_SCHEMAS = ("main", "system", "system.main")
 
 
-def spell_out(drafter: Drafter, node: Node, sources: tuple[Node, ...] = ()) -> None:
-    """`sources` are the FROM clauses around it, the nearest first."""
-    if node.get("type") == "SELECT_NODE":
-        sources = (node["from_table"], *sources)
+def spell_out(drafter: Drafter, node: Node, scopes: tuple[Node, ...] = ()) -> None:
+    """`scopes` are the SELECTs and lambdas around it, the nearest first."""
+    if node.get("type") in ("SELECT_NODE", "LAMBDA"):
+        scopes = (node, *scopes)
     if "function_name" in node:
         _pass_receiver(drafter, node)
     if node.get("function_name", "").lower() == "struct_pack":
         for argument in node["arguments"]:
             value = argument["expression"]
             if not argument["name"]:
-                value["alias"] = argument["name"] = _name(drafter, value, sources)
+                value["alias"] = argument["name"] = _name(drafter, value, scopes)
     for child in children(node):
-        spell_out(drafter, child, sources)
+        spell_out(drafter, child, scopes)
 
 
 def _pass_receiver(drafter: Drafter, call: Node) -> None:
     receiver = call["qualified_name"]["path"][:-1]
-    if receiver and receiver[0].lower() not in _SCHEMAS:
+    if receiver and ".".join(receiver).lower() not in _SCHEMAS:
         (first,) = drafter.value(f"f({'.'.join(map(quote, receiver))})")["arguments"]
         first["expression"]["query_location"] = place(call)
         arguments = [first, *call["arguments"]]
         become(call, renamed(call, call["function_name"]) | {"arguments": arguments})
 
 
-def _name(drafter: Drafter, value: Node, sources: tuple[Node, ...]) -> str:
+def _name(drafter: Drafter, value: Node, scopes: tuple[Node, ...]) -> str:
     """A column's is in the case in which it was declared. A star has none."""
     if value["class"] != "COLUMN_REF":
         name_items(drafter.engine, [value])
         return str(value["alias"])
-    with drafter.open():
-        for source in sources:
-            with suppress(QueryError):
-                return drafter.columns(drafter.query("SELECT _0 FROM _1", value, source))[0].name
-    return str(value["column_names"][-1])
+    written: str = value["column_names"][-1]
+    for scope in scopes:
+        if scope["type"] == "LAMBDA":
+            names = [name for node in walk(scope["lhs"]) for name in node.get("column_names", ())]
+        else:
+            names = [item["alias"] for item in scope["select_list"]]
+            with drafter.open(), suppress(QueryError):
+                alone = drafter.query("SELECT _0 FROM _1", value, scope["from_table"])
+                return drafter.columns(alone)[0].name
+        if same := [name for name in names if table_key(name) == table_key(written)]:
+            return str(same[0])
+    return written

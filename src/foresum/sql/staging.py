@@ -142,6 +142,9 @@ class _Cutter:
         self._name_in_full(query)
         untangle(query)
         self._shared = list(_shared(query))
+        for node in walk(query):
+            for correlated in node["cte_map"]["map"] if "cte_map" in node else ():
+                self._query(correlated["value"]["query_node"])
         self._query(query, is_answer=True)
         stages = list(self._stages.values())
         if self._last is query:

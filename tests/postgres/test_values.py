@@ -261,6 +261,11 @@ def test_a_binary_value_is_inferred_though_its_statement_was_never_described(pg)
         ("0.123 = ANY(%s)", [Decimal(1), Decimal("0.12345")], False),
         ("%s / CAST(nullif(max(0.000125::float8), 0) AS NUMERIC)", 1, 8000),
         ("max(0.000125::float8)::numeric / %s", 1, 0.000125),
+        ("%s / max(0.000125::float8)::numeric", 1, 8000),
+        ("%s / (0.000125::float8 * 1)::numeric", 1, 8000),
+        ("%s::float", 123456790.5, 123456790.5),
+        ("CAST(%s AS FLOAT)", 0.1, 0.1),
+        ("(CAST([%s] AS FLOAT[]))[1]", 123456790.5, 123456790.5),
         ("round(max(price::int * %s::numeric))", 0.1 + 0.2, 300),
         ("max(price::bigint * 1000000000000 > %s::numeric)", Decimal(1) / 3, True),
         ("round(exp(20.00000000000000)::numeric) + %s", 0, 485165195),
@@ -296,6 +301,12 @@ def test_a_name_for_the_user_may_be_a_querys_own(pg, sql, expected):
     found = pg.execute(sql)
     assert found.fetchone()[0] == {"own": own}.get(expected, expected)
     assert found.description[0].name.startswith("current_")
+
+
+@pytest.mark.parametrize("kind", ["float", "float(53)"])
+def test_a_parameter_that_is_cast_to_float_is_told_to_be_double(pg, kind):
+    kinds = told(pg, f"SELECT $1::{kind}, count(*) FROM sales")
+    assert float(send_in_binary(pg, kinds, [123456790.5])) == 123456790.5
 
 
 def test_bytes_after_the_name_of_their_type_are_read_as_in_postgres(pg):

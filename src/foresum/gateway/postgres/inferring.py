@@ -119,6 +119,9 @@ def _cast_to(tokens: list[Token], at: int) -> PgType:
         return TEXT
     after = " ".join(word_at(tokens, place) for place in range(at + 3, at + 9))
     has_zone = re.match(r"(\( \d \) )?with time zone", after)
+    if cast_of(tokens, at) == "float":
+        bits = re.match(r"\( (\d+) \)", after)
+        return types.FLOAT4 if bits and int(bits[1]) <= 24 else types.FLOAT8
     return _named(cast_of(tokens, at) + "tz" * bool(has_zone))
 
 

@@ -2,6 +2,7 @@
 
 Drivers write such a cast by themselves, on a value and on a divisor. A value's is widened to hold
 it. One beside a division is to `DOUBLE`, which the division would make of it anyway.
+So it is with a bare `FLOAT`, which has double precision in Postgres and single in DuckDB.
 """
 
 import re
@@ -22,7 +23,11 @@ NUMBER = re.compile(r"-?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?", re.I | re.A)
 
 
 def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
-    changed, casts = list(tokens), dict(_casts(tokens))
+    changed, every = list(tokens), dict(_casts(tokens))
+    for at in every:
+        if word_at(tokens, at) == "float" and word_at(tokens, at + 1) != "(":
+            changed[at] = tokens[at]._replace(text="DOUBLE")
+    casts = {at: divides for at, divides in every.items() if _is_bare(tokens, at)}
     has_keys = any(word_at(tokens, at) == "group" for at in range(len(tokens)))
     keys = {tokens[at - 2].name for at, divides in casts.items() if divides and has_keys}
     for at, divides in casts.items():
@@ -36,17 +41,29 @@ def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
 
 def _casts(tokens: list[Token]) -> Iterator[tuple[int, bool]]:
     """The place of each one's type, and whether it is beside a division."""
-    opened = []
+    opened: list[int] = []
+    openers: dict[int, int] = {}
     for at, token in enumerate(tokens):
-        if token.text == "(":
+        if token.text in ("(", "["):
             opened.append(at)
-        elif token.text == ")" and opened:
-            call = opened.pop() - 1
-            is_cast = word_at(tokens, call) == "cast" and word_at(tokens, at - 2) == "as"
-            if is_cast and _is_bare(tokens, at - 1):
-                yield at - 1, _is_slash(tokens, call - 1) or _is_slash(tokens, at + 1)
-        elif token.text == "::" and _is_bare(tokens, at + 1):
-            yield at + 1, _is_slash(tokens, at + 2)
+        elif token.text in (")", "]") and opened:
+            openers[at] = opened.pop()
+        elif token.text == "::":
+            start = _start(tokens, at - 1, openers)
+            yield at + 1, _is_slash(tokens, start - 1) or _is_slash(tokens, at + 2)
+        elif word_at(tokens, at) == "as" and opened:
+            call = opened[-1] - 1
+            if word_at(tokens, call) in ("cast", "try_cast"):
+                yield at + 1, _is_slash(tokens, call - 1) or _is_slash(tokens, at + 3)
+
+
+def _start(tokens: list[Token], at: int, openers: dict[int, int]) -> int:
+    """Of the name, call or bracket that ends here."""
+    if at in openers:
+        at = openers[at]
+        at -= at > 0 and tokens[at - 1].kind in ("word", "quoted") and not tokens[at].before
+    is_part = word_at(tokens, at - 1) in (".", "::")
+    return _start(tokens, at - 2, openers) if is_part and at > 1 else at
 
 
 def turn_on_parameters(tokens: list[Token]) -> bool:

@@ -90,7 +90,7 @@ def test_a_file_that_was_checked_in_the_middle_of_a_write_can_then_be_read(
     table, part = add(engine, path), tmp_path / "part"
     part.write_bytes(path.read_bytes()[:50])
     with monkeypatch.context() as patch:
-        patch.setattr(storage, "fingerprint", lambda _, real=storage.fingerprint: real(part))
+        patch.setattr(storage, "fingerprint", lambda *_, real=storage.fingerprint: real(part))
         with pytest.raises(ChunkError, match="has changed"):
             ask(engine, table, "SELECT x FROM t")
     assert ask(engine, table, "SELECT x FROM t") == [(1,)]
@@ -294,3 +294,17 @@ def test_a_mount_that_goes_just_after_its_listing_is_not_taken_for_deleted(tmp_p
     noted = check_folders(CheckFolders([inside], [], noted, held), tmp_path).identities
     found = check_folders(CheckFolders([], [inside], noted, held), tmp_path)
     assert found.unmounted == {inside: "disk"}
+
+
+def test_a_damaged_file_fails_its_job_while_another_holder_is_down(cluster, db, name):
+    first, second = (node.folder / "chunks" / name for node in cluster.nodes[1:])
+    path = write(first / "a.parquet", {"x": [f"s{i}" for i in range(1000)]})
+    for folder in first, second:
+        put(folder / "b.parquet", x=["b"])
+    data = path.read_bytes()
+    path.write_bytes(data[:4] + b"\xff" * 3000 + data[3004:])
+    write(first / "c.parquet", {"x": ["c"]})
+    db.add_table(name, f"workers:{name}", samples=False, rollups=False)
+    kill(db, cluster.nodes[2])
+    with pytest.raises(foresum.JobStopped, match=r"a\.parquet"):
+        db.submit(f"SELECT sum(length(x)) FROM {name}").result(50)

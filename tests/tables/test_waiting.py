@@ -20,6 +20,8 @@ def table(node, monkeypatch):
     """It has the file as it was. Its `refresh_problem` is for the test to set."""
     table = Mock(refresh_problem=None)
     following = Mock(catch_up=AsyncMock(return_value=table), describe=lambda *_: table)
+    following.is_as_it_was.return_value = following.is_refused.return_value = False
+    following.list_whole = AsyncMock()
     node.ownership.moves = moving.Moves(node.store, following, AsyncMock())
     monkeypatch.setattr(moving, "SETTLING_SECONDS", 3600)
     return table
@@ -70,9 +72,18 @@ async def test_a_damaged_file_waits_for_no_periodic_listing_and_is_read_only_onc
         return Mock(refresh_problem=None if is_checked else "they have not been checked")
 
     following.describe = describe
-    following.list_whole = AsyncMock(side_effect=lambda _: listings.append(time.monotonic()))
+    following.list_whole = AsyncMock(side_effect=lambda *_: listings.append(time.monotonic()))
     await node.jobs.submit("a", ANN, COUNT)
     await lose_a_file(node)
     await until(lambda: len(node.planner.starts) == 2)
     await lose_a_file(node)
     assert (node.store.jobs["a"].progress.state, len(listings)) == ("failed", 2)
+
+
+async def test_a_text_file_that_never_holds_still_fails_it_in_the_end(node, table, monkeypatch):
+    monkeypatch.setattr(moving, "MOVE_SECONDS", 0)
+    node.ownership.moves._following.is_endless = AsyncMock(return_value=True)
+    await node.jobs.submit("a", ANN, COUNT)
+    table.refresh_problem = "a.csv is still being written"
+    await lose_a_file(node)
+    assert node.store.jobs["a"].progress.state == "failed"

@@ -137,7 +137,8 @@ class Survey:
     def order(self, files: list[Listed]) -> Inspect:
         """What to ask a worker about some of the `wanted` copies."""
         paths, logged = [f.path for f in files], {f.path: f.logged for f in files if f.logged}
-        return Inspect(paths, self._source, self._reader, self._declared, logged)
+        earlier = {c.path: (c.size, c.fingerprint) for c in map(self._old.get, paths) if c}
+        return Inspect(paths, self._source, self._reader, self._declared, logged, earlier=earlier)
 
     def receive(self, holder: str, findings: Findings) -> None:
         self._rowless.update(path for path in findings.rowless if path not in self._old)

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, QueryError
 from foresum.model.table import Chunk, Column, FileFormat, Layout, Logged, ReaderOptions, Shape
-from foresum.tables import delimited, jsonl, parquet, proving, s3, storage, unfinished
+from foresum.tables import delimited, growing, jsonl, parquet, proving, s3, storage, unfinished
 from foresum.tables.dialect import verify_archive
 from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
@@ -46,6 +46,8 @@ class Inspect(Struct, frozen=True):
     """These two are what the table's log says, if it has one."""
     is_unasked: bool = False
     """Whether the files were only noticed. If so, nobody has said that they are finished."""
+    earlier: dict[str, tuple[int, str]] = {}
+    """The size and fingerprint that the table has for some of them, by path."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -144,8 +146,11 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
     """Objects in S3 are all fetched at once."""
 
     def hold(path: str) -> AbstractContextManager[Held]:
-        is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
-        return _held_still(path, folder, is_parquet=is_parquet)
+        form, compression = kind_of(path, order.reader.format)
+        is_plain = form != "parquet" and compression == "none" and not s3.is_url(path)
+        if is_plain and path in order.earlier:
+            return _held_as_it_grows(path, folder, order)
+        return _held_still(path, folder, is_parquet=form == "parquet")
 
     @contextmanager
     def arrival(path: str) -> Iterator[Held]:
@@ -177,6 +182,27 @@ def _held_still(
         yield folder / path, file, storage.fingerprint(folder / path, whole)
         if _describe(path, folder) != file:
             raise ValueError("it is still being written")
+
+
+@contextmanager
+def _held_as_it_grows(path: str, folder: Path, order: Inspect) -> Iterator[Held]:
+    """If lines have only been added, a copy of the whole ones, so that more may come meanwhile."""
+    (size, fingerprint), local, file = order.earlier[path], folder / path, _describe(path, folder)
+    is_appended = growing.is_appended(local, size, fingerprint)
+    end = growing.lines_end(local, file.size) if is_appended else 0
+    if end > size and (
+        end == file.size or (order.is_unasked and unfinished.may_have_writer(local))
+    ):
+        time.sleep(CLOCK_TICK)
+        with growing.start_of(local, end) as copy:
+            whole = storage.fingerprint(copy, whole=True) + storage.GROWN
+            if not storage.matches(local, whole, end):
+                raise ValueError("it is still being written")
+            yield copy, replace(file, size=end), whole
+    else:
+        has_grown = is_appended or fingerprint.endswith(storage.GROWN)
+        with _held_still(path, folder, whole=has_grown) as (_, file, found):
+            yield local, file, found + storage.GROWN * has_grown
 
 
 @contextmanager

@@ -45,6 +45,11 @@ def await_last_line(path: Path, is_unasked: bool) -> None:
         time.sleep(still - max(age, 0.0))
 
 
+def may_have_writer(path: Path) -> bool:
+    with path.open("rb", buffering=0) as file:
+        return _has_writer(path, file.fileno()) is not False
+
+
 def lacks_footer(path: Path) -> bool:
     """Whether it is a Parquet file that has been begun, and can give no rows yet."""
     with suppress(OSError, TableError), path.open("rb") as file:

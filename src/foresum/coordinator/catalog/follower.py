@@ -88,6 +88,13 @@ class Follower:
         """Whether files may be lost that the table still has."""
         return self.tried < self.loss_round
 
+    def has_checked(self, holders: Collection[str], since: float) -> bool:
+        """Whether these holders' changes before that time have all been seen, whoever is away."""
+        return all(self._as_of.get(h, -inf) >= since and h not in self.doubts for h in holders)
+
+    def is_unfinished(self, path: str) -> bool:
+        return path in self._unfinished
+
     def newcomers(self) -> list[str]:
         """The connected workers whose own disks have not been looked at since they connected."""
         if not self.entry.source.startswith(ON_WORKERS):

@@ -26,8 +26,9 @@ from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.catalog.upgrading import Upgrades
 from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
+from foresum.model.table import Chunk
 from foresum.system import Background
-from foresum.tables import ON_WORKERS, SHARED, s3
+from foresum.tables import ON_WORKERS, SHARED, s3, storage
 from foresum.tables.watching import Stirred
 
 FRESH_SECONDS = 30.0
@@ -161,6 +162,20 @@ class Following:
             holder in follower.doubts and holder in present for holder in holders or [SHARED]
         )
 
+    def is_as_it_was(self, lineage: str, chunk: Chunk, since: float) -> bool:
+        """Whether its own holders have since listed it so. The table's others may be down."""
+        if (follower := self._followers.get(lineage)) is None or follower.entry.refresh_problem:
+            return False
+        is_checked = follower.has_checked(chunk.holders or [SHARED], since)
+        return is_checked and not follower.is_unfinished(chunk.path)
+
+    async def is_endless(self, lineage: str, chunk: Chunk) -> bool:
+        """Whether it is being written, and is text, which a program may add to for ever."""
+        follower = self._followers.get(lineage)
+        if follower is None or not follower.is_unfinished(chunk.path):
+            return False
+        return (await self._refresher.table(follower.entry)).layout.format != "parquet"
+
     async def catch_up(self, lineage: str, is_needed: bool) -> Entry | None:
         """The table, once its losses are taken, or soon. None if its jobs keep their versions.
 
@@ -175,10 +190,11 @@ class Following:
             raise Unavailable(f"cannot check {follower.entry.name}: {follower.unchecked}")
         return follower.entry
 
-    async def list_whole(self, entry: Entry) -> None:
+    async def list_whole(self, entry: Entry, chunk: Chunk) -> None:
         """So that the next round proves it checked. A watched source is seldom listed whole."""
-        places, holders = await self._refresher.places(entry), self._looker.holders(entry.source)
-        await self._looker.look(entry.source, places, holders, is_thorough=True)
+        places, holders = await self._refresher.places(entry), chunk.holders or (SHARED,)
+        if set(holders).issubset(self._looker.holders(entry.source)):
+            await self._looker.look(entry.source, places, holders, is_thorough=True)
 
     def _has_drifted(self, entry: Entry) -> bool:
         follower = self._followers.get(entry.lineage)
@@ -238,8 +254,17 @@ class Following:
                     raise
         raise Unavailable(f"cannot join to {tried.name} yet: its files go as they are read")
 
+    async def _have_grown(self, paths: list[str], before: Entry, after: Entry) -> bool:
+        """Whether each is appended to, and has been taken anew. It may never hold still."""
+        if not paths:
+            return True
+        old, new = [(await self._refresher.table(entry)).by_path for entry in (before, after)]
+        taken = (chunk for chunk in map(new.get, paths) if chunk and chunk != old.get(chunk.path))
+        return sum(chunk.fingerprint.endswith(storage.GROWN) for chunk in taken) == len(paths)
+
     async def _verify_lookup(self, follower: Follower) -> None:
         """Every holder is looked at. A join never uses the old rows of a rewritten one."""
+        first = follower.entry
         for is_last in (False, False, True):
             entry = follower.entry
             holders = list(self._looker.holders(entry.source))
@@ -248,7 +273,7 @@ class Following:
                 break
             follower.stir(holders)
             await follower.await_round(time.monotonic(), ROUND_SECONDS)
-            if entry.pinned or not found.changed:
+            if entry.pinned or await self._have_grown(found.changed, first, follower.entry):
                 return
         if found and found.changed:
             why = self.describe(entry).refresh_problem

@@ -146,21 +146,25 @@ class Moves:
                     return False
                 if await self._repinning.chunk(entry.table, chunk) != lost:
                     return True
-                if not following.describe(entry, began).refresh_problem:
+                is_intact = lost and following.is_as_it_was(pin.lineage, lost, began)
+                if is_intact or not following.describe(entry, began).refresh_problem:
                     self._reread(job, rereads)
                     return False
             if entry is None or following.describe(entry).refresh_problem:
                 rereads = MOST_REREADS
-            else:
-                await following.list_whole(entry)
+            is_refused = entry and lost and following.is_refused(pin.lineage, lost.holders, asked)
+            if entry and lost and not (entry.refresh_problem or is_refused):
+                await following.list_whole(entry, lost)
             waited = time.monotonic() - began
             if entry and entry.refresh_problem and waited > SETTLING_SECONDS:
                 return False
-            if not (entry and lost and following.is_refused(pin.lineage, lost.holders, asked)):
+            if not is_refused:
                 listed = time.monotonic()
             elif time.monotonic() - listed > SETTLING_SECONDS:
                 return False
             if waited > MOVE_SECONDS:
+                if entry and lost and await following.is_endless(pin.lineage, lost):
+                    return False
                 raise Unavailable("its table's files cannot be checked")
             await asyncio.sleep(LOOK_GAP)
 

@@ -284,9 +284,14 @@ class Submits:
         return False
 
     async def _create(
-        self, submission: Submission, names: list[str], confirm: Check | None = None
+        self,
+        submission: Submission,
+        names: list[str],
+        confirm: Check | None = None,
+        with_rows: bool = False,
     ) -> None:
         """With `confirm`, the mirror may be behind until that has returned."""
+        given = submission
         id, caller, request, require_caller, admit, *_ = submission
         fence, began = revision_of(self._view, FENCE), time.monotonic()
         rules.require_undeleted(self._view, id)
@@ -294,14 +299,14 @@ class Submits:
         user, submission = caller.user, submission._replace(request=request)
         if self._admission.is_full and not self._may_be_spared(submission, stored):
             admit()  # to refuse it before its files are checked
-        entries = await self._checked(stored)
+        entries = await self._checked(stored, with_rows)
         job = await self._job_of(submission, entries)
         leader, may_reuse = self._reuse.leader(job), True
         kept = None if leader else await self._ownership.keeping.for_job(job)
         if leader or (kept and kept.data):
             may_reuse = all([await self._catalog.following.may_reuse(e) for e in large_of(entries)])
         if not may_reuse:
-            job, kept = await self._job_of(submission, await self._checked(stored)), None
+            job, kept = await self._job_of(submission, await self._checked(stored, with_rows)), None
         if earlier := self._ownership.tenures.get(id):  # another try at the same submit
             async with earlier.turn:
                 return
@@ -335,6 +340,9 @@ class Submits:
             self._admission.withdraw(id)
             if isinstance(error, NeedsRows):
                 await self._with_rows(entries, error)
+                if not with_rows:  # a table that keeps changing soon lacks them again
+                    await self._create(given, names, confirm, with_rows=True)
+                    return
                 raise Fenced("its table's rows are stored now") from error
             raise
 
@@ -393,16 +401,18 @@ class Submits:
         given = ((e.name.lower(), self._catalog.access.columns(caller, e)) for e in entries)
         return {name: tuple(sorted(columns)) for name, columns in given if columns is not None}
 
-    async def _checked(self, stored: dict[str, Entry]) -> dict[str, Entry]:
+    async def _checked(self, stored: dict[str, Entry], with_rows: bool = False) -> dict[str, Entry]:
         main, entries = [entry.name for entry in large_of(stored)[:1]], {}
         for name, entry in stored.items():
-            entries[name] = await self._catalog.following.for_job(entry, entry.name not in main)
+            entries[name] = await self._catalog.following.for_job(
+                entry, with_rows or entry.name not in main
+            )
             if entries[name].guard != entry.guard:
                 raise Fenced(f"{name} has been replaced")
         if [
             entry.name for entry in large_of(entries)[:1]
         ] != main:  # one proved too large to join to
-            return await self._checked(entries)
+            return await self._checked(entries, with_rows)
         return entries
 
     def _admit(self, id: str, user: str) -> None:

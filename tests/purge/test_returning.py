@@ -179,6 +179,52 @@ def test_its_disk_was_not_mounted(cluster, db, how):
     pair.check()
 
 
+@pytest.mark.parametrize("how", ["dropped", "written", "both"])
+def test_its_disk_goes_while_it_is_up(cluster, db, how):
+    """The table is pinned, so that only its refreshes note the loss."""
+    _, up, down = cluster.nodes
+    name = f"goes_{how}"
+    own, disk = (node.folder / "chunks" / name for node in (up, down))
+    for folder in own, disk:
+        put(folder / "a.parquet", ["kept"])
+        put(folder / "b.parquet", [ERASED])
+    table = db.add_table(name, f"workers:{name}", pinned=True, samples=False)
+    away = disk.rename(down.folder / name)
+    disk.mkdir()
+    (own / "b.parquet").unlink()
+    if how != "dropped":
+        table.refresh(forget_absent=True)
+        put(disk / "c.parquet", ["kept"])
+        table.refresh()
+    if how != "written":
+        table.drop()
+    if how == "both":
+        db.add_table(name, f"workers:{name}", samples=False)
+    purge(db, name)
+    if how == "dropped":
+        db.add_table(name, f"workers:{name}", samples=False)
+    disk.rename(down.folder / f"{name}_bare")
+    away.rename(disk)
+    with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
+        db.table(name).refresh()
+    assert db.table(name).info.rows == 1
+
+
+@pytest.mark.xfail(reason="nothing knows the folders of a dropped table", strict=True)
+def test_its_disk_goes_after_the_drop(cluster, db):
+    own, disk = (node.folder / "chunks/later" for node in cluster.nodes[1:])
+    put(own / "a.parquet", ["kept"])
+    put(disk / "b.parquet", [ERASED])
+    db.add_table("later", "workers:later", samples=False).drop()
+    away = disk.rename(cluster.nodes[2].folder / "later")
+    disk.mkdir()
+    purge(db, "later")
+    table = db.add_table("later", "workers:later", samples=False)
+    away.rename(disk)
+    with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
+        table.refresh()
+
+
 def spread(cluster, db, name):
     """Each worker has a file of its own in each of two folders. Gives the table's last folder."""
     for node in cluster.nodes[1:]:

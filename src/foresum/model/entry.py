@@ -50,8 +50,8 @@ class Places(Struct, frozen=True):
     """Those of them where a new copy looks the same as the table's, and is still being hashed."""
     forgotten: list[str] = []
     """The holders that were given up as gone for good, and have listed no file since."""
-    unmounted: dict[str, list[str]] = {}
-    """By worker, the folders and trees (`a/`) lost with a disk, with no file listed since."""
+    unmounted: dict[str, dict[str, int]] = {}
+    """By worker, the folders and trees (`a/`) lost with a disk, and the newest stamp in each."""
     barred: dict[str, float] = {}
     """By forgotten holder or lost folder, the Unix time of a purge. Older files may be erased."""
 

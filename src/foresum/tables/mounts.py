@@ -10,7 +10,7 @@ that was no mount point is a partition that has been cleared.
 import fcntl
 import os
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -44,10 +44,14 @@ class Folders(Struct, frozen=True):
     """For some of the emptied folders, the mount point."""
     filled: list[str] = []
     """Those of the bare folders that hold files here."""
+    mounted: list[str] = []
+    """The mount points that lead to a folder which holds files."""
+    bared: list[str] = []
+    """Those that were mount points, and now hold files without their disks."""
 
 
 def check_folders(order: CheckFolders, base: Path) -> Folders:
-    """`base` is this worker's own folder."""
+    """`base` is this worker's own folder. What is closed to it counts as not there."""
     unmounted, points = {}, {mount.mountpoint for mount in psutil.disk_partitions(all=True)}
 
     def is_mounted(folder: str) -> bool:
@@ -60,28 +64,30 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         return folder + MOUNTED in order.noted and not (is_mounted(folder) or is_same(folder))
 
     def is_cleared(folder: str) -> bool:
-        is_plain = folder + MOUNTED not in order.noted and not (base / folder).is_symlink()
+        is_plain = folder + MOUNTED not in order.noted and not _is(Path.is_symlink, base / folder)
         return is_plain and "=" in Path(folder).name and is_same(str(Path(folder).parent))
 
     for folder in order.emptied:
         chain = with_parents([folder])
-        nearest = next((above for above in chain if (base / above).is_dir()), chain[-1])
+        nearest = next((above for above in chain if _is(Path.is_dir, base / above)), chain[-1])
         if mounts := [each for each in chain if is_lost(each)]:
             unmounted[folder] = mounts[-1]
-        elif folder in order.witnesses and (base / order.witnesses[folder]).is_file():
+        elif folder in order.witnesses and _is(Path.is_file, base / order.witnesses[folder]):
             unmounted[folder] = folder  # it was away only while it was listed
         elif not (is_same(nearest) or is_cleared(nearest) or _has_files(base / nearest)):
             unmounted[folder] = nearest
     holding, kept = with_parents(order.holding), with_parents(unmounted)
     identities = {folder: _identity(base / folder) for folder in holding}
-    identities |= {f + MOUNTED: 1 for f in holding if is_mounted(f)}
+    mounted = list(filter(is_mounted, holding))
+    identities |= {f + MOUNTED: 1 for f in mounted}
     changed = {f for f in holding if order.noted.get(f, identities[f]) != identities[f]}
     kept += changed - _still_holding(order, base, changed, identities)
     identities |= {
         f + MOUNTED: 1 for f in holding if f not in changed and f + MOUNTED in order.noted
     }
     identities |= _only(order.noted, kept + [f + MOUNTED for f in kept])
-    return Folders(identities, unmounted, [f for f in order.bare if _has_files(base / f)])
+    filled = [f for f in order.bare if _has_files(base / f)]
+    return Folders(identities, unmounted, filled, mounted, list(filter(is_lost, holding)))
 
 
 def _still_holding(
@@ -96,6 +102,12 @@ def _still_holding(
 def with_parents(folders: Iterable[str]) -> list[str]:
     paths = (path for folder in folders for path in (Path(folder), *Path(folder).parents))
     return list(dict.fromkeys(map(str, paths)))
+
+
+def _is(kind: Callable[[Path], bool], path: Path) -> bool:
+    with suppress(PermissionError):
+        return kind(path)
+    return False
 
 
 def _only(noted: Mapping[str, int], folders: list[str]) -> dict[str, int]:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.looking import Differences, differences
-from foresum.coordinator.catalog.mounting import folder_of, scopes_of
+from foresum.coordinator.catalog.mounting import folder_of, not_back, scopes_of
 from foresum.ledger import View
 from foresum.model.codec import decode
 from foresum.model.entry import Places
@@ -46,18 +46,22 @@ def may_share_files(*sources: str) -> bool:
     return is_nested and all(source.startswith(ON_WORKERS) for source in sources)
 
 
-def unmounted_in(places: Places) -> set[str]:
-    return {key for holder, lost in places.unmounted.items() for key in _keys(holder, lost)}
+def unmounted_in(places: Places) -> dict[str, int]:
+    return _keyed(places.unmounted)
 
 
-def unmounted_of(view: View, name: str, table: Table | None) -> set[str]:
-    """What dropped tables of that name were missing, less where the present one has files."""
+def unmounted_of(view: View, name: str, table: Table | None) -> dict[str, int]:
+    """What dropped tables of that name were missing, less what the present one has back."""
     record = view.get(unmounted_key(name))
-    lost = decode(record.value, set[str]) if record else set()
-    for holder in _holders(lost):
-        paths = (c.path for c in (table.chunks if table else ()) if holder in c.holders)
-        lost -= _keys(holder, scopes_of(set(map(folder_of, paths))))
-    return lost
+    lost: dict[str, dict[str, int]] = {}
+    for key, stamp in decode(record.value, dict[str, int]).items() if record else ():
+        holder, _, scope = key.partition(WITHIN)
+        lost.setdefault(holder, {})[scope] = stamp
+    chunks = table.chunks if table else []
+    for holder in lost:
+        files = ((c.path, stamp) for c in chunks for h, stamp, _ in c.copies if h == holder)
+        lost[holder] = not_back(lost[holder], files)
+    return _keyed(lost)
 
 
 def wholly(barred: Iterable[str]) -> set[str]:
@@ -149,6 +153,10 @@ def _bars(holder: str, seen: Seen, barred: Mapping[str, float]) -> list[tuple[Li
 
 def _keys(holder: str, scopes: Iterable[str]) -> set[str]:
     return {holder + WITHIN + scope for scope in scopes}
+
+
+def _keyed(lost: Mapping[str, Mapping[str, int]]) -> dict[str, int]:
+    return {h + WITHIN + scope: stamp for h in lost for scope, stamp in lost[h].items()}
 
 
 def _holders(keys: Iterable[str]) -> set[str]:

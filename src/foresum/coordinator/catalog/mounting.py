@@ -13,8 +13,11 @@ from foresum.model.errors import Error, TableError
 from foresum.model.table import Table
 from foresum.tables import SHARED, Listed, s3
 from foresum.tables.mounts import CheckFolders, Folders, with_parents
+from foresum.tables.watching import Seen
 
-WITNESS_SECONDS = 2.0
+WITNESS_SECONDS, DROP_SECONDS = 2.0, 5.0
+Lost = dict[str, dict[str, int]]
+"""As `Places.unmounted`."""
 
 
 async def refuse_unmounted(looker: Looker, source: str, looks: Looks) -> None:
@@ -71,7 +74,10 @@ async def note_folders(
     news = {h: [f for f in r.files if _folder(f) not in noted.get(h, ())] for h, r in seen.items()}
     news = {holder: files for holder, files in news.items() if files}
     found = await check_folders(workers, source, looks, news, {}, places)
-    return {h: Folders(noted.get(h, {}) | reply.identities, {}) for h, reply in found.items()}
+    return {
+        h: Folders(noted.get(h, {}) | reply.identities, {}, mounted=reply.mounted)
+        for h, reply in found.items()
+    }
 
 
 def keep_unmounted(
@@ -105,17 +111,55 @@ async def check_replaced(
     return dict(zip(holders, await ask_each(workers, orders, Folders), strict=True))
 
 
+async def check_dropped(workers: Workers, held: Mapping[str, list[Listed]], places: Places) -> Lost:
+    """With the disks that have gone since the table's last survey. No worker holds it up."""
+    folders: dict[str, Folders] = {}
+
+    async def ask(holder: str, worker: Worker) -> None:
+        order = CheckFolders([], sorted(_folders(held[holder])), places.folders.get(holder, {}))
+        with suppress(Error):
+            folders[holder] = await worker.link.call(order, Folders, DROP_SECONDS)
+
+    await asyncio.gather(*(ask(h, worker) for h, worker in workers.live.items() if h in held))
+    return still_unmounted(places, folders, held, {})
+
+
 def still_unmounted(
-    places: Places, folders: Mapping[str, Folders], looks: Looks
-) -> dict[str, list[str]]:
+    places: Places,
+    folders: Mapping[str, Folders],
+    held: Mapping[str, list[Listed]],
+    seen: Mapping[str, Seen],
+) -> Lost:
     """The table may have let go of their files, which a purge must then keep from returning."""
-    left = {holder: set(lost) for holder, lost in places.unmounted.items()}
+    left = {holder: dict(lost) for holder, lost in places.unmounted.items()}
     for holder in folders.keys() - {SHARED}:
-        for folder, mount in folders[holder].unmounted.items():
-            left.setdefault(holder, set()).update((folder, f"{mount}/"))
-    for holder in left.keys() & looks.seen.keys():
-        left[holder] -= scopes_of(_folders(looks.seen[holder].files))
-    return {holder: sorted(lost) for holder, lost in left.items() if lost}
+        reply = folders[holder]
+        lost = _newest_lost(reply, held.get(holder, [])) | left.get(holder, {})
+        back = tuple(tree for mount in reply.mounted if (tree := f"{mount}/") in lost)
+        left[holder] = {s: stamp for s, stamp in lost.items() if not f"{s}/".startswith(back)}
+    for holder in left.keys() & seen.keys():
+        left[holder] = not_back(left[holder], ((f.path, f.stamp) for f in seen[holder].files))
+    return {holder: lost for holder, lost in left.items() if lost}
+
+
+def not_back(lost: Mapping[str, int], files: Iterable[tuple[str, int]]) -> dict[str, int]:
+    """`files` are paths and stamps. One newer than all that were lost may be on the bare folder."""
+    oldest: dict[str, int] = {}
+    for path, stamp in files if lost else ():
+        folder = folder_of(path)
+        oldest[folder] = min(stamp, oldest.get(folder, stamp))
+    back = {s for f, stamp in oldest.items() for s in scopes_of({f}) if stamp <= lost.get(s, -1)}
+    return {scope: stamp for scope, stamp in lost.items() if scope not in back}
+
+
+def _newest_lost(reply: Folders, held: Iterable[Listed]) -> dict[str, int]:
+    lost: dict[str, int] = {}
+    for file in held if reply.unmounted or reply.bared else ():
+        scopes = [f"{mount}/" for mount in reply.bared if file.path.startswith(f"{mount}/")]
+        if mount := reply.unmounted.get(_folder(file)):
+            scopes += [_folder(file), f"{mount}/"]
+        lost |= {scope: max(file.stamp, lost.get(scope, 0)) for scope in scopes}
+    return lost
 
 
 def scopes_of(folders: set[str]) -> set[str]:

@@ -261,17 +261,15 @@ class Catalog:
             if entry:
                 self.access.require_table(caller, entry, "drop")
                 with suppress(NotFound, Unavailable):  # a damaged table can still be dropped
-                    view, lost = (
-                        self._mirror.records,
-                        unmounted_in(await self.refresher.places(entry)),
-                    )
-                    if unmounted_key(name) in view:
-                        table = None
-                        with suppress(NotFound, Unavailable):
-                            table = await self.refresher.table(entry) if entry.table else None
-                        lost |= unmounted_of(view, name, table)
+                    places, table = await self.refresher.places(entry), None
+                    with suppress(NotFound, Unavailable):
+                        if entry.table and entry.source.startswith(ON_WORKERS):
+                            table = await self.refresher.table(entry)
+                            places = await surveying.last_places(self._workers, table, places)
+                    view = self._mirror.records
+                    lost = unmounted_in(places) | unmounted_of(view, name, table)
                     if lost or unmounted_key(name) in view:
-                        left = {unmounted_key(name): encode(sorted(lost))}
+                        left = {unmounted_key(name): encode(lost)}
             await attempt.commit(None, revision, beside=left)
 
         await attempt.run(step)

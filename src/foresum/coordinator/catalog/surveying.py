@@ -21,6 +21,7 @@ from foresum.coordinator.catalog import barring
 from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.looking import Looker, Looks, differences
 from foresum.coordinator.catalog.mounting import (
+    check_dropped,
     check_folders,
     check_replaced,
     keep_unmounted,
@@ -96,7 +97,7 @@ async def survey(
     replaced = await check_replaced(looker.workers, looks, held, past.places)
     forgotten = barring.still_forgotten(past.forgotten | (held.keys() - seen.keys()), seen)
     places = Places(sorted(seen), forgotten=forgotten, barred=dict(past.barred))
-    places = replace(places, unmounted=still_unmounted(past.places, replaced, looks))
+    places = replace(places, unmounted=still_unmounted(past.places, replaced, held, seen))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
     return Surveyed(table, places, _told(erased), _doubts(seen))
 
@@ -154,7 +155,7 @@ async def resurvey(
         folders = await check_folders(workers, source, looks, looked, held, places)
     else:
         held, folders = {}, await note_folders(workers, source, looks, places)
-    unmounted = still_unmounted(places, folders, looks)
+    unmounted = still_unmounted(places, folders, held, seen)
     if forget_absent:
         folders = await check_folders(workers, source, looks, looked, {}, places)
     for basis in part, previous:
@@ -177,6 +178,12 @@ async def resurvey(
     is_partial = bool(found.uncounted and basis.everything - after.everything)
     problems = left_out + found.left_out, unsure + found.unsure
     return Surveyed(table, places, *problems, is_settling, is_partial)
+
+
+async def last_places(workers: Workers, table: Table, places: Places) -> Places:
+    """Of a table that is being dropped."""
+    held = await asyncio.to_thread(_as_listings, table) if table.holders else {}
+    return replace(places, unmounted=await check_dropped(workers, held, places))
 
 
 def expected(source: str, table: Table, places: Places) -> set[str]:

@@ -121,7 +121,7 @@ class Beginning:
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
         forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
         table = await self.refresher.table(old) if old and old.source else None
-        forgotten |= barring.unmounted_of(view, name, table)
+        forgotten.update(barring.unmounted_of(view, name, table))
         purge = barring.begun(purge, last, old.source if old else "", forgotten)
         if old and old.source:
             return await self._afresh(old, purge)

@@ -1,0 +1,47 @@
+"""What is noted of a worker's lost disks, so that a purge can bar their files."""
+
+import errno
+import os
+from types import SimpleNamespace
+
+import psutil
+
+from foresum.coordinator.catalog.mounting import still_unmounted
+from foresum.model.entry import Places
+from foresum.tables import Listed
+from foresum.tables.mounts import CheckFolders, check_folders
+
+
+def test_a_mount_point_that_is_written_to_at_once_is_lost_until_it_is_mounted(
+    tmp_path, monkeypatch
+):
+    mounts = [SimpleNamespace(mountpoint=str(tmp_path / "disk"))]
+    monkeypatch.setattr(psutil, "disk_partitions", lambda **_: mounts)
+    (tmp_path / "disk/d").mkdir(parents=True)
+    noted = check_folders(CheckFolders(["disk/d"], [], {}), tmp_path).identities
+    (tmp_path / "disk").rename(tmp_path / "away")
+    (tmp_path / "disk/d").mkdir(parents=True)
+    old, new = Listed("disk/d/a", 1, 10), Listed("disk/d/b", 1, 20)
+
+    def note(places):
+        folders = {"w": check_folders(CheckFolders(["disk/d"], [], noted), tmp_path)}
+        return still_unmounted(places, folders, {"w": [old]}, {"w": SimpleNamespace(files=[new])})
+
+    mount = mounts.pop()
+    assert (lost := note(Places())) == {"w": {"disk/": 10}}
+    mounts.append(mount)
+    assert not note(Places(unmounted=lost))
+
+
+def test_a_folder_of_a_replaced_table_may_be_closed(tmp_path, monkeypatch):
+    """No mode closes a folder to root."""
+
+    def stat(path, real=os.stat, **options):
+        if "closed/" in str(path):
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return real(path, **options)
+
+    (tmp_path / "closed/d").mkdir(parents=True)
+    noted = check_folders(CheckFolders(["closed/d"], [], {}), tmp_path).identities
+    monkeypatch.setattr(os, "stat", stat)
+    assert not check_folders(CheckFolders([], ["closed/d"], noted), tmp_path).unmounted

@@ -370,3 +370,28 @@ def test_a_list_keeps_values_that_only_compare_equal(desk, x, source):
 def test_a_pick_keeps_the_sign_of_a_zero(desk, sql, source):
     sql = sql.format(x=ZERO, t=source)
     assert rows(desk.answer(sql)) == duckdb.connect().register("large", ROWS).sql(sql).fetchall()
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "(SELECT name, rate, count(*) n FROM large GROUP BY ALL)",
+        "(SELECT DISTINCT name, rate, sign(id) n FROM large)",
+        "(SELECT name, rate, sign(id) n FROM large ORDER BY code LIMIT 3)",
+        "(SELECT name, count(*) n FROM large GROUP BY ALL) JOIN small USING (name)",
+        "(SELECT name, rate, count(*) n FROM (FROM large UNION ALL FROM large) GROUP BY ALL)",
+    ],
+)
+@pytest.mark.parametrize(
+    "items",
+    [
+        "arg_max(name, n), arg_max(rate, n)",
+        "arg_min_null(name, n), min_by(rate, n)",
+        "arg_max(name, n) FILTER (rate > 0), arg_max(rate, n) FILTER (0 < rate)",
+        "first(name), first(rate)",
+        "list(name)[1], list(rate)[1]",
+    ],
+)
+def test_picks_over_groups_that_tie_are_of_one_group(desk, items, source):
+    there = [("gbp", 130), ("eur", 110), ("jpy", 1)]
+    assert rows(desk.answer(f"SELECT {items} FROM {source}"))[0] in there

@@ -15,14 +15,15 @@ from foresum.sql.reduce import ENDS, EXTREMES
 def settle_picks(drafter: Drafter, select: Node, calls: list[Node]) -> None:
     """`calls` are a SELECT's aggregates and windows."""
     is_large = bool(drafter.rows_in(select["from_table"]))
+    may_fold = drafter.reads_large(select["from_table"])  # an aggregation of groups is folded too
     for end in ("min", "max"):
         picks = [call for call in calls if _end_of(call) == end]
         for each in alike(select, picks, partial(_order, drafter)):
             values = values_of(each)
             if is_large and each[0]["class"] != "WINDOW" and not values[1:]:
                 continue  # the fold settles it
-            if not any(map(sorts_of, each)) and not is_large:
-                continue  # DuckDB takes the first row that it meets
+            if not any(map(sorts_of, each)) and not (may_fold and values[1:]):
+                continue  # it stands alone, or DuckDB takes the first row that it meets
             for call, keys in zip(each, tie_keys(drafter, each), strict=True):
                 if not sorts_of(call):
                     become(call, _as_first(drafter, call) | {"alias": call["alias"]})

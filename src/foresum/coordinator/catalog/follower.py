@@ -21,11 +21,18 @@ from math import inf
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.looking import LOOK_SECONDS, Looker, Looks, differences
+from foresum.coordinator.catalog.looking import (
+    LOOK_SECONDS,
+    Looker,
+    Looks,
+    differences,
+    has_overtaken,
+)
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.coordinator.catalog.surveying import await_workers, expected, in_brief
 from foresum.model.entry import Entry, Places
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
+from foresum.model.table import Table
 from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, SHARED
 from foresum.wire import Link
@@ -255,7 +262,12 @@ class Follower:
         return expected(entry.source, await refresher.table(entry), await refresher.places(entry))
 
     async def _look_and_take(self, due: set[str], within: float) -> Looks:
-        """Gives the looks that `entry` now accounts for."""
+        """Gives the looks that `entry` now accounts for.
+
+        While files keep coming, other coordinators may always be first to take them. It is enough
+        that they have taken all that one of its own looks saw.
+        """
+        outrun: list[tuple[Table, Looks]] = []
         while True:
             entry = self.entry
             places = await self._refresher.places(entry)
@@ -269,6 +281,12 @@ class Follower:
                 self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
                 self._unsettled_since = inf
                 return looks
+            table = await self._refresher.table(entry)
+            for before, earlier in reversed(outrun) if not entry.refresh_problem else ():
+                if await asyncio.to_thread(has_overtaken, table, looks, before, earlier):
+                    self.doubts = {h: why for h, why in self.doubts.items() if h not in looks.seen}
+                    self._stirred.update(looks.seen)
+                    return looks._replace(as_of=earlier.as_of)
             began = time.monotonic()
             try:
                 async with self._refresher.turn(entry.name):
@@ -279,6 +297,7 @@ class Follower:
                 self._retry_at = time.monotonic() + 4 * rest
             if taken:
                 return taken
+            outrun.append((table, looks))
 
     async def _look(self, places: Places, holders: set[str], within: float = 0.0) -> Looks:
         timeout = HOLDER_SECONDS if self.entry.source.startswith(ON_WORKERS) else LOOK_SECONDS

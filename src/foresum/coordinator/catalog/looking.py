@@ -76,6 +76,20 @@ def differences(table: Table, holder: str, seen: Seen) -> Differences:
     return found
 
 
+def has_overtaken(table: Table, looks: Looks, before: Table, earlier: Looks) -> bool:
+    """Whether the table lacks only files that came after the `earlier` looks at that of `before`.
+
+    Those tell only what differed then. The later `looks` vouch for all else.
+    """
+    for holder, seen in looks.seen.items():
+        then, now = earlier.seen.get(holder), differences(table, holder, seen)
+        if then is None or then.doubt or seen.doubt or any(differences(table, holder, then)):
+            return False
+        if now.lost or any(copy_of(before, holder, path) for path in now.new):
+            return False
+    return True
+
+
 def copy_of(table: Table, holder: str, path: str) -> Listed | None:
     """What the holder would list at this path, if nothing had changed."""
     chunk = table.by_path.get(path)

@@ -96,3 +96,40 @@ def test_a_row_that_equals_the_header_can_be_kept(engine, tmp_path, titles):
         table_of(engine, tmp_path, text, header=True, skip=titles)
     table = table_of(engine, tmp_path, header=False, skip=titles + 1, columns=("source", "target"))
     assert contents(engine, table) == [("a", "b"), ("source", "target")]
+
+
+@pytest.mark.parametrize(
+    ("doubtful", "witness"),
+    [
+        (CHANCE, "shop,n\nTotal Wine,1\nAldi,5\n"),
+        ("k,n\n" + "a" * 4090 + ",1", "k,n\nb,2"),
+        ("k;n\na;1.500\n", "k;n\nb;1.5\n"),
+    ],
+    ids=["total", "ending", "point"],
+)
+def test_a_doubt_stays_settled_when_the_file_that_settled_it_goes(
+    engine, tmp_path, doubtful, witness
+):
+    table = table_of(engine, tmp_path, doubtful, witness)
+    first = contents(engine, table)[: -witness.strip().count("\n")]
+    (tmp_path / "1.csv").unlink()
+    for _ in range(2):
+        table = add(engine, tmp_path, table)
+        assert contents(engine, table) == first and not table.layout.notes
+    with pytest.raises(TableError):
+        add(engine, tmp_path)
+
+
+def test_headers_stay_headers_when_the_file_that_showed_it_goes(engine, tmp_path):
+    table = table_of(engine, tmp_path, "k,a\nx,y\n", "k,b\nx,y\n", "k,a,b,n\nx,y,z,1\n")
+    (tmp_path / "2.csv").unlink()
+    assert len(add(engine, tmp_path, table).chunks) == 2
+    with pytest.raises(TableError, match="first line"):
+        add(engine, tmp_path)
+
+
+def test_a_settled_doubt_excuses_no_other(engine, tmp_path):
+    table = table_of(engine, tmp_path, CHANCE, "shop,n\nTotal Wine,1\nAldi,5\n")
+    (tmp_path / "1.csv").unlink()
+    (tmp_path / "2.csv").write_text(CHANCE.replace("Total Wine", "Report Total"))
+    assert [chunk.id for chunk in add(engine, tmp_path, table).chunks] == [0]

@@ -6,14 +6,14 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from deltalake import convert_to_deltalake
+from deltalake import convert_to_deltalake, write_deltalake
 from msgspec.structs import replace
 from pyiceberg import types
 
 import foresum
 from foresum.model.errors import ChunkError, TableError
 from foresum.tables import list_files, misreading, s3
-from tests.tables.rig import add, ask, summary, write
+from tests.tables.rig import add, ask, contents, summary, table_of, write
 from tests.tables.test_lakes import catalog_in, hinted, iceberg, read, rows
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*may differ from its files")
@@ -117,6 +117,81 @@ def test_a_folder_must_hold_a_value_of_its_stated_type(engine, tmp_path, kind, g
     old = replace(old, chunks=[replace(old.chunks[0], path=str(path))])
     with pytest.raises(TableError, match="the folder k="):
         misreading.refuse_misread_folders(old)
+
+
+@pytest.mark.parametrize("kind", ["TIMESTAMPTZ", "TIMESTAMPTZ_NS", "TIMESTAMP", "DATE"])
+@pytest.mark.parametrize(
+    "value",
+    [dt.date(2024, 1, 1), dt.datetime(2024, 1, 1, 3), dt.datetime(2024, 1, 1, 3, tzinfo=dt.UTC)],
+)
+def test_a_partition_takes_a_stated_type_as_a_stored_column_does(engine, tmp_path, value, kind):
+    write_deltalake(tmp_path, rows(1, 2, k=[value, None], own=[value, None]), partition_by=["k"])
+    table = add(engine, tmp_path, types={"k": kind, "own": kind})
+    misreading.refuse_misread_folders(as_of_the_last_release(table))
+    least = {*summary(table, "min", "k")} - {None}
+    engine.use_time_zone("America/New_York")
+    same = ask(engine, table, "SELECT bool_and(k IS NOT DISTINCT FROM own) FROM t")
+    engine.use_time_zone("UTC")
+    assert same == [(True,)] and least == {*ask(engine, table, "SELECT min(own) FROM t")[0]}
+
+
+@pytest.mark.parametrize(
+    ("kind", "good", "bad", "is_told_by_text"),
+    [
+        ("TIMESTAMPTZ", "2026-03-01 02:00:00+01", "2026-03-01 02:00:00", False),
+        ("TIMESTAMPTZ", "2026-03-01 02:00:00+01", "01-03-26", True),
+        ("DATE", "2026-03-01", "01-03-26", True),
+        ("INTEGER", "01", "1.5", True),
+    ],
+)
+def test_a_partition_must_hold_a_value_of_its_stated_type(
+    engine, tmp_path, kind, good, bad, is_told_by_text
+):
+    write_deltalake(tmp_path, rows(1, k=[good]), partition_by=["k"])
+    old = as_of_the_last_release(add(engine, tmp_path, types={"k": kind}))
+    misreading.refuse_misread_folders(old)
+    write_deltalake(tmp_path, rows(2, k=[bad]), mode="append")
+    with pytest.raises(TableError, match="the partition k="):
+        add(engine, tmp_path, types={"k": kind})
+    if is_told_by_text:
+        with pytest.raises(TableError, match="the partition k="):
+            misreading.refuse_misread_folders(replace(old, chunks=add(engine, tmp_path).chunks))
+
+
+@pytest.mark.parametrize(
+    ("suffix", "texts"),
+    [
+        ("csv", ["k,n\nNA,1\n", "k,n\nSA,2\n", "k,n\n,3\n"]),
+        ("jsonl", ['{"k":"NA","n":1}\n', '{"k":"SA","n":2}\n', '{"k":null,"n":3}\n']),
+    ],
+)
+def test_a_folder_does_not_replace_a_stored_word_for_null(engine, tmp_path, suffix, texts):
+    (folder := tmp_path / "k=west").mkdir()
+    for number, text in enumerate(texts):
+        (folder / f"{number}.{suffix}").write_text(text)
+    table = add(engine, tmp_path)
+    assert contents(engine, table) == [("NA", 1), ("SA", 2), ("west", 3)]
+    assert summary(table, "min", "k")[0] in (None, "NA") and not summary(table, "nulls", "k")[0]
+
+
+@pytest.mark.parametrize("code", ["1234e567", "9876E543", "0e123456"])
+def test_a_code_that_is_no_double_is_text(engine, tmp_path, code):
+    table = table_of(engine, tmp_path, f"id,n\n{code},1\n12345678,2\n")
+    assert contents(engine, table) == sorted([("12345678", 2), (code, 1)])
+    assert "read as text" in dict(table.layout.notes)["id"]
+
+
+@pytest.mark.parametrize("number", ["1e-400", "-1.5e+400", "0.001e-999"])
+def test_a_number_beyond_a_double_is_not_rounded_unasked(engine, tmp_path, number):
+    with pytest.raises(TableError, match="a DOUBLE keeps"):
+        table_of(engine, tmp_path, f"p,n\n{number},1\n0.5,2\n")
+    assert len(contents(engine, table_of(engine, tmp_path, types={"p": "DOUBLE"}))) == 2
+
+
+def test_zeros_and_infinities_are_doubles(engine, tmp_path):
+    values = ["0", "0.0", "0.000e+00", "0.0E000", "0e0", "inf", "-Infinity", "1e308", "4.9e-324"]
+    table = table_of(engine, tmp_path, "p\n" + "\n".join(values) + "\n")
+    assert contents(engine, table) == sorted((float(value),) for value in values)
 
 
 @pytest.mark.parametrize("is_in_s3", [False, True])

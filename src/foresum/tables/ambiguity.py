@@ -21,19 +21,25 @@ from foresum.tables.totals import counted_twice
 FIGURES = re.compile(r"\W{0,2}\d[\d\W]*|\d\d?\W[A-Za-z]{3,9}\W\d{2,4}\b.*")
 
 
-def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> None:
-    """`examples` has each shape, with the name of one file."""
+def refuse_misread_csv(
+    examples: Mapping[Shape, str], reader: ReaderOptions, taken: Collection[Shape]
+) -> None:
+    """`examples` has each shape, with the name of one file.
+
+    The table has `taken` some before. Their doubts stay settled if the files that settled them go.
+    """
     if reader.header is None:
-        _refuse_lone_headers(examples)
+        _refuse_lone_headers(examples, taken)
     stated = {name.lower() for name in reader.types}
-    for shape, column, summed in _doubtful_totals(examples):
+    for shape, column, summed in _doubtful_totals(examples, taken):
         if column.lower() not in stated:
             raise TableError(
                 f"{examples[shape]} {counted_twice(summed)}. If its label is only a name, "
                 f"state {column} as VARCHAR in `types`"
             )
     endings = {shape.dialect.ending: path for shape, path in examples.items()}
-    if "block" in endings and "open" not in endings:  # some writers never end their last lines
+    is_usual = "open" in endings or any(shape.dialect.ending == "block" for shape in taken)
+    if "block" in endings and not is_usual:  # some writers never end their last lines
         raise TableError(
             f"{endings['block']} seems to be cut short: its last line has no end, and it stops at "
             "the end of a block, as when a writer is killed or fills its disk. "
@@ -44,7 +50,7 @@ def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> 
         shape.dialect.has_sure_point
         or (shape.dialect.separator == "," and any(c.type == "DOUBLE" for c in shape.columns))
         for shape in examples
-    )
+    ) or any(shape.dialect.separator == ";" and shape.dialect.doubtful_points for shape in taken)
     for shape, path in examples.items():
         is_foreign = commas or (shape.dialect.separator == ";" and not has_sure_points)
         if is_foreign and shape.dialect.doubtful_points:
@@ -55,24 +61,25 @@ def refuse_misread_csv(examples: Mapping[Shape, str], reader: ReaderOptions) -> 
             )
 
 
-def _doubtful_totals(shapes: Collection[Shape]) -> Iterator[tuple[Shape, str, str]]:
-    """Those whose labels no other file shows to be mere names."""
+def _doubtful_totals(
+    shapes: Collection[Shape], taken: Collection[Shape] = ()
+) -> Iterator[tuple[Shape, str, str]]:
+    """Those whose labels no other file shows, or has shown, to be mere names."""
     names = {name for shape in shapes for name in shape.dialect.mere_names}
+    names |= {label for shape in taken for _, label, _ in shape.dialect.doubtful_totals}
     for shape in shapes:
         for column, label, summed in shape.dialect.doubtful_totals:
             if label not in names:
                 yield shape, column, summed
 
 
-def _refuse_lone_headers(examples: Mapping[Shape, str]) -> None:
+def _refuse_lone_headers(examples: Mapping[Shape, str], taken: Collection[Shape]) -> None:
     """A line of text above only text is known for a header by files that have other types.
 
     But not if it shares no name with a file that has the same types.
     """
-    headers = {
-        (tuple(c.name.lower() for c in shape.columns), tuple(c.type for c in shape.columns)): path
-        for shape, path in examples.items()
-    }
+    headers = {_header(shape): path for shape, path in examples.items()}
+    settled = set(map(_header, taken))
     known = {
         column.name.lower()
         for shape in examples
@@ -83,11 +90,16 @@ def _refuse_lone_headers(examples: Mapping[Shape, str]) -> None:
         for (other, others_kinds), where in headers.items():
             is_alien = len(names) > 1 and kinds == others_kinds and set(other).isdisjoint(names)
             is_doubted = is_alien or (set(other) != set(names) and not known.issuperset(names))
-            if len(other) == len(names) and is_doubted:
+            is_settled = settled >= {(names, kinds), (other, others_kinds)}
+            if len(other) == len(names) and is_doubted and not is_settled:
                 raise TableError(
                     f"the first line of {path} differs from that of {where}, and nothing shows "
                     f"it to be a header. {STATE_HEADER}"
                 )
+
+
+def _header(shape: Shape) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    return tuple(c.name.lower() for c in shape.columns), tuple(c.type for c in shape.columns)
 
 
 def refuse_rounding(
@@ -156,6 +168,7 @@ def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[
         spelt[name.lower()]: f"{name} labels a row that may be a total. "
         f"It is counted as a row, since the type of {name} is stated"
         for _, name, _ in _doubtful_totals(layout.shapes)
+        if spelt[name.lower()] in layout.stated
     }
     for i, column in enumerate(layout.columns):
         if column.type != "VARCHAR" or column.name in layout.stated:

@@ -43,7 +43,7 @@ from foresum.model.table import (
 from foresum.tables import ambiguity, partitions, summaries
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
-from foresum.tables.lakes.evolution import declared_columns, uncovered
+from foresum.tables.lakes.evolution import declared_columns, uncovered, zoneless
 from foresum.tables.lakes.finding import Source
 from foresum.tables.listing import Listed, kind_of, list_files, settle
 from foresum.tables.misreading import was_misread
@@ -347,11 +347,14 @@ class Survey:
         used: dict[Shape, str] = {shapes[number]: path for number, path in examples.items()}
         stated, is_text = stated_types(engine, self._reader.types), self.format != "parquet"
         if self.format == "csv":
-            ambiguity.refuse_misread_csv(used, self._reader)
+            old = self._previous.layout.shapes if self._previous else ()
+            judged = [shape for n, shape in enumerate(old) if n not in self._outdated]
+            ambiguity.refuse_misread_csv(used, self._reader, judged)
         as_text = [key for key, kind in stated.items() if kind == "VARCHAR"]
         by_folder = partitions.folder_values(engine, chunks, shapes, as_text)
         if self._declared:
             columns = declared_columns(engine, self._declared, used, stated)
+            partitions.refuse_misfits(engine, by_folder, stated, zoneless(self._declared))
         else:
             partitions.refuse_half_stored(used, self._source)
             partitions.refuse_misfits(engine, by_folder, stated)

@@ -62,6 +62,14 @@ def converted(column: Column, quirks: Collection[Quirk], kind: str, is_stated: b
     return value
 
 
+def given(text: str | None, kind: str) -> str:
+    """A partition's value, ready to be cast to `kind`."""
+    if text is None:
+        return "NULL"
+    is_bare = is_instant(kind) and not re.search(WITH_OFFSET, text)
+    return _in_utc(literal(text), "TIMESTAMP", kind) if is_bare else literal(text)
+
+
 def may_lose_fractions(stored: str, kind: str) -> bool:
     has_room = re.search("VARCHAR|JSON|DOUBLE|FLOAT|DECIMAL", stored)
     return stored != kind and bool(has_room and WHOLE_TYPE.search(kind))

@@ -119,7 +119,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         except QueryError as error:
             problems[path] = storage.explain(path, error)
         else:
-            keys = partition_keys(path, shape.columns)
+            keys = partition_keys(path, shape.columns, row.pop("worded", ()))
             if order.declared:
                 file = replace(file, logged=order.logged[path])
                 keys = given_keys(order.declared, order.logged[path], shape.columns)

@@ -46,7 +46,7 @@ def without_copies(table: Table, source: str) -> Table | None:
 
     Raises `TableError` if a folder may be either.
     """
-    if not _has_old_folders(table):
+    if not _has_old_partitions(table) or any(chunk.logged for chunk in table.chunks[:1]):
         return None
     held = defaultdict[str, list[str]](list)
     for chunk in table.chunks:
@@ -73,21 +73,22 @@ def without_copies(table: Table, source: str) -> Table | None:
     )
 
 
-def _has_old_folders(table: Table) -> bool:
-    is_plain = not any(chunk.logged for chunk in table.chunks[:1])
-    return is_plain and any(s.partitions and s.edition < FITTING for s in table.layout.shapes)
+def _has_old_partitions(table: Table) -> bool:
+    return any(s.partitions and s.edition < FITTING for s in table.layout.shapes)
 
 
 def refuse_misread_folders(table: Table, source: str = "") -> None:
-    """Raises `TableError` if a folder's text was taken for a value that it is not."""
+    """Raises `TableError` if a folder's text, or a log's, was taken for a value that it is not."""
     layout = table.layout
     stated = {c.name.lower(): c.type for c in layout.columns if c.name in layout.stated}
-    if not _has_old_folders(table):
+    is_logged = any(chunk.logged for chunk in table.chunks[:1])
+    if not (_has_old_partitions(table) and (stated or not is_logged)):
         return
     engine, as_text = Engine(), [key for key, kind in stated.items() if kind == "VARCHAR"]
     by_folder = partitions.folder_values(engine, table.chunks, layout.shapes, as_text)
-    partitions.refuse_misfits(engine, by_folder, stated)
-    if not layout.outdated:  # or else they are checked as they are inspected again
+    zoneless = stated.keys() if is_logged else None  # any may be: the log's types are not stored
+    partitions.refuse_misfits(engine, by_folder, stated, zoneless)
+    if not (is_logged or layout.outdated):  # those are checked as they are inspected again
         examples = {layout.shapes[chunk.shape]: chunk.path for chunk in reversed(table.chunks)}
         partitions.refuse_half_stored(examples, source)
         ambiguity.refuse_rounding(engine, layout, table.chunks, table.summaries)

@@ -30,9 +30,12 @@ FOLDER_TYPES = {
 }
 
 
-def partition_keys(path: str, stored: Sequence[Column]) -> tuple[str, ...]:
-    """The keys that give a file a column. A stored one with no type has no values either."""
-    names = {column.name.lower() for column in stored if column.type != UNTYPED}
+def partition_keys(path: str, stored: Sequence[Column], worded: Collection[str]) -> tuple[str, ...]:
+    """The keys that give a file a column.
+
+    A stored one with no type has no values either, unless it is `worded`: as text, `NA` is one.
+    """
+    names = {c.name.lower() for c in stored if c.type != UNTYPED or c.name in worded}
     return tuple(key for key in _texts(path) if key.lower() not in names)
 
 
@@ -71,9 +74,15 @@ def folder_values(
 
 
 def refuse_misfits(
-    engine: Engine, by_folder: Mapping[Column, pa.Table], stated: Mapping[str, str]
+    engine: Engine,
+    by_folder: Mapping[Column, pa.Table],
+    stated: Mapping[str, str],
+    zoneless: Collection[str] | None = None,
 ) -> None:
-    """A folder's text must be a value of its column's stated type, in only one way."""
+    """A folder's text, or a log's, must be a value of its column's stated type, in only one way.
+
+    A log also gives its `zoneless` keys. Their times are in UTC, as those of stored columns are.
+    """
     for key, values in by_folder.items():
         if (kind := stated.get(key.name.lower())) is None:
             continue
@@ -81,13 +90,16 @@ def refuse_misfits(
         fits = f"{cast} IS NOT NULL"
         if kind in INTEGERS:
             fits += f" AND coalesce(TRY_CAST(value AS DOUBLE) = {cast}::DOUBLE, true)"
+        elif is_instant(kind) and key.name.lower() in (zoneless or ()):
+            fits += f" AND NOT {has_odd_times('value', 'DATE')}"
         elif is_moment(kind):
             fits += f" AND NOT {has_odd_times('value', kind)}"
             advice = f" with the year first and {'an' if is_instant(kind) else 'no'} offset"
         sql = f"SELECT min(value) FROM folders WHERE NOT ({fits})"
         if (text := engine.query(sql, folders=values)[0][0].as_py()) is not None:
+            place = "folder" if zoneless is None else "partition"
             raise TableError(
-                f"the folder {key.name}={text} does not hold a {kind}{advice}. "
+                f"the {place} {key.name}={text} does not hold a {kind}{advice}. "
                 f"State another type for {key.name}, such as VARCHAR, and convert it in the query"
             )
 

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
 from foresum.tables import spelling
-from foresum.tables.conversion import converted, with_open_gaps
+from foresum.tables.conversion import converted, given, with_open_gaps
 from foresum.tables.partitions import folders
 from foresum.tables.schema import UNTYPED, is_temporal
 
@@ -163,7 +163,7 @@ def _select(
         else:
             values[key] = _parsed(column, layout.format, shape.dialect, types[key])
     for key, value in folders(first.chunk, shape.partitions, as_text).items():
-        values[key.lower()] = "NULL" if value is None else literal(value)
+        values[key.lower()] = given(value, types[key.lower()])
     outputs = [
         f"{values.get(name.lower(), 'NULL')}::{types[name.lower()]} AS {quote(name)}"
         for name in columns

@@ -159,16 +159,30 @@ def is_spelt(field: str, spelling: Spelling) -> str:
 
 
 def is_rounded(field: str, spelling: Spelling) -> str:
-    """Whether a number has digits that its DOUBLE would not print. An exponent marks a float."""
+    """Whether a number has digits that its DOUBLE would not print.
+
+    An exponent marks a float, which is lost only if it is out of range.
+    """
     number = f"trim({plain(field, spelling)})"
     places = rf"length(regexp_extract({number}, '\.(\d*[1-9])', 1))"
     printed = f"printf('%.*f', {places}, abs(TRY_CAST({number} AS DOUBLE)))"
     return (
-        f"CASE WHEN strlen({field}) <= {SURE_DIGITS} THEN false "
+        f"CASE WHEN {_is_out_of_range(field, spelling)} THEN true "
+        f"WHEN strlen({field}) <= {SURE_DIGITS} THEN false "
         f"WHEN TRY_CAST({number} AS DOUBLE)::VARCHAR = {number} THEN false "
         f"WHEN regexp_matches({number}, '[a-zA-Z]') THEN false "
         f"ELSE trim({printed}, '.0') <> trim({number}, '+-.0') END"
     )
+
+
+def is_code(field: str, spelling: Spelling) -> str:
+    """Whether it has only digits and an `e`, as a short hash may, and is no DOUBLE."""
+    return rf"regexp_full_match({field}, ' *\d+[eE]\d+ *') AND {_is_out_of_range(field, spelling)}"
+
+
+def _is_out_of_range(field: str, spelling: Spelling) -> str:
+    is_other = rf"regexp_matches({field}, '[1-9].*[eE]|^ *0[eE][1-9]\d\d')"
+    return f"if(abs({parsed(field, spelling)}) IN (0, 'inf'::DOUBLE), {is_other}, false)"
 
 
 def fits(field: str, spelling: Spelling) -> str:

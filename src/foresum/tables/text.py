@@ -17,7 +17,7 @@ from foresum.model.table import Column, FileFormat, Shape
 from foresum.model.types import FLOATS, INTEGERS, is_numeric
 from foresum.tables import spelling
 from foresum.tables.relation import as_copied, reader, text_field
-from foresum.tables.schema import is_ordered
+from foresum.tables.schema import UNTYPED, is_ordered
 from foresum.tables.spelling import DECIMAL_POINT, TEXT, Spelling, choose, fits, parsed
 
 PROPOSING_ROWS, STREAMED_ROWS = 2048, 8192
@@ -30,8 +30,9 @@ ANY_TOTAL = r"(?i)\W*((.* )?(sub-?)?totals?|sum)\b.*"
 TOTAL_PARTS = ("otal", "OTAL", "Sum", "SUM", "sum")
 """These are much faster to look for."""
 Summary = dict[str, Any]
-"""A file's row of summaries, with its own columns numbered. For CSV with text, it also tells
-whether any field `spans_lines`, and whether a row `has_total` as a label."""
+"""A file's row of summaries, with its own columns numbered. It names the `worded` ones, which
+have no type but have words such as `NA`. For CSV with text, it also tells whether any field
+`spans_lines`, and whether a row `has_total` as a label."""
 
 
 class TextFile:
@@ -74,6 +75,7 @@ class TextFile:
                     i, f"NOT {spelling.is_spelt(fields[i], DECIMAL_POINT)}"
                 )
         columns = tuple(Column(name, one.type) for name, one in zip(names, kept, strict=True))
+        summary["worded"] = [n for i, n in enumerate(names) if summary.pop(f"words{i}", 0)]
         facts = {n: v for n, v in summary.items() if not re.match("fits|rounded|point|sure", n)}
         return Shape(columns, dialect), facts | {"blocks": 1, "block_rows": summary["rows"]}
 
@@ -89,7 +91,7 @@ class TextFile:
         return list(self._engine.query(f"{values} ORDER BY 1 LIMIT {limit}")[0].to_pylist())
 
     def _kept(self, i: int, chosen: Spelling, summary: Summary) -> Spelling:
-        """The spelling, or a DECIMAL in the place of a DOUBLE that would lose digits."""
+        """The spelling, or a DECIMAL or text in the place of a DOUBLE that would lose digits."""
         name, field = self._shape.columns[i].name, self.fields[i]
         if not summary[f"fits{i}"]:
             is_odd = f"NOT {spelling.is_spelt(field, chosen)}"
@@ -100,6 +102,8 @@ class TextFile:
             )
         if not summary.get(f"rounded{i}"):
             return chosen
+        if self.find(i, spelling.is_code(field, chosen)):
+            return TEXT
         number = spelling.plain(field, chosen)
         places = rf"max(length(regexp_extract({number}, '\.(\d*[1-9])', 1)))"
         scale = min(DECIMAL_DIGITS + 1, self.aggregate(places))
@@ -121,6 +125,8 @@ class TextFile:
         for i, (field, one) in enumerate(zip(self.fields, chosen, strict=True)):
             value = parsed(field, one)
             outputs += [f"{fits(field, one)} AS fits{i}", f"count(*) - count({value}) AS nulls{i}"]
+            if one.type == UNTYPED:
+                outputs.append(f"count({field}) AS words{i}")
             if one.type == "DOUBLE" and TEXT in options[i]:  # found, and not stated
                 outputs.append(f"bool_or({spelling.is_rounded(field, one)}) AS rounded{i}")
             is_point = is_numeric(one.type) and one.type not in INTEGERS and not one.thousands

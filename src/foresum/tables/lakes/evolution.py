@@ -47,6 +47,15 @@ def _would_gain_zone(stored: str, kind: str) -> bool:
     return has_more and "TIME ZONE" in kind and not is_temporal(stored)
 
 
+def zoneless(declared: Declared) -> set[str]:
+    """The columns of dates, and of times with no zone, by lower-case name."""
+    return {
+        field.name.lower()
+        for field in declared.columns.schema
+        if pa.types.is_date(field.type) or (pa.types.is_timestamp(field.type) and not field.type.tz)
+    }
+
+
 def given_keys(declared: Declared, logged: Logged, stored: Iterable[Column]) -> tuple[str, ...]:
     """The columns whose values a file takes from the log."""
     own = {column.name.lower() for column in stored if declared.has_ids}

@@ -6,11 +6,14 @@ import math
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec import structs
 
 from foresum.engine import Engine
 from foresum.estimate.composing import Part, Unbounded, compose, demands_of
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
+from foresum.model.table import Column, Layout
+from foresum.planner import scripts
 from foresum.sql.inline import inline
 from foresum.sql.parse import parse, unparse
 from tests.waiting import eventually
@@ -93,11 +96,106 @@ def test_bounds_hold_wherever_the_stages_bounds_do(sql):
         "SELECT m, sum(m) FROM a GROUP BY ALL",
         "SELECT count(*), max(m) FROM a",
         "FROM a UNION FROM b",
+        "SELECT k, m FROM a WHERE COLUMNS('m') > 5",
+        "SELECT k, m FROM a WHERE COLUMNS('m') IN (SELECT weight FROM days)",
+        "SELECT k, m FROM a WHERE greatest(*COLUMNS(lambda c: c <> 'k')) > 5",
+        "SELECT a.k, m FROM a JOIN days ON COLUMNS('m') > weight",
+        "SELECT k, m FROM a WHERE a::TEXT > '5'",
+        "SELECT k, m FROM a, (SELECT m * 2 AS twice) WHERE twice > 5",
+        "SELECT k, m, copy FROM a, unnest([m]) AS copies(copy)",
+        "SELECT k, m FROM a, range(m::INTEGER)",
+        "SELECT k, m FROM (SELECT k, m, unnest(range(m::INTEGER)) FROM a)",
+        "SELECT m, s.* FROM (SELECT m, {'x': m} AS s FROM a)",
+        "SELECT unnest({'x': k, 'y': 0}), m FROM a",
     ],
 )
 def test_there_are_none_where_an_estimate_decides_the_rows(sql):
     with pytest.raises(Unbounded):
         demands_of(ENGINE, inlined(sql), DAYS, {"sa": part({}), "sb": part({})})
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT k, m FROM a WHERE EXISTS (SELECT * FROM days WHERE days.k = 'x')",
+        "SELECT k, m FROM a WHERE k IN (SELECT COLUMNS('k') FROM days)",
+        "SELECT k, a.m FROM a, (SELECT max(weight) AS m FROM days)",
+        "SELECT k, m FROM a, (SELECT upper(k) AS big) WHERE big = 'X'",
+        "SELECT k, m, unnest([1, 2]) FROM a WHERE upper(k) = 'X'",
+    ],
+)
+def test_stars_and_lateral_joins_that_touch_no_estimate_are_ready(sql):
+    assert answer(sql, part(A), part(B)).ready
+
+
+def doubted(rows):
+    """Its first row may yet leave."""
+    return Part(structs.replace(part(rows).answer, in_doubt=[0]), [1])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT (SELECT m FROM b) / 2",
+        "SELECT k, m / (SELECT m FROM b) FROM a",
+        "SELECT k, a.m + coalesce(b.m, 0) FROM a LEFT JOIN b USING (k)",
+        "SELECT k, a.m + coalesce(b.m, 0) FROM b RIGHT JOIN a USING (k)",
+        "SELECT k, a.m + coalesce(b.m, 0) FROM b FULL JOIN a USING (k)",
+        "SELECT k, a.m * (b.k IS NULL)::INTEGER FROM a LEFT JOIN b USING (k)",
+        "SELECT k, coalesce(m, 0) FROM days AS d LEFT JOIN (b JOIN days USING (k)) USING (k)",
+        "SELECT a.k, a.m / b.m FROM a, b",
+        "SELECT a.k, a.m FROM a JOIN b ON a.k = b.k OR a.k < b.k",
+        "SELECT d.k, b.m FROM b JOIN a USING (k), days AS d",
+        "SELECT k, b.m FROM a JOIN days USING (k), b",
+        "SELECT 'best', a.m FROM a JOIN b USING (k)",
+        "SELECT 'best', m FROM b UNION ALL FROM a",
+        "SELECT k, x * 2 FROM (SELECT a.k, b.m AS x FROM a, b)",
+        "SELECT 'best', x FROM (SELECT k, m AS x FROM b)",
+    ],
+)
+def test_a_value_that_may_outlast_a_doubtful_row_has_no_bounds(sql):
+    a, b = part({"x": A["x"]}), {"x": B["x"]}
+    found = answer(sql, a, doubted(b), error=0.1)
+    last = max(name for name in found.cells.column_names if name.startswith("hi"))
+    assert found.in_doubt and (found.ready, found.unseen) == (False, None)
+    assert all(found.cells[last][row].as_py() is None for row in found.in_doubt)
+    assert answer(sql, a, part(b), error=0.1).ready
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT k, m / (SELECT m FROM a) FROM b",
+        "SELECT b.*, b.m / a.m FROM a, b",
+        "SELECT * FROM b JOIN days USING (k)",
+        "SELECT k, a.m / b.m FROM b LEFT JOIN a USING (k)",
+        "SELECT a.k, a.m / b.m FROM a JOIN b USING (k)",
+        "SELECT a.k, a.m / b.m FROM a JOIN b ON a.k = b.k",
+        "SELECT days.k AS day, m FROM days, b WHERE b.k = days.k AND weight > 0",
+        "FROM b UNION ALL FROM a",
+    ],
+)
+def test_a_doubtful_row_that_would_leave_with_its_key_keeps_its_bounds(sql):
+    a, b = part({"x": A["x"]}), doubted({"x": B["x"]})
+    found = answer(sql, a, b, error=0.1)
+    assert (found.in_doubt, found.ready) == ([0], True)
+    assert not answer(sql, a, b._replace(shows_keys=False), error=0.1).ready
+
+
+@pytest.mark.parametrize(("keys", "is_ready"), [("k", True), ("k, j", False)])
+def test_a_doubtful_row_is_known_only_by_all_the_keys_of_its_stage(keys, is_ready):
+    sql = (
+        f"SELECT k, m / (SELECT avg(v) FROM t) AS x "
+        f"FROM (SELECT k, avg(v) AS m FROM t GROUP BY {keys} ORDER BY sum(j) LIMIT 1)"
+    )
+    columns = Column("k", "VARCHAR"), Column("j", "INTEGER"), Column("v", "DOUBLE")
+    layout = Layout("parquet", columns)
+    question = scripts.Question(Request(sql), 0.0, {"t": layout}, {})
+    course = scripts.course_of(ENGINE, question, {})
+    total = Part(Answer(pa.table({"v0": [2.0], "lo0": [2.0], "hi0": [2.0]}), [0], True), [0])
+    stages = zip(course.script.stages, course.plans, strict=True)
+    parts = {stage.name: doubted({"x": B["x"]}) if plan.keys else total for stage, plan in stages}
+    assert scripts.early_answer(ENGINE, question, course, {}, parts).ready == is_ready
 
 
 def test_the_misses_are_shared_among_the_estimates_in_a_value():

@@ -8,10 +8,10 @@ bounds at once, so each stage is given an equal share of the allowed misses: see
 It is sound only while estimates decide neither which rows there are nor how they pair up. So a
 join, filter, grouping, window or LIMIT that turns on an estimate raises `Unbounded`, and such a
 query is answered at the end. A stage may still lack rows. Where an outer join or a sum could be
-missing one, the bounds are open.
+missing one, the bounds are open. So they are where a value may outlast a row that is in doubt.
 
-`answers` judges the bounds, `queries` walks the query, `selects` bounds one SELECT, and `rows` has
-what passes between them.
+`answers` judges the bounds, `queries` walks the query, `selects` bounds one SELECT, `doubt` finds
+which of its rows may outlast their sources, and `rows` has what passes between them.
 """
 
 from foresum.estimate.composing.answers import compose, demands_of, widest_error

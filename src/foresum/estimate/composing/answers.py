@@ -68,7 +68,9 @@ def compose(
     unsure = (name for name, p in parts.items() if not (p.answer.ready or has_every_row(p)))
     reasons += [f"in {name}, {parts[name].answer.waiting_on}" for name in unsure]
     waiting_on = next(filter(None, reasons), "")
-    unseen = [part.answer.unseen for part in parts.values()]
+    answers = [part.answer for part in parts.values()]
+    # A row of any size may enter at a stage's cut, and no contenders are listed here.
+    unseen = [None if each.in_doubt or each.contenders else each.unseen for each in answers]
     return Answer(
         pa.table(columns),
         np.flatnonzero(headline).tolist(),
@@ -76,7 +78,7 @@ def compose(
         waiting_on=waiting_on,
         in_doubt=np.flatnonzero(result.in_doubt).tolist(),
         unseen=None if None in unseen or result.obstacle else max(cast(list[float], unseen)),
-        omitted=max(part.answer.omitted for part in parts.values()),
+        omitted=max(each.omitted for each in answers),
     )
 
 

@@ -56,9 +56,8 @@ class Composer:
         }
         numbers = np.arange(len(cells))
         flags = np.isin(numbers, answer.headline), np.isin(numbers, answer.in_doubt)
-        return BoundedRows(
-            values_of(cells), found, dict.fromkeys(found, 1), *flags, has_every_row(part)
-        )
+        rows, counts, is_whole = values_of(cells), dict.fromkeys(found, 1), has_every_row(part)
+        return BoundedRows(rows, found, counts, *flags, is_whole, shows_keys=part.shows_keys)
 
     def numbered(self, rows: pa.Table, like: Node, first: int = 0) -> tuple[Node, str]:
         """A query of `rows`, named and typed as that query, and a last column that numbers them."""

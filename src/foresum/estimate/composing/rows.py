@@ -23,6 +23,8 @@ class Part(NamedTuple):
     answer: Answer
     measures: list[int]
     is_exact: bool = False
+    shows_keys: bool = True
+    """Whether its columns include all that it is grouped by."""
 
 
 @dataclass(eq=False)
@@ -39,6 +41,8 @@ class BoundedRows:
     """Why a row that matters may be missing."""
     arms: int = 1
     """How many relations were stacked to make it."""
+    shows_keys: bool = True
+    """Whether a doubtful row that has bounds can be told from any that may take its place."""
 
 
 class Provenance:

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from foresum.engine import quote
 from foresum.estimate import ranges
+from foresum.estimate.composing.doubt import Ties
 from foresum.estimate.composing.rows import BoundedRows, Provenance, Unbounded, known
 from foresum.estimate.ranges import Arithmetic, Range
 from foresum.estimate.rules import rule_for
@@ -18,10 +19,12 @@ from foresum.estimate.tally import Tally
 from foresum.fold.answer import MOST_POINTS
 from foresum.sql import Expr
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost
-from foresum.sql.parse import Node, aggregates, walk
+from foresum.sql.parse import Node, aggregates, is_table, walk
 from foresum.sql.read import Reader
 
 _JOINS = {"INNER", "LEFT", "RIGHT", "OUTER", "FULL"}
+_LATERAL = {"SUBQUERY", "TABLE_FUNCTION", "EXPRESSION_LIST", "PIVOT"}
+"""The sources that may use the columns of those to their left."""
 _INTERVALS = Arithmetic(cast(Tally, None), np.empty(0))
 """Ranges that have no slopes never look at a tally."""
 
@@ -50,6 +53,10 @@ class _Leaf(NamedTuple):
     number: str
     """The SQL of its row's number."""
 
+    @property
+    def keys(self) -> list[str]:
+        return [name for i, name in enumerate(self.names) if i not in self.relation.ranges]
+
 
 class BoundedSelect:
     """One SELECT. It is run once, with a column for all else that its bounds need."""
@@ -68,6 +75,7 @@ class BoundedSelect:
         ]
         self._items = list(self._read_items())
         self._require_certain(deciding)
+        self._ties = Ties(self._select, is_of_stage=is_table(select["from_table"]))
 
     def relation(self) -> BoundedRows:
         select, leaves, width = self._select, self._leaves, len(self._items)
@@ -75,6 +83,8 @@ class BoundedSelect:
         extra += [constant.sql for constant in self._constants]
         select["select_list"] += self._drafter.query(f"SELECT {', '.join(extra)}")["select_list"]
         rows = self._drafter.run(select)
+        if rows.num_columns != width + len(extra):  # a struct was unnested
+            raise Unbounded
         self._taken = [Provenance(rows[width + i]) for i in range(len(leaves))]
         self._values, self._size = rows.columns[width + len(leaves) :], len(rows)
 
@@ -87,7 +97,8 @@ class BoundedSelect:
                 taken.any(np.ones(len(leaf.relation.rows), np.bool_)),
             )
             is_open |= ~is_there & (not relation.is_whole)
-            in_doubt |= taken.any(relation.in_doubt)
+            in_doubt |= (is_doubted := taken.any(relation.in_doubt))
+            is_open |= is_doubted & self._may_outlast(leaf)
             if leaf not in self._scalars.values() or len(leaves) == len(self._scalars):
                 headline, is_met = headline | taken.any(relation.headline), is_met | is_there
                 has_lost |= not np.isin(np.flatnonzero(relation.headline), taken.rows).all()
@@ -107,6 +118,11 @@ class BoundedSelect:
             rows.select(range(width)), found, cells, *flags, is_whole, obstacle, arms
         )
 
+    def _may_outlast(self, leaf: _Leaf) -> bool:
+        """Whether a row may stay, with other values, when the leaf's row leaves."""
+        is_known = leaf.relation.shows_keys and leaf not in self._scalars.values()
+        return not (is_known and self._ties.leaves_with(leaf.alias, leaf.keys))
+
     def _from(self, source: Node) -> Iterator[Node]:
         """Number the rows of its leaves. Gives what decides how they pair up."""
         if source["type"] == "JOIN":
@@ -122,6 +138,11 @@ class BoundedSelect:
             alias = source["alias"] or source.get("table_name") or number
             self._leaves.append(_Leaf(relation, alias.lower(), names, number))
             become(source, self._drafter.source(f"_0 AS {quote(alias)}", query))
+        elif source["type"] in _LATERAL and not self._stands_alone(source):
+            yield source
+
+    def _stands_alone(self, source: Node) -> bool:
+        return self._drafter.binds(self._drafter.query("FROM _0", source))
 
     def _read_items(self) -> Iterator[Expr | None]:
         """For each column, None if it rests on no estimate, or else its formula.
@@ -148,6 +169,8 @@ class BoundedSelect:
         relation = star["relation_name"].lower()
         leaves = [leaf for leaf in self._leaves if relation in ("", leaf.alias)]
         leaves = [leaf for leaf in leaves if leaf not in self._scalars.values()]
+        if not leaves and relation in self._estimates():  # the fields of a struct
+            raise Unbounded
         star["exclude_list"] = [leaf.number for leaf in leaves]
         alone = self._drafter.query("SELECT _0 FROM _1", written, self._written["from_table"])
         names = [column.name.lower() for column in self._drafter.columns(alone)]
@@ -188,6 +211,8 @@ class BoundedSelect:
         formulas = list(map(self._formula, x.args))
         if not any(formulas):
             return None
+        if (x.kind, x.text) == ("call", "unnest"):
+            raise Unbounded
         args = (f or self._constant(arg) for f, arg in zip(formulas, x.args, strict=True))
         return replace(x, args=tuple(args))
 
@@ -229,10 +254,12 @@ class BoundedSelect:
         for node in (node for each in deciding for node in walk(each)):
             path = [name.lower() for name in node.get("column_names", ())]
             path = path[1:] if len(path) > 1 and path[0] in aliases and "class" in node else path
+            path = path or [node.get("relation_name", "").lower()]
             is_of_groups = is_aggregate(node) or node.get("class") == "WINDOW"
             if is_of_groups or self._estimates().intersection(path):
                 raise Unbounded
-        if any(map(self._composer.is_estimate, deciding)):
+        stars = (star for each in deciding for star in outermost(each, _is_star))
+        if any(stars) or any(map(self._composer.is_estimate, deciding)):
             raise Unbounded
         positions = (
             each.get("literal", {}).get("text") for each in self._select["group_expressions"]
@@ -260,6 +287,10 @@ class BoundedSelect:
         fields = {tuple(map(int, x.text.split())) for x in formula.walk() if x.kind == "field"}
         relations = [(self._leaves[place].relation, column) for place, column in fields]
         return sum(r.cells[i] * (r.arms if self._is_grouped else 1) for r, i in relations)
+
+
+def _is_star(node: Node) -> bool:
+    return node.get("class") == "STAR"
 
 
 def _quoted(x: Expr) -> Expr:

@@ -4,10 +4,12 @@ import numpy as np
 import pytest
 
 from foresum.estimate import Ranking
+from foresum.model.codec import ChunkSet
 from foresum.model.control import Conclude, Loss
 from foresum.model.machine import CLASSES, Hello
-from foresum.model.tasks import Failed
+from foresum.model.tasks import Failed, Held, Scanned
 from foresum.planner.sweep import Sweep
+from simulation.counting import Query
 from tests.planner.rig import KEY, Rig
 
 
@@ -45,6 +47,27 @@ def test_a_silent_workers_chunks_are_duplicated_singly_and_each_counts_once():
     rig.scanned("a", theirs[1:])
     rig.wait()
     assert (rig.last.exact, rig.counted) == (True, [0, 1, 2, 3])
+
+
+@pytest.mark.parametrize(("groups", "is_full"), [(10**9, True), (400_000, False)])
+def test_duplicates_that_are_small_enough_to_send_are_held_once_they_add_up(groups, is_full):
+    rig = Rig(120, a="fast", b="fast")
+    rig.load.queries["q"] = Query(needs=None, rows=400_000, groups=groups)
+    [mine], [theirs] = rig.start().assignments("a"), rig.assignments("b")
+    first = rig.scans("a")[0].number
+    rig.report("a", Scanned(held=Held("r", "a", ChunkSet(mine), 1, 1), job=KEY, number=first))
+    rig.wait(1.0, silent=["b"])
+    assert rig.assignments("a")[1:] == [theirs] and rig.scans("a")[1].task.inline_rows > 400_000
+    rig.backlogs["a"] = 1.0
+    for chunk in theirs[:45]:  # 6.4 MB each
+        rig.scanned("a", [chunk])
+        rig.wait(0.01, silent=["b"])
+    assert rig.recalls("a") == [19] * is_full
+    rig.released("a", theirs[45:])
+    rig.wait(silent=["b"])
+    assert rig.assignments("a")[2:] == [theirs[45:]]
+    assert (rig.scans("a")[2].task.inline_rows == 0) == is_full
+    assert len(rig.recalls("a")) == is_full
 
 
 def test_a_begun_chunk_that_is_late_is_duplicated_on_an_idle_worker():

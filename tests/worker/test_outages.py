@@ -1,5 +1,7 @@
 """A real worker, while its coordinators cannot store pages, and with rows that are wide."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -10,6 +12,8 @@ from foresum.model.errors import Unavailable
 from foresum.model.machine import Hello
 from foresum.model.tasks import Reduce, Reduced, Scan
 from foresum.wire import listen
+from foresum.worker.held import FOLDER
+from tests.waiting import eventually
 from tests.worker.test_node import BY_USER, boss  # noqa: F401
 
 
@@ -66,3 +70,20 @@ async def test_a_run_of_few_rows_is_held_if_they_are_wide(boss, width, is_held):
     sql = f"SELECT user_id, max(repeat(country, {width})) FROM events GROUP BY 1"
     boss.assign("a", sql, Scan(boss.table.chunks[:1], 100.0, 10_000, 10_000))
     assert ((await boss.outcomes.get()).held is not None) == is_held
+
+
+async def test_a_jobs_runs_are_held_while_its_planner_is_behind_in_taking_them(boss):  # noqa: F811
+    await boss.hire("a")
+    wide = "SELECT user_id, max(rpad(country, 8000, 'x')) FROM events GROUP BY 1"
+    boss.assign("a", wide, Scan(boss.table.chunks, 0.0, 10**6, 10**6))
+    boss.links["a"].when_clear((has_left := asyncio.Event()).set)
+    await has_left.wait()
+    files = boss.folder / "a" / FOLDER
+    eventually(lambda: any(path.is_file() for path in files.rglob("*")))  # it blocks the planner
+    outcomes = [await boss.outcomes.get() for _ in boss.table.chunks]
+    assert [outcome.held is None for outcome in outcomes[:2]] == [True, True]
+    assert any(outcome.held for outcome in outcomes)
+    assert sum(len((each.held or each.run).chunks) for each in outcomes) == len(outcomes)
+
+    boss.assign("a", wide, Scan(boss.table.chunks[:1], 0.0, 10**6, 10**6))
+    assert (await boss.outcomes.get()).held is None

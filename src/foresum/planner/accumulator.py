@@ -3,7 +3,7 @@
 A run is taken only if none of its chunks has been counted, so retries and duplicates are harmless
 whoever reports first. Small runs are kept here, and merged once the new rows outweigh the merged
 ones, which keeps the total work linear. Large runs stay on their workers, and only their labels are
-kept.
+kept. Small runs can add up to a large state, so there is a size at which no more are asked for.
 """
 
 from collections.abc import Callable
@@ -13,7 +13,8 @@ from pyroaring import BitMap
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Held
+from foresum.model.tasks import USUAL_ROW_BYTES, Held
+from foresum.model.tuning import PlannerTuning
 from foresum.planner import computations
 from foresum.planner.compute import Compute
 
@@ -26,6 +27,7 @@ class Accumulator:
         self._compute, self._plan = compute, plan
         self.parts = [resume] if resume else []
         """The runs that are here. The first holds all that has been merged."""
+        self._inline_bytes = _bytes_in(self.parts)
         self._fresh_rows = 0
         self._is_merging = False
         self.held: dict[str, Held] = {}
@@ -46,6 +48,7 @@ class Accumulator:
             return True
         self.inline |= run.chunks
         self.parts.append(run)
+        self._inline_bytes += _bytes_in([run])
         self.on_inline(run)
         self._fresh_rows += len(run.state) + FOLD_ROWS // FOLD_RUNS
         if self._fresh_rows >= max(FOLD_ROWS, len(self.parts[0].state)):
@@ -74,8 +77,11 @@ class Accumulator:
     @property
     def size(self) -> int:
         """The bytes of all its runs, here or held."""
-        held = sum(run.size for run in self.held.values())
-        return held + sum(int(part.state.nbytes) for part in self.parts)
+        return self._inline_bytes + sum(run.size for run in self.held.values())
+
+    def is_full(self, tuning: PlannerTuning) -> bool:
+        """Whether what is here outweighs the most that a round of reports may bring."""
+        return self._inline_bytes > tuning.sent_rows * USUAL_ROW_BYTES
 
     def merge(self) -> bool:
         """Whether all that is inline is one run at most. If not, that is seen to."""
@@ -86,6 +92,7 @@ class Accumulator:
         """Keep the merge of the first parts in their place, unless another merge came first."""
         if self.parts[0] is parts[0]:
             self.parts[: len(parts)] = [whole]
+            self._inline_bytes = _bytes_in(self.parts)
 
     def _merge(self) -> None:
         def take_merged(whole: Run) -> None:
@@ -95,3 +102,7 @@ class Accumulator:
         if len(self.parts) > 1 and not self._is_merging:
             parts, self._is_merging, self._fresh_rows = list(self.parts), True, 0
             self._compute.call("merging", computations.merge, (self._plan, parts), take_merged)
+
+
+def _bytes_in(runs: list[Run]) -> int:
+    return sum(int(run.state.nbytes) for run in runs)

@@ -147,7 +147,8 @@ class EstimationRounds:
             self._freeze(self._context.shared.clock())
 
         self.is_open = self._is_collecting = True
-        if self.is_wide or self._accumulator.rows > 2 * self._tuning.merged_rows:
+        is_full = self._accumulator.is_full(self._tuning)
+        if is_full or self.is_wide or self._accumulator.rows > 2 * self._tuning.merged_rows:
             self.collector.stop()
         self.collector.collect(go_on, now)
         if self._missed and self._context.dispatcher.usable(now).keys() & self._missed:

@@ -12,7 +12,7 @@ is granted to single workers from then on.
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain
 from math import ceil, inf
 from typing import Protocol
@@ -89,7 +89,7 @@ class Scans(ScanPlacer):
         super().__init__(dispatcher, chunks, is_local=is_local)
         self._speculation, self._accumulator, self._note = dispatcher.speculation, accumulator, note
         self._doubled, self._handed_back = BitMap(), BitMap()
-        self._wanted = BitMap(wanted)
+        self._wanted, self._is_holding = BitMap(wanted), False
         self.waiting = self.uncounted
         self.grants: dict[int, Grant] = {}
         self.watched: dict[int, Grant] = {}
@@ -112,6 +112,8 @@ class Scans(ScanPlacer):
         return self._wanted - self._accumulator.counted
 
     def grant(self, assignments: dict[str, list[int]], reporting: Reporting, now: float) -> None:
+        if self._is_holding and reporting.inline_rows:
+            reporting = replace(reporting, inline_rows=0, kept_rows=0)
         for tranche in self.tranches if reporting.lane == "sweep" else ():
             inside = {n: [c for c in ids if c in tranche] for n, ids in assignments.items()}
             assignments = {
@@ -261,6 +263,13 @@ class Scans(ScanPlacer):
         for number, grant in self.grants.items():
             if grant.reporting.lane == lane and not (grant.asked or grant.is_begun):
                 self.recall_from(number, ceil(share * len(grant.left)))
+
+    def hold_runs(self, is_holding: bool) -> None:
+        """While this is on, no grant lets a run be sent, and those that did are taken back."""
+        self._is_holding = is_holding
+        for number, grant in self.grants.items() if is_holding else ():
+            if grant.reporting.inline_rows and not (grant.asked or grant.is_begun):
+                self.recall_from(number, len(grant.left))
 
     def recall_from(self, number: int, count: int) -> None:
         self.grants[number].asked = count

@@ -218,8 +218,9 @@ class RunningStage:
     # Turns
 
     def take_stock(self) -> None:
-        """Before each step: see whether every chunk is counted."""
+        """Before each step: see whether every chunk is counted, and more runs have room."""
         self._prune()
+        self.scans.hold_runs(self.accumulator.is_full(self._tuning))
         if self._waves and not self._was_complete:
             self.wanted = self._waves.review()
         if self.finishing.needs_no_runs or len(self.accumulator.counted) == len(self.wanted):

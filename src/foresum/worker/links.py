@@ -5,6 +5,7 @@ The first two kinds are dialled again for ever. Each coordinator names its own p
 
 import asyncio
 import random
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, TypeVar
@@ -16,8 +17,9 @@ from foresum.model.config import Config
 from foresum.model.control import Planners
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.machine import Hello
+from foresum.model.tasks import Scanned
 from foresum.wire import Handlers, Link, Ping, dial, keep
-from foresum.wire.flow import WORKER_WINDOW, this_flow
+from foresum.wire.flow import ROOM, WORKER_WINDOW, this_flow
 from foresum.wire.tls import node_context
 
 T = TypeVar("T")
@@ -45,15 +47,23 @@ class Reporter:
         self._link, self._build, self._is_busy = link, build, is_busy
         self._loop = asyncio.get_running_loop()
         self._outcomes: list[object] = []
+        self._waiting, self._leaving = Counter[str](), Counter[str]()
+        """By job, the bytes of the runs in those outcomes, and in the last report."""
         self._pause, self.busy_beat = 0.0, BUSY_BEAT
         self._timer = self._loop.call_soon(self._flush)
 
     def add(self, outcome: object) -> None:
         self._outcomes.append(outcome)
+        if isinstance(outcome, Scanned) and outcome.run:
+            self._waiting[outcome.job] += outcome.run.state.nbytes
         if self._link.is_clear:
             self.hasten(0.0)
         elif len(self._outcomes) == 1:
             self._link.when_clear(self._resume)
+
+    def is_behind(self, job: str) -> bool:
+        """Whether more of the job's runs are unsent than the planner takes at once."""
+        return self._waiting[job] + (0 if self._link.is_clear else self._leaving[job]) > ROOM
 
     def hasten(self, pause: float) -> None:
         """See that the next report is at most so far away."""
@@ -76,6 +86,7 @@ class Reporter:
             return
         if link.is_clear:
             outcomes, self._outcomes = self._outcomes, []
+            self._leaving, self._waiting = self._waiting, Counter()
             link.send(self._build(outcomes))
         else:
             if self._outcomes:

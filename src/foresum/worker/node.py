@@ -58,6 +58,7 @@ from foresum.worker.work import (
     Chore,
     Discard,
     Instruction,
+    Job,
     Pause,
     Prepare,
     Resolve,
@@ -139,7 +140,7 @@ class Worker:
         self.lookups: LookupCache = self._lookups
         self._transfers = Transfers(self, self._held)
         finished = partial(self._tell, self._core.finished)
-        self._runner = Runner(self, executors, self._memory, finished)
+        self._runner = Runner(self, executors, self._memory, self._is_behind, finished)
         self._reporters: dict[int, Reporter] = {}
         self._appointments: dict[Link, Appointment] = {}
         """The groups that it schedules, by their planners' links."""
@@ -299,6 +300,10 @@ class Worker:
         if isinstance(order, Assign):
             reporter.busy_beat = BUSY_BEAT * order.stretch
         reporter.hasten(reporter.busy_beat)
+
+    def _is_behind(self, job: Job) -> bool:
+        reporter = self._reporters.get(job.origin)
+        return reporter is not None and reporter.is_behind(job.name)
 
     def _build_report(self, outcomes: list[Any]) -> Report:
         core = self._core

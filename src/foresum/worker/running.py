@@ -25,6 +25,7 @@ from foresum.worker.memory import ENGINE_PART, Memory
 from foresum.worker.work import (
     MOST_CHUNKS,
     Abort,
+    Job,
     Missing,
     Pause,
     Product,
@@ -63,10 +64,11 @@ class Runner:
         host: WorkerHost,
         executors: Executors,
         memory: Memory,
+        is_behind: Callable[[Job], bool],
         finished: Callable[[Slice, Result], object],
     ) -> None:
         self._host, self._executors, self._finished = host, executors, finished
-        self._memory = memory
+        self._memory, self._is_behind = memory, is_behind
         self._calls: dict[Slice, Call[Any]] = {}
         """Of the slices that have not finished."""
         self._waits = Background()
@@ -90,7 +92,7 @@ class Runner:
         work, loan = begun.works[0], PackLoan()
         if packs := (kind := kind_of(work.task)).packs(work.task):
             loan = self._host.packs.lend(packs, kind.columns(work.task, work.job.brief))
-        orders = [_order(each, begun) for each in begun.works]
+        orders = [_order(each, begun, self._is_behind(each.job)) for each in begun.works]
         briefs, lookups = [order.brief for order in orders], work.inputs.lookups.values()
         reused = [*loan.reused, *briefs, work.job.brief.layout, *lookups]
         return start(perform, self._host.context(loan), orders, reused=reused)
@@ -123,10 +125,13 @@ class Runner:
         return Missing(str(error), [p.id for p in kind_of(task).packs(task) if not store.has(p.id)])
 
 
-def _order(work: Work, begun: Slice) -> Order[Any]:
+def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:
+    """A planner that is behind is sent no more runs: it could not say in time that it is full."""
     if isinstance(work.task, Scan):
         kept_rows = 0 if work.is_reporting else work.task.kept_rows
         task = replace(work.task, chunks=begun.chunks, kept_rows=kept_rows)
+        if is_behind:
+            task = replace(task, inline_rows=0, kept_rows=0)
         is_remote = work is begun.works[0] and s3.is_url(begun.chunks[0].path)
         ahead = list(islice(work.queue.values(), MOST_CHUNKS * is_remote))
         job = work.job

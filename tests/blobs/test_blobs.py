@@ -96,6 +96,21 @@ async def test_disks_emptied_one_after_another_lose_none_of_a_long_history(three
     assert {id: await three[0].get(id) for id in history} == history
 
 
+@pytest.mark.parametrize("is_readable", [True, False])
+async def test_a_copy_that_has_rotted_unnoticed_makes_no_majority(three, tmp_path, is_readable):
+    history = store(HISTORY, *three)
+    (path,) = tmp_path.glob(f"0/*/{(rotten := min(history))}")
+    path.write_bytes(b"rot")
+    if not is_readable:
+        path.unlink()
+        path.mkdir()
+    for blobs in three[1:]:
+        blobs.local.remove(blobs.local.condemn())
+        await blobs.catch_up()
+    assert three[1].local.ids() == {rotten}
+    assert {id: three[2].local.read(id) for id in history} == history
+
+
 async def test_restoring_gathers_small_and_large_blobs_from_wherever_they_are(three):
     empty, second, third = three
     copies = store([*HISTORY[::2], LARGE, LARGE + b"1"], second) | store(HISTORY[1::2], third)

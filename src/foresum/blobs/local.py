@@ -130,6 +130,15 @@ class LocalBlobStore(BlobReader):
             raise NotFound(f"there is no blob {ids[0]}")
         return found
 
+    def sound(self, ids: list[str]) -> list[str]:
+        """Those that can be read now, and match their hash."""
+        found = []
+        for id in ids:
+            with suppress(NotFound, OSError):
+                self.read(id)
+                found.append(id)
+        return found
+
     def condemn(self) -> set[str]:
         """List the blobs that `remove` may take. Writing one again spares it."""
         with self._verdict:

@@ -6,7 +6,8 @@ absent coordinator misses is made later, by its own `catch_up` or `restore`.
 
 Every acknowledged blob is on a majority of disks, counting those that have yet to catch up. So a
 coordinator that returns need only copy the blobs that no majority holds without it. It can serve
-while `restore` brings the rest of the history.
+while `restore` brings the rest of the history. A copy may have rotted since it was last read, so
+it counts towards that majority only once its holder has checked it.
 """
 
 import asyncio
@@ -66,6 +67,12 @@ class ListCopies(Struct, frozen=True):
     """The reply is the ids on the receiver's disk."""
 
 
+class CheckCopies(Struct, frozen=True):
+    """The reply is those of the ids whose copies the receiver has just read, and found sound."""
+
+    ids: list[str]
+
+
 def _size(copies: Mapping[str, bytes | memoryview]) -> int:
     return sum(map(len, copies.values()))
 
@@ -86,6 +93,7 @@ class Blobs:
             StoreCopy: lambda _, copy: self._accept(copy),
             FetchCopies: bulk(lambda _, wanted: self._read(wanted.ids)),
             ListCopies: lambda _, __: self.ids(),
+            CheckCopies: lambda _, asked: self._on_thread(0, local.sound, asked.ids),
         }
         self._recent: OrderedDict[str, bytes] = OrderedDict()
         self._threads = ThreadPoolExecutor(16, "blobs"), ThreadPoolExecutor(4, "large-blobs")
@@ -177,15 +185,21 @@ class Blobs:
         forgotten. `lost` of them are written off. A listed blob that no commit names may be swept
         before it is fetched.
         """
-        asks = [peer.quick.call(ListCopies(), set[str], 3.0) for peer in self._peers]
-        replies = await asyncio.gather(*asks, return_exceptions=True)
-        lists = [ids for ids in replies if isinstance(ids, set)]
+        peers = list(self._peers)
+        asks = [peer.quick.call(ListCopies(), set[str], 3.0) for peer in peers]
+        replies = zip(peers, await asyncio.gather(*asks, return_exceptions=True), strict=True)
+        lists = {peer: ids for peer, ids in replies if isinstance(ids, set)}
         if len(lists) < min(self._majority, len(self._peers) - lost):
             raise Unavailable("too few coordinators listed their blobs")
         held = await self.ids()
-        holders = Counter(chain.from_iterable(ids - held for ids in lists))
+        holders = Counter(chain.from_iterable(ids - held for ids in lists.values()))
         needed = [id for id in holders if holders[id] < self._majority]
         if len(holders) > FEW_BLOBS:
+            rest = holders.keys() - needed
+            log.info("waits for the others to check their copies of %d blobs", len(rest))
+            checks = (self._sound_on(peer, list(ids & rest)) for peer, ids in lists.items())
+            sound = Counter(chain.from_iterable(await asyncio.gather(*checks)))
+            needed += [id for id in rest if sound[id] < self._majority]
             log.info("lacks %d blobs, and copies %d before it serves", len(holders), len(needed))
         self.local.vital = set(needed)
         try:
@@ -207,6 +221,15 @@ class Blobs:
         for peer in self._peers:
             peer.quick.close()
             peer.bulk.close()
+
+    async def _sound_on(self, peer: Peer, ids: list[str]) -> list[str]:
+        """Those that it vouches for, until it stops answering."""
+        sound: list[str] = []
+        with suppress(Unavailable):
+            for start in range(0, len(ids), BATCH_BLOBS):
+                batch = CheckCopies(ids[start : start + BATCH_BLOBS])
+                sound += await peer.bulk.call(batch, list[str], FETCH_SECONDS)
+        return sound
 
     async def _read(self, ids: list[str]) -> dict[str, bytes]:
         return await self._on_thread(0, self.local.read_some, ids, BATCH_BYTES)

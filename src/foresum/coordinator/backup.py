@@ -157,6 +157,9 @@ class Backups:
             if closure.batches > order.number:  # the call has been repeated
                 return None
             put = {k: v for k, v in records.items() if not (k.startswith(MERGED) and k in view)}
+            for key in records.keys() & view.keys():
+                if key.startswith(PURGES):
+                    put[key] = encode(_resumed(purge_of(view, key), decode(records[key], Purge)))
             if ROSTER in records and ROSTER in view:
                 rosters = records[ROSTER], view[ROSTER].value
                 put[ROSTER] = encode({name for each in rosters for name in decode(each, set[str])})
@@ -191,6 +194,17 @@ def _own(view: View, attempt: str) -> Closure:
 def _advance(view: View, closure: Closure, put: dict[str, bytes]) -> Change:
     expect = {key: revision_of(view, key) for key in (CLOSED, *put)}
     return Change(expect, put | {CLOSED: encode(closure)})
+
+
+def _resumed(own: Purge, loaded: Purge) -> Purge:
+    """The cluster's own record of a purge, with what the backup's has yet to do to its jobs.
+
+    It may have been left by an earlier attempt, whose lineages are not this one's.
+    """
+    if own.began != loaded.began or not loaded.unlisted:
+        return own
+    own = replace(own, workers=own.workers | loaded.unlisted, successor=loaded.successor)
+    return replace(own, unlisted=loaded.unlisted, unseen=loaded.unseen)
 
 
 def _rebased(key: str, value: bytes, attempt: str, revision: int) -> bytes:

@@ -25,7 +25,7 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
-from foresum.coordinator.restoring import LEDGER_ID
+from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.codec import decode
 from foresum.model.errors import Error, TableError
@@ -78,6 +78,8 @@ class Cleaner:
 
         while True:
             await asyncio.sleep(RETRY_SECONDS if step in self._waits else TICK)
+            if CLOSED in self._view:  # a restore has yet to load some jobs, or the roster
+                continue
             if why := await _trying(partial(step, tell)):
                 tell(why)
             else:

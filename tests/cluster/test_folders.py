@@ -93,6 +93,19 @@ def test_a_worker_deletes_nothing_that_it_did_not_make(hire, cluster, tmp_path):
     assert "its chunks" in refusal(hire(tmp_path / "new", "--data", tmp_path / "new/staging"))
 
 
+def test_a_worker_deletes_what_the_first_release_had_spilled(hire, tmp_path):
+    left = [tmp_path / "spill" / slot / "duckdb_temp" for slot in ("sweep", "early", "express")]
+    left += [tmp_path / "held" / ("0f" * 16), tmp_path / "packs" / f".{'0f' * 16}.tmp"]
+    for path in left:
+        path.parent.mkdir(parents=True)
+        path.touch()
+    (foreign := tmp_path / "held/2024").touch()
+    assert f"would delete {foreign}" in refusal(hire(tmp_path, "--name", "first"))
+    foreign.unlink()
+    hire(tmp_path, "--name", "first", wait=True)
+    eventually(lambda: not any(path.exists() for path in left))
+
+
 def test_nor_does_a_coordinator(tmp_path):
     (tmp_path / "spill-0").mkdir()
     with pytest.raises(foresum.Error, match="would delete"), claim(tmp_path, "a", 1):

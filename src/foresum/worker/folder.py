@@ -18,9 +18,10 @@ from foresum.model.machine import Tenancy
 
 MARK = "worker.json"
 OWN = "packs", "staging", "spill", "held", "held.trash"
-MADE = {"staging": r"(ended-)?[0-9a-f]{32,}", "spill": r"\d+"}
-"""The names that a worker makes in the subfolders that may be absent while it runs."""
-PACK = r".+\.pack|\.[0-9a-f]{32}\.tmp"
+MADE = {"staging": r"(ended-)?[0-9a-f]{32,}", "spill": r"\d+|sweep|early|express"}
+"""The names that a worker makes in the subfolders that may be absent while it runs, or that the
+first release made there."""
+PACK, FIRST_HELD = r".+\.pack|\.[0-9a-f]{32}\.tmp", r"[0-9a-f]{32}"
 
 
 class Identity(Struct, frozen=True):
@@ -42,7 +43,7 @@ def claim(folder: Path, data: Path, is_default_name: bool) -> Iterator[Tenancy]:
 
 
 def _foreign(folder: Path) -> list[Path]:
-    """Earlier releases left no mark, but always `packs`, and `held` only with `held.trash`."""
+    """Earlier releases left no mark, but always `packs`, and all but the first `held.trash`."""
 
     def others(name: str, made: str = "") -> list[Path]:
         paths = (path for path in folder.glob(f"{name}/*") if path.name != "lost+found")
@@ -54,4 +55,4 @@ def _foreign(folder: Path) -> list[Path]:
     if not (folder / "packs").is_dir():
         return [path for name in OWN for path in others(name)]
     found += others("packs", PACK)
-    return found if (folder / "held.trash").is_dir() else found + others("held")
+    return found if (folder / "held.trash").is_dir() else found + others("held", FIRST_HELD)

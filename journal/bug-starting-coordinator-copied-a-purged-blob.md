@@ -13,6 +13,4 @@ purge's record. Its sweep at the start was tried once, and only if the record st
 A coordinator that strikes itself off lists all who have such a key, in the same commit. Once there has been any purge, each start
 is followed by a sweep, which is repeated until it succeeds. It also rewrites the ledger's files if a purge is unfinished.
 
-With no quorum, a member copies before it can write its key. If it dies just then, it is not listed, but it sweeps as it returns.
-
 **Test:** `tests/purge/test_starting.py`.

@@ -5,6 +5,7 @@ import shutil
 import foresum
 from faults.decoding import files_with
 from foresum.model.versions import is_root
+from tests.durability.test_cluster import paused
 from tests.purge.test_leftovers import ERASED, is_over, purge, put
 from tests.waiting import eventually
 
@@ -37,15 +38,29 @@ def test_a_clean_coordinator_that_copies_a_purged_blob_is_waited_for_again(tmp_p
         wiped.kill()
         for aside in blobs(late).glob("*-aside"):
             aside.rename(str(aside).removesuffix("-aside"))
-
-        def awaited():
-            return (info := db.last_purge("people")).working + info.absent
-
-        eventually(lambda: late.name not in awaited())
-        assert awaited() == (wiped.name,)
+        eventually(lambda: late.name not in awaited(db))
+        assert awaited(db) == (wiped.name,)
         wiped.start()
         eventually(lambda: is_over(db, "people"))
         assert files_with(ERASED, cluster.folder) == []
+
+
+def test_so_is_one_that_is_gone_and_may_have_copied_before_it_could_say_so():
+    with foresum.LocalCluster(coordinators=3, workers=0, planners=1) as cluster:
+        db, (_, gone, late) = foresum.connect(cluster.url), cluster.nodes
+        db.upload("people", {"email": [ERASED]}).drop()
+        with paused(late):
+            purge(db, "people")
+            eventually(lambda: awaited(db) == (late.name,))
+            gone.kill()
+        eventually(lambda: late.name not in awaited(db))
+        assert awaited(db) == (gone.name,)
+        gone.start()
+        eventually(lambda: is_over(db, "people"))
+
+
+def awaited(db):
+    return (info := db.last_purge("people")).working + info.absent
 
 
 def settled(node):

@@ -94,10 +94,9 @@ class Coordinator:
         self.ledger: Ledger
         if peers:
             self._etcd = EtcdMember(config, self.member, folder / "etcd", self.blobs.catch_up)
-            self.ledger, scrub = self._etcd.ledger, self._etcd.scrub
+            self.ledger = self._etcd.ledger
         else:
             self.ledger = self._lone = SqliteLedger(folder / "ledger.sqlite")
-            scrub = self._lone.scrub
         self._largest = 0
         """The bytes of the largest table."""
         self.mirror = Mirror(self.ledger)
@@ -134,7 +133,7 @@ class Coordinator:
         shared = Entries(self.ledger, self.blobs), self.store, self.workers
         catalog = self.catalog
         beginning = Beginning(*shared[:2], catalog.refresher, frozenset(members), catalog.enrol)
-        cleaning = Inspector(*shared), self.planners, self._sweep, scrub
+        cleaning = Inspector(*shared), self.planners, self._sweep, self._scrub
         self._cleaner = Cleaner(name, folder, beginning, *cleaning)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
         self._archive = Archive(config.audit, self.mirror, self.blobs)
@@ -144,6 +143,12 @@ class Coordinator:
     async def _sweep(self) -> None:
         self.ownership.keeping.forget_all()
         await self.retention.sweep(at_once=True)
+
+    async def _scrub(self, purge: int) -> None:
+        if self._etcd:
+            await self._etcd.scrub(purge)
+        if self._lone:
+            await self._lone.scrub()
 
     def _is_first_fit(self) -> bool:
         return min(self.detector.fit, default="") == self.member.name

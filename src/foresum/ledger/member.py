@@ -67,6 +67,7 @@ class EtcdMember:
         self._supervisors = {m.name: Channel(m.address, self._tls) for m in others}
         self._ledgers = {m.name: EtcdLedger(m.etcd_client, self._tls) for m in others}
         self._written_off: set[str] = set()
+        self._asked_after: int | None = None
         self._vouching, self._old_url = Vouching(me.name, self._supervisors), ""
         self._standing = self._look()
         self.ledger, self._own = (EtcdLedger(me.etcd_client, self._tls) for _ in range(2))
@@ -110,9 +111,19 @@ class EtcdMember:
             for ledger in (self._own, *self._ledgers.values()):
                 await ledger.close()
 
-    async def scrub(self) -> None:
-        """Members begin one after another, as each pauses while it defragments."""
+    async def scrub(self, purge: int) -> None:
+        """Members begin one after another, as each pauses while it defragments.
+
+        One that does not serve may have copied from this one with no quorum, so its barrier is
+        written for it. That is done once for each `purge` or start, or two that cannot hear each
+        other would never be done.
+        """
         await asyncio.sleep(self._config.coordinators.index(self._me))
+        if self._asked_after != purge:
+            serving = {name for name, each in (await self._ask_everyone()).items() if each.ticket}
+            if silent := self._supervisors.keys() - serving:
+                await self.ledger.commit({}, {BARRIERS + name: b"" for name in silent})
+            self._asked_after = purge
         await scrub(self.ledger, self._data)
 
     async def _live_once(self) -> None:
@@ -154,6 +165,7 @@ class EtcdMember:
     async def _catch_up(self, lost: int) -> None:
         if unheard := await self._vouching.announce() - self._written_off:
             raise Unavailable(f"cannot tell {' and '.join(sorted(unheard))} that it is starting")
+        self._asked_after = None
         try:
             await self._copy_blobs(lost)
         except Unavailable:

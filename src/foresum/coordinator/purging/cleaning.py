@@ -48,8 +48,8 @@ class Cleaner:
     planners: Planners
     sweep: Callable[[], Awaitable[None]]
     """Removes from this coordinator all blobs that the ledger does not name, and kept results."""
-    scrub: Callable[[], Awaitable[None]]
-    """Removes from its ledger's files all that the ledger no longer holds."""
+    scrub: Callable[[int], Awaitable[None]]
+    """Removes from its ledger's files all that it has not held since a purge's revision."""
     purges: dict[str, Purge] = field(default_factory=dict)
     """By key."""
 
@@ -134,7 +134,7 @@ class Cleaner:
         if cleared and (self._cleaned != mark or has_copied):
             tell(f"{self.name} is sweeping its blobs and rewriting its ledger's files")
             await self.sweep()
-            await self.scrub()
+            await self.scrub(cleared)
             tell(f"{self.name} has a query whose temporary files are older than the purge")
             await self._outlast_spills()
             workers = list(self.inspector.workers.live)

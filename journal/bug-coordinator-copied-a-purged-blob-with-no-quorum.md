@@ -3,7 +3,8 @@
 **Found by:** A reading of the fix for starting coordinators, then shown on three real coordinators.
 
 **How it showed:** One coordinator was down through a purge. A clean one was killed, and both were started. The clean one copied the
-erased upload, and was killed before its etcd had started. The purge ended with nobody absent, while its disk held the rows.
+erased upload, and was killed before its etcd had started. Once it was written off,
+the purge ended with nobody absent, while its disk held the rows.
 
 **Cause:** A purge learns of a start from the member's barrier, which cannot be written without a quorum.
 

@@ -22,8 +22,12 @@ FOLDERS = {
 
 
 @pytest.fixture(scope="module")
-def db(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("old")
+def folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("old")
+
+
+@pytest.fixture(scope="module")
+def db(folder):
     for name, parts in FOLDERS.items():
         for part in parts:
             write(folder / f"t/{name}/{part}/a.parquet", {"x": [10]})
@@ -31,6 +35,8 @@ def db(tmp_path_factory):
     write(folder / "t/ranged/b.parquet", {"x": [0]})
     path = write(folder / "t/ranged/a.parquet", {"x": np.arange(5000)})
     falsify(path, struct.pack("<q", 4999), struct.pack("<q", 10))
+    path = write(folder / "t/late/a.parquet", {"x": np.arange(5000, dtype="int32")})
+    falsify(path, struct.pack("<i", 4999), struct.pack("<i", 10))
     nulls = b"\x16%c\x28\x08"
     falsify(write(folder / "t/nulled/a.parquet", {"x": [7.0] * 20}), nulls % 0, nulls % 40)
     with pytest.MonkeyPatch.context() as patch:
@@ -40,6 +46,8 @@ def db(tmp_path_factory):
                 for pinned in False, True:
                     db.add_table(f"{source.name}_{pinned}", source, samples=False, pinned=pinned)
             assert total(db, "spare_True") == 30 and total(db, "ranged_True WHERE x > 4998") is None
+    (folder / "t/late").rename(folder / "away")
+    (folder / "t/late").mkdir()  # a disk that is yet to be mounted
     with foresum.LocalCluster(folder / "c", workers=1) as up, foresum.connect(up.url) as db:
         yield db
 
@@ -53,6 +61,14 @@ def test_a_false_range_hides_no_row(db, pinned):
     assert total(db, f"ranged_{pinned} WHERE x > 4998") == 4999
     assert db.table(f"ranged_{pinned}").refresh().info.rows == 5001
     assert total(db, f"ranged_{pinned} WHERE x > 4997") == 4999 + 4998
+
+
+def test_nor_does_that_of_a_file_that_was_away_at_the_upgrade(db, folder):
+    names = "late_False", "late_True"
+    for name in names:
+        db.submit(f"SELECT count(*) FROM {name}")  # which waits for its table's upgrade
+    (folder / "away").rename(folder / "t/late")
+    assert [total(db, f"{name} WHERE x > 4998") for name in names] == [4999, 4999]
 
 
 @pytest.mark.parametrize("pinned", [False, True])

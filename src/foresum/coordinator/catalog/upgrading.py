@@ -6,7 +6,7 @@ takes all those files or fails, so a table that would now be refused answers no 
 older build derived that gives exact answers is set aside, and built again. So are the samples and
 stored rows of files that it misread. Parquet files are also asked for the units of their durations,
 and small ones are held to their footers. One that cannot be read holds up nothing, since no job
-could count it.
+could count it, but the next job looks for it again.
 """
 
 import asyncio
@@ -124,7 +124,7 @@ class Upgrades:
             del self._under_way[entry.lineage]
 
     async def _learn_units(self, name: str, table: Table) -> bool:
-        """Whether none is left in doubt. The table may get new versions meanwhile."""
+        """Whether none is left in doubt, or unproved. The table may get new versions meanwhile."""
         if not (unknown := durations.unknown(table)):
             return True
         await await_workers(self._workers, table.holders)
@@ -138,11 +138,10 @@ class Upgrades:
             if (noted := await asyncio.to_thread(durations.noted, table, found)) is None:
                 break
             await self._refresher.amend(entry, noted)
-        doubted = durations.in_doubt(table)
-        awaited = *doubted, *filter(durations.is_small, durations.unknown(table))
+        awaited = *durations.in_doubt(table), *filter(durations.is_small, durations.unknown(table))
         if chunk := next((chunk for chunk in awaited if chunk.id in away), None):
             raise _awaiting(name, chunk)
-        return not doubted
+        return not awaited
 
     async def _outdated(self, name: str) -> tuple[Table, ChunkSet]:
         entry, _ = await self._entries.require(name)

@@ -4,6 +4,10 @@ import shutil
 
 import foresum
 from faults.decoding import files_with
+from foresum.coordinator.purging.clearing import strike_off
+from foresum.ledger import BARRIERS, Record
+from foresum.model.codec import decode, encode
+from foresum.model.purge import Purge, Removed
 from foresum.model.versions import is_root
 from tests.durability.test_cluster import paused
 from tests.purge.test_leftovers import ERASED, is_over, purge, put
@@ -57,6 +61,14 @@ def test_so_is_one_that_is_gone_and_may_have_copied_before_it_could_say_so():
         assert awaited(db) == (gone.name,)
         gone.start()
         eventually(lambda: is_over(db, "people"))
+
+
+def test_one_that_was_started_under_a_mistyped_name_is_not_waited_for():
+    purge = Purge("people", "ann", 0.0, Removed(), frozenset({"c1"}), frozenset())
+    view = {"purge": Record(encode(purge), 5)}
+    view |= {BARRIERS + name: Record(b"", 1) for name in ("c3", "c4")}
+    change = strike_off(view, "purge", 5, {"c1"}, set(), {"c1", "c2", "c3"})
+    assert decode(change.put["purge"], Purge).coordinators == {"c3"}
 
 
 def awaited(db):

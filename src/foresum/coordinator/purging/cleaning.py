@@ -181,6 +181,7 @@ class Cleaner:
             done = purge.workers & workers - purge.unlisted
             if purge.coordinators & coordinators or done:
                 rule = partial(clearing.strike_off, coordinators=coordinators, workers=done)
+                rule = partial(rule, members=self.beginning.coordinators)
                 await self._store.settle(partial(rule, key=key, revision=purge.revision))
 
     def _cleared(self) -> dict[str, Purge]:

@@ -58,13 +58,18 @@ def mark_cleared(view: View, key: str, revision: int) -> Change | None:
 
 
 def strike_off(
-    view: View, key: str, revision: int, coordinators: Set[str], workers: Set[str]
+    view: View,
+    key: str,
+    revision: int,
+    coordinators: Set[str],
+    workers: Set[str],
+    members: Set[str],
 ) -> Change | None:
-    """Those that have started, and not swept since, may have copied from the ones that go."""
+    """`members` that have started, and not swept since, may have copied from the ones that go."""
     old = purge_of(view, key)
     new = replace(old, coordinators=old.coordinators - coordinators, workers=old.workers - workers)
     if old.coordinators & coordinators:
-        started = {name.removeprefix(BARRIERS) for name in view if name.startswith(BARRIERS)}
+        started = {name for name in members if BARRIERS + name in view}
         new = replace(new, coordinators=new.coordinators | started)
     if not (new.coordinators or new.workers):
         new = replace(new, waits={})

@@ -193,7 +193,7 @@ def expected(source: str, table: Table, places: Places) -> set[str]:
 
 def _told(erased: Mapping[str, set[str]]) -> list[str]:
     return [
-        f"{in_brief(paths)} on {holder} was not in the table when that was purged: "
+        f"{in_brief(paths)} on {holder} is old enough to hold rows that were purged: "
         "delete it, or touch it to have it counted"
         for holder, paths in erased.items()
         if paths

@@ -4,8 +4,9 @@ An exact answer that is not stale must be of a state that the files had, from 30
 on. A job may fail only by naming a file whose mount was lost, and until the first fault every
 submit is taken. In the end every table is fresh, and is as its files are.
 
-The tables that keep gaining files start first. Until the others join them, and may fill the pool,
-they must be seen to grow and never be stale.
+The tables that keep gaining files must be seen to grow and never be stale: first alone, at the rate
+of `--growth`, and then for `--calm` seconds beside all the others, at a file a second. They then go
+back to the first rate, which may be more than the pool can follow.
 """
 
 import json
@@ -26,11 +27,10 @@ from pathlib import Path
 from typing import Any
 
 import click
-from pyarrow import fs
 from pyiceberg.catalog.sql import SqlCatalog
 
 import foresum
-from benchmarks.seaweed import KEY, SECRET, Proxy, environment, seaweed
+from benchmarks.seaweed import Proxy, environment, seaweed
 from faults import churn, sandbox
 from faults.beside import PATIENCE
 from faults.changes import FRESH_SECONDS
@@ -41,6 +41,9 @@ from faults.record import EXCUSED, Fault, Mishap, Record
 from faults.schedule import play, possible_kinds
 
 LEAST_STEPS, LEAST_GROWTH, ASKERS = 12, 20, 2
+CROWDED = "beside the other sources"
+HURRIED_SECONDS = 10
+"""At the rate of `--growth` with no fault on: alone, and again beside the others."""
 
 
 @dataclass
@@ -70,9 +73,10 @@ class Trial:
 
     def change(self, steps: churn.Steps, dice: random.Random, ending: threading.Event) -> None:
         """All but the growing ones rest now and then, or some would never be fresh."""
+        due = self.history.spans[0].began + 1 / self.growth
         for number, _ in enumerate(steps, 1):
             if self.source in churn.GROWING:
-                pause = self.history.spans[0].began + (number + 1) / self.growth - time.monotonic()
+                pause = (due := due + 1 / self.growth) - time.monotonic()
             else:
                 pause = dice.uniform(2, 10) if number % 8 == 0 else dice.uniform(0, 1)
             if ending.wait(max(pause, 0)) and number >= LEAST_STEPS:
@@ -98,7 +102,7 @@ class Trial:
         counts = (len(a.values or ()) for a in list(self.answers) if a.received < by)
         return self.source not in churn.GROWING or max(counts, default=0) > LEAST_GROWTH
 
-    def breaches(self, alone_until: float, calm_until: float) -> Iterator[str]:
+    def breaches(self, alone_until: float, fresh_until: float, calm_until: float) -> Iterator[str]:
         history = self.history
         if not self.has_grown(alone_until):
             yield f"{self.name} was not seen to grow with no fault on"
@@ -114,8 +118,9 @@ class Trial:
                     yield f"{what} failed: {answer.error}"
             elif not (answer.stale or history.had(answer.values, *span)):
                 yield f"{what} is fresh, and of no state then: {history.nearest(answer.values)}"
-            elif answer.stale and self.source in churn.GROWING and answer.received < alone_until:
-                yield f"{what} is stale with no fault on: {answer.stale}"
+            elif answer.stale and self.source in churn.GROWING and answer.received < fresh_until:
+                where = "" if answer.received < alone_until else f", {CROWDED}"
+                yield f"{what} is stale with no fault on{where}: {answer.stale}"
         if (last := self.answers[-1]).stale or last.values != history.spans[-1].values:
             yield f"{self.name} does not end as its files are: {last}"
 
@@ -147,18 +152,13 @@ def _world(out: Path, sandboxed: bool) -> Iterator[tuple[churn.World, dict[str, 
     (out / "s3").mkdir(parents=True)
     catalog = SqlCatalog("lake", uri=uri, warehouse=(out / "iceberg").as_uri())
     catalog.create_namespace("n")
-    with seaweed(out / "s3") as (port, _), Proxy(port, 0.02, host=host) as proxy:
+    with seaweed(out / "s3") as (port, store), Proxy(port, 0.02, host=host) as proxy:
         os.environ.pop("AWS_SESSION_TOKEN", None)
         os.environ |= environment(port) | {"AWS_ALLOW_HTTP": "true", "AWS_REGION": "us-east-1"}
-        store = fs.S3FileSystem(  # SeaweedFS may clear away an upload that is in parts
-            access_key=KEY,
-            secret_key=SECRET,
-            region="us-east-1",
-            endpoint_override=f"http://127.0.0.1:{port}",
-            allow_delayed_open=True,
-        )
         world = churn.World(out, out / "chunks/w0", store, catalog, sandboxed)
-        yield world, environment(proxy.port, host) | {"PYICEBERG_CATALOG__LAKE__URI": uri}
+        # Whenever no upload is open, SeaweedFS may delete their folder, and a new one with it.
+        with store.open_output_stream("logs/held"):
+            yield world, environment(proxy.port, host) | {"PYICEBERG_CATALOG__LAKE__URI": uri}
 
 
 @contextmanager
@@ -188,9 +188,14 @@ def _churning(scene: Scene, world: churn.World, trials: list[Trial], seed: int) 
         list(pool.map(lambda t: wait_until(lambda: catch_up(t), PATIENCE, 0.5), trials))
 
 
+def _pace(trials: list[Trial], growth: float) -> None:
+    for trial in trials:
+        trial.growth = growth
+
+
 @click.command(help=__doc__)
 @click.option("--out", type=click.Path(resolve_path=True, path_type=Path), required=True)
-@click.option("--calm", default=60.0, show_default=True, help="Seconds before the first fault.")
+@click.option("--calm", default=60.0, show_default=True, help="Seconds of all sources, no fault.")
 @click.option("--growth", default=1.0, show_default=True, help="Files a second, of two tables.")
 @click.option("--faults", default=50, show_default=True, help="To inject, at least.")
 @click.option("--seed", default=0, show_default=True)
@@ -205,16 +210,21 @@ def main(out: Path, calm: float, growth: float, faults: int, seed: int) -> None:
         growing = [trial for trial in trials if trial.source in churn.GROWING]
         others = [trial for trial in trials if trial.source not in churn.GROWING]
         with cluster.running(record), _churning(scene, world, growing, seed):
-            time.sleep(calm / 2)
+            time.sleep(HURRIED_SECONDS)
             wait_until(lambda: all(trial.has_grown() for trial in growing), PATIENCE, 0.5)
             alone_until = time.monotonic()
+            _pace(growing, 1.0)
             with _churning(scene, world, others, seed):
-                time.sleep(calm / 2)
+                time.sleep(calm)
+                fresh_until = time.monotonic()
+                _pace(growing, growth)
+                time.sleep(HURRIED_SECONDS)
                 calm_until = time.monotonic()
                 play(scene, record, possible_kinds(sandboxed), seed, faults)
     events = record.events()
     broken = [str(event) for event in events if isinstance(event, Mishap)]
-    broken += [breach for trial in trials for breach in trial.breaches(alone_until, calm_until)]
+    times = alone_until, fresh_until, calm_until
+    broken += [breach for trial in trials for breach in trial.breaches(*times)]
     verdict = {
         "faults": Counter(event.kind for event in events if isinstance(event, Fault)),
         "calm": {

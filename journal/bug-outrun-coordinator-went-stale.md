@@ -13,5 +13,12 @@ as a check. One lost seven times in a row, over 41 s.
 files that came later. The table then counts as checked at the time of that earlier look. In the runs that followed, no
 round lost more than twice.
 
-**Test:** `tests/tables/test_outrun.py`, and `tests/faults/test_changing_sources.py`, which failed 2 runs of 2 on two
-shared cores without the fix.
+**Still open:** With the fix, 4 runs of 4 passed on two shared cores. But 2 of 3 failed when three ran at once, on 32
+cores with a load of 200. Those were not traced. In the runs that passed, each listing, inspection and commit took 2 to
+8 s, so a round took up to 20 s, and two such rounds are over the limit. An inspection also stops being urgent after half
+a second, which one of a new object can take, as it waits for S3's clock to tick. A change to that was not tried.
+The answers said that they were stale, and none was wrong.
+
+**Test:** `tests/tables/test_outrun.py`, and `test_a_growing_table_is_not_stale_beside_the_other_sources` in
+`tests/faults/test_changing_sources.py`, which is marked as expected to fail. Without the fix, its check failed 2 runs
+of 2 on two shared cores.

@@ -15,5 +15,6 @@ of any other expression, which a user wrote, is still DuckDB's.
 `test_a_described_cast_to_numeric_takes_any_number_of_places`, in `tests/postgres/test_values.py`.
 
 An independent test of that fix found four regressions. A product in 18 digits overflowed, so a widened value now has 19
-or more. A `BIGINT` did not fit beside 28 places, so more than 19 make a `DOUBLE`. A function's bracket was taken for
-JDBC's. And a divided cast no longer matched its group's key, so both now change. The same test has them.
+or more. A function's bracket was taken for JDBC's. A divided cast no longer matched its group's key, so both now change.
+And a large `BIGINT` does not fit beside 28 places. A `DOUBLE` there was tried, and a further test showed that it matched
+wrong rows of a wide decimal, so that job fails, as it does with no cast.

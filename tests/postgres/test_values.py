@@ -263,11 +263,12 @@ def test_a_binary_value_is_inferred_though_its_statement_was_never_described(pg)
         ("max(0.000125::float8)::numeric / %s", 1, 0.000125),
         ("%s / max(0.000125::float8)::numeric", 1, 8000),
         ("%s / (0.000125::float8 * 1)::numeric", 1, 8000),
+        ("%s / max(2.5)::numeric::int", 3, 1),
         ("%s::float", 123456790.5, 123456790.5),
         ("CAST(%s AS FLOAT)", 0.1, 0.1),
         ("(CAST([%s] AS FLOAT[]))[1]", 123456790.5, 123456790.5),
         ("round(max(price::int * %s::numeric))", 0.1 + 0.2, 300),
-        ("max(price::bigint * 1000000000000 > %s::numeric)", Decimal(1) / 3, True),
+        ("1::decimal(38, 20) = %s::numeric", Decimal("1.00000000000000000003"), False),
         ("round(exp(20.00000000000000)::numeric) + %s", 0, 485165195),
     ],
 )
@@ -307,6 +308,11 @@ def test_a_name_for_the_user_may_be_a_querys_own(pg, sql, expected):
 def test_a_parameter_that_is_cast_to_float_is_told_to_be_double(pg, kind):
     kinds = told(pg, f"SELECT $1::{kind}, count(*) FROM sales")
     assert float(send_in_binary(pg, kinds, [123456790.5])) == 123456790.5
+
+
+def test_a_division_changes_no_other_cast(pg):
+    sql = "SELECT sum(price)::numeric / 2, max(1.005)::numeric FROM sales GROUP BY region"
+    assert pg.execute(sql).fetchone()[1] == Decimal("1.005")
 
 
 def test_bytes_after_the_name_of_their_type_are_read_as_in_postgres(pg):

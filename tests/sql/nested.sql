@@ -413,3 +413,7 @@ SELECT k FROM tiers o WHERE EXISTS (SELECT unnest({'a': zip, 'b': id}) FROM arch
 -- a struct named after a parameter and an alias in another case
 SELECT count(*) AS "N", to_json(struct_pack(n)) AS a,
   to_json(list_transform([1], lambda K: struct_pack(K))) AS b FROM events;
+
+-- a struct's names under JSON's arrow, and beside an alias in another case
+SELECT (to_json(struct_pack(K, zip))->'$.k')::INT AS a, to_json(list_transform([1], lambda z: struct_pack(Z))) AS b,
+  count(*) FROM events GROUP BY ALL;

@@ -15,7 +15,7 @@ _SCHEMAS = ("main", "system", "system.main")
 
 def spell_out(drafter: Drafter, node: Node, scopes: tuple[Node, ...] = ()) -> None:
     """`scopes` are the SELECTs and lambdas around it, the nearest first."""
-    if node.get("type") in ("SELECT_NODE", "LAMBDA"):
+    if node.get("type") == "SELECT_NODE" or node.get("syntax_type") == "LAMBDA_KEYWORD":
         scopes = (node, *scopes)
     if "function_name" in node:
         _pass_receiver(drafter, node)
@@ -42,15 +42,17 @@ def _name(drafter: Drafter, value: Node, scopes: tuple[Node, ...]) -> str:
     if value["class"] != "COLUMN_REF":
         name_items(drafter.engine, [value])
         return str(value["alias"])
-    written: str = value["column_names"][-1]
+    *relation, written = map(str, value["column_names"])
     for scope in scopes:
         if scope["type"] == "LAMBDA":
-            names = [name for node in walk(scope["lhs"]) for name in node.get("column_names", ())]
-        else:
-            names = [item["alias"] for item in scope["select_list"]]
-            with drafter.open(), suppress(QueryError):
-                alone = drafter.query("SELECT _0 FROM _1", value, scope["from_table"])
-                return drafter.columns(alone)[0].name
-        if same := [name for name in names if table_key(name) == table_key(written)]:
-            return str(same[0])
+            parameters = (n for node in walk(scope["lhs"]) for n in node.get("column_names", ()))
+            if not relation and table_key(written) in map(table_key, parameters):
+                break
+            continue
+        with drafter.open(), suppress(QueryError):
+            alone = drafter.query("SELECT _0 FROM _1", value, scope["from_table"])
+            return drafter.columns(alone)[0].name
+        for item in () if relation else scope["select_list"]:
+            if table_key(item["alias"]) == table_key(written):
+                return str(item["alias"])
     return written

@@ -9,52 +9,68 @@ import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from decimal import Decimal
+from typing import NamedTuple
 
 from foresum.gateway.postgres import types
+from foresum.gateway.postgres.catalog import CLAUSES
 from foresum.gateway.postgres.untyped import word_at
 from foresum.model.lexing import Token, spell
 from foresum.model.parameters import Parameter, Typed
 
 NAMES = "numeric", "decimal"
 DIGITS, PLACES, MOST_DIGITS = 18, 3, 38
-MOST_PLACES = 19
-"""With more, a `BIGINT` that it is compared with would not fit."""
 NUMBER = re.compile(r"-?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?", re.I | re.A)
 
 
+class _Cast(NamedTuple):
+    at: int
+    """The place of its type."""
+    operand: tuple[str, ...]
+    divides: bool
+    is_key: bool
+
+
 def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
-    changed, every = list(tokens), dict(_casts(tokens))
-    for at in every:
-        if word_at(tokens, at) == "float" and word_at(tokens, at + 1) != "(":
-            changed[at] = tokens[at]._replace(text="DOUBLE")
-    casts = {at: divides for at, divides in every.items() if _is_bare(tokens, at)}
-    has_keys = any(word_at(tokens, at) == "group" for at in range(len(tokens)))
-    keys = {tokens[at - 2].name for at, divides in casts.items() if divides and has_keys}
-    for at, divides in casts.items():
-        if divides or tokens[at - 2].name in keys:  # or it would no longer match its key
-            changed[at] = tokens[at]._replace(text="DOUBLE")
+    changed, casts = list(tokens), list(_casts(tokens))
+    bare = [cast for cast in casts if _is_bare(tokens, cast.at)]
+    keys = {c.operand for c in bare if c.divides} & {c.operand for c in bare if c.is_key}
+    for cast in casts:
+        is_float = word_at(tokens, cast.at) == "float" and word_at(tokens, cast.at + 1) != "("
+        # A key's casts change together, or they would no longer match.
+        if is_float or (cast in bare and (cast.divides or cast.operand in keys)):
+            changed[cast.at] = tokens[cast.at]._replace(text="DOUBLE")
     for at in range(len(tokens)):
         if _is_cast(tokens, at) and (kind := _holding(_value(tokens, at, params))):
             changed[at + 2] = tokens[at + 2]._replace(text=kind)
     return changed
 
 
-def _casts(tokens: list[Token]) -> Iterator[tuple[int, bool]]:
-    """The place of each one's type, and whether it is beside a division."""
+def _casts(tokens: list[Token]) -> Iterator[_Cast]:
     opened: list[int] = []
     openers: dict[int, int] = {}
+    clause = ""
     for at, token in enumerate(tokens):
-        if token.text in ("(", "["):
+        if (word := word_at(tokens, at)) in CLAUSES and word_at(tokens, at - 1) != "within":
+            clause = word
+        elif token.text in ("(", "["):
             opened.append(at)
         elif token.text in (")", "]") and opened:
             openers[at] = opened.pop()
-        elif token.text == "::":
+        elif token.text == "::" and at:
             start = _start(tokens, at - 1, openers)
-            yield at + 1, _is_slash(tokens, start - 1) or _is_slash(tokens, at + 2)
-        elif word_at(tokens, at) == "as" and opened:
-            call = opened[-1] - 1
-            if word_at(tokens, call) in ("cast", "try_cast"):
-                yield at + 1, _is_slash(tokens, call - 1) or _is_slash(tokens, at + 3)
+            yield _cast(tokens, tokens[start:at], at + 1, (start - 1, at + 2), clause)
+        elif word == "as" and opened and word_at(tokens, opened[-1] - 1) in ("cast", "try_cast"):
+            start = opened[-1] + 1
+            yield _cast(tokens, tokens[start:at], at + 1, (start - 3, at + 3), clause)
+
+
+def _cast(
+    tokens: list[Token], operand: list[Token], at: int, around: tuple[int, int], clause: str
+) -> _Cast:
+    is_last = word_at(tokens, around[1]) != "::"
+    divides = is_last and any(_is_slash(tokens, place) for place in around)
+    names = tuple(token.name for token in operand if token.text not in ("(", ")"))
+    return _Cast(at, names, divides, clause == "group")
 
 
 def _start(tokens: list[Token], at: int, openers: dict[int, int]) -> int:
@@ -125,7 +141,7 @@ def _holding(value: Parameter) -> str | None:
     numbers = list(_numbers(value))
     places = max([PLACES, *(-int(number.as_tuple().exponent) for number in numbers)])
     digits = places + max([1, *(number.adjusted() + 1 for number in numbers)])
-    if digits > MOST_DIGITS or places > MOST_PLACES:
+    if digits > MOST_DIGITS:
         return "DOUBLE"
     if digits > DIGITS or places > PLACES:
         return f"DECIMAL({max(digits, DIGITS + 1)}, {places})"

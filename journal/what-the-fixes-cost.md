@@ -1,10 +1,11 @@
 # What the fixes cost
 
 Release 0.3.0 is all fixes, and each was kept whatever it cost. This compares it with 0.2.0 (a6e9d82), as it stood at
-a53f521. The fixes that came after that commit are not timed here.
+520d5ea. The fixes that came after that commit are not timed here.
 
-The usual drill-down takes as long as it did. A sum of floats over a union takes 20% longer, a small query with `WITH`
-4 ms longer, and a large distinct count 8% longer, or 29% in its worst run. Adding a CSV file takes two to four times as long.
+The usual drill-down takes as long as it did. Eight filtered picks side by side take four times as long. A sum of floats
+over a union takes 14% longer, a small query with `WITH` 6 ms longer, and drill-downs with a distinct count about 14% longer to
+be exact. Adding a CSV file takes two to four times as long.
 
 ## Method
 
@@ -17,12 +18,13 @@ foresum generate logs --chunks 64 --rows 1500000   # once: 4.3 GB
 foresum bench load --url URL --data logs --workers 32 --warm 150 --in-turn --jobs 80
 ```
 
-That is an eighth of the [reference table](../docs/benchmarks.md), with half of its warm-up, so that all six runs took ten
+That is an eighth of the [reference table](../docs/benchmarks.md), with half of its warm-up, so that all six runs took 14
 minutes. A job's fixed cost weighs more at this size, and scans and shuffles less. Every run plays the same 80 jobs. In each,
 all answers matched DuckDB's, and 214 of 221 bounds held at ready.
 
 On the same cluster the files were then added as `a` and `b`, with no samples or rollups. Each of these was run once
 untimed, and then the median was taken, to the exact answer with `reuse=False`. Their answers were not checked.
+On 520d5ea the picks were timed twice in each run, as a query was not repeated once it had taken 30 s in all.
 
 | Name | Times | What |
 | --- | --- | --- |
@@ -32,43 +34,50 @@ untimed, and then the median was taken, to the exact answer with `reuse=False`. 
 | Tiny | 30 | `SELECT count(*) FROM a WHERE region = 'none'` |
 | Tiny, with a CTE | 30 | The same, over `WITH u AS (FROM a)` |
 | Upload | 30 | `db.upload` of 100 integers, under a new name |
+| Lists | 3 | `SELECT country, list(campaign_id), list(publisher_id) FROM a WHERE clicked GROUP BY 1` |
+| Exists | 3 | `SELECT country, count(*) FROM a WHERE EXISTS (SELECT 1 FROM b WHERE b.user_id = a.user_id AND b.is_fraud) GROUP BY 1` |
+| Picks | 3 | `SELECT country, arg_max(c, ts) FILTER (c > 2), ... FROM a GROUP BY 1`, where `c` is each of the five ids, `bid_cpm`, `price_micros` and `latency_ms` |
 
 ## Every run
 
 Times are milliseconds unless said, in the order of the runs. The ratio is of the medians, and is in bold where all three new
 runs were slower than all three old ones. Three runs cannot settle a difference of a few percent. The host was busiest in the
-first run of 0.2.0, whose CPUs waited 54 s for it, against 13 to 22 s in the others.
+first run of 0.2.0 and the second of 520d5ea, whose CPUs waited 11 and 15 s for it, against 2 to 4 s in the others.
 
-| Figure | 0.2.0 | a53f521 | Ratio |
+| Figure | 0.2.0 | 520d5ea | Ratio |
 | --- | --- | --- | --- |
-| Drill-downs to ready, geometric mean | 62.9, 64.1, 59.0 | 62.1, 61.6, 63.9 | 0.99 |
-| To exact | 66.5, 67.7, 62.2 | 66.0, 65.5, 67.8 | 0.99 |
-| To ready, p95 | 186, 514, 178 | 188, 198, 200 | 1.06 |
-| To exact, p95 | 335, 589, 310 | 357, 378, 364 | 1.09 |
-| 13 plain jobs to ready, geometric mean | 45.0, 54.0, 42.4 | 43.5, 47.4, 45.1 | 1.00 |
-| 35 entity jobs | 55.7, 55.1, 50.3 | 55.9, 52.7, 55.2 | 1.00 |
-| 6 many-groups jobs | 58.7, 57.8, 56.9 | 59.0, 52.5, 58.7 | 1.02 |
-| 17 extreme jobs | 66.5, 64.6, 66.9 | 66.7, 69.7, 74.3 | 1.05 |
-| The slowest of those | 186, 178, 178 | 217, 198, 273 | **1.22** |
-| 2 wide jobs | 69.0, 57.6, 59.5 | 57.5, 55.1, 56.5 | 0.95 |
-| 7 distinct jobs | 196, 210, 184 | 185, 193, 196 | 0.98 |
-| Those to exact | 367, 391, 336 | 370, 387, 387 | 1.05 |
-| The slowest of those, to exact | 1,708, 1,471, 1,491 | 1,643, 1,705, 1,774 | 1.14 |
-| DuckDB on all 80, s | 7.04, 6.31, 6.71 | 6.37, 6.37, 6.44 | 0.95 |
-| Adding the table | 229, 245, 219 | 267, 204, 259 | 1.13 |
-| Its first build, s | 22.8, 13.7, 13.0 | 14.1, 13.3, 13.3 | 0.97 |
-| Scan | 205, 183, 173 | 180, 193, 189 | 1.03 |
-| Distinct | 1,202, 1,137, 1,214 | 1,292, 1,295, 1,549 | **1.08** |
-| Union | 481, 417, 441 | 531, 558, 503 | **1.20** |
-| Tiny | 25.3, 24.0, 24.9 | 25.4, 27.7, 25.0 | 1.02 |
-| Tiny, with a CTE | 27.7, 25.6, 27.1 | 33.4, 31.1, 29.6 | **1.15** |
-| Upload | 48.8, 41.9, 44.1 | 46.0, 44.6, 46.5 | 1.04 |
-| The whole run's CPU, s | 1,430, 1,219, 1,196 | 1,236, 1,235, 1,270 | 1.01 |
+| Drill-downs to ready, geometric mean | 62.0, 55.4, 57.9 | 62.1, 55.9, 56.3 | 0.97 |
+| To exact | 65.5, 58.6, 61.2 | 66.1, 59.5, 59.9 | 0.98 |
+| To ready, p95 | 374, 168, 178 | 167, 174, 221 | 0.98 |
+| To exact, p95 | 695, 309, 282 | 361, 340, 319 | 1.10 |
+| 13 plain jobs to ready, geometric mean | 49.9, 40.9, 41.7 | 45.2, 39.9, 39.7 | 0.96 |
+| 35 entity jobs | 55.8, 45.5, 51.8 | 54.9, 48.6, 49.8 | 0.96 |
+| 6 many-groups jobs | 54.3, 49.6, 56.4 | 57.5, 51.8, 52.8 | 0.97 |
+| 17 extreme jobs | 60.4, 69.3, 59.9 | 67.8, 61.7, 61.9 | 1.02 |
+| The slowest of those | 174, 168, 178 | 167, 177, 221 | 1.02 |
+| 2 wide jobs | 60.4, 53.6, 61.2 | 53.9, 50.9, 50.6 | 0.84 |
+| 7 distinct jobs | 189, 167, 173 | 185, 180, 172 | 1.04 |
+| Those to exact | 356, 318, 324 | 379, 369, 345 | 1.14 |
+| The slowest of those, to exact | 1,424, 1,252, 1,456 | 1,583, 1,582, 1,537 | **1.11** |
+| DuckDB on all 80, s | 6.09, 5.74, 5.94 | 5.91, 5.91, 5.81 | 0.99 |
+| Adding the table | 267, 205, 238 | 248, 256, 258 | 1.08 |
+| Its first build, s | 24.8, 12.5, 12.6 | 12.9, 13.7, 12.6 | 1.02 |
+| Scan | 178, 164, 164 | 185, 172, 168 | 1.05 |
+| Distinct | 1,278, 1,263, 1,265 | 1,234, 1,347, 1,221 | 0.98 |
+| Union | 425, 382, 441 | 480, 557, 484 | **1.14** |
+| Tiny | 21.9, 19.8, 21.7 | 24.9, 27.8, 19.5 | 1.15 |
+| Tiny, with a CTE | 24.1, 21.0, 23.0 | 29.4, 33.8, 27.0 | **1.28** |
+| Upload | 39.0, 37.3, 40.2 | 41.2, 53.8, 36.0 | 1.06 |
+| Lists | 917, 917, 906 | 868, 1,006, 852 | 0.95 |
+| Exists | 3,083, 3,017, 3,595 | 3,105, 3,425, 3,238 | 1.05 |
+| Picks | 3,452, 3,134, 3,083 | 12,517, 14,219, 12,883 | **4.11** |
+| The whole run's CPU, with the picks, s | 2,200, 1,762, 1,861 | 2,573, 2,696, 2,531 | **1.38** |
 
-No fix was timed alone here, so the causes are only likely ones. Each arm of a union now has
+No fix was timed alone here, so the causes are only likely ones. Each of n picks now has
+[n sort keys](bug-equal-filters-did-not-pair.md), each arm of a union has
 [three sums for one](bug-float-sum-rounded-for-each-arm.md), held state is
 [checked as it is written and read](bug-damaged-state-gives-wrong-count.md), and `WITH` takes
-[one more call](bug-job-does-not-list-all-its-tables.md). The slowest extreme job was not looked into.
+[one more call](bug-job-does-not-list-all-its-tables.md).
 
 ## Measured with each fix
 
@@ -90,6 +99,9 @@ These were taken as the fixes were made. *Quiet* is a median of three alternatin
 | Reading it | 14 ms | 89 ms | Busy, CPU |
 | A sum of floats over a union of two tables of a million rows | 177 ms | 353 ms | Busy, CPU of one process |
 | `lookup LEFT JOIN table`, at that size | 229 ms | 378 ms | The same |
+| 30 filtered picks side by side, over a million rows | 7 s | 52 s | Busy |
+| Listing 2,000 unwatched folders after a file is lost | 0.31 s | 12 ms more | Busy |
+| Describing a Postgres statement, for each compared open parameter, up to 32 | | About 30 ms more | Busy |
 | A tiny query in the engine, which now reads its result's types | 2.5 ms | 2.8 ms | Busy, CPU, noisy |
 | Connecting an engine | | About 8 ms more | Busy |
 | Encoding 100 rows of 10 columns | 27 µs | 44 µs | Busy |
@@ -100,16 +112,31 @@ These were taken as the fixes were made. *Quiet* is a median of three alternatin
 - A change of files takes two listings, a look at a lake in S3 four more, and a join to a `workers:` table asks every worker.
 - Text ids are hashed with MD5, in key samples and the layout.
 - A statement from Python takes one more round trip. A query that gives `INTERVAL`, `UHUGEINT`, `TIMETZ`, `BIT` or `BIGNUM` to Arrow runs twice.
-- Groups whose rows are over 128 bytes are held on the workers sooner.
+- Groups whose rows are over 128 bytes are held on the workers sooner, and so is any job that has sent 256 MB of state.
+- A list or pick of floats holds one more boolean, and a list of intervals or nested floats holds each value's text. Picks over
+  a large table's groups have n sort keys each too. Going by the code, earlier rollups of picks or lists of floats no longer match.
+- Each read of a text file that grew in the last hour copies it and hashes it twice. Other text files take one more `stat`, and
+  inspecting CSV one more comparison for each `DOUBLE`.
+- A file lost on a network mount takes up to two more listings. Dropping a `workers:` table calls each holder, for 5 s at most.
+- A job of several uploads, or a `CREATE TABLE AS`, reads each lookup's blob once on each coordinator, and copies a narrower one once.
+- Once there has been a purge, a sweep follows each start of one of several coordinators, and a scrub too if the purge is unfinished.
+- Each job on an old table with a small Parquet file that cannot be read first has a worker look for it.
 
 ## Availability
 
 - A series that may lack a row, and a first page by keys that nothing bounds, wait for scans before they are ready.
+- A value over stages is not ready while it rests on a row that may yet be cut, as in a top N that shows only names. `COLUMNS` in a
+  condition, and a lateral source, `unnest` or `s.*` over estimates, are answered only at the end.
 - While files keep moving, answers say that they are stale: 179 of 238 in S3 and 11 of 12 on a disk, in the tests of that.
 - In a flood, jobs that would have waited 2 to 10 s are refused.
 - A job waits while every disk is full, where it failed after 30 s. One whose file was overwritten with rubbish fails after 10 s, and not at once.
 - A cluster serves nobody during a restore, and jobs that run at an upgrade lose their work.
 - Of two Postgres or raw HTTP statements that race for a name, one may have to be sent again.
 - A coordinator of three takes up to 2 s longer to stop, and a worker on an emptied folder joins 2 s later.
+- A coordinator that lacks over 256 blobs starts only once each peer has read and hashed them, which may be 32 GB and tables' blobs.
+- A purge lists a clean coordinator as absent again if it is down while another cleans up.
+- After an upgrade, a table's first job waits for its Parquet files of up to 8 MiB to be read again, and for any worker that alone holds one.
+- After a replace that failed or was given up while clients refreshed, one refresh may wait 2 to 50 s.
+- A job whose text file keeps changing for 60 s, other than by growing, fails.
 
 The [changelog](../CHANGELOG.md) has the changes of format and protocol.

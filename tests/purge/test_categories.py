@@ -1,11 +1,18 @@
 """Ordered categories keep their order between tables, though an ENUM may list only some."""
 
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import foresum
 from faults.decoding import files_with
+from foresum.coordinator.catalog import categories
+from foresum.coordinator.catalog.retyping import renewed
+from foresum.engine import Engine
 from foresum.model.api import JobInfo
+from foresum.model.codec import table_from_bytes, table_to_bytes
+from foresum.model.config import Limits
+from foresum.model.crossing import stored_types
 
 ERASED = "z@erased.org"
 TIERS = ["low", ERASED, "mid", "high"]
@@ -114,3 +121,128 @@ def test_a_job_that_tells_the_type_is_purged(cluster, db, sql):
     db.purge("a")
     assert job.id not in [each.id for each in db.jobs()]
     assert files_with(ERASED, cluster.folder) == []
+
+
+def types(db, name):
+    """As a job tells them, and as the list of columns does."""
+    listed = f"SELECT data_type FROM information_schema.columns WHERE table_name = '{name}'"
+    return [
+        db.submit(sql).result(60)[column].to_pylist()
+        for sql, column in [(f"DESCRIBE {name}", 1), (listed, 0)]
+    ]
+
+
+def coded(every, **columns):
+    kind = pd.CategoricalDtype(every, ordered=True)
+    return pd.DataFrame({name: pd.Series(values, dtype=kind) for name, values in columns.items()})
+
+
+CODES = [f"code{n}" for n in range(2000)]
+
+
+@pytest.mark.parametrize("item", ["lv", "[lv]", "{'k': lv}", "union_value(k := lv)"])
+@pytest.mark.parametrize("every", [["mid", "low", "w@erased.org"], ["w@erased.org", *CODES, "low"]])
+def test_a_made_table_lists_no_value_of_another_table(cluster, db, item, every):
+    upload(db, "a", ["low"], every)
+    db.purge("a")
+    upload(db, "secret", ["w@erased.org"], every)
+    query = f"SELECT {item} AS x FROM a WHERE id + 1 NOT IN (SELECT id FROM secret)"
+    db.submit(f"CREATE TABLE made AS {query}").result(60)
+    assert all("ENUM('low')" in kind for (kind,) in types(db, "made"))
+    db.table("secret").drop()
+    db.purge("secret")
+    assert files_with("w@erased.org", cluster.folder) == []
+
+
+def test_a_made_table_keeps_a_list_that_is_whole(db):
+    upload(db, "a", ["high"], ["low", "mid", "high"])
+    db.submit("CREATE TABLE made AS SELECT lv FROM a").result(60)
+    assert types(db, "made") == [["ENUM('low', 'mid', 'high')"]] * 2
+
+
+@pytest.mark.parametrize("count", [12, 2000])
+def test_a_type_lists_no_value_of_a_hidden_column(cluster, db, count):
+    db.upload("p", coded(CODES[:count], shown=["code10"], hidden=["code7"]), private=True)
+    db.grant("p", "bob", columns=["shown"])
+    if count == 12:
+        db.purge("p")
+    with foresum.connect(cluster.url, "bob") as bob:
+        assert types(bob, "p") == [["ENUM('code10')"]] * 2
+    assert ask(db, "SELECT shown > hidden FROM p") == [True]
+
+
+def test_an_earlier_releases_columns_share_their_enum():
+    old = pa.table(coded(CODES, was=["code9"], now=["code10"]))
+    rows = table_from_bytes(renewed(table_to_bytes(old)))
+    rows = categories.changed(rows, categories.changes({"t": rows.schema}).get("t", []))
+    assert Engine().query("SELECT now > was FROM t", t=rows)[0].to_pylist() == [True]
+
+
+@pytest.mark.parametrize(
+    ("item", "member"),
+    [
+        ("[lv]", "x[1]"),
+        ("""{"ENUM('": 1, k: [lv]}""", "x.k[1]"),
+        ("map {1: lv}", "x[1]"),
+        ("(1, lv)", "x[2]"),
+    ],
+)
+def test_nested_categories_of_a_made_table_keep_their_order(cluster, db, item, member):
+    every = ["low", "it's (mid)", "v@erased.org", "high"]
+    upload(db, "a", ["low", "high"], every)
+    upload(db, "b", [every[1]] * 2, every)
+    db.submit(f"CREATE TABLE seen AS SELECT id, {item} AS x FROM b").result(60)
+    for name in "a", "seen", "b":
+        db.purge(name)
+        assert ask(db, f"SELECT list(id) FROM a JOIN seen USING (id) WHERE lv > {member}") == [[1]]
+    assert files_with(every[2], cluster.folder) == []
+
+
+def test_a_made_table_keeps_apart_scales_that_look_alike(db):
+    upload(db, "a", ["low", "high"], ["low", "mid", "high"])
+    upload(db, "b", ["mid", "mid"], ["low", "mid", "high"])
+    upload(db, "risk", ["low", "high"], ["low", "medium", "high"])
+    upload(db, "usual", ["medium", "medium"], ["low", "medium", "high"])
+    for name in "a", "risk":
+        db.purge(name)
+    query = "SELECT id, a.lv, risk.lv AS risk FROM a JOIN risk USING (id)"
+    db.submit(f"CREATE TABLE made AS {query}").result(60)
+    assert types(db, "made") == [["BIGINT", *["ENUM('low', 'high')"] * 2]] * 2
+    higher = "list(id) FILTER (made.lv > b.lv), list(id) FILTER (made.risk > usual.lv)"
+    assert (
+        ask(db, f"SELECT {higher} FROM made JOIN b USING (id) JOIN usual USING (id)") == [[1]] * 2
+    )
+
+
+def test_a_table_made_of_no_category_keeps_their_order(db):
+    upload(db, "blank", [None], ["low", "mid", "high"])
+    upload(db, "b", ["mid", "high"], ["low", "mid", "high"])
+    db.purge("blank")
+    db.submit("CREATE TABLE made AS FROM blank").result(60)
+    assert compared(db, "made", "b") == [None, "high"]
+
+
+def test_the_cap_is_on_all_of_an_uploads_columns(db):
+    names = [f"n{n}" for n in range(30_000)]
+    frame = coded(names, **dict.fromkeys("abcd", names))
+    with pytest.raises(foresum.TableError, match="a uses 30,000 ordered categories"):
+        db.upload("wide", frame)
+    frame["lv"] = pd.Categorical(["high"] * len(names), ["low", "high"], ordered=True)
+    old = renewed(table_to_bytes(pa.table(frame)))
+    assert stored_types(table_from_bytes(old).schema) == {"lv": "ENUM('low', 'high')"}
+    assert renewed(old) is None
+
+    db.upload("wide", coded(CODES[:900], **{f"c{n}": [CODES[9 + n % 2]] for n in range(120)}))
+    assert ask(db, "SELECT c1 > c0, typeof(c0) FROM wide") == [True, "ENUM('code9', 'code10')"]
+
+
+@pytest.mark.xfail(raises=foresum.Error, reason="a compile parses the ENUMs of unread columns")
+def test_a_query_of_several_uploads_near_the_cap():
+    names, limits = [f"n{n}" for n in range(95_000)], Limits(compile_seconds=3)
+    with (
+        foresum.LocalCluster(workers=1, planners=1, limits=limits) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
+        for name in "abc":
+            upload(db, name, names, names)
+        assert ask(db, "SELECT count(*) FROM a JOIN b USING (id) JOIN c USING (id)") == [95_000]

@@ -65,7 +65,7 @@ def table_names(sql: str) -> list[str]:
 def sql_types(schema: pa.Schema) -> dict[str, str]:
     """DuckDB's type for each column."""
     with _parser_lock:
-        columns = _parser().describe("FROM given", given=schema.empty_table())
+        columns = _parser().describe("FROM given", given=pa.Table.from_batches([], schema))
     return {column.name: column.type for column in columns}
 
 

@@ -1,12 +1,15 @@
 """DuckDB ignores the order of an Arrow dictionary, so ordered texts are noted as an ENUM.
 
-It compares two ENUMs as text unless they are the same, and a purge must strike out categories. So
-each also notes which part of them it has, and a job gives all the parts that it reads one ENUM.
+A stored ENUM lists either all the categories that were declared, or only values of its own column,
+so it tells nothing of any other column. But DuckDB compares two ENUMs as text unless they are the
+same. So each notes which part of the categories it has, and a job gives one ENUM to all the parts
+that it may read. That ENUM lasts no longer than the job.
 """
 
 import hashlib
-from collections import ChainMap, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+import re
+from collections import ChainMap, Counter, defaultdict
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -16,133 +19,183 @@ import pyarrow as pa
 from foresum.model.crossing import STORED
 from foresum.model.errors import TableError
 from foresum.model.lexing import literal
+from foresum.model.nesting import children
+from foresum.model.taking import taken
 
 PART = b"foresum.part"
 MOST_UNUSED = 1_000
-MOST_USED = 100_000
-"""Every query of the table pays for each category of its ENUMs, about a second for 10,000."""
+MOST_LISTED = 100_000
+"""Every query of the table pays for each category of each column, about a second for 10,000."""
 _TEXTS = pa.string(), pa.large_string(), pa.string_view()
 _CODED = pa.dictionary(pa.int32(), pa.large_string())
-
-Notes = dict[bytes, bytes]
+_NAME_OR_ENUM = re.compile(r"""("[^"]*"|ENUM\((?:'[^']*'|, )*+\))""")
 
 
 class Part(NamedTuple):
     whole: str
     """The digest of all the categories."""
     ranks: dict[str, int]
+    is_whole: bool = False
+    """Whether it has them all because they were declared, and not for the rows that have them."""
 
     def only(self, names: set[str]) -> "Part":
-        return Part(self.whole, {name: n for name, n in self.ranks.items() if name in names})
+        ranks = {name: rank for name, rank in self.ranks.items() if name in names}
+        return self if ranks == self.ranks else Part(self.whole, ranks)
 
-    def notes(self) -> Notes:
+    def sql(self) -> str:
         names = ", ".join(map(literal, sorted(self.ranks, key=self.ranks.__getitem__)))
-        notes = {PART: msgspec.json.encode(self, order="sorted")}
-        return notes | ({STORED: f"ENUM({names})".encode()} if names else {})
+        return f"ENUM({names})" if names else "VARCHAR"
 
 
-def noted(rows: pa.Table) -> pa.Table:
-    """With all the categories, unless very many are unused. Very many in text's order stay text."""
-    for place, (every, used) in _categories(rows).items():
-        is_many = len(every) > MOST_UNUSED and every == sorted(every)
-        if is_many or not every or _part(rows.field(place)) or any("\0" in name for name in every):
-            continue
-        if len(used) > MOST_USED:
+Spelling = list[str | Part]
+"""A column's type, in pieces. Parts may lie in a list or a struct."""
+Changes = list[tuple[int, Spelling]]
+"""By the column's place."""
+
+
+def noted(rows: pa.Table, may_refuse: bool = True) -> pa.Table:
+    """With all the categories, unless very many are unused. Very many in text's order stay text.
+
+    So do too many in another order, if they may not be refused.
+    """
+    parts, fuller = dict[int, Part](), dict[int, Part]()
+    for place, field in enumerate(rows.schema):
+        if _is_ordered(field.type) and not _spelling(field) and (part := _declared(rows[place])):
+            used = parts[place] = part.only(_texts(rows[place]))
+            fuller[place] = used if len(part.ranks) - len(used.ranks) > MOST_UNUSED else part
+    earlier = _parts([rows.schema])
+    while parts and (listed := _listed([*earlier, *parts.values()])) > MOST_LISTED:
+        place, largest = max(parts.items(), key=lambda item: len(item[1].ranks))
+        if may_refuse:
             raise TableError(
-                f"{rows.field(place).name} uses {len(used):,} ordered categories, and an ENUM may "
-                f"have {MOST_USED:,}. Make them unordered, and add their codes as a column"
+                f"{rows.field(place).name} uses {len(largest.ranks):,} ordered categories. The "
+                f"ENUMs of all columns would list {listed:,}, and may list {MOST_LISTED:,}. "
+                "Make them unordered, and add their codes as a column"
             )
-        whole = hashlib.sha256(msgspec.json.encode(every)).hexdigest()[:16]
-        part = Part(whole, {name: rank for rank, name in enumerate(every)})
-        part = part.only(used) if len(every) - len(used) > MOST_UNUSED else part
-        rows = _with_notes(rows, place, part.notes())
-    return rows
+        parts = {place: part for place, part in parts.items() if part.whole != largest.whole}
+    if _listed([*earlier, *(fuller[place] for place in parts)]) <= MOST_LISTED:
+        parts = {place: fuller[place] for place in parts}
+    return changed(rows, [(place, [part]) for place, part in parts.items()])
 
 
 def narrowed(rows: pa.Table) -> pa.Table:
-    """For a purge: without the categories that no column that shares them has in any row.
+    """For a purge: each column without the categories that none of its rows has.
 
     The order is then in the notes alone, as a purge makes each dictionary anew.
     """
-    with suppress(TableError):
-        rows = noted(rows)  # an earlier release's upload
-    parts = {place: part for place, field in enumerate(rows.schema) if (part := _part(field))}
-    used = defaultdict[str, set[str]](set)
-    for place, part in parts.items():
-        used[part.whole].update(_texts(rows[place]).unique().tolist())
-    for place, part in parts.items():
-        rows = _with_notes(rows, place, part.only(used[part.whole]).notes())
+    rows = noted(rows, may_refuse=False)  # an earlier release's upload
     for place, field in enumerate(rows.schema):
+        if spelling := _spelling(field):
+            used = _texts(rows[place])
+            own = [each if isinstance(each, str) else each.only(used) for each in spelling]
+            rows = changed(rows, [(place, own)])
         if _is_ordered(field.type):
-            rows = rows.set_column(place, field.with_type(_CODED), rows[place].cast(_CODED))
+            coded = rows[place].cast(_CODED)
+            rows = rows.set_column(place, rows.field(place).with_type(_CODED), coded)
     return rows
 
 
-def shared(schemas: Iterable[pa.Schema]) -> dict[str, Notes]:
-    """By digest, the notes that all of a job's parts are to have."""
-    found = defaultdict[str, list[dict[str, int]]](list)
-    for part in filter(None, (_part(field) for schema in schemas for field in schema)):
-        found[part.whole].append(part.ranks)
-    return {whole: Part(whole, dict(ChainMap(*own))).notes() for whole, own in found.items()}
+def changes(schemas: Mapping[str, pa.Schema], makes_table: bool = False) -> dict[str, Changes]:
+    """By table, what gives all of a job's parts of the same categories one ENUM."""
+    shared, found = _shared(_parts(schemas.values())), defaultdict[str, Changes](list)
+    if makes_table:
+        shared = _told_apart(shared)
+    for name, schema in schemas.items():
+        for place, spelling in enumerate(map(_spelling, schema)):
+            if any(p.ranks != shared[p.whole].ranks for p in spelling if isinstance(p, Part)):
+                wider = [each if isinstance(each, str) else shared[each.whole] for each in spelling]
+                found[name].append((place, wider))
+    return dict(found)
 
 
-def changes(schema: pa.Schema, shared: Mapping[str, Notes]) -> Iterator[tuple[int, Notes]]:
-    for place, field in enumerate(schema):
-        if (part := _part(field)) and shared[part.whole] != _own_notes(field):
-            yield place, shared[part.whole]
-
-
-def changed(rows: pa.Table, notes: Iterable[tuple[int, Notes]]) -> pa.Table:
-    for place, each in notes:
-        rows = _with_notes(rows, place, each)
+def changed(rows: pa.Table, changes: Changes) -> pa.Table:
+    for place, spelling in changes:
+        text = "".join(each if isinstance(each, str) else each.sql() for each in spelling)
+        notes = {PART: msgspec.json.encode(spelling, order="sorted"), STORED: text.encode()}
+        field = rows.field(place)
+        field = field.with_metadata((field.metadata or {}) | notes)
+        rows = rows.set_column(place, field, rows[place])
     return rows
 
 
 def inherited(rows: pa.Table, schemas: Iterable[pa.Schema]) -> pa.Table:
-    """A query's ENUM is a part if it is that of a part which the query read."""
-    read = [_own_notes(field) for schema in schemas for field in schema if _part(field)]
-    parts = {notes[STORED]: notes for notes in read if STORED in notes}
-    enums = enumerate(_own_notes(field).get(STORED) for field in rows.schema)
-    return changed(rows, [(place, parts[enum]) for place, enum in enums if enum in parts])
+    """A query's ENUM is a part if it is one that its job had. Unless that is whole, it narrows."""
+    read = {part.sql(): part for part in _shared(_parts(schemas)).values() if part.ranks}
+    for place, field in enumerate(rows.schema):
+        pieces = _NAME_OR_ENUM.split((field.metadata or {}).get(STORED, b"").decode())
+        if found := read.keys() & pieces:
+            used = _texts(rows[place])
+            own = {t: read[t] if read[t].is_whole else read[t].only(used) for t in found}
+            rows = changed(rows, [(place, [own.get(text, text) for text in pieces if text])])
+    return rows
 
 
-def _categories(rows: pa.Table) -> dict[int, tuple[list[str], set[str]]]:
-    """By column of ordered texts: all of them, and those that any column of the same ones has."""
-    found, uses = {}, dict[tuple[str, ...], set[str]]()
-    for place, kind in enumerate(rows.schema.types):
-        if _is_ordered(kind):
-            wide = pa.dictionary(pa.int32(), pa.large_string(), ordered=True)
-            coded = rows[place].cast(wide).combine_chunks()
-            every = coded.dictionary.drop_null().unique().to_pylist()
-            used = uses.setdefault(tuple(every), set())
-            used.update(coded.dictionary.take(coded.indices.unique()).drop_null().to_pylist())
-            found[place] = every, used
+def _shared(parts: Iterable[Part]) -> dict[str, Part]:
+    """By digest."""
+    found = defaultdict[str, list[Part]](list)
+    for part in parts:
+        found[part.whole].append(part)
+    return {
+        whole: Part(whole, dict(ChainMap(*(p.ranks for p in own))), all(p.is_whole for p in own))
+        for whole, own in found.items()
+    }
+
+
+def _told_apart(shared: dict[str, Part]) -> dict[str, Part]:
+    """Only its type tells whose categories a query's column has, so each needs one of its own.
+
+    A part that lacks that gets one more category, which no row has and so no table keeps.
+    """
+    counts = Counter(part.sql() for part in shared.values())
+    return shared | {
+        whole: Part(whole, part.ranks | {whole: max(part.ranks.values(), default=0) + 1})
+        for whole, part in shared.items()
+        if not part.is_whole and (not part.ranks or counts[part.sql()] > 1)
+    }
+
+
+def _listed(parts: list[Part]) -> int:
+    """How many categories their ENUMs list, in a job that has them all."""
+    shared = _shared(parts)
+    return sum(len(shared[part.whole].ranks) for part in parts)
+
+
+def _declared(column: "pa.ChunkedArray") -> Part | None:
+    """None if they are to stay text."""
+    wide = pa.dictionary(pa.int32(), pa.large_string(), ordered=True)
+    every = column.cast(wide).combine_chunks().dictionary.drop_null().unique().to_pylist()
+    is_many = len(every) > MOST_UNUSED and every == sorted(every)
+    if is_many or not every or any("\0" in name for name in every):
+        return None
+    whole = hashlib.sha256(msgspec.json.encode(every)).hexdigest()[:16]
+    return Part(whole, {name: rank for rank, name in enumerate(every)}, is_whole=True)
+
+
+def _texts(column: "pa.ChunkedArray") -> set[str]:
+    """All that its rows have, at any depth."""
+    found, arrays = set[str](), list(map(taken, column.chunks))
+    while arrays:
+        kind = (array := arrays.pop()).type
+        if pa.types.is_dictionary(kind):
+            arrays.append(taken(array.dictionary, array.indices.unique()))
+        elif kind in _TEXTS:
+            found.update(array.cast(pa.large_string()).unique().drop_null().to_pylist())
+        elif kind.num_fields:
+            arrays += children(array)
     return found
-
-
-def _texts(column: "pa.ChunkedArray") -> "pa.ChunkedArray":
-    """Arrow decodes no dictionary of views."""
-    coded = column.cast(_CODED) if pa.types.is_dictionary(column.type) else column
-    return coded.cast(pa.large_string())
 
 
 def _is_ordered(kind: pa.DataType) -> bool:
     return bool(pa.types.is_dictionary(kind) and kind.ordered and kind.value_type in _TEXTS)
 
 
-def _part(field: "pa.Field") -> Part | None:
-    """An upload may note anything at all."""
-    if (field.type.value_type if pa.types.is_dictionary(field.type) else field.type) in _TEXTS:
-        with suppress(KeyError, ValueError):
-            return msgspec.json.decode((field.metadata or {})[PART], type=Part)
-    return None
+def _parts(schemas: Iterable[pa.Schema]) -> list[Part]:
+    pieces = (each for schema in schemas for field in schema for each in _spelling(field))
+    return [each for each in pieces if isinstance(each, Part)]
 
 
-def _own_notes(field: "pa.Field") -> Notes:
-    return {key: text for key, text in (field.metadata or {}).items() if key in (STORED, PART)}
-
-
-def _with_notes(rows: pa.Table, place: int, notes: Notes) -> pa.Table:
-    field = rows.field(place)
-    others = {k: text for k, text in (field.metadata or {}).items() if k not in (STORED, PART)}
-    return rows.set_column(place, field.with_metadata(others | notes), rows[place])
+def _spelling(field: "pa.Field") -> Spelling:
+    """Empty if it has no part. An upload may note anything at all."""
+    with suppress(KeyError, ValueError):
+        return msgspec.json.decode((field.metadata or {})[PART], type=Spelling)
+    return []

@@ -8,6 +8,7 @@ since a folder or a file may be named after any column's value, now or at the ne
 """
 
 import asyncio
+import hashlib
 import re
 from collections.abc import Awaitable, Callable, Container, Iterable
 from contextvars import ContextVar
@@ -20,6 +21,7 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access import Access
 from foresum.coordinator.catalog import categories
 from foresum.coordinator.catalog.entries import OWNER
+from foresum.coordinator.catalog.trimming import trimmed
 from foresum.model.access import WITHHELD, Caller
 from foresum.model.api import Outline
 from foresum.model.codec import encode, table_from_bytes, table_to_bytes
@@ -142,26 +144,29 @@ class Columns:
             blob = self._narrowed[lookup, columns] = await self._blobs.put(data, OWNER)
         return blob
 
-    async def widened(self, uploads: dict[str, str], named: Container[str]) -> dict[str, str]:
-        """By name, copies of those whose ENUM lacks categories that it shares with another's."""
-        if len(uploads) < 2:
-            return {}
+    async def widened(
+        self, uploads: dict[str, str], named: Container[str], makes_table: bool = False
+    ) -> dict[str, str]:
+        """By name, copies of those with an ENUM that lacks categories of another column's."""
         schemas = {name: await self._schema(lookup) for name, lookup in uploads.items()}
-        shared, copies = categories.shared(schemas.values()), {}
-        for name, lookup in uploads.items():
-            if changes := list(categories.changes(schemas[name], shared)):
-                if (blob := self._widened.get(key := (lookup, encode(changes)), "")) not in named:
-                    rows = table_from_bytes(await self._blobs.get(lookup))
-                    data = await asyncio.to_thread(
-                        table_to_bytes, categories.changed(rows, changes)
-                    )
-                    blob = self._widened[key] = await self._blobs.put(data, OWNER)
-                copies[name] = blob
+        copies = {}
+        for name, changes in categories.changes(schemas, makes_table).items():
+            key = uploads[name], hashlib.sha256(encode(changes)).digest()
+            if (blob := self._widened.get(key, "")) not in named:
+                rows = table_from_bytes(await self._blobs.get(uploads[name]))
+                data = await asyncio.to_thread(table_to_bytes, categories.changed(rows, changes))
+                blob = self._widened[key] = await self._blobs.put(data, OWNER)
+            copies[name] = blob
         return copies
 
     async def with_parts(self, rows: pa.Table, lookups: Iterable[str]) -> pa.Table:
-        """A made table's rows, whose ENUMs stay comparable as those that its query read are."""
-        return categories.inherited(rows, [await self._schema(lookup) for lookup in lookups])
+        """A made table's rows, whose ENUMs stay comparable as those that its query read are.
+
+        Their dictionaries and other notes list the job's ENUMs, which may tell of other columns.
+        """
+        rows = categories.inherited(rows, [await self._schema(lookup) for lookup in lookups])
+        notes = enumerate(field.metadata or {} for field in rows.schema)
+        return trimmed(rows, [place for place, each in notes if categories.PART in each])
 
     async def _load_schema(self, lookup: str) -> pa.Schema:
         return table_from_bytes(await self._blobs.get(lookup)).schema

@@ -25,6 +25,10 @@ def readable(rows: pa.Table) -> pa.Table:
     A dictionary or runs of nested values can break it. It ignores the order of a dictionary, so
     that is noted.
     """
+    return categories.noted(_converted(rows))
+
+
+def _converted(rows: pa.Table) -> pa.Table:
     for place, field in enumerate(rows.schema):
         if any(map(_is_foreign, types_in(field.type))):
             column = _native(field.name, rows[place])
@@ -33,7 +37,7 @@ def readable(rows: pa.Table) -> pa.Table:
             pieces = rows[place].chunks or [pa.nulls(0, field.type)]
             column = pa.chunked_array(map(_decoded, pieces))
             rows = rows.set_column(place, field.with_type(column.type), column)
-    return categories.noted(rows)
+    return rows
 
 
 def renewed(data: bytes | memoryview) -> memoryview | None:
@@ -44,8 +48,10 @@ def renewed(data: bytes | memoryview) -> memoryview | None:
     rows = old = table_from_bytes(data)
     for place in range(old.num_columns):
         with suppress(pa.ArrowException, TableError):
-            alone = readable(with_intervals(old.select([place])))
+            alone = _converted(with_intervals(old.select([place])))
             rows = rows.set_column(place, alone.field(0), alone[0])
+    with suppress(pa.ArrowException):
+        rows = categories.noted(rows, may_refuse=False)
     return None if rows.schema.equals(old.schema, check_metadata=True) else table_to_bytes(rows)
 
 

@@ -368,7 +368,7 @@ class Submits:
     async def _job_of(self, submission: Submission, entries: dict[str, Entry]) -> Job:
         """A statement's job is private, as its text may tell of private tables."""
         id, caller, request, _, _, written, change, makes, _, unread = submission
-        job = await self._pinned(id, caller, request, entries)
+        job = await self._pinned(id, caller, request, entries, bool(makes))
         if change and not makes:
             guards = dict.fromkeys((change.name, *unread), Guard(id, caller.user, private=True))
             job = replace(job, guards=guards, visible={name.lower(): () for name in unread})
@@ -383,7 +383,12 @@ class Submits:
         return job if written == request else replace(job, written=written, makes=makes)
 
     async def _pinned(
-        self, id: str, caller: Caller, request: Request, entries: dict[str, Entry]
+        self,
+        id: str,
+        caller: Caller,
+        request: Request,
+        entries: dict[str, Entry],
+        makes_table: bool = False,
     ) -> Job:
         """With only the columns that the caller has been granted."""
         visible = self._visible(caller, entries.values())
@@ -393,7 +398,7 @@ class Submits:
             if (columns := visible.get(name.lower())) is not None:
                 lookups[name] = await narrowed(blob, frozenset(columns), self._named)
         uploads = {n: b for n, b in lookups.items() if entries[n].is_lookup and not is_given(n)}
-        copies = await self._catalog.columns.widened(uploads, self._named)
+        copies = await self._catalog.columns.widened(uploads, self._named, makes_table)
         job, lookups = replace(job, originals={n: uploads[n] for n in copies}), lookups | copies
         return replace(job, lookups=lookups, groups=tuple(sorted(caller.groups)), visible=visible)
 

@@ -18,3 +18,6 @@ call is of another aggregate than the query's.
 
 **Test:** `test_a_list_keeps_values_that_only_compare_equal` and `test_a_pick_keeps_the_sign_of_a_zero`, in
 `tests/sql/test_small_rows.py`.
+
+An independent test of that fix found the sign still lost in a list beside a list of intervals. A list now takes it
+from that field, as a pick does.

@@ -310,6 +310,12 @@ def test_a_parameter_that_is_cast_to_float_is_told_to_be_double(pg, kind):
     assert float(send_in_binary(pg, kinds, [123456790.5])) == 123456790.5
 
 
+@pytest.mark.xfail(reason="no decimal has room for both", strict=True)
+def test_a_long_fraction_is_compared_with_a_large_number(pg):
+    sql = "SELECT max(price::bigint * 1000000000000 > %s::numeric) FROM sales"
+    assert pg.execute(sql, [Decimal(1) / 3]).fetchone() == (True,)
+
+
 def test_a_division_changes_no_other_cast(pg):
     sql = "SELECT sum(price)::numeric / 2, max(1.005)::numeric FROM sales GROUP BY region"
     assert pg.execute(sql).fetchone()[1] == Decimal("1.005")

@@ -361,6 +361,8 @@ def test_a_list_keeps_values_that_only_compare_equal(desk, x, source):
     "sql",
     [
         "SELECT arg_min({x}, id)::TEXT, arg_max({x}, id)::TEXT, arg_max({x} - 2, id) FROM {t}",
+        "SELECT list({x} ORDER BY id)::TEXT, list(to_days(id::INT) ORDER BY id)::TEXT FROM {t}",
+        "SELECT string_agg({x} ORDER BY id), list(to_days(id::INT) ORDER BY id)::TEXT FROM {t}",
         "SELECT first({x} ORDER BY id)::TEXT, first(name ORDER BY id) FROM {t}",
         "SELECT min(z::TEXT) FROM (SELECT arg_min({x}, id) z FROM {t} GROUP BY id > 2)",
         "SELECT arg_min({x}, id)::TEXT, (SELECT count(*) FROM large) FROM {t}",

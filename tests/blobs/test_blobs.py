@@ -111,6 +111,16 @@ async def test_a_copy_that_has_rotted_unnoticed_makes_no_majority(three, tmp_pat
     assert {id: three[2].local.read(id) for id in history} == history
 
 
+async def test_unreadable_copies_on_both_peers_keep_no_coordinator_out(three, tmp_path):
+    history = store(HISTORY, *three[:2])
+    for number, id in enumerate(sorted(history)[:2]):
+        (path,) = tmp_path.glob(f"{number}/*/{id}")
+        path.unlink()
+        path.mkdir()
+    await three[2].catch_up()
+    assert three[2].local.ids() == set(sorted(history)[:2])
+
+
 async def test_restoring_gathers_small_and_large_blobs_from_wherever_they_are(three):
     empty, second, third = three
     copies = store([*HISTORY[::2], LARGE, LARGE + b"1"], second) | store(HISTORY[1::2], third)

@@ -56,6 +56,19 @@ def test_a_near_tie_is_in_doubt_and_costs_width(shop):
     assert top.cells["lo1"][0].as_py() < every.cells["lo1"][0].as_py()
 
 
+@pytest.mark.parametrize(
+    "cut", ["ORDER BY count(*) DESC LIMIT 1", "QUALIFY rank() OVER (ORDER BY count(*) DESC) = 1"]
+)
+def test_a_doubtful_row_that_hides_its_key_has_bounds_for_its_rivals_too(shop, cut):
+    job = shop.job(
+        f"SELECT count(*) + 9 * count(*) FILTER (size = 'm') FROM sales GROUP BY size {cut}"
+    )
+    answer = job.look(job.estimator(shop.synopsis, 1), job.run([])).answer
+    (row,) = answer.cells.to_pylist()
+    assert answer.in_doubt == [0] and not answer.ready
+    assert row["lo0"] is None or row["hi0"] > 9 * row["lo0"]  # one group's is ten times the others'
+
+
 def test_a_group_at_the_line_of_a_having_is_in_doubt_or_a_contender(last):
     answer = last(f"{BY_SHOP} HAVING n > 57600")[0].answer
     contenders = answer.contenders["v0"].to_pylist() if answer.contenders else []

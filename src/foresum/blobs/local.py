@@ -120,14 +120,18 @@ class LocalBlobStore(BlobReader):
 
     def read_some(self, ids: list[str], enough: int) -> dict[str, bytes]:
         """Those that are here, until they come to `enough` bytes. `NotFound` if none is."""
-        found = {}
+        found: dict[str, bytes] = {}
+        failure: Exception = NotFound(f"there is no blob {ids[0]}")
         for id in ids:
-            with suppress(NotFound):
-                found[id] = self.read(id)
-                if (enough := enough - len(found[id])) <= 0:
-                    break
+            try:
+                with suppress(NotFound):
+                    found[id] = self.read(id)
+                    if (enough := enough - len(found[id])) <= 0:
+                        break
+            except OSError as error:  # it must not hold up the others, nor pass for absent
+                failure = error
         if not found:
-            raise NotFound(f"there is no blob {ids[0]}")
+            raise failure
         return found
 
     def sound(self, ids: list[str]) -> list[str]:

@@ -66,6 +66,8 @@ def judge(engine: Engine, request: Request, wide: Evaluator) -> Verdict:
     for i in measures:
         output, value = plan.outputs[i], columns[f"v{i}"]
         bounds[i] = around(value, evaluator.of(output.sql), groups)
+        if not plan.shows_keys and (plan.is_cut or plan.qualify):
+            bounds[i] = _or_a_rivals(bounds[i], choice)
         if is_number(value.type):
             low, high = limits_of(value, bounds[i])
         else:
@@ -117,6 +119,20 @@ def around(column: pa.ChunkedArray, bounds: Range, groups: Places) -> Range:
     high = np.where(may_vanish, np.inf, np.fmax(bounds.high[groups], value))
     low, high = np.where(is_settled, value, [low, high])
     return Range(value, low, high, is_settled)
+
+
+def _or_a_rivals(bounds: Range, choice: Choice) -> Range:
+    """A row that does not say which group it is must hold for any that may take its place."""
+    groups, shown = np.concatenate([choice.shown, choice.contenders]), len(choice.shown)
+    if not choice.rivals.any():
+        return bounds
+    low, high = -np.inf, np.inf
+    if choice.rivals.sum() == len(choice.contenders):
+        low, high = bounds.low[shown:].min(), bounds.high[shown:].max()
+    is_open = choice.in_doubt[groups]
+    lows = np.where(is_open, np.minimum(bounds.low, low), bounds.low)
+    highs = np.where(is_open, np.maximum(bounds.high, high), bounds.high)
+    return Range(bounds.value, lows, highs, bounds.is_settled & ~is_open)
 
 
 def limits_of(value: pa.ChunkedArray, bounds: Range) -> tuple[pa.Array, pa.Array]:

@@ -134,6 +134,11 @@ class Plan(Struct, frozen=True):
         return self.limit is not None or self.offset > 0
 
     @property
+    def shows_keys(self) -> bool:
+        """Whether a row of the answer says which group it is."""
+        return {f"k{i}" for i in range(len(self.keys))} <= {each.sql for each in self.outputs}
+
+    @property
     def counts_distinct(self) -> bool:
         return any(aggregate.function == "count_distinct" for aggregate in self.aggregates)
 

@@ -141,10 +141,6 @@ def _measures(plan: Plan) -> list[int]:
     return [i for i, output in enumerate(plan.outputs) if output.is_measure]
 
 
-def _shows_keys(plan: Plan) -> bool:
-    return {f"k{i}" for i in range(len(plan.keys))} <= {output.sql for output in plan.outputs}
-
-
 def result_of(engine: Engine, stage: Stage, cells: pa.Table) -> pa.Table:
     """In an order that does not depend on how the stage was finished."""
     return cells if stage.is_ordered else engine.query("FROM cells ORDER BY ALL", cells=cells)
@@ -165,7 +161,7 @@ def early_answer(
     """None if the query fails on the estimates, which the exact values may not."""
     request, names = question.request, (stage.name for stage in course.script.stages)
     plans = dict(zip(names, course.plans, strict=True))
-    parts = {n: parts[n]._replace(shows_keys=_shows_keys(plans[n])) for n in course.early}
+    parts = {n: parts[n]._replace(shows_keys=plans[n].shows_keys) for n in course.early}
     lookups = question.lookups | {name: results[name] for name in results.keys() - parts}
     engine.use_time_zone(request.time_zone)
     with suppress(Unbounded, QueryError):

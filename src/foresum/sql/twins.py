@@ -14,16 +14,17 @@ from foresum.sql.reduce import Primitive
 
 def told_apart(primitive: Primitive, kind: str) -> Primitive:
     """`kind` is the type of what it shows."""
-    assert primitive.shown
+    value = primitive.shown
+    assert value
     if kind in FLOATS:
-        mark = Expr("call", "signbit", (primitive.shown,))
+        mark = Expr("call", "signbit", (value,))
         if formula := primitive.formula:  # beside an interval, a struct loses the sign here too
             x = "({0}).f0"
             signed = f"CASE WHEN ({{0}}).twin THEN -abs({x}) ELSE {x} END"
             shown, _, order = formula.partition(" ORDER BY ")
             primitive = primitive._replace(formula=f"{shown.replace(x, signed)} ORDER BY {order}")
     elif primitive.formula and has_twins(kind):
-        mark = cast(primitive.shown, "VARCHAR")
+        mark = cast(value, "VARCHAR")
     else:
         return primitive
     struct = primitive.argument

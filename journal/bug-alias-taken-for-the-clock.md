@@ -11,3 +11,6 @@ column was today.
 
 **Test:** `test_it_gives_duckdbs_answer`, in `tests/sql/test_nested.py`, with "an alias that is a name of the
 clock", among others.
+
+The nested differential test later found the reverse. In HAVING, a name that is both an alias and a column but no key is
+the clock to DuckDB, and was the alias to us. "a name of the clock in HAVING that is an alias" shows it.

@@ -313,7 +313,9 @@ class Nester:
         calls = {}
         for i in range(self.pick(1, 2, 3)):
             tied = _TIED.fullmatch(call := self._call(refs, source))
-            calls.setdefault(_RELATION.sub("", f"{tied[1]}{tied[3]}") if tied else i, call)
+            calls.setdefault(
+                _RELATION.sub("", f"{tied[1]}{'FILTER' in tied[3]}") if tied else i, call
+            )
         return list(calls.values())
 
     def _pair(self, x: str, y: str, by: str) -> list[str]:

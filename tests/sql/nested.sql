@@ -417,3 +417,7 @@ SELECT count(*) AS "N", to_json(struct_pack(n)) AS a,
 -- a struct's names under JSON's arrow, and beside an alias in another case
 SELECT (to_json(struct_pack(K, zip))->'$.k')::INT AS a, to_json(list_transform([1], lambda z: struct_pack(Z))) AS b,
   count(*) FROM events GROUP BY ALL;
+
+-- a name of the clock in HAVING that is an alias, and a column that is no key
+SELECT k, max(price) FILTER (price > 50) AS "current_date" FROM (SELECT k, price, zip AS "current_date" FROM events)
+  GROUP BY k HAVING "current_date" IS NOT NULL AND min("current_date") < 3;

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
-from foresum.sql.drafting import Drafter, become, leaves
+from foresum.sql.drafting import Drafter, become, is_aggregate, leaves, outermost
 from foresum.sql.functions import CLOCKS
 from foresum.sql.parse import Node, children, is_table, table_key, walk
 
@@ -44,7 +44,9 @@ def _own_uses(drafter: Drafter, node: Node, word: str, is_known: bool) -> Iterat
         is_known = any(_offers(drafter, s, word) for s in leaves(node["from_table"]))
         yield from _own_uses(drafter, node["from_table"], word, is_known)
         late = {key: node[key] for key in ("having", "qualify")}
-        yield from _own_uses(drafter, late, word, is_known or _is_key(node, word))
+        yield from _own_uses(drafter, late, word, _is_late_own(node, word, is_known))
+        for call in outermost(late, is_aggregate):
+            yield from _own_uses(drafter, call, word, is_known)
         for item in node["select_list"]:
             yield from _own_uses(drafter, item, word, is_known)
             is_known = is_known or table_key(item["alias"]) == word
@@ -57,10 +59,14 @@ def _own_uses(drafter: Drafter, node: Node, word: str, is_known: bool) -> Iterat
         yield from _own_uses(drafter, child, word, is_known)
 
 
-def _is_key(select: Node, word: str) -> bool:
-    """In HAVING and QUALIFY, no other alias comes before the clock."""
-    is_alias = any(table_key(item["alias"]) == word for item in select["select_list"])
-    return is_alias and any(_word(key) == word for key in select["group_expressions"])
+def _is_late_own(select: Node, word: str, is_column: bool) -> bool:
+    """In HAVING and QUALIFY, the clock comes before an alias that is no key."""
+    keys = [key.get("column_names", [""]) for key in select["group_expressions"]]
+    items = [item for item in select["select_list"] if table_key(item["alias"]) == word]
+    if not items or (is_column and not keys):
+        return is_column
+    is_itself = any(table_key(item.get("column_names", [""])[-1]) == word for item in items)
+    return (is_column and is_itself) or any(table_key(path[-1]) == word for path in keys)
 
 
 def _offers(drafter: Drafter, source: Node, word: str) -> bool:

@@ -48,7 +48,7 @@ from foresum.tables.lakes.finding import Source
 from foresum.tables.listing import Listed, kind_of, list_files, settle
 from foresum.tables.misreading import was_misread
 from foresum.tables.schema import stated_types, unify
-from foresum.tables.storage import is_conclusive
+from foresum.tables.storage import GROWN, is_conclusive
 
 SHARED = ""
 
@@ -105,6 +105,7 @@ class Survey:
         self.uncounted: set[str] = set()
         """And those paths, but for new ones that hold no rows yet."""
         self._rowless: set[str] = set()
+        self._appended: set[str] = set()
         self.put_off: set[str] = set()
         """Paths whose hashes will come too late. Their new copies are left out for now."""
         self.unsure: list[str] = []
@@ -129,6 +130,9 @@ class Survey:
                 is_known = old and is_untouched and old.shape not in self._outdated
                 if not is_known and file.path not in strays:
                     self.wanted[holder].append(file)
+        self._new_sizes = {
+            f.size for files in self.wanted.values() for f in files if f.path not in self._old
+        }
         paths = {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
         self.format: FileFormat = (
             _one_format(paths, self._reader.format) if paths or not declared else "parquet"
@@ -138,10 +142,23 @@ class Survey:
         """What to ask a worker about some of the `wanted` copies."""
         paths, logged = [f.path for f in files], {f.path: f.logged for f in files if f.logged}
         earlier = {c.path: (c.size, c.fingerprint) for c in map(self._old.get, paths) if c}
-        return Inspect(paths, self._source, self._reader, self._declared, logged, earlier=earlier)
+        logs = {file.path: file for file in files if self._is_log(file.path)}
+        facts = paths, self._source, self._reader, self._declared, logged
+        return Inspect(*facts, earlier=earlier, logs=logs)
+
+    def _is_log(self, path: str) -> bool:
+        """Whether it has grown, or its chunk seems to have been moved or copied to a new file."""
+        old = self._old.get(path)
+        return bool(old and (old.fingerprint.endswith(GROWN) or old.size in self._new_sizes))
+
+    @property
+    def outlived(self) -> set[str]:
+        """Once the table is made: the paths that keep a chunk whose rows may now lie elsewhere."""
+        return (self.uncounted & self._old.keys()) - self._appended
 
     def receive(self, holder: str, findings: Findings) -> None:
         self._rowless.update(path for path in findings.rowless if path not in self._old)
+        self._appended.update(findings.appended)
         for path, problem in findings.problems.items():
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:

@@ -6,7 +6,7 @@ reported, and does not stop the batch, as another worker may hold a sound copy.
 
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -48,6 +48,8 @@ class Inspect(Struct, frozen=True):
     """Whether the files were only noticed. If so, nobody has said that they are finished."""
     earlier: dict[str, tuple[int, str]] = {}
     """The size and fingerprint that the table has for some of them, by path."""
+    logs: dict[str, Listed] = {}
+    """Those of them that have been seen to grow or to be rotated, as they were listed."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -86,6 +88,8 @@ class Findings(Struct, frozen=True):
     """Why a file could not be read, by path."""
     rowless: list[str] = []
     """Those of them that are Parquet files with no footer yet."""
+    appended: list[str] = []
+    """And those that still begin with the table's chunk."""
 
 
 def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
@@ -132,9 +136,12 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         summaries = pa.table({name: _array([row.get(name) for row in rows]) for name in names})
         groups.append(Group(shape, files, fingerprints, summaries))
     local_problems = [path for path in problems if not s3.is_url(path)]
-    return Findings(
-        groups, problems, [p for p in local_problems if unfinished.lacks_footer(folder / p)]
-    )
+    rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
+    appended = []
+    for path in order.earlier.keys() & local_problems:
+        with suppress(OSError):
+            appended += [path] if growing.is_appended(folder / path, *order.earlier[path]) else []
+    return Findings(groups, problems, rowless, appended)
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:
@@ -186,11 +193,19 @@ def _held_still(
 
 @contextmanager
 def _held_as_it_grows(path: str, folder: Path, order: Inspect) -> Iterator[Held]:
-    """If lines have only been added, a copy of the whole ones, so that more may come meanwhile."""
+    """If lines have only been added, a copy of the whole ones, so that more may come meanwhile.
+
+    So too if a log has been begun anew, unless that was after the listing, which then lacks the
+    file that has its old lines.
+    """
     (size, fingerprint), local, file = order.earlier[path], folder / path, _describe(path, folder)
     is_appended = growing.is_appended(local, size, fingerprint)
-    end = growing.lines_end(local, file.size) if is_appended else 0
-    if end > size and (
+    log = None if is_appended or not order.is_unasked else order.logs.get(path)
+    if log and (file.size < log.size or not log.is_like(replace(log, inode=file.inode))):
+        raise ValueError("it is still being written")
+    is_begun_anew = log is not None and file.size != size
+    end = growing.lines_end(local, file.size) if is_appended or is_begun_anew else 0
+    if end > (size if is_appended else 0) and (
         end == file.size or (order.is_unasked and unfinished.may_have_writer(local))
     ):
         time.sleep(CLOCK_TICK)

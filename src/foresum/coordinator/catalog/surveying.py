@@ -72,7 +72,8 @@ class Surveyed(NamedTuple):
     is_settling: bool = False
     """Whether all that it left out was written a moment ago, and so may be unfinished."""
     is_partial: bool = False
-    """Whether it has lost rows that may now be in a file that it left out."""
+    """Whether it has lost rows that may now be in a file that it left out, or has gained rows
+    that may be those of a chunk that it kept for such a file, as when a log is rotated."""
 
     @property
     def problem(self) -> str | None:
@@ -175,7 +176,8 @@ async def resurvey(
     places = replace(places, listed=sorted({*seen, *listed}), proving=sorted(found.put_off))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
-    is_partial = bool(found.uncounted and basis.everything - after.everything)
+    lost, gained = basis.everything - after.everything, after.everything - basis.everything
+    is_partial = bool((found.uncounted and lost) or (found.outlived and gained))
     problems = left_out + found.left_out, unsure + found.unsure
     return Surveyed(table, places, *problems, is_settling, is_partial)
 

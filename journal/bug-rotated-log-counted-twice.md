@@ -1,0 +1,16 @@
+# A rotated log was counted twice, in an exact and fresh answer
+
+**Found by** an independent test of changing sources.
+
+**It showed** as a `count(*)` of 600,300 with 300,841 lines ever written, after `app.jsonl` had been renamed to
+`app-1.jsonl`, or copied and truncated, and the new `app.jsonl` gained 200 lines a second.
+
+**Cause.** A path that cannot be taken keeps its old chunk, and the refresh took the same rows again under their new name.
+Only a version that had lost chunks was held back for an unreadable file.
+
+**Fix.** A version is also held back if it gains any chunk while it keeps one whose file is unreadable and no longer
+begins with it. If that lasts, the table is stale, and names the file.
+
+**Cost.** While a file is rewritten in place, the table's other changes wait for it, for up to 30 s.
+
+**Test.** `test_old_rows_are_not_counted_under_both_names`

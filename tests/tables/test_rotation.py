@@ -1,0 +1,129 @@
+"""A log is moved or copied to another name, and begun anew."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from foresum.coordinator.catalog import surveying
+from foresum.coordinator.catalog.looking import Looks
+from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
+from foresum.model.entry import Places
+from foresum.tables import SHARED, jsonl
+from foresum.tables.inspection import inspect
+from foresum.tables.listing import list_files
+from foresum.tables.watching import Seen
+from tests.tables.rig import add, ask
+from tests.tables.test_growing import SUM, append, begin, lines
+
+HALF_LINE = '{"i":'
+
+
+@pytest.fixture(params=["rename", "copytruncate"])
+def rotate(request):
+    def rotate(log, text):
+        if request.param == "rename":
+            log.rename(log.with_stem("app-1"))
+        else:
+            shutil.copy(log, log.with_stem("app-1"))
+            os.truncate(log, 0)
+        append(log, text)
+
+    return rotate
+
+
+@pytest.fixture
+def log(tmp_path):
+    return begin(tmp_path / "app.jsonl", 3)
+
+
+@pytest.fixture
+def take(engine, tmp_path, monkeypatch):
+    """Gives the survey that a follower would commit. Its worker is this process."""
+
+    async def take(table, may_wait=True, after_listing=lambda: None):
+        files = list_files(str(tmp_path), Path())
+        seen = Seen(1, files, [], True, 0, 0, False, files[0].stamp / 1e9)
+        looks = Looks({SHARED: seen}, {}, {SHARED: time.monotonic()}, {})
+        after_listing()
+        refresher = Refresher(Mock(), Mock(workers=Mock(live={})), Mock())
+        refresher.table = AsyncMock(return_value=table)
+        refresher.places = AsyncMock(return_value=Places())
+        refresher._commit = AsyncMock(side_effect=lambda _, found, __: found)
+        entry = Mock(source=str(tmp_path), refresh_problem=None)
+        return await refresher.take(entry, looks, [SHARED], may_wait)
+
+    async def ask_each(_, orders, __):
+        return [inspect(engine, order, Path()) for order, *_ in orders]
+
+    monkeypatch.setattr(surveying, "ask_each", ask_each)
+    monkeypatch.setattr(surveying, "check_folders", AsyncMock(return_value={}))
+    monkeypatch.setattr(surveying, "SETTLING_SECONDS", 3600)
+    return take
+
+
+def keep_busy(monkeypatch, log):
+    """It gains a line whenever a file is examined."""
+
+    def examine(*facts, real=jsonl.examine):
+        append(log, lines("jsonl", [len(log.read_text().splitlines()) + 100]))
+        return real(*facts)
+
+    monkeypatch.setattr(jsonl, "examine", examine)
+
+
+async def test_old_rows_are_not_counted_under_both_names(engine, log, rotate, take):
+    table = add(engine, log.parent)
+    rotate(log, HALF_LINE)
+    with pytest.raises(Unsettled):
+        await take(table)
+    assert "app.jsonl" in (await take(table, may_wait=False)).problem
+    append(log, "3}\n")
+    found = await take(table)
+    assert (ask(engine, found.table, SUM), found.problem) == ([(4, 6)], None)
+
+
+async def test_a_half_line_that_is_only_appended_holds_up_no_other_file(engine, log, take):
+    table = add(engine, log.parent)
+    append(log, HALF_LINE)
+    begin(log.with_stem("other"), 2)
+    found = await take(table)
+    assert (ask(engine, found.table, SUM), found.problem) == ([(5, 4)], None)
+
+
+@pytest.mark.parametrize("has_grown", [False, True])
+async def test_a_new_log_that_never_holds_still_is_taken(
+    engine, log, rotate, take, monkeypatch, has_grown
+):
+    table = add(engine, log.parent)
+    if has_grown:
+        append(log, lines("jsonl", [3]))
+        table = add(engine, log.parent, table)
+        append(log, lines("jsonl", [4]))
+    rotate(log, lines("jsonl", [100]))
+    keep_busy(monkeypatch, log)
+    found = await take(table)
+    old = ask(engine, found.table, f"{SUM} WHERE i < 100")
+    assert (old, found.problem) == ([(5, 10) if has_grown else (3, 3)], None)
+    assert ask(engine, found.table, f"{SUM} WHERE i = 100") == [(1, 100)]
+
+
+async def test_a_file_that_is_no_log_is_not_taken_while_it_is_rewritten(
+    engine, log, take, monkeypatch
+):
+    table = add(engine, log.parent)
+    log.write_text(lines("jsonl", [100]))
+    keep_busy(monkeypatch, log)
+    assert (await take(table)).table.chunks == table.chunks
+
+
+async def test_a_rotation_after_the_listing_loses_no_rows(engine, log, rotate, take):
+    table = add(engine, log.parent)
+    append(log, lines("jsonl", [3]))
+    table = add(engine, log.parent, table)
+    append(log, lines("jsonl", [4]))
+    found = await take(table, after_listing=lambda: rotate(log, lines("jsonl", [5])))
+    assert found.table.chunks == table.chunks

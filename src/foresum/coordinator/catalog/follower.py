@@ -25,6 +25,7 @@ from foresum.coordinator.catalog.looking import (
     LOOK_SECONDS,
     Looker,
     Looks,
+    copy_of,
     differences,
     has_overtaken,
 )
@@ -34,7 +35,7 @@ from foresum.model.entry import Entry, Places
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.system import wait_for
-from foresum.tables import ON_WORKERS, SHARED
+from foresum.tables import ON_WORKERS, SHARED, storage
 from foresum.wire import Link
 
 LEAST_GAP, LONGEST_GAP, IDLE_GAP = 2.0, 10.0, 300.0
@@ -226,17 +227,23 @@ class Follower:
 
     async def _note_unfinished(self, looks: Looks) -> None:
         """A new Parquet file can have had a footer, and so rows, only since it was last written.
-        Any other may have had rows since its holder was last looked at."""
+        Any other may have had rows since its holder was last looked at. A log that was taken
+        after it was listed has all the whole lines that it had then."""
         entry, before = self.entry, self._unfinished
         places, self._unfinished = await self._refresher.places(entry), {}
         for holder, paths in places.pending.items():
             table, seen = await self._refresher.table(entry), looks.seen.get(holder)
             ages = {f.path: seen.clock - f.stamp / 1e9 for f in seen.files} if seen else {}
+            stamps = {f.path: f.stamp for f in seen.files} if seen else {}
             for path in set(paths).difference(places.proving):
                 since = self._as_of.get(holder, -inf)
                 if table.layout.format == "parquet" and path in ages and path not in table.by_path:
                     since = max(since, self.began - max(ages[path], 0.0))
-                self._unfinished[path] = before.get(path, since)
+                since, held = before.get(path, since), copy_of(table, holder, path)
+                is_log = held and table.by_path[path].fingerprint.endswith(storage.GROWN)
+                if held and is_log and held.stamp >= stamps.get(path, inf):
+                    since = max(since, looks.as_of[holder])
+                self._unfinished[path] = min(since, self._unfinished.get(path, inf))
 
     async def _reckon(self, present: Collection[str], looks: Looks) -> None:
         """The table is as well checked as its least checked holder."""

@@ -45,3 +45,27 @@ def test_a_folder_of_a_replaced_table_may_be_closed(tmp_path, monkeypatch):
     noted = check_folders(CheckFolders(["closed/d"], [], {}), tmp_path).identities
     monkeypatch.setattr(os, "stat", stat)
     assert not check_folders(CheckFolders([], ["closed/d"], noted), tmp_path).unmounted
+
+
+def test_an_old_file_that_a_disk_hid_is_not_taken_for_its_return(tmp_path, monkeypatch):
+    mounts = [SimpleNamespace(mountpoint=str(tmp_path / "disk"))]
+    monkeypatch.setattr(psutil, "disk_partitions", lambda **_: mounts)
+    (tmp_path / "disk/d").mkdir(parents=True)
+    (tmp_path / "hidden/d").mkdir(parents=True)
+    (tmp_path / "hidden/d/early").touch()
+    seen = {"w": SimpleNamespace(files=[Listed("disk/d/early", 1, 5)])}
+
+    def survey(places, held):
+        order = CheckFolders(["disk/d"], [], places.folders["w"], {"disk/d": "disk/d/early"})
+        reply = check_folders(order, tmp_path)
+        lost = still_unmounted(places, {"w": reply}, {"w": held}, seen)
+        return Places(folders={"w": reply.identities}, unmounted=lost)
+
+    places = survey(Places(folders={"w": {}}), [])
+    (tmp_path / "disk").rename(tmp_path / "away")
+    (tmp_path / "hidden").rename(tmp_path / "disk")
+    mount = mounts.pop()
+    places = survey(survey(places, [Listed("disk/d/a", 1, 10)]), [])
+    assert places.unmounted == still_unmounted(places, {}, {}, seen) == {"w": {"disk/": 10}}
+    mounts.append(mount)
+    assert not survey(places, []).unmounted

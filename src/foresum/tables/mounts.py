@@ -21,6 +21,8 @@ GET_GENERATION = 0x80087601
 """Linux's FS_IOC_GETVERSION. It tells a folder from an earlier one with the same inode number."""
 MOUNTED = "//"
 """After a folder's path in `identities`, it says that the folder is a mount point."""
+BARE = "//bare"
+"""And this that it was one, and has since shown the files that its disk hid."""
 
 
 class CheckFolders(Struct, frozen=True):
@@ -86,8 +88,14 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         f + MOUNTED: 1 for f in holding if f not in changed and f + MOUNTED in order.noted
     }
     identities |= _only(order.noted, kept + [f + MOUNTED for f in kept])
+    bared = list(filter(is_lost, holding))
+    identities |= {
+        f + BARE: identities[f]
+        for f in holding
+        if f not in mounted and (f in bared or order.noted.get(f + BARE) == identities[f])
+    }
     filled = [f for f in order.bare if _has_files(base / f)]
-    return Folders(identities, unmounted, filled, mounted, list(filter(is_lost, holding)))
+    return Folders(identities, unmounted, filled, mounted, bared)
 
 
 def _still_holding(

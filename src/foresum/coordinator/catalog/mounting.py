@@ -12,7 +12,7 @@ from foresum.model.entry import Places
 from foresum.model.errors import Error, TableError
 from foresum.model.table import Table
 from foresum.tables import SHARED, Listed, s3
-from foresum.tables.mounts import CheckFolders, Folders, with_parents
+from foresum.tables.mounts import BARE, CheckFolders, Folders, with_parents
 from foresum.tables.watching import Seen
 
 WITNESS_SECONDS, DROP_SECONDS = 2.0, 5.0
@@ -138,7 +138,10 @@ def still_unmounted(
         back = tuple(tree for mount in reply.mounted if (tree := f"{mount}/") in lost)
         left[holder] = {s: stamp for s, stamp in lost.items() if not f"{s}/".startswith(back)}
     for holder in left.keys() & seen.keys():
-        left[holder] = not_back(left[holder], ((f.path, f.stamp) for f in seen[holder].files))
+        noted = folders[holder].identities if holder in folders else places.folders.get(holder, {})
+        bare = tuple(f"{key.removesuffix(BARE)}/" for key in noted if key.endswith(BARE))
+        files = ((f.path, f.stamp) for f in seen[holder].files if not f.path.startswith(bare))
+        left[holder] = not_back(left[holder], files)
     return {holder: lost for holder, lost in left.items() if lost}
 
 

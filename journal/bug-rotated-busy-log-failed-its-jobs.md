@@ -12,3 +12,6 @@ to grow, or if a new file has just its chunk's size. Any other must still hold s
 A log that is rotated between the listing and its inspection is left for the next listing, as this one lacks its old lines.
 
 **Test.** `test_a_new_log_that_never_holds_still_is_taken` and `test_a_rotation_after_the_listing_loses_no_rows`
+
+**Open.** A log that was never seen to grow, and whose old lines are compressed or moved out of the source, looks just like a
+rewrite. `test_a_log_that_never_grew_is_taken_after_its_old_lines_are_moved_away` is expected to fail.

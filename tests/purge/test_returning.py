@@ -317,3 +317,17 @@ def test_one_that_held_no_file_is_forgotten_by_any_table(cluster, db):
         eventually(lambda: is_over(db, "mine"))
     finally:
         down.start()
+
+
+@pytest.mark.xfail(reason="a folder that is swapped for an empty one passes for a lost disk")
+def test_a_corrected_file_in_a_swapped_folder_is_counted_after_a_drop_and_a_purge(cluster, db):
+    first, second = (node.folder / "chunks/swapped" for node in cluster.nodes[1:])
+    put(first / "a.parquet", ["kept"])
+    put(second / "b.parquet", ["kept", "erased"])
+    table = db.add_table("swapped", "workers:swapped", samples=False)
+    second.rename(cluster.nodes[2].folder / "swapped")
+    second.mkdir()
+    table.drop()
+    put(second / "b.parquet", ["kept"])
+    purge(db, "swapped")
+    assert db.add_table("swapped", "workers:swapped", samples=False).info.rows == 2

@@ -127,3 +127,14 @@ async def test_a_rotation_after_the_listing_loses_no_rows(engine, log, rotate, t
     append(log, lines("jsonl", [4]))
     found = await take(table, after_listing=lambda: rotate(log, lines("jsonl", [5])))
     assert found.table.chunks == table.chunks
+
+
+@pytest.mark.xfail(reason="nothing tells it from a file that is being rewritten")
+async def test_a_log_that_never_grew_is_taken_after_its_old_lines_are_moved_away(
+    engine, log, take, monkeypatch
+):
+    table = add(engine, log.parent)
+    log.rename(log.with_name(".old"))
+    append(log, lines("jsonl", [100]))
+    keep_busy(monkeypatch, log)
+    assert (await take(table)).table.chunks != table.chunks

@@ -27,3 +27,5 @@ so another could be scanned and published first. All of the job's files are now 
 
 The test of Tab failed if its process had run a test that leaves a table called `prices` on the shared cluster. It now
 sees only its own two tables.
+
+A test of a download read its file while that was the browser's empty placeholder. It now waits for the bytes.

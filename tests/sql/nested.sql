@@ -421,3 +421,10 @@ SELECT (to_json(struct_pack(K, zip))->'$.k')::INT AS a, to_json(list_transform([
 -- a name of the clock in HAVING that is an alias, and a column that is no key
 SELECT k, max(price) FILTER (price > 50) AS "current_date" FROM (SELECT k, price, zip AS "current_date" FROM events)
   GROUP BY k HAVING "current_date" IS NOT NULL AND min("current_date") < 3;
+
+-- a test of a key, beside its opposite as a key of grouping sets
+SELECT k, k IS NULL AS e, k IN (1, 2) AS f, k NOT IN (1, 2) AS g, count(*) AS n FROM events
+  GROUP BY ROLLUP (k, k IS NULL, 3) HAVING k IS NOT NULL;
+
+-- a test and its opposite, both keys of grouping sets
+SELECT k IS NULL AS e, k IS NOT NULL AS f, count(*) AS n FROM u GROUP BY CUBE (1, k IS NOT NULL);

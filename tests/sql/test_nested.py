@@ -109,6 +109,24 @@ def test_a_union_whose_member_is_null_is_named(places):
         places[0].answer(sql.format(""))
 
 
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="the rewritten query fails")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "WITH r AS (SELECT k FROM events UNION ALL SELECT k FROM labels "
+        "WHERE k >= (SELECT min(k) FROM events) ORDER BY 1) SELECT k, "
+        "count(*) / (SELECT count(*) FROM r) AS share FROM r GROUP BY 1 HAVING share IS NOT NULL",
+        'SELECT count(*) FROM (SELECT price AS "count_star()" FROM events UNION ALL SELECT id '
+        'FROM upload) WHERE 1 < (SELECT count(*) FROM labels WHERE k = "count_star()")',
+        "SELECT count(*) FROM tiers NATURAL LEFT JOIN "
+        "(SELECT k AS z FROM events UNION ALL BY NAME SELECT id AS _m0 FROM upload WHERE id < 3)",
+    ],
+)
+def test_some_nestings_over_a_union_are_answered(places, sql):
+    desk, duck = places
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
 def test_a_column_may_be_called_pivot():
     sql = "SELECT k AS pivot, t.pivot FROM events JOIN tiers t ON true"
     assert read_statement(sql).query == sql

@@ -144,7 +144,8 @@ def saved(page, format, folder):
     saving = {"behavior": "allow", "downloadPath": str(folder)}
     page.execute_cdp_cmd("Browser.setDownloadBehavior", saving)
     page.find(f"[data-format={format}]").click()
-    page.until(lambda: list(folder.glob(f"*.{format}")))
+    # The browser keeps the name with an empty file, and then moves the download onto it.
+    page.until(lambda: any(path.stat().st_size for path in folder.glob(f"*.{format}")))
     return next(folder.glob(f"*.{format}"))
 
 
@@ -196,11 +197,9 @@ def test_a_large_answer_is_paged_and_downloads_whole(home, true_answer, tmp_path
     home.expect("#range", f"51 to 100 of {len(truth):,} rows")
     assert home.texts("td.key") == truth[50:100]
 
-    saving = {"behavior": "allow", "downloadPath": str(tmp_path)}
-    home.execute_cdp_cmd("Browser.setDownloadBehavior", saving)
-    home.find("[data-format=csv]").click()
-    home.until(lambda: list(tmp_path.glob("*-exact.csv")))
-    with next(tmp_path.glob("*.csv")).open() as file:
+    path = saved(home, "csv", tmp_path)
+    assert path.name.endswith("-exact.csv")
+    with path.open() as file:
         assert [row["auction_id"] for row in csv.DictReader(file)] == truth
 
 

@@ -155,7 +155,7 @@ REUSE = Shortcut(
     safe=features("Job.", "id user submitted request table synopsis lookups edition format stale")
     | features("Job.", "guards lineage checked moves follows")
     | features("Job.", "groups visible reads")
-    | features("Job.", "others whole written")
+    | features("Job.", "others whole written originals")
     | features("Pin.", "table synopsis lineage follows")
     | features("Guard.", "id owner private era never_shared is_traced shows")
     | features("Seen.", "table guard columns")

@@ -1,4 +1,4 @@
-"""Two short forms hold a column's name where no rewrite would look for it, so they are spelt out.
+"""Short forms that a rewrite would misread are spelt out.
 
 `x.f()` becomes `f(x)`, and `struct_pack(x)` becomes `struct_pack(x := x)`.
 """
@@ -7,16 +7,19 @@ from contextlib import suppress
 
 from foresum.engine import quote
 from foresum.model.errors import QueryError
-from foresum.sql.drafting import Drafter, become, renamed
+from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed
 from foresum.sql.parse import Node, children, name_items, place, table_key, walk
 
 _SCHEMAS = ("main", "system", "system.main")
+_OPPOSITES = {"OPERATOR_IS_NOT_NULL": "OPERATOR_IS_NULL", "COMPARE_NOT_IN": "COMPARE_IN"}
 
 
 def spell_out(drafter: Drafter, node: Node, scopes: tuple[Node, ...] = ()) -> None:
     """`scopes` are the SELECTs and lambdas around it, the nearest first."""
     if node.get("type") == "SELECT_NODE" or node.get("syntax_type") == "LAMBDA_KEYWORD":
         scopes = (node, *scopes)
+    if len(node.get("group_sets", ())) > 1:
+        _part_opposites(drafter, node)
     if "function_name" in node:
         _pass_receiver(drafter, node)
     if node.get("function_name", "").lower() == "struct_pack":
@@ -26,6 +29,18 @@ def spell_out(drafter: Drafter, node: Node, scopes: tuple[Node, ...] = ()) -> No
                 value["alias"] = argument["name"] = _name(drafter, value, scopes)
     for child in children(node):
         spell_out(drafter, child, scopes)
+
+
+def _part_opposites(drafter: Drafter, select: Node) -> None:
+    """We read `x IS NOT NULL` as `NOT x IS NULL`. It must not match that key, which may be null."""
+    tests = list(outermost(clauses(select, "where_clause"), lambda node: "class" in node))
+    for test in tests:
+        if not is_aggregate(test):
+            tests += outermost({"parts": [*test.values()]}, lambda node: "class" in node)
+    kinds = {test["type"] for test in tests}
+    for test in tests:
+        if _OPPOSITES.get(test["type"]) in kinds:
+            test["children"][0] = drafter.value("coalesce(_0)", test["children"][0])
 
 
 def _pass_receiver(drafter: Drafter, call: Node) -> None:

@@ -316,6 +316,12 @@ def test_a_long_fraction_is_compared_with_a_large_number(pg):
     assert pg.execute(sql, [Decimal(1) / 3]).fetchone() == (True,)
 
 
+@pytest.mark.xfail(raises=psycopg.Error, strict=True, reason="only the divided cast is respelled")
+def test_a_divided_cast_matches_a_key_that_is_given_by_position(pg):
+    sql = "SELECT price::numeric, price::numeric / 2 FROM sales GROUP BY 1 ORDER BY 1 DESC LIMIT 1"
+    assert pg.execute(sql).fetchone() == (1000, 500)
+
+
 def test_a_division_changes_no_other_cast(pg):
     sql = "SELECT sum(price)::numeric / 2, max(1.005)::numeric FROM sales GROUP BY region"
     assert pg.execute(sql).fetchone()[1] == Decimal("1.005")

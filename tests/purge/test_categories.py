@@ -108,6 +108,16 @@ def test_a_purged_upload_compares_with_an_enum_that_is_spelt_out(db):
     assert ask(db, "SELECT lv > 'mid'::ENUM('low', 'mid', 'high') FROM a") == [True]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="both narrow to the same ENUM")
+def test_a_purge_keeps_two_scales_apart(db):
+    p = pd.Categorical(["low", "high"], ["low", "mid", "high"], ordered=True)
+    r = pd.Categorical(["high", "low"], ["low", "medium", "high"], ordered=True)
+    db.upload("s", pd.DataFrame({"id": [0, 1], "p": p, "r": r}))
+    before = ask(db, "SELECT id FROM s WHERE p < r")
+    db.purge("s")
+    assert ask(db, "SELECT id FROM s WHERE p < r") == before
+
+
 @pytest.mark.parametrize("sql", ["FROM listed", "DESCRIBE seen", "FROM outer_turned"])
 def test_a_job_that_tells_the_type_is_purged(cluster, db, sql):
     upload(db, "a", ["low", ERASED])

@@ -127,6 +127,14 @@ def test_some_nestings_over_a_union_are_answered(places, sql):
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="DuckDB takes it for the clock")
+def test_a_name_of_the_clock_in_having_under_group_by_all(places):
+    desk, duck = places
+    sql = """SELECT k, max(d) AS "current_date" FROM (SELECT k, DATE '2001-01-01' + zip AS d,
+        d AS "current_date" FROM events) GROUP BY ALL HAVING "current_date" < DATE '2002-01-01'"""
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
 def test_a_column_may_be_called_pivot():
     sql = "SELECT k AS pivot, t.pivot FROM events JOIN tiers t ON true"
     assert read_statement(sql).query == sql

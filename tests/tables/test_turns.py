@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.catalog import pausing, receipts
+from foresum.coordinator.catalog import attempts, pausing, receipts
 from foresum.coordinator.catalog.attempts import CATCH_UP_SECONDS
 from foresum.coordinator.catalog.barring import Past
 from foresum.coordinator.catalog.receipts import Call, Receipt
@@ -55,6 +55,20 @@ async def test_a_write_that_arrived_before_its_coordinator_started_is_not_too_ol
         await mirror.commit(Change({}, {receipts.FLOOR: encode(1)}))
         with pytest.raises(Fenced):
             await drop("of one whose mark may have expired", "u")
+
+
+async def test_a_bare_write_follows_one_that_its_coordinator_has_yet_to_hear_of(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(attempts, "CATCH_UP_SECONDS", 60)  # however slow this machine is
+    mirror = Mirror(ledger := SqliteLedger(tmp_path / "ledger.sqlite"))
+    earlier = await ledger.commit({}, {"key": b""})
+    arrived, following = time.monotonic(), asyncio.create_task(mirror.run())
+    try:
+        assert (await attempts.placed(mirror, Call("next", "t", arrived=arrived))).since == earlier
+    finally:
+        following.cancel()
+        await ledger.close()
 
 
 @pytest.mark.parametrize("names_revision", [True, False])

@@ -6,12 +6,12 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import psutil
 import pyarrow as pa
 import pytest
-import urllib3
 
 import foresum
 from foresum.model.codec import table_to_bytes
@@ -124,26 +124,33 @@ def test_a_paused_coordinator_does_nothing_for_callers_who_hung_up(tmp_path):
 @pytest.mark.parametrize("count", [1, 1_000_000], ids=["short", "fills the socket"])
 def test_a_bare_write_that_sat_in_a_paused_coordinator_cannot_undo_a_later_one(count):
     """Its caller never hangs up, as when a proxy or a broken network hides that."""
+    path, body = "/v1/tables/t/rows?replace=1", bytes(table_to_bytes(rows(count)))
 
-    def send(host):
-        body = bytes(table_to_bytes(rows(count)))
-        return urllib3.request("PUT", f"http://{host}/v1/tables/t/rows?replace=1", body=body)
+    def ask(connection, *request):
+        connection.request(*request)
+        with connection.getresponse() as reply:
+            reply.read()
+            return reply.status
 
     with foresum.LocalCluster(coordinators=3, workers=0, planners=1) as cluster:
-        first, *others = cluster.url.removeprefix("http://").split(",")
-        assert [send(host).status for host in (first, *others, first)] == [200] * 4
-        db = foresum.connect("http://" + ",".join(others))
+        hosts = cluster.url.removeprefix("http://").split(",")
+        first, *others = map(HTTPConnection, hosts)
+        for connection in (first, *others, first):
+            assert ask(connection, "GET", "/v1/revision") == 200  # so it has heard of the last
+            assert ask(connection, "PUT", path, body) == 200
+        db = foresum.connect("http://" + ",".join(hosts[1:]))
         processes = [psutil.Process(pid) for pid in cluster.nodes[0].pids]
         with ThreadPoolExecutor() as threads:
             for process in processes:
                 process.suspend()
-            older = threads.submit(send, first)
+            first.request("PUT", path, body[:10_000], {"Content-Length": len(body)})
+            rest = threads.submit(first.send, body[10_000:])
             time.sleep(0.3)
             db.upload("t", rows(2), replace=True)
             for process in processes:
                 process.resume()
-            eventually(lambda: older.done())
-        assert older.result().status in (409, 503) and rows_in(db, "t") == 2
+            eventually(lambda: rest.done())
+        assert first.getresponse().status in (409, 503) and rows_in(db, "t") == 2
 
 
 def test_a_bare_write_whose_body_is_late_cannot_undo_a_later_one(db, name, shared_cluster):

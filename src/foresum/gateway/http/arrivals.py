@@ -2,8 +2,8 @@
 
 The kernel takes requests while a process is paused, and on Linux it tells how long ago a socket
 last received or sent. For a short request that is the answer. A long one fills the socket, and its
-rest comes only once the process wakes. So for a while after a stall, a request is taken to be as
-old as the stall, unless its connection is newer or has been replied on since.
+rest comes only once the process wakes. So until the process has caught up after a stall, a long
+request is taken to be as old as the stall, or as its connection's opening or last reply if later.
 """
 
 import asyncio
@@ -14,9 +14,13 @@ import time
 
 from aiohttp import web
 
+from foresum.wire.accepting import BACKLOG
+
 ARRIVED = web.RequestKey("arrived", float)
 """As `time.monotonic` gives it."""
 TICK, WAKING_SECONDS = 0.1, 2.0
+WAKING_TURNS = BACKLOG
+"""Of the event loop: enough to accept and read every connection that waited out a stall."""
 IDLE_MILLISECONDS = struct.Struct("44xI4xI")
 """Of `tcp_info`: since data was last sent, or the connection made, and since it was received."""
 
@@ -24,28 +28,32 @@ IDLE_MILLISECONDS = struct.Struct("44xI4xI")
 class Arrivals:
     def __init__(self) -> None:
         self._ticked = self._stalled = time.monotonic()
-        self._woke = float("-inf")
+        self._woke, self._turns_left = float("-inf"), 0
         self._tick()
 
     def time_of(self, request: web.Request) -> float:
         """Call it as soon as the request's head has been read."""
         transport = None if request.method == "GET" else request.transport
-        is_long = request.body_exists and not request.content.is_eof()
-        return self.time_on(transport, is_long, "Expect" in request.headers)
+        body, was_prompted = request.content, "Expect" in request.headers
+        is_long = not body.is_eof() and (was_prompted or body.total_bytes > 0)
+        return self.time_on(transport, is_long, was_prompted)
 
     def time_on(
         self, transport: asyncio.BaseTransport | None, is_long: bool, was_prompted: bool = False
     ) -> float:
         """Of what has just been read. A prompt is a 100, which was sent but is no reply."""
         self._note_stall(now := time.monotonic())
-        earliest = self._stalled if now < self._woke + WAKING_SECONDS else now
+        earliest = self._stalled if self._is_waking(now) else now
         sock = transport and transport.get_extra_info("socket")
         if sys.platform != "linux" or not sock:
             return earliest
         info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, IDLE_MILLISECONDS.size)
         sent, received = (now - idle / 1000 for idle in IDLE_MILLISECONDS.unpack(info))
         sent = earliest if was_prompted else sent
-        return min(received, max(earliest, sent)) if is_long else received
+        return min(received, max(earliest, sent)) if is_long and sent <= self._woke else received
+
+    def _is_waking(self, now: float) -> bool:
+        return self._turns_left > 0 and now < self._woke + WAKING_SECONDS
 
     def _tick(self) -> None:
         self._note_stall(time.monotonic())
@@ -53,7 +61,14 @@ class Arrivals:
 
     def _note_stall(self, now: float) -> None:
         if now > self._ticked + 2 * TICK:
-            if self._ticked > self._woke + WAKING_SECONDS:
+            if not self._is_waking(self._ticked):
                 self._stalled = self._ticked
-            self._woke = now
+            if not self._turns_left:
+                asyncio.get_running_loop().call_soon(self._count_turn)
+            self._woke, self._turns_left = now, WAKING_TURNS
         self._ticked = now
+
+    def _count_turn(self) -> None:
+        self._turns_left -= 1
+        if self._turns_left:
+            asyncio.get_running_loop().call_soon(self._count_turn)

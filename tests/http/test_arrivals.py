@@ -1,0 +1,56 @@
+"""How a long request is dated around a stall, on a clock that only the test moves."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from foresum.gateway.http import arrivals
+
+STALLED, WOKE = 100.0, 101.0
+
+
+@pytest.fixture
+async def dated(monkeypatch):
+    """The gateway has just woken. Gives the date of a request that is read a moment later."""
+    clock = SimpleNamespace(now=STALLED)
+    monkeypatch.setattr(arrivals, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    dates = arrivals.Arrivals()
+    clock.now = WOKE
+    dates.time_on(None, False)
+
+    def dated(replied, received, body_bytes=1 << 16, headers=()):
+        clock.now = WOKE + 0.1
+        idle = [round((clock.now - at) * 1000) for at in (replied, received)]
+        sock = SimpleNamespace(getsockopt=lambda *_: arrivals.IDLE_MILLISECONDS.pack(*idle))
+        request = SimpleNamespace(
+            method="PUT",
+            headers=headers,
+            body_exists=True,
+            transport=SimpleNamespace(get_extra_info=lambda _: sock),
+            content=SimpleNamespace(is_eof=lambda: False, total_bytes=body_bytes),
+        )
+        return pytest.approx(dates.time_of(request))
+
+    return dated
+
+
+async def test_one_that_may_have_filled_its_socket_is_as_old_as_the_stall(dated):
+    assert dated(replied=50, received=WOKE + 0.1) == STALLED
+    assert dated(replied=STALLED + 0.5, received=WOKE + 0.1) == STALLED + 0.5
+    assert dated(WOKE + 0.1, WOKE + 0.1, body_bytes=0, headers={"Expect"}) == STALLED
+
+
+async def test_one_that_follows_a_reply_since_the_stall_is_new(dated):
+    assert dated(replied=WOKE + 0.01, received=WOKE + 0.09) == WOKE + 0.09
+
+
+async def test_a_head_that_is_ahead_of_its_body_has_filled_no_socket(dated):
+    assert dated(replied=50, received=WOKE + 0.09, body_bytes=0) == WOKE + 0.09
+
+
+async def test_one_that_comes_after_the_gateway_has_caught_up_is_new(dated):
+    for _ in range(5000):
+        await asyncio.sleep(0)
+    assert dated(replied=50, received=WOKE + 0.09) == WOKE + 0.09
+    assert dated(WOKE + 0.1, WOKE + 0.1, body_bytes=0, headers={"Expect"}) == WOKE + 0.1

@@ -1,9 +1,12 @@
-# A folder does not fill in a column of empty JSON strings (open)
+# A folder did not fill in a column of empty JSON strings
 
-**Found by** an independent test of changing sources.
+**Found by:** An independent test of changing sources.
 
-**It shows** under `p=2024/`, where `"p":""` is null. The last release gave 2024, as a CSV file's `""` still does.
+**How it showed:** Under `p=2024/`, `"p":""` was null. The last release gave 2024, as a CSV file's `""` still did.
 
-**Cause.** Likely, and not traced: the empty string counts as a stored word for null, like `NA`. No fix was tried.
+**Cause:** A stored word for null, such as `NA`, keeps a folder from filling in its column. Inspection counted every
+field that is not null as such a word. An empty CSV field is null by then, but an empty JSON string is not.
 
-**Test.** `test_a_folder_fills_in_a_column_of_empty_json_strings`, which is expected to fail.
+**Fix:** An empty string is not counted as a word.
+
+**Test:** `test_a_folder_fills_in_a_column_of_empty_json_strings`, in `tests/tables/test_misreading.py`.

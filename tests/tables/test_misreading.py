@@ -247,7 +247,6 @@ def test_an_upgrade_drops_all_that_was_derived_from_a_misreading(tmp_path, monke
         assert cities(db) == ({"Zürich"}, ["Zürich"])
 
 
-@pytest.mark.xfail(reason="an empty JSON string counts as a stored word for null")
 def test_a_folder_fills_in_a_column_of_empty_json_strings(engine, tmp_path):
     (tmp_path / "p=2024").mkdir()
     (tmp_path / "p=2024/a.jsonl").write_text('{"p":"","v":1}\n')

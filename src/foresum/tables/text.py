@@ -126,7 +126,7 @@ class TextFile:
             value = parsed(field, one)
             outputs += [f"{fits(field, one)} AS fits{i}", f"count(*) - count({value}) AS nulls{i}"]
             if one.type == UNTYPED:
-                outputs.append(f"count({field}) AS words{i}")
+                outputs.append(f"count(nullif({field}::VARCHAR, '')) AS words{i}")
             if one.type == "DOUBLE" and TEXT in options[i]:  # found, and not stated
                 outputs.append(f"bool_or({spelling.is_rounded(field, one)}) AS rounded{i}")
             is_point = is_numeric(one.type) and one.type not in INTEGERS and not one.thousands

@@ -12,7 +12,4 @@ table lists would never erase a value that both list, and narrowing all tables a
 
 **Cost:** A job of several uploads reads each one's blob once per coordinator, and stores a copy of one that is narrower.
 
-**Still open:** An `ENUM` that a query spells out is not known to be the whole list, so a purged column compares with it as
-text. DuckDB's binder decides that, and the names that would make the types equal have been erased.
-
-**Test:** `test_tables_compare_by_them_after_purges` in `tests/purge/test_categories.py`. The open case is the expected failure there.
+**Test:** `test_tables_compare_by_them_after_purges` in `tests/purge/test_categories.py`.

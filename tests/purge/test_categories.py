@@ -101,14 +101,40 @@ def test_an_upload_that_a_statement_has_filtered_is_purged(cluster, db):
     assert compared(db, "a", "b") == [[1], "high"]
 
 
-@pytest.mark.xfail(strict=True, reason="an ENUM that a query spells is not known to be the whole")
 def test_a_purged_upload_compares_with_an_enum_that_is_spelt_out(db):
     upload(db, "a", ["high"], ["low", "mid", "high"])
     db.purge("a")
     assert ask(db, "SELECT lv > 'mid'::ENUM('low', 'mid', 'high') FROM a") == [True]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="both narrow to the same ENUM")
+def test_a_purge_changes_no_comparison_with_an_enum_from_elsewhere(db, tmp_path):
+    kind = "ENUM('low', 'it''s (mid)', 'high')"
+    upload(db, "a", ["low", "high"], ["low", "it's (mid)", "high"])
+    pd.DataFrame({"x": ["it's (mid)"]}).to_parquet(tmp_path / "0.parquet")
+    db.add_table("plain", tmp_path)
+    db.add_table("stated", tmp_path, types={"x": kind})
+    for what in "VIEW seen", "TABLE made":
+        db.submit(f"CREATE {what} AS SELECT x::{kind} AS x FROM plain").result(60)
+    queries = [f"SELECT list(id) FILTER (lv > x) FROM a, {t}" for t in ("stated", "seen", "made")]
+    queries.append("SELECT list(id) FILTER (lv < 'low'::enum ('low','high')) FROM a")  # as text
+    assert [ask(db, sql) for sql in queries] == [[[1]]] * 4
+    db.purge("a")
+    assert [ask(db, sql) for sql in queries] == [[[1]]] * 4
+    db.submit(f"CREATE TABLE cast_back AS SELECT lv::{kind} AS lv FROM a").result(60)
+    assert types(db, "cast_back") == [[kind]] * 2
+
+
+def test_a_hidden_columns_stated_enum_widens_nothing(cluster, db, tmp_path):
+    upload(db, "a", ["high"], ["low", "mid", "high"])
+    db.purge("a")
+    pd.DataFrame({"id": [0], "x": ["mid"]}).to_parquet(tmp_path / "0.parquet")
+    db.add_table("stated", tmp_path, types={"x": "ENUM('low', 'mid', 'high')"}, private=True)
+    db.grant("a", "bob")
+    db.grant("stated", "bob", columns=["id"])
+    with foresum.connect(cluster.url, "bob") as bob:
+        assert ask(bob, "SELECT typeof(lv) FROM a JOIN stated USING (id)") == ["ENUM('high')"]
+
+
 def test_a_purge_keeps_two_scales_apart(db):
     p = pd.Categorical(["low", "high"], ["low", "mid", "high"], ordered=True)
     r = pd.Categorical(["high", "low"], ["low", "medium", "high"], ordered=True)
@@ -116,6 +142,9 @@ def test_a_purge_keeps_two_scales_apart(db):
     before = ask(db, "SELECT id FROM s WHERE p < r")
     db.purge("s")
     assert ask(db, "SELECT id FROM s WHERE p < r") == before
+    assert types(db, "s") == [["BIGINT", *["ENUM('low', 'high')"] * 2]] * 2
+    for sql in "FROM s", "SELECT p, r, count(*) FROM s GROUP BY ALL":
+        assert list(db.submit(sql).result(60).to_pandas().p.cat.categories) == ["low", "high"]
 
 
 @pytest.mark.parametrize("sql", ["FROM listed", "DESCRIBE seen", "FROM outer_turned"])

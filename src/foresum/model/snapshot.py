@@ -12,6 +12,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.export import distinct
 from foresum.model.job import Request
 from foresum.model.rollup import Demand
+from foresum.model.scales import unmarked
 
 
 class Page(Struct, frozen=True, array_like=True):
@@ -212,11 +213,11 @@ class Manifest(Struct, frozen=True):
         if not (self.exact or self.measures):
             names.append(distinct([*names, "is_estimate"])[-1])
             columns.append(pa.repeat(True, len(cells)))
-        return pa.table(columns, names)
+        return unmarked(pa.table(columns, names))
 
     def _part(self, cells: pa.Table, prefix: str, outputs: list[int]) -> pa.Table:
         """An exact value is its own bounds and its own subtotal."""
-        part = cells.select([f"{'v' if self.exact else prefix}{i}" for i in outputs])
+        part = unmarked(cells.select([f"{'v' if self.exact else prefix}{i}" for i in outputs]))
         return part.rename_columns([self.names[i] for i in outputs]) if outputs else part
 
 

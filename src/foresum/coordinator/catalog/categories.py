@@ -3,14 +3,15 @@
 A stored ENUM lists either all the categories that were declared, or only values of its own column,
 so it tells nothing of any other column. But DuckDB compares two ENUMs as text unless they are the
 same. So each notes which part of the categories it has, and a job gives one ENUM to all the parts
-that it may read. That ENUM lasts no longer than the job.
+that it may read, and to no part of other categories. That ENUM lasts no longer than the job.
 """
 
 import hashlib
 import re
 from collections import ChainMap, Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from itertools import islice, pairwise, takewhile
 from typing import NamedTuple
 
 import msgspec
@@ -18,8 +19,9 @@ import pyarrow as pa
 
 from foresum.model.crossing import STORED
 from foresum.model.errors import TableError
-from foresum.model.lexing import literal
+from foresum.model.lexing import literal, statements
 from foresum.model.nesting import children
+from foresum.model.scales import mark
 from foresum.model.taking import taken
 
 PART = b"foresum.part"
@@ -29,6 +31,8 @@ MOST_LISTED = 100_000
 _TEXTS = pa.string(), pa.large_string(), pa.string_view()
 _CODED = pa.dictionary(pa.int32(), pa.large_string())
 _NAME_OR_ENUM = re.compile(r"""("[^"]*"|ENUM\((?:'[^']*'|, )*+\))""")
+_DESCRIBES = re.compile(r"\s*(describe|desc|show)\b", re.IGNORECASE)
+"""Such a query compares no values, and would show a mark."""
 
 
 class Part(NamedTuple):
@@ -95,11 +99,25 @@ def narrowed(rows: pa.Table) -> pa.Table:
     return rows
 
 
-def changes(schemas: Mapping[str, pa.Schema], makes_table: bool = False) -> dict[str, Changes]:
-    """By table, what gives all of a job's parts of the same categories one ENUM."""
+def are_whole(schemas: Iterable[pa.Schema]) -> bool:
+    return all(part.is_whole for part in _parts(schemas))
+
+
+def changes(
+    schemas: Mapping[str, pa.Schema],
+    sql: str = "",
+    types: Iterable[str] = (),
+    makes_table: bool = False,
+) -> dict[str, Changes]:
+    """By table, what makes a job's parts compare as their wholes would.
+
+    They may also meet an ENUM that its query spells out, or one in the `types` of its other tables.
+    """
     shared, found = _shared(_parts(schemas.values())), defaultdict[str, Changes](list)
-    if makes_table:
-        shared = _told_apart(shared)
+    others = (text for schema in schemas.values() for text in _unparted(schema))
+    shared |= {part.whole: part for text in (sql, *types, *others) for part in _spelt(text)}
+    if makes_table or not _DESCRIBES.match(sql):
+        shared = _told_apart(shared, makes_table)
     for name, schema in schemas.items():
         for place, spelling in enumerate(map(_spelling, schema)):
             if any(p.ranks != shared[p.whole].ranks for p in spelling if isinstance(p, Part)):
@@ -141,16 +159,17 @@ def _shared(parts: Iterable[Part]) -> dict[str, Part]:
     }
 
 
-def _told_apart(shared: dict[str, Part]) -> dict[str, Part]:
+def _told_apart(shared: dict[str, Part], makes_table: bool) -> dict[str, Part]:
     """Only its type tells whose categories a query's column has, so each needs one of its own.
 
-    A part that lacks that gets one more category, which no row has and so no table keeps.
+    A part that lacks that gets a mark. One with no category has nothing to compare, and needs a
+    mark only to be known in a table that is made of it.
     """
     counts = Counter(part.sql() for part in shared.values())
     return shared | {
-        whole: Part(whole, part.ranks | {whole: max(part.ranks.values(), default=0) + 1})
+        whole: Part(whole, part.ranks | {mark(whole): max(part.ranks.values(), default=0) + 1})
         for whole, part in shared.items()
-        if not part.is_whole and (not part.ranks or counts[part.sql()] > 1)
+        if not part.is_whole and (counts[part.sql()] > 1 if part.ranks else makes_table)
     }
 
 
@@ -167,6 +186,26 @@ def _declared(column: "pa.ChunkedArray") -> Part | None:
     is_many = len(every) > MOST_UNUSED and every == sorted(every)
     if is_many or not every or any("\0" in name for name in every):
         return None
+    return _whole(every)
+
+
+def _spelt(sql: str) -> Iterator[Part]:
+    """The ENUMs that a query or a type lists."""
+    for tokens in statements(sql) if "enum" in sql.lower() else ():
+        for at, (word, bracket) in enumerate(pairwise(tokens)):
+            if (word.name, bracket.text) == ("enum", "("):
+                inside = takewhile(lambda token: token.text != ")", islice(tokens, at + 2, None))
+                yield _whole([token.value for token in inside if token.kind == "string"])
+
+
+def _unparted(schema: pa.Schema) -> Iterator[str]:
+    """What its columns' types say besides their parts."""
+    for field in schema:
+        spelling = _spelling(field) or [(field.metadata or {}).get(STORED, b"").decode()]
+        yield from (each for each in spelling if isinstance(each, str))
+
+
+def _whole(every: list[str]) -> Part:
     whole = hashlib.sha256(msgspec.json.encode(every)).hexdigest()[:16]
     return Part(whole, {name: rank for rank, name in enumerate(every)}, is_whole=True)
 

@@ -145,12 +145,23 @@ class Columns:
         return blob
 
     async def widened(
-        self, uploads: dict[str, str], named: Container[str], makes_table: bool = False
+        self,
+        uploads: dict[str, str],
+        named: Container[str],
+        sql: str,
+        makes_table: bool,
+        tables: Iterable[tuple[Caller, Entry]] = (),
     ) -> dict[str, str]:
-        """By name, copies of those with an ENUM that lacks categories of another column's."""
+        """By name, copies of those with an ENUM that lacks categories of another that it may meet.
+
+        `tables` are the job's tables of files, which may have an ENUM as a stated type.
+        """
         schemas = {name: await self._schema(lookup) for name, lookup in uploads.items()}
+        if categories.are_whole(schemas.values()):
+            return {}
+        types = {kind for table in tables for kind in (await self.visible(*table)).values()}
         copies = {}
-        for name, changes in categories.changes(schemas, makes_table).items():
+        for name, changes in categories.changes(schemas, sql, types, makes_table).items():
             key = uploads[name], hashlib.sha256(encode(changes)).digest()
             if (blob := self._widened.get(key, "")) not in named:
                 rows = table_from_bytes(await self._blobs.get(uploads[name]))

@@ -81,7 +81,8 @@ class Repinning:
         for name in job.lookups:
             job = await self._with_lookup(job, name)
         if own := {name: blob for name, blob in job.lookups.items() if not is_given(name)}:
-            copies = await self._catalog.columns.widened(own, self._named, bool(job.makes))
+            widened = self._catalog.columns.widened
+            copies = await widened(own, self._named, job.request.sql, bool(job.makes))
             originals = {name: own[name] for name in copies} | job.originals
             job = replace(job, lookups=job.lookups | copies, originals=originals)
         return replace(job, edition=EDITION, reads={})

@@ -398,7 +398,9 @@ class Submits:
             if (columns := visible.get(name.lower())) is not None:
                 lookups[name] = await narrowed(blob, frozenset(columns), self._named)
         uploads = {n: b for n, b in lookups.items() if entries[n].is_lookup and not is_given(n)}
-        copies = await self._catalog.columns.widened(uploads, self._named, makes_table)
+        tables = [(caller, entry) for entry in entries.values() if entry.table]
+        widened = self._catalog.columns.widened
+        copies = await widened(uploads, self._named, request.sql, makes_table, tables)
         job, lookups = replace(job, originals={n: uploads[n] for n in copies}), lookups | copies
         return replace(job, lookups=lookups, groups=tuple(sorted(caller.groups)), visible=visible)
 

@@ -1,11 +1,17 @@
-# A divided cast to numeric no longer matches its key
+# A divided cast to numeric did not match its key
 
 **Found by:** An independent test of the latest fixes.
 
-**How it showed:** Over Postgres, `SELECT k::numeric, k::numeric / 2 FROM t GROUP BY 1` is refused. 0.2.0 answered it.
+**How it showed:** Over Postgres, `SELECT k::numeric, k::numeric / 2 FROM t GROUP BY 1` was refused. So it was with an
+alias, a division in `HAVING`, or `t.k` beside `k`. 0.2.0 answered them.
 
-**Cause:** `numerics.respelled` makes the divided cast a `DOUBLE`, and its key only if GROUP BY has the same tokens.
+**Cause:** `numerics.respelled` makes the divided cast a `DOUBLE`, and did so to its key only if GROUP BY had the same tokens.
 
-**Fix:** None has been tried.
+**Fix:** `grouping.py` finds the keys of each SELECT, however they are given, and the places that must match them. Casts
+change together only there, so one in `WHERE` or in an aggregate leaves the key a decimal. Of 13,894 random grouped
+queries that DuckDB binds, all bind after the change.
 
-**Test:** `test_a_divided_cast_matches_a_key_that_is_given_by_position`, which is expected to fail.
+**Cost:** Such a key is told as `float8`, as it already was where GROUP BY spelt the cast. A decimal would have cut the
+dividend to three places.
+
+**Test:** `test_a_divided_cast_matches_its_key_however_that_is_given` and its neighbours, in `tests/postgres/test_values.py`.

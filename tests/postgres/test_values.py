@@ -316,10 +316,48 @@ def test_a_long_fraction_is_compared_with_a_large_number(pg):
     assert pg.execute(sql, [Decimal(1) / 3]).fetchone() == (True,)
 
 
-@pytest.mark.xfail(raises=psycopg.Error, strict=True, reason="only the divided cast is respelled")
 def test_a_divided_cast_matches_a_key_that_is_given_by_position(pg):
     sql = "SELECT price::numeric, price::numeric / 2 FROM sales GROUP BY 1 ORDER BY 1 DESC LIMIT 1"
     assert pg.execute(sql).fetchone() == (1000, 500)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT {} / 2, {} AS x FROM sales GROUP BY x",
+        'SELECT {} / 2, {} "X" FROM sales GROUP BY region, x',
+        "SELECT {} / 2, x: {} FROM sales GROUP BY x",
+        "SELECT {} / 2, count(*), {} FROM sales GROUP BY ROLLUP (3, region)",
+        "SELECT {} / 2, {} FROM sales GROUP BY 2 HAVING {} / 2 > 1",
+        "SELECT 500, {} FROM sales GROUP BY ALL HAVING {} / 2 = 500",
+        "SELECT max({} / 2) OVER (), {} FROM sales GROUP BY 2",
+        "SELECT sales.{} / 2 FROM sales GROUP BY {}",
+        "SELECT {} / 2 FROM sales GROUP BY extract(year FROM day), sales.{}",
+        "SELECT * FROM (SELECT {} / 2, {} FROM sales GROUP BY 2)",
+        "SELECT (SELECT {} / 2), {} FROM sales GROUP BY 2",
+    ],
+)
+def test_a_divided_cast_matches_its_key_however_that_is_given(pg, sql):
+    sql = sql.replace("{}", "price::numeric") + " ORDER BY 1 DESC NULLS LAST"
+    assert pg.execute(sql).fetchone()[0] == 500
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT {}, sum(1 / {}) FROM sales GROUP BY 1",
+        "SELECT {}, count(*) FILTER ({} / 2 > 1) FROM sales WHERE {} / 2 > 1 GROUP BY 1",
+        "SELECT {}, {} / 2 FROM sales GROUP BY 1, 2",
+        "SELECT {}, {} / 2, count(*) FROM sales GROUP BY ALL",
+        "SELECT {} AS price, {} / 2 FROM sales GROUP BY price",
+        "SELECT {}, {} / 2 FROM sales GROUP BY price, round(ratio, 1)",
+        "SELECT {}, (SELECT max(price)::numeric / 2 FROM sales) FROM sales GROUP BY 1",
+        "SELECT max(price)::numeric, max(price)::numeric / 2 FROM sales GROUP BY ALL",
+    ],
+)
+def test_a_cast_that_need_not_match_a_divided_one_stays_a_decimal(pg, sql):
+    found = pg.execute(sql.replace("{}", "price::numeric"))
+    assert found.description[0].type_display.startswith("numeric")
 
 
 def test_a_division_changes_no_other_cast(pg):

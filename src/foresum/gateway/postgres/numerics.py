@@ -6,13 +6,13 @@ So it is with a bare `FLOAT`, which has double precision in Postgres and single 
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from decimal import Decimal
 from typing import NamedTuple
 
-from foresum.gateway.postgres import types
-from foresum.gateway.postgres.catalog import CLAUSES
+from foresum.gateway.postgres import grouping, types
 from foresum.gateway.postgres.untyped import word_at
 from foresum.model.lexing import Token, spell
 from foresum.model.parameters import Parameter, Typed
@@ -27,17 +27,16 @@ class _Cast(NamedTuple):
     """The place of its type."""
     operand: tuple[str, ...]
     divides: bool
-    is_key: bool
 
 
 def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
     changed, casts = list(tokens), list(_casts(tokens))
     bare = [cast for cast in casts if _is_bare(tokens, cast.at)]
-    keys = {c.operand for c in bare if c.divides} & {c.operand for c in bare if c.is_key}
+    doubled = {cast.at for cast in bare if cast.divides}
+    doubled |= _matching(tokens, bare) if doubled else set()
     for cast in casts:
         is_float = word_at(tokens, cast.at) == "float" and word_at(tokens, cast.at + 1) != "("
-        # A key's casts change together, or they would no longer match.
-        if is_float or (cast in bare and (cast.divides or cast.operand in keys)):
+        if is_float or cast.at in doubled:
             changed[cast.at] = tokens[cast.at]._replace(text="DOUBLE")
     for at in range(len(tokens)):
         if _is_cast(tokens, at) and (kind := _holding(_value(tokens, at, params))):
@@ -45,32 +44,49 @@ def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
     return changed
 
 
+def _matching(tokens: list[Token], bare: list[_Cast]) -> set[int]:
+    """A key's casts change together, where they would otherwise no longer match."""
+    roles = grouping.roles(tokens)
+    alike = defaultdict[tuple[int, tuple[str, ...]], list[_Cast]](list)
+    for cast in bare:
+        if role := roles.get(cast.at):
+            alike[role.select, cast.operand].append(cast)
+    found = set[int]()
+    for casts in alike.values():
+        uses = {(roles[cast.at].is_key, cast.divides) for cast in casts}
+        if any(
+            (True, divides) in uses and (False, not divides) in uses for divides in (True, False)
+        ):
+            found.update(cast.at for cast in casts)
+    return found
+
+
 def _casts(tokens: list[Token]) -> Iterator[_Cast]:
     opened: list[int] = []
     openers: dict[int, int] = {}
-    clause = ""
     for at, token in enumerate(tokens):
-        if (word := word_at(tokens, at)) in CLAUSES and word_at(tokens, at - 1) != "within":
-            clause = word
-        elif token.text in ("(", "["):
+        word = word_at(tokens, at)
+        if token.text in ("(", "["):
             opened.append(at)
         elif token.text in (")", "]") and opened:
             openers[at] = opened.pop()
         elif token.text == "::" and at:
             start = _start(tokens, at - 1, openers)
-            yield _cast(tokens, tokens[start:at], at + 1, (start - 1, at + 2), clause)
+            yield _cast(tokens, tokens[start:at], at + 1, (start - 1, at + 2))
         elif word == "as" and opened and word_at(tokens, opened[-1] - 1) in ("cast", "try_cast"):
             start = opened[-1] + 1
-            yield _cast(tokens, tokens[start:at], at + 1, (start - 3, at + 3), clause)
+            yield _cast(tokens, tokens[start:at], at + 1, (start - 3, at + 3))
 
 
-def _cast(
-    tokens: list[Token], operand: list[Token], at: int, around: tuple[int, int], clause: str
-) -> _Cast:
+def _cast(tokens: list[Token], operand: list[Token], at: int, around: tuple[int, int]) -> _Cast:
     is_last = word_at(tokens, around[1]) != "::"
     divides = is_last and any(_is_slash(tokens, place) for place in around)
-    names = tuple(token.name for token in operand if token.text not in ("(", ")"))
-    return _Cast(at, names, divides, clause == "group")
+    names = (  # `t.k` matches `k`
+        token.name.lower()
+        for place, token in enumerate(operand)
+        if token.text not in ("(", ")", ".") and word_at(operand, place + 1) != "."
+    )
+    return _Cast(at, tuple(names), divides)
 
 
 def _start(tokens: list[Token], at: int, openers: dict[int, int]) -> int:

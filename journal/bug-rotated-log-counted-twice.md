@@ -11,6 +11,13 @@ Only a version that had lost chunks was held back for an unreadable file.
 **Fix.** A version is also held back if it gains any chunk while it keeps one whose file is unreadable and no longer
 begins with it. If that lasts, the table is stale, and names the file.
 
+That stale version still had the rows twice. So a path that is left out now loses its old chunk if the version has those
+rows elsewhere: another path has its inode or, for text, its bytes. A copy that was compressed, or that has lines which
+the table never saw, proves nothing. It is presumed if the file is shorter, another one or begins otherwise, and either
+it has been seen to grow or a new chunk has its name and a number. A wrong guess leaves out rows that are no longer in
+the file, from an answer that names it. To drop every outlived chunk was rejected: jobs must fail by a damaged file's name.
+
 **Cost.** While a file is rewritten in place, the table's other changes wait for it, for up to 30 s.
 
-**Test.** `test_old_rows_are_not_counted_under_both_names`
+**Test.** `test_old_rows_are_not_counted_under_both_names`, `test_old_rows_count_once_while_the_new_file_stays_unreadable`
+and `test_compressed_rows_count_once_while_the_new_file_stays_unreadable`

@@ -1,5 +1,6 @@
 """A log is moved or copied to another name, and begun anew."""
 
+import gzip
 import os
 import shutil
 import time
@@ -86,6 +87,35 @@ async def test_old_rows_are_not_counted_under_both_names(engine, log, rotate, ta
     assert (ask(engine, found.table, SUM), found.problem) == ([(4, 6)], None)
 
 
+@pytest.mark.parametrize("text", [HALF_LINE, "?" * 500 + "\n"], ids=["shorter", "longer"])
+@pytest.mark.parametrize("rows", [3, 4], ids=["as it was", "grown unseen"])
+async def test_old_rows_count_once_while_the_new_file_stays_unreadable(
+    engine, log, rotate, take, text, rows
+):
+    table = add(engine, log.parent)
+    append(log, lines("jsonl", range(3, rows)))
+    rotate(log, text)
+    found = await take(table, may_wait=False)
+    assert found.table.summaries["rows"].to_pylist() == [rows]
+    assert "app.jsonl" in found.problem
+
+
+async def test_compressed_rows_count_once_while_the_new_file_stays_unreadable(engine, log, take):
+    table = add(engine, log.parent)
+    append(log, lines("jsonl", [3]))
+    table = add(engine, log.parent, table)
+    log.with_name("monday.jsonl.gz").write_bytes(gzip.compress(log.read_bytes()))
+    log.write_text(HALF_LINE)
+    assert ask(engine, (await take(table, may_wait=False)).table, SUM) == [(4, 6)]
+
+
+async def test_a_damaged_file_keeps_its_chunk_though_another_arrives(engine, log, take):
+    table = add(engine, log.parent)
+    log.write_text(HALF_LINE)
+    begin(log.with_stem("other"), 5)
+    assert (await take(table, may_wait=False)).table.summaries["rows"].to_pylist() == [3, 5]
+
+
 async def test_a_half_line_that_is_only_appended_holds_up_no_other_file(engine, log, take):
     table = add(engine, log.parent)
     append(log, HALF_LINE)
@@ -109,6 +139,17 @@ async def test_a_new_log_that_never_holds_still_is_taken(
     old = ask(engine, found.table, f"{SUM} WHERE i < 100")
     assert (old, found.problem) == ([(5, 10) if has_grown else (3, 3)], None)
     assert ask(engine, found.table, f"{SUM} WHERE i = 100") == [(1, 100)]
+
+
+async def test_a_busy_log_is_taken_if_it_grew_unseen_before_it_was_renamed(
+    engine, log, take, monkeypatch
+):
+    table = add(engine, log.parent)
+    append(log, lines("jsonl", [3]))
+    log.rename(log.with_stem("app.1"))
+    append(log, lines("jsonl", [100]))
+    keep_busy(monkeypatch, log)
+    assert ask(engine, (await take(table)).table, f"{SUM} WHERE i <= 100") == [(5, 106)]
 
 
 async def test_a_file_that_is_no_log_is_not_taken_while_it_is_rewritten(

@@ -12,10 +12,11 @@ whole and compared, and a new or touched copy of an old one joins it only if all
 same as those of a copy that has not been touched.
 
 A first version has every file or fails. In a later one, a path that cannot be taken is left as it
-was, absent or with its old chunk, so that one bad file does not hold up the others. The exception
-is a file that an older release inspected: left as it was, it might be misread. Nor is a table that
-has a log ever taken in part: each of its versions is one commit. Only such a table can have no
-files, since an empty folder may be a mistake, but an empty commit is a fact.
+was, absent or with its old chunk, so that one bad file does not hold up the others. It loses that
+chunk if another file now has its rows, as after a rotation. A file that an older release inspected
+fails the survey: left as it was, it might be misread. Nor is a table that has a log ever taken in
+part: each of its versions is one commit. Only such a table can have no files, since an empty folder
+may be a mistake, but an empty commit is a fact.
 """
 
 from collections import defaultdict
@@ -40,7 +41,7 @@ from foresum.model.table import (
     Shape,
     Table,
 )
-from foresum.tables import ambiguity, partitions, summaries
+from foresum.tables import ambiguity, partitions, rotation, summaries
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import declared_columns, uncovered, zoneless
@@ -106,6 +107,7 @@ class Survey:
         """And those paths, but for new ones that hold no rows yet."""
         self._rowless: set[str] = set()
         self._appended: set[str] = set()
+        self._begun_anew: set[str] = set()
         self.put_off: set[str] = set()
         """Paths whose hashes will come too late. Their new copies are left out for now."""
         self.unsure: list[str] = []
@@ -130,9 +132,12 @@ class Survey:
                 is_known = old and is_untouched and old.shape not in self._outdated
                 if not is_known and file.path not in strays:
                     self.wanted[holder].append(file)
+                if old and rotation.is_begun_anew(old.at(file.path), file):
+                    self._begun_anew.add(file.path)
         self._new_sizes = {
             f.size for files in self.wanted.values() for f in files if f.path not in self._old
         }
+        self._renamed = rotation.renamed(self._old, self.wanted)
         paths = {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
         self.format: FileFormat = (
             _one_format(paths, self._reader.format) if paths or not declared else "parquet"
@@ -149,16 +154,18 @@ class Survey:
     def _is_log(self, path: str) -> bool:
         """Whether it has grown, or its chunk seems to have been moved or copied to a new file."""
         old = self._old.get(path)
-        return bool(old and (old.fingerprint.endswith(GROWN) or old.size in self._new_sizes))
+        has_grown = old is not None and old.fingerprint.endswith(GROWN)
+        return has_grown or path in self._renamed or bool(old and old.size in self._new_sizes)
 
     @property
     def outlived(self) -> set[str]:
-        """Once the table is made: the paths that keep a chunk whose rows may now lie elsewhere."""
+        """Once the table is made: the paths left out whose old rows may now lie elsewhere."""
         return (self.uncounted & self._old.keys()) - self._appended
 
     def receive(self, holder: str, findings: Findings) -> None:
         self._rowless.update(path for path in findings.rowless if path not in self._old)
         self._appended.update(findings.appended)
+        self._begun_anew.update(findings.begun_anew)
         for path, problem in findings.problems.items():
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:
@@ -284,7 +291,10 @@ class Survey:
                 next_id += 1
         if self.left_out and not (kept or fresh):
             raise TableError(self.left_out[0])
-        kept.sort(key=lambda chunk: chunk.id)
+        moved = {p for p in self.outlived if self._renamed.get(p, p) not in self.uncounted}
+        if self.format != "parquet":
+            moved |= rotation.copied([self._old[p] for p in self.outlived], fresh, self._begun_anew)
+        kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
         return self._lay_out(engine, kept, fresh, rows, next_id)
 
     def _strays(self, paths: set[str]) -> dict[str, str]:

@@ -89,7 +89,9 @@ class Findings(Struct, frozen=True):
     rowless: list[str] = []
     """Those of them that are Parquet files with no footer yet."""
     appended: list[str] = []
-    """And those that still begin with the table's chunk."""
+    """Those that still begin with the table's chunk."""
+    begun_anew: list[str] = []
+    """And those that are longer than it, but do not."""
 
 
 def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
@@ -137,11 +139,14 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         groups.append(Group(shape, files, fingerprints, summaries))
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
-    appended = []
+    appended, begun_anew = [], []
     for path in order.earlier.keys() & local_problems:
         with suppress(OSError):
-            appended += [path] if growing.is_appended(folder / path, *order.earlier[path]) else []
-    return Findings(groups, problems, rowless, appended)
+            if growing.is_appended(folder / path, *order.earlier[path]):
+                appended.append(path)
+            elif (folder / path).stat().st_size > order.earlier[path][0]:
+                begun_anew.append(path)
+    return Findings(groups, problems, rowless, appended, begun_anew)
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:

@@ -39,6 +39,19 @@ def test_a_build_keeps_its_share_among_many_users_and_is_not_ended_for_waiting(u
     assert CHORE_SECONDS < rig.now == approx(60.0 / BUILD_SHARE, rel=0.1)
 
 
+def test_a_slow_inspection_keeps_its_share_of_a_full_worker():
+    rig = Rig()
+    rig.read_cpu, rig.chunk_cpu = 3.0, 0.1
+    queued = {"demand": Demand(0.0), "order": (0,), "is_runnable": True, "left": 0.003}
+    rig.tell(rig.core.add_chore, Chore(user="t", is_urgent=True, function=id, args=(), **queued))
+    rig.run(until=1.0)
+    for user in range(3):
+        chunks = scan(range(1000 * user, 1000 * user + 300))
+        rig.assign(f"job{user}", "sweep", chunks, f"user{user}", urgent=True)
+    assert resolved(rig).error is None
+    assert rig.now < 1.5 * 3.0 / BUILD_SHARE
+
+
 def test_a_read_passes_a_build():
     rig = Rig()
     add_chore(rig, 60.0)

@@ -21,7 +21,7 @@ from foresum.worker import costs, failures
 from foresum.worker.batching import next_slice
 from foresum.worker.queue import Queue
 from foresum.worker.tasks import Tasks, requeue
-from foresum.worker.timeshare import Timeshare
+from foresum.worker.timeshare import BUILD_SHARE, Timeshare
 from foresum.worker.work import (
     Chore,
     Computing,
@@ -43,6 +43,8 @@ class Core:
         self._queue = Queue(machine, tuning)
         self._time = Timeshare(machine, tuning, self._queue, self._out)
         self._tasks = Tasks(machine, tuning, self._queue, self._time, self._out)
+        self._overrun: set[Chore] = set()
+        """The urgent chores that have outrun their forecast."""
 
     def receive(self, origin: int, message: Order, now: float) -> list[Instruction]:
         self._time.advance(now)
@@ -66,6 +68,7 @@ class Core:
         """Nobody waits for it any longer."""
         self._time.advance(now)
         self._queue.remove(chore)
+        self._overrun.discard(chore)
         if chore.slice is not None:
             self._time.end(chore.slice)
         return self.tick(now)
@@ -107,6 +110,8 @@ class Core:
                     work.was_restarted = True
             elif self._time.is_overdue(each):
                 self._meet_overrun(each, now)
+        for chore in self._overrun:
+            self._hold_to_share(chore, now)
         self._tasks.report_due(now)
         self._tasks.open_folds()
         self._time.run(self._choose(now))
@@ -171,16 +176,23 @@ class Core:
     def _meet_overrun(self, overdue: Slice, now: float) -> None:
         """A shared scan is split, to be rid of its slow job. A lone one only shows its cost.
 
-        A chore stops being urgent: nothing would ever cancel one that hangs on a file.
+        An urgent chore is held to a share: nothing would ever cancel one that hangs on a file.
         """
-        if overdue.chore is not None:
-            overdue.chore.is_urgent = False
-            self._queue.put(overdue.chore)
+        if (chore := overdue.chore) is not None:
+            if chore.is_urgent:
+                self._overrun.add(chore)
         elif len(overdue.works) > 1:
             for work in self._abort(overdue, now):
                 work.most_jobs, work.is_suspect = len(overdue.works) // 2, False
         else:
             costs.learn_from_overrun(overdue)
+
+    def _hold_to_share(self, chore: Chore, now: float) -> None:
+        """It is urgent only while it has had less. As exact work, it might wait for minutes."""
+        had = chore.slice.paid if chore.slice else 0.0
+        if (is_owed := had < BUILD_SHARE * (now - chore.demand.since)) != chore.is_urgent:
+            chore.is_urgent = is_owed
+            self._queue.put(chore)
 
     def _abort(self, aborted: Slice, now: float) -> list[Work]:
         """Put back what was in it. Returns the works that go on."""
@@ -205,6 +217,7 @@ class Core:
         works = self._release(ended, seconds)
         if ended.chore is not None:
             self._queue.remove(ended.chore)
+            self._overrun.discard(ended.chore)
             self._out.append(Resolve(ended.chore, result))
         self._discard_strays(ended)
         products = dict(zip(ended.works, result.products, strict=False))

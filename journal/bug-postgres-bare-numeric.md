@@ -17,4 +17,4 @@ of any other expression, which a user wrote, is still DuckDB's.
 An independent test of that fix found four regressions. A product in 18 digits overflowed, so a widened value now has 19
 or more. A function's bracket was taken for JDBC's. A divided cast no longer matched its group's key, so both now change.
 And a large `BIGINT` does not fit beside 28 places. A `DOUBLE` there was tried, and a further test showed that it matched
-wrong rows of a wide decimal, so that job fails, as it does with no cast.
+wrong rows of a wide decimal, so that was undone. [A comparison now works](bug-long-fraction-failed-a-comparison.md).

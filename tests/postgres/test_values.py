@@ -310,9 +310,47 @@ def test_a_parameter_that_is_cast_to_float_is_told_to_be_double(pg, kind):
     assert float(send_in_binary(pg, kinds, [123456790.5])) == 123456790.5
 
 
-@pytest.mark.xfail(reason="no decimal has room for both", strict=True)
 def test_a_long_fraction_is_compared_with_a_large_number(pg):
     sql = "SELECT max(price::bigint * 1000000000000 > %s::numeric) FROM sales"
+    assert pg.execute(sql, [Decimal(1) / 3]).fetchone() == (True,)
+
+
+@pytest.mark.parametrize("cursor", [psycopg.Cursor, psycopg.ClientCursor])
+@pytest.mark.parametrize(
+    ("test", "value", "expected"),
+    [
+        ("{large} >= %s::numeric", 1 / 300, True),
+        ("CAST(%s AS NUMERIC) < {large}", Decimal(2) / 3, True),
+        ("{large} + 0.25 BETWEEN 0 AND (%s::numeric)", Decimal(1) / 3, False),
+        ("{one} < %s::numeric", Decimal("1.00000000000000000003"), True),
+        ("{one} > %s::numeric", Decimal("0.99999999999999999997"), True),
+        ("{one} = %s::numeric", Decimal("1.00000000000000000000"), True),
+        ("{one} * 0.333333333333333 < %s::numeric", Decimal(1) / 3, True),
+        ("{one} * 0.3333333333333e0 < %s::numeric", Decimal(1) / 3, True),
+        ("{one} < %s::numeric * 3.000000000001", Decimal("0.33333333333333333333"), True),
+    ],
+)
+def test_a_long_fraction_compares_exactly(pg, cursor, test, value, expected):
+    test = test.format(large="sum(price::bigint * 1000000000000000)", one="sign(count(*))")
+    assert cursor(pg).execute(f"SELECT {test} FROM sales", [value]).fetchone() == (expected,)
+
+
+def test_a_long_fraction_that_is_a_key_or_is_shown_keeps_its_places(pg):
+    third = Decimal(1) / 3
+    key = f"price::int > {third}::numeric"
+    assert pg.execute(f"SELECT {key} FROM sales GROUP BY {key}").fetchall() == [(True,)]
+    sql = "SELECT c, count(*) > c FROM sales, (SELECT %s::numeric AS c) GROUP BY c"
+    assert pg.execute(sql, [third]).fetchone() == (third, True)
+
+
+def test_a_described_statement_may_compare_a_long_fraction(pg):
+    told(pg, f"SELECT count(*) > {Decimal(1) / 3}::numeric FROM sales")
+    assert pg.pgconn.exec_prepared(b"", []).get_value(0, 0) == b"t"
+
+
+@pytest.mark.xfail(raises=psycopg.Error, strict=True, reason="no decimal has room for both")
+def test_a_long_fraction_multiplies_a_large_number(pg):
+    sql = "SELECT max(price::bigint * 1000000000000 * %s::numeric) > 0 FROM sales"
     assert pg.execute(sql, [Decimal(1) / 3]).fetchone() == (True,)
 
 

@@ -25,10 +25,10 @@ from foresum.model.errors import QueryError
 from foresum.model.lexing import Token
 
 MOST_PROBES = 32
-PROBE = r"STRUCT\(probe BOOLEAN\)"
+PROBE = "STRUCT(probe BOOLEAN)"
 MISMATCH = re.compile(
     rf"Binder Error: Cannot (?:compare|mix) values of type "
-    rf"(?:{PROBE} and (?:type )?(.+?)|(.+?) and (?:type )?{PROBE})"
+    rf"(?:{re.escape(PROBE)} and (?:type )?(.+?)|(.+?) and (?:type )?{re.escape(PROBE)})"
     r"(?: in (?:BETWEEN|IN/ANY/ALL) clause)? - an explicit cast"
 )
 COMPARING = {"<", ">", "=", "between", "and", "in", "not", "is", "from", "!"}
@@ -83,12 +83,19 @@ async def inferred(tokens: list[Token], oids: list[int], compile: Compile) -> li
 
 async def _other_side(probe: list[Token], compile: Compile) -> PgType:
     """Beside an integer it is `numeric`, or asyncpg would cut 5.5 to 5."""
+    if not (other := await compared_type(probe, compile)):
+        return TEXT
+    return NUMERIC if (kind := _named(other)) in EXACT else kind
+
+
+async def compared_type(probe: list[Token], compile: Compile) -> str:
+    """Of what the `PROBE` in this query is compared with. Empty if that is not told."""
     try:
         await compile(probe)
     except QueryError as error:
         if found := MISMATCH.match(str(error)):
-            return NUMERIC if (kind := _named(found[1] or found[2])) in EXACT else kind
-    return TEXT
+            return found[1] or found[2]
+    return ""
 
 
 def _probing(tokens: list[Token], at: int) -> list[Token]:

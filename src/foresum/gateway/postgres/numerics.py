@@ -27,6 +27,15 @@ class _Cast(NamedTuple):
     """The place of its type."""
     operand: tuple[str, ...]
     divides: bool
+    around: tuple[int, int]
+
+
+class LongFraction(NamedTuple):
+    at: int
+    """The place of its type."""
+    around: tuple[int, int]
+    """The places just before its cast, and just after."""
+    value: Decimal
 
 
 def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
@@ -42,6 +51,19 @@ def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
         if _is_cast(tokens, at) and (kind := _holding(_value(tokens, at, params))):
             changed[at + 2] = tokens[at + 2]._replace(text=kind)
     return changed
+
+
+def long_fractions(tokens: list[Token], params: Sequence[Parameter]) -> list[LongFraction]:
+    """The values whose bare casts become decimals of over 18 places."""
+    found = []
+    for cast in _casts(tokens):
+        if _is_bare(tokens, cast.at) and not cast.divides:
+            value = _value(tokens, cast.at - 2, params)
+            numbers = list(_numbers(value))
+            is_long = len(numbers) == 1 and -int(numbers[0].as_tuple().exponent) > DIGITS
+            if is_long and _holding(value) != "DOUBLE":
+                found.append(LongFraction(cast.at, cast.around, numbers[0]))
+    return found
 
 
 def _matching(tokens: list[Token], bare: list[_Cast]) -> set[int]:
@@ -86,7 +108,7 @@ def _cast(tokens: list[Token], operand: list[Token], at: int, around: tuple[int,
         for place, token in enumerate(operand)
         if token.text not in ("(", ")", ".") and word_at(operand, place + 1) != "."
     )
-    return _Cast(at, tuple(names), divides)
+    return _Cast(at, tuple(names), divides, around)
 
 
 def _start(tokens: list[Token], at: int, openers: dict[int, int]) -> int:

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from foresum.gateway.postgres import catalog, inferring, numerics, templates, types, untyped, users
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
+from foresum.gateway.postgres.shortening import shortened
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import QuerySession
 from foresum.model.errors import Error, JobStopped, QueryError, Unavailable
@@ -90,7 +91,11 @@ class StatementRunner:
 
     async def query(self, tokens: list[Token], arguments: list[Argument]) -> ResultSet:
         async with self._within_timeout():
-            return await self._route(tokens, await self._settled(tokens, arguments), self._run_job)
+            params = await self._settled(tokens, arguments)
+            compile = partial(self._route, params=params, as_job=self._describe_job)
+            short = await shortened(tokens, params, compile)
+            result = await self._route(short, params, self._run_job)
+            return result if short == tokens else result._replace(names_vary=True)
 
     async def change(
         self, change: Change, tokens: list[Token], arguments: list[Argument], arrived: float

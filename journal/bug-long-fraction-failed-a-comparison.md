@@ -1,0 +1,21 @@
+# A long fraction failed beside a large number
+
+**Found by:** An independent test of the fix for bare casts to `NUMERIC`.
+
+**How it showed:** Over Postgres, `big > %s::numeric` with `Decimal(1) / 3` failed with a conversion error. 0.2.0 cut the
+value to three places, and answered.
+
+**Cause:** The cast keeps all 28 places, and DuckDB compares in one decimal of 38 digits.
+
+**Tried, and undone:** A `DOUBLE` matched wrong rows of a wide decimal.
+
+**Fix:** `shortening.py` asks the binder what the value is compared with. If that is an integer or a decimal, the value
+keeps 12 places, or as many more as keep it between the same two values of that type. So the answer is exact.
+
+**Cost:** One more compile for each compared value of over 18 places.
+
+**Still open:** Arithmetic on such a value and a large number fails, as it does with no cast: the exact result has no type.
+So does a comparison in an `IN` list, with `COLUMNS`, of a literal with a minus sign, or in a `CREATE`.
+`test_a_long_fraction_multiplies_a_large_number` is the expected failure.
+
+**Test:** `test_a_long_fraction_is_compared_with_a_large_number` and the next three, in `tests/postgres/test_values.py`.

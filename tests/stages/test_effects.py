@@ -5,10 +5,9 @@ import secrets
 import socket
 import struct
 import time
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from urllib.parse import urlsplit
 
-import psutil
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -19,6 +18,7 @@ from click.testing import CliRunner
 import foresum
 from foresum.cli import main
 from foresum.coordinator.catalog.attempts import CATCH_UP_SECONDS
+from tests.durability.test_cluster import paused
 from tests.waiting import eventually
 
 
@@ -57,16 +57,9 @@ def http(cluster, method, path, headers={}, **more):  # noqa: B006
     return urllib3.request(method, url, headers={"Foresum-User": "ann", **headers}, **more)
 
 
-@contextmanager
-def paused(node):
-    processes = [psutil.Process(pid) for pid in node.pids]
-    for process in processes:
-        process.suspend()
-    try:
-        yield
-    finally:
-        for process in processes:
-            process.resume()
+def catch_up(cluster):
+    """The first coordinator fences a bare write until it has heard of the one before."""
+    assert http(cluster, "GET", "revision").status == 200
 
 
 @pytest.mark.parametrize("sql", ["DROP VIEW {}", "CREATE OR REPLACE VIEW {} AS SELECT 2"])
@@ -88,6 +81,7 @@ def test_a_failure_is_not_given_again_under_the_same_id(cluster, ann, name):
     body = {"sql": f"DROP TABLE {name}"}
     assert http(cluster, "PUT", f"jobs/{name}", json=body).status == 404
     ann.upload(name, pa.table({"x": [1]}))
+    catch_up(cluster)
     assert http(cluster, "PUT", f"jobs/{name}", json=body).status == 200
     ann.upload(name, pa.table({"x": [2]}))
     assert http(cluster, "PUT", f"jobs/{name}", json=body).status == 200
@@ -124,6 +118,7 @@ def test_a_statement_that_sat_in_a_paused_coordinator_drops_no_later_table(clust
                 plain.sendall(over_http(first, sql))
             else:
                 session.sendall(b"Q" + struct.pack("!I", len(sql) + 5) + sql.encode() + b"\0")
+            time.sleep(2 * CATCH_UP_SECONDS)  # in which a write still counts as an earlier one
             run(ann, f"CREATE TABLE {name} AS SELECT 1")
         reply = (plain if protocol == "http" else session).recv(1000)
         assert run(ann, f"FROM {name}") == [1]
@@ -214,6 +209,7 @@ def test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one(clus
     ann.upload(name, pa.table({"x": [1]}))
     held_up = "DELETE", f"tables/{name}"
     ann.upload(name, pa.table({"x": [2]}), replace=True)
+    catch_up(cluster)
     http(cluster, *held_up)
     assert run(ann, f"FROM {name}") == [2]
 
@@ -223,6 +219,7 @@ def test_a_statement_that_is_held_up_outside_a_transaction_undoes_no_later_one(c
     with psycopg.connect(cluster.postgres_url, user="ann", autocommit=True) as postgres:
         held_up = f"DROP TABLE IF EXISTS {name}"
         ann.upload(name, pa.table({"x": [2]}))
+        catch_up(cluster)
         with suppress(psycopg.errors.SerializationFailure):
             postgres.execute(held_up)
     assert run(ann, f"FROM {name}") == [2]

@@ -208,8 +208,10 @@ def test_a_run_that_was_never_confirmed_says_so_for_good_and_keeps_its_id(page, 
     coordinator.failing, coordinator.replies["/v1/tables"] = set(), [table()]
     page.expect("#tables summary", "1 rows")
     assert "has not confirmed" in page.texts("#mistake")[0]
-    page.until(lambda: page.run("SELECT 1") or page.texts("#grade"))
-    assert len(set(coordinator.submits)) == 1
+    tries = len(coordinator.submits)
+    page.until(lambda: page.execute_script("run.click(); return run.disabled"))  # no double click
+    page.expect("#grade", "Starting")
+    assert coordinator.submits == coordinator.submits[:1] * (tries + 1)
 
 
 def test_an_answer_never_stands_bare_under_other_parameters(page, coordinator):

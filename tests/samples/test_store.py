@@ -47,6 +47,14 @@ def test_a_damaged_pack_is_lost_and_never_read(lab, packs, damage):
     assert not path.exists()
 
 
+def test_a_file_that_holds_another_pack_is_lost_and_never_read(lab, packs):
+    mine, other = (lab.store.path(pack.id) for pack in packs[:2])
+    mine.write_bytes(other.read_bytes())
+    with pytest.raises(NotFound, match="damaged"):
+        count(PackStore(lab.packs), packs[:1])
+    assert not mine.exists()
+
+
 def test_threads_read_right_with_no_room_to_cache(lab, packs):
     store = PackStore(lab.packs, memory_mb=0)
     with ThreadPoolExecutor(4) as threads:

@@ -10,7 +10,7 @@ import pytest
 
 import foresum
 from foresum.model.errors import NotFound, TableError
-from foresum.synopses.samples.packfile import PackFile
+from foresum.synopses.samples.packfile import PackFile, unfiled
 from tests.tables.rig import PLAIN, flip, write
 from tests.waiting import eventually
 
@@ -30,7 +30,7 @@ def sampled_rows(cluster) -> set[tuple]:
     rows = set()
     for path in [path for node in workers_of(cluster) for path in node.folder.glob("packs/*.pack")]:
         with suppress(FileNotFoundError):
-            if "_weight" in (file := PackFile(path.read_bytes())).types:
+            if "_weight" in (file := PackFile(unfiled(path.stem, path.read_bytes()))).types:
                 table = file.read(sorted(file.types), keep_dictionaries=False)
                 rows |= {(row["_chunk"], str(row)) for row in table.to_pylist()}
     return rows

@@ -20,7 +20,7 @@ from foresum.model.errors import NotFound
 from foresum.model.rows import Rows
 from foresum.model.synopsis import Pack
 from foresum.model.table import Layout
-from foresum.synopses.samples.packfile import OWN_TYPES, PackFile, cast_sql
+from foresum.synopses.samples.packfile import OWN_TYPES, PackFile, cast_sql, unfiled
 
 DECODED_CELL_BYTES = 8
 
@@ -127,7 +127,10 @@ class PackLoan:
 
 def load(pack_id: str, source: Path | Shared) -> tuple[memoryview, PackFile]:
     try:
-        data = source.data if isinstance(source, Shared) else memoryview(source.read_bytes())
+        if isinstance(source, Shared):
+            data = source.data
+        else:
+            data = memoryview(unfiled(pack_id, source.read_bytes()))
         return data, PackFile(data)
     except (OSError, NotFound) as error:
         raise UnreadablePack(f"pack {pack_id} cannot be read here: {error}", pack_id) from error

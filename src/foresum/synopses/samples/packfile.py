@@ -3,6 +3,9 @@
 Each column is encoded in the way that suits its values, since the budget is in bytes and every
 byte saved is more rows. Columns are stored by number. The file lists their names and SQL types,
 which Arrow's types do not always tell.
+
+On a disk the header has another version, whose checksum also covers the pack's id. So a file that
+holds some other pack counts as damaged.
 """
 
 import json
@@ -21,7 +24,7 @@ from foresum.model.table import Layout
 from foresum.scan.pieces import is_given_as_text
 
 HEADER = struct.Struct("<4sHI")
-MAGIC, VERSION = b"FSPK", 1
+MAGIC, VERSION, FILED = b"FSPK", 1, 2
 TYPES = b"foresum.types"
 OWN_TYPES = {"_chunk": "UINTEGER", "_weight": "DOUBLE"}
 
@@ -78,6 +81,23 @@ def _mostly_rises(values: pa.ChunkedArray) -> bool:
     """As the first key of a sorted view does."""
     falls = pc.sum(pc.less(values[1:], values[:-1]), min_count=0).as_py()
     return bool(100 * falls < len(values))
+
+
+def filed(pack_id: str, data: bytes | memoryview) -> bytes:
+    """As it is kept on a disk."""
+    return _with_version(FILED, pack_id, data)
+
+
+def unfiled(pack_id: str, data: bytes) -> bytes:
+    """An earlier release's file is not tied to its id."""
+    is_filed = len(data) >= HEADER.size and HEADER.unpack_from(data)[1] == FILED
+    return _with_version(VERSION, pack_id, data) if is_filed else data
+
+
+def _with_version(version: int, pack_id: str, data: bytes | memoryview) -> bytes:
+    magic, _, checksum = HEADER.unpack_from(data)
+    header = HEADER.pack(magic, version, checksum ^ zlib.crc32(pack_id.encode()))
+    return header + memoryview(data)[HEADER.size :]
 
 
 class PackFile:

@@ -19,7 +19,7 @@ from foresum.model.errors import NotFound
 from foresum.model.rows import Rows
 from foresum.model.synopsis import Pack
 from foresum.synopses.samples.loan import Decoded, Outline, PackLoan, UnreadablePack, load, with_own
-from foresum.synopses.samples.packfile import PackFile
+from foresum.synopses.samples.packfile import PackFile, filed
 from foresum.system import DRAFT, drafted
 
 SUFFIX = ".pack"
@@ -116,7 +116,7 @@ class PackStore:
         """Hold a pack on disk. It is not synced: a torn one fails its checksum and is rebuilt."""
         self._folder.mkdir(exist_ok=True)
         with drafted(self.path(pack_id)) as draft:
-            draft.write_bytes(data)
+            draft.write_bytes(filed(pack_id, data))
         self.register(pack_id)
 
     def register(self, pack_id: str) -> None:

@@ -38,6 +38,11 @@ def test_an_upload_keeps_a_frames_times_and_its_named_index(db):
         [dt.datetime(2026, 1, 1), dt.datetime(2026, 1, 1, tzinfo=dt.UTC)],
         [dt.time(1, tzinfo=dt.timezone(dt.timedelta(hours=2)))],
         [2**70],
+        [dt.date(2026, 1, 1), 0],
+        [dt.datetime(2026, 1, 1), 45000.0],
+        [dt.timedelta(1), np.int64(5)],
+        [[dt.time(1)], [5]],
+        [pd.DateOffset(months=1, day=31)],
     ],
 )
 def test_an_upload_that_would_change_is_refused(db, values):
@@ -67,6 +72,32 @@ def test_an_upload_keeps_times_wherever_they_are(db, frame, expected):
     rows = db.submit("SELECT COLUMNS(*)::TEXT FROM anywhere").result()
     table.drop()
     assert any(expected in text for text in rows.columns[-1].to_pylist())
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ({"b": 7, "a": 8}, ["7", "8"]),
+        (pd.Series([dt.date(2026, 1, 1), np.nan]), ["2026-01-01", None]),
+        (
+            pd.Series(
+                [pd.Timestamp("2026-01-01 00:00:00.123456789"), MIXED[0], None], None, object
+            ),
+            ["2026-01-01 00:00:00.123456789", "2026-01-01 00:00:00", None],
+        ),
+        (np.array([b"a\0b"]), ["a\\x00b"]),
+        (np.array(["a\0b"]), ["a\0b"]),
+        ([3 * pd.DateOffset(months=1), -pd.DateOffset(days=2)], ["3 months", "-2 days"]),
+        ([2 * pd.DateOffset()], ["2 days"]),
+    ],
+)
+def test_an_upload_keeps_values_that_arrow_would_change(db, values, expected):
+    assert answer(db, {"x": values}, "SELECT x::TEXT FROM t")[0].to_pylist() == expected
+
+
+def test_dicts_of_different_labels_are_not_paired_by_place(db):
+    with pytest.raises(foresum.TableError, match="different indexes"):
+        db.upload("crossed", {"x": {"a": 1, "b": 2}, "y": {"b": 2, "a": 1}})
 
 
 def answer(db, frame, sql):

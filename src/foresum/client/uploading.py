@@ -2,7 +2,8 @@
 
 import datetime as dt
 import sys
-from collections.abc import Mapping
+from collections.abc import KeysView, Mapping
+from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -33,19 +34,22 @@ def rows_of(frame: Any) -> pa.Table:
 
 def _refuse_unaligned(columns: Mapping[Any, Any]) -> None:
     """pandas would pair their values by label, and Arrow by place."""
-    pandas = sys.modules.get("pandas")
-    series = [(n, v) for n, v in columns.items() if pandas and isinstance(v, pandas.Series)]
-    for name, values in series[1:]:
-        first = series[0][1].index
-        if not (values.index.equals(first) or _labels(values.index) == _labels(first)):
+    labelled = (Mapping, *([sys.modules["pandas"].Series] if "pandas" in sys.modules else []))
+    series = [(n, v.keys()) for n, v in columns.items() if isinstance(v, labelled)]
+    for name, index in series[1:]:
+        first = series[0][1]
+        is_same = hasattr(index, "equals") and index.equals(first)
+        if not (is_same or _labels(index) == _labels(first)):
             raise ValueError(
                 f"{series[0][0]} and {name} have different indexes. To pair them by label, make "
-                "a DataFrame of them. To pair them by place, give each one's `.array`"
+                "a DataFrame of them. To pair them by place, give each one's values as a list"
             )
 
 
 def _labels(index: Any) -> list[list[object]]:
     """Each level's values. `Index.equals` also tells apart their dtypes, zones and nulls."""
+    if isinstance(index, KeysView):
+        return [list(index)]
     levels = map(index.get_level_values, range(index.nlevels))
     return [
         np.where(level.isna(), np.array(None), level.astype(object)).tolist() for level in levels
@@ -79,6 +83,10 @@ def _column(name: object, values: Any) -> Any:
             plain = pandas.Series(values).astype(object)
             is_text = all(isinstance(value, str) for value in plain.dropna())
             return values if is_text else _column(name, plain.where(plain.notna(), None))
+    if isinstance(values, Mapping):  # Arrow would give its labels
+        values = list(values.values())
+    if isinstance(values, np.ndarray) and values.dtype.kind in "SU":  # or cut these at a zero
+        return pa.array(values.tolist(), pa.from_numpy_dtype(values.dtype))
     if not (isinstance(values, list | tuple) or kind is np.dtype(object)):
         return values
     alike = _alike(name, list(values))
@@ -98,6 +106,23 @@ def _alike(name: object, values: list[Any]) -> list[Any]:
     if pandas := sys.modules.get("pandas"):
         values = [str(v) if isinstance(v, pandas.Period) else v for v in values]
         values = [None if v is pandas.NaT else v for v in values]
+        values = [_spelt_out(name, v) if type(v) is pandas.DateOffset else v for v in values]
+    return _alike_times(name, values)
+
+
+def _spelt_out(name: object, offset: Any) -> Any:
+    """Arrow leaves out a `DateOffset`'s multiplier, and parts such as `day=31`."""
+    if not all(part.endswith("s") for part in offset.kwds) or offset.normalize:
+        raise ValueError(f"{name} has {offset}, which is no length of time")
+    return type(offset)(**{part: n * offset.n for part, n in (offset.kwds or {"days": 1}).items()})
+
+
+def _alike_times(name: object, values: list[Any]) -> list[Any]:
+    kinds = set(map(type, values))
+    if not any(issubclass(kind, dt.date | dt.time | dt.timedelta) for kind in kinds):
+        return values
+    if any(isinstance(v, Real) and v == v and not isinstance(v, np.timedelta64) for v in values):
+        raise ValueError(f"{name} has both times and numbers")
     times = [v for v in values if isinstance(v, dt.date | dt.time)]
     if any(isinstance(time, dt.time) and time.tzinfo for time in times):
         raise ValueError(f"{name} has times of day with a zone. Make them text")
@@ -105,6 +130,9 @@ def _alike(name: object, values: list[Any]) -> list[Any]:
         raise ValueError(f"{name} has times both with and without a zone")
     if not any(isinstance(time, dt.datetime) for time in times):
         return values
+    if any(getattr(time, "nanosecond", 0) and not getattr(time, "tzinfo", 0) for time in times):
+        stamp = sys.modules["pandas"].Timestamp
+        return [stamp(v).as_unit("ns").asm8 if isinstance(v, dt.date) else v for v in values]
     return [dt.datetime.combine(v, dt.time()) if type(v) is dt.date else v for v in values]
 
 

@@ -9,7 +9,13 @@
 **Fix:** The cap is on the sum over the columns, as a job would pool them. Unused categories go first. If that is not enough, a
 new upload is refused, and in an earlier release's the largest stay text, as they were.
 
-**Still open:** A query of several uploads pays for the sum of theirs, also for columns that it does not read, and can fail
-while compiling. The types would have to reach DuckDB unparsed. `test_a_query_of_several_uploads_near_the_cap` is the expected failure.
+A query of several uploads pays for the sum of theirs, so it still failed. The engine now gives DuckDB a long `ENUM` as rows,
+under a name that lasts for one statement. To compile a join of a table to three uploads of 95,000 took 47 s, and takes about 8 s
+of the 20 s allowed, on a busy machine.
 
-**Test:** `test_the_cap_is_on_all_of_an_uploads_columns`, in `tests/purge/test_categories.py`.
+**Still open:** The cost still grows with the sum, also for columns that are not read, so several times as many fail.
+An `ENUM` inside a list or a struct is still parsed. `test_a_query_of_several_uploads_near_the_cap` allows 3 s, which only a fast
+machine now meets, so it stays an expected failure.
+
+**Test:** `test_the_cap_is_on_all_of_an_uploads_columns`, in `tests/purge/test_categories.py`, and
+`test_a_long_enum_is_not_parsed_and_is_not_left_behind`, in `tests/test_engine.py`.

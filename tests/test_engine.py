@@ -8,7 +8,8 @@ import duckdb
 import pyarrow as pa
 import pytest
 
-from foresum.engine import Engine
+from foresum.engine import Engine, literal
+from foresum.model.crossing import STORED
 from foresum.model.errors import QueryError
 
 
@@ -96,3 +97,19 @@ def test_a_small_table_needs_no_view_even_when_confined_and_is_not_kept(tmp_path
     engine.query("SELECT 1")
     gc.collect()
     assert pa.total_allocated_bytes() <= held
+
+
+def test_a_long_enum_is_not_parsed_and_is_not_left_behind():
+    names = ["it's, ')", "", "a\nb", *(f"n{n}" for n in range(5000))]
+    kind = f"ENUM({', '.join(map(literal, names))})"
+    schema = pa.schema([pa.field("x", pa.string(), metadata={STORED: kind})])
+    tables = {"a": pa.table([["n10", ""]], schema=schema), "b": pa.table([["n9"]], schema=schema)}
+    engine = Engine()
+    assert engine.describe("FROM a UNION ALL FROM b", **tables)[0].type == kind
+    higher = engine.query(f"FROM a, b SELECT a.x WHERE a.x > b.x AND a.x > 'n9'::{kind}", **tables)
+    assert higher[0].to_pylist() == ["n10"]
+    assert next(engine.stream("FROM a ORDER BY x", 9, **tables))[0].to_pylist() == ["", "n10"]
+    spelt = engine.query("FROM duckdb_views() SELECT length(sql) WHERE view_name = 'a'", **tables)
+    assert spelt[0][0].as_py() < 1000
+    for listed in "duckdb_types()", "duckdb_views()":
+        assert not len(engine.query(f"FROM {listed} SELECT 1 WHERE NOT internal"))

@@ -243,12 +243,10 @@ class Engine:
 
     @contextmanager
     def _session(self, tables: dict[str, pa.Table]) -> Iterator[None]:
-        typed = []
         try:
             if self._is_confined and not self._is_locked:
                 self._lock()
             for name, table in tables.items():
-                typed += [name] if stored_types(table.schema) else []
                 _register(self._db, name, table)
             yield
         except duckdb.OutOfMemoryException as error:
@@ -258,22 +256,29 @@ class Engine:
                 raise Unavailable("a file that a query has spilled fails its checksum") from error
             raise QueryError(str(error)) from error
         finally:
-            for name in tables:
-                self._unregister(name, name in typed)
+            for name, table in tables.items():
+                self._unregister(name, table)
 
-    def _unregister(self, name: str, is_typed: bool) -> None:
+    def _unregister(self, name: str, table: pa.Table) -> None:
         """An interrupt that came too late for the query must not leave its tables behind."""
+        is_typed = bool(stored_types(table.schema))
         try:
             if is_typed:
                 self._db.execute(f"DROP VIEW IF EXISTS temp.{quote(name)}")
+                for kind in _long_enums(name, table).values():
+                    self._db.execute(f"DROP TYPE IF EXISTS temp.{quote(kind)}")
+                    self._db.unregister(kind)
             self._db.unregister(_UNTYPED + name if is_typed else name)
         except duckdb.InterruptException:
-            self._unregister(name, is_typed)
+            self._unregister(name, table)
 
 
 _Result = tuple[pa.Table, list[str], list[Any]]
 """With the columns' names, and DuckDB's types."""
 _UNTYPED = "untyped rows of "
+_LONG_TYPE = 20_000
+_TEXT = re.compile(r"'((?:[^']|'')*+)'")
+_ENUM = re.compile(rf"ENUM\((?:{_TEXT.pattern}, )*+{_TEXT.pattern}\)")
 
 
 def _crossed(crossing: Crossing, rows: pa.Table) -> pa.Table:
@@ -282,21 +287,37 @@ def _crossed(crossing: Crossing, rows: pa.Table) -> pa.Table:
     return crossing.finish(rows)
 
 
-def _typed_sql(db: Any, source: str, table: pa.Table) -> str:
-    """Its rows, with the types that they were stored with."""
-    types = stored_types(table.schema).items()
-    casts = [f"CAST({quote(n)} AS {db.sqltype(text)}) AS {quote(n)}" for n, text in types]
+def _long_enums(name: str, table: pa.Table) -> dict[str, str]:
+    """By column, a name for its type. DuckDB is ten times slower to parse one than to read it."""
+    return {
+        column: f"type {number} of {name}"
+        for number, (column, text) in enumerate(stored_types(table.schema).items())
+        if len(text) > _LONG_TYPE and _ENUM.fullmatch(text)
+    }
+
+
+def _typed_sql(db: Any, source: str, table: pa.Table, named: dict[str, str] | None = None) -> str:
+    """Its rows, with the types that they were stored with. Some columns' may be `named`."""
+    casts = [
+        f"CAST({quote(n)} AS {quote(named[n]) if named and n in named else db.sqltype(text)}) "
+        f"AS {quote(n)}"
+        for n, text in stored_types(table.schema).items()
+    ]
     replaced = f"SELECT * REPLACE ({', '.join(casts)}) " if casts else ""
     return f"{replaced}FROM {quote(source)}"
 
 
 def _register(db: Any, name: str, table: pa.Table) -> None:
     table = with_variants(table)
-    if stored_types(table.schema):
+    if types := stored_types(table.schema):
+        named = _long_enums(name, table)
+        for column, kind in named.items():
+            names = [text.replace("''", "'") for text in _TEXT.findall(types[column])]
+            db.register(kind, pa.table({"name": names}))
+            db.execute(f"CREATE OR REPLACE TEMP TYPE {quote(kind)} AS ENUM (FROM {quote(kind)})")
         db.register(_UNTYPED + name, table)
-        db.execute(
-            f"CREATE OR REPLACE TEMP VIEW {quote(name)} AS {_typed_sql(db, _UNTYPED + name, table)}"
-        )
+        rows = _typed_sql(db, _UNTYPED + name, table, named)
+        db.execute(f"CREATE OR REPLACE TEMP VIEW {quote(name)} AS {rows}")
     else:
         db.register(name, table)
 

@@ -275,7 +275,7 @@ def test_the_cap_is_on_all_of_an_uploads_columns(db):
     assert ask(db, "SELECT c1 > c0, typeof(c0) FROM wide") == [True, "ENUM('code9', 'code10')"]
 
 
-@pytest.mark.xfail(raises=foresum.Error, reason="a compile parses the ENUMs of unread columns")
+@pytest.mark.xfail(raises=foresum.Error, reason="a compile builds the ENUMs of unread columns")
 def test_a_query_of_several_uploads_near_the_cap():
     names, limits = [f"n{n}" for n in range(95_000)], Limits(compile_seconds=3)
     with (

@@ -27,7 +27,7 @@ from foresum.model.taking import taken
 PART = b"foresum.part"
 MOST_UNUSED = 1_000
 MOST_LISTED = 100_000
-"""Every query of the table pays for each category of each column, about a second for 10,000."""
+"""Every query of the table pays for each category of each column."""
 _TEXTS = pa.string(), pa.large_string(), pa.string_view()
 _CODED = pa.dictionary(pa.int32(), pa.large_string())
 _NAME_OR_ENUM = re.compile(r"""("[^"]*"|ENUM\((?:'[^']*'|, )*+\))""")

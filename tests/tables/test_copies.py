@@ -13,6 +13,7 @@ from tests.tables.rig import add, ask, contents, table_of, write
 from tests.tables.test_misreading import as_of_the_last_release
 
 ROWS = [("x", 1), ("y", 2)]
+ZONED = {"types": {"t": "TIMESTAMPTZ"}, "date_format": "%d/%m/%Y %H:%M %Z"}
 TITLES = [[], [], ["Report"], ['"Acme" spend'], ['"open'], ['"two', 'lines"'], ["a,b;c", "d"]]
 
 
@@ -85,14 +86,43 @@ def test_it_reads_as_a_clean_file_does(engine, tmp_path, data, reader):
         (["k,n\nx,1\n", "bolt,unknown\nnut,5\n"], {}, "`header`"),
         (
             ["t\n1/7/2024 10:00 BST\n"],
-            {"types": {"t": "TIMESTAMPTZ"}, "date_format": "%d/%m/%Y %H:%M %Z"},
+            ZONED,
             "BST",
         ),
+        (["t\n1/7/2024 10:00 PST\n"], ZONED, "PST"),
+        (["t\n1/7/2024 10:00 cet\n"], ZONED, "cet"),
+        (["x\n1e40\n"], {"types": {"x": "FLOAT"}}, "1e40"),
     ],
 )
 def test_what_is_in_doubt_is_refused(engine, tmp_path, texts, reader, cause):
     with pytest.raises(TableError, match=cause):
         table_of(engine, tmp_path, *texts, **reader)
+
+
+@pytest.mark.parametrize(
+    ("text", "reader", "expected"),
+    [
+        ("t\n2024-01-01 23:59:59.9\n", {"types": {"t": "TIMESTAMP_S"}}, ["2024-01-01 23:59:59"]),
+        (
+            "t\n1960-01-01 23:59:59.9999\n",
+            {"types": {"t": "TIMESTAMP_MS"}},
+            ["1960-01-01 23:59:59.999"],
+        ),
+        ("t\n1/1/2024 10:00 PST\n", ZONED, ["2024-01-01 18:00:00+00"]),
+        ("t\ninf\n1e30\n", {"types": {"t": "FLOAT"}}, ["inf", "1e+30"]),
+        ('n, t\n1, "  x"\n2,   y\n3, " "\n4, \n', {}, ["  x", "y", " ", None]),
+    ],
+)
+def test_a_value_is_read_as_it_is_written(engine, tmp_path, text, reader, expected):
+    table = table_of(engine, tmp_path, text, **reader)
+    assert [value for (value,) in ask(engine, table, "SELECT t::VARCHAR FROM t")] == expected
+
+
+@pytest.mark.parametrize("number", ["1e400", "-2.5E+308", "1e-400"])
+def test_a_json_number_that_is_out_of_range_is_refused(engine, tmp_path, number):
+    (tmp_path / "a.jsonl").write_text(f'{{"y":0e-400,"x":1}}\n{{"y":5e-324,"x":{number}}}\n')
+    with pytest.raises(TableError, match=r"\bx has"):
+        add(engine, tmp_path)
 
 
 def test_a_separator_in_quotes_is_no_rival(engine, tmp_path):

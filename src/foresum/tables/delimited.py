@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from foresum.engine import Engine, literal, quote
+from foresum.engine import Engine, literal
 from foresum.model.errors import QueryError
 from foresum.model.table import Column, ReaderOptions, Shape
 from foresum.tables import copies, records, spelling, totals, unfinished
@@ -66,9 +66,9 @@ def _read_rightly(engine: Engine, path: Path, shape: Shape) -> Iterator[TextFile
         yield TextFile(engine, path, "csv", shape)
         return
     true = _tally(map("\x1f".join, records.rows(path, dialect, width)))
-    joined = f"concat({', chr(31), '.join(quote(column.name) for column in shape.columns)})"
 
     def agrees(file: TextFile) -> bool:
+        joined = f"concat({', chr(31), '.join(file.fields)})"
         return _tally(file.texts(joined)) == true and file.aggregate("count(*)") == true[0]
 
     for way in dialect, replace(dialect, is_loose=True):

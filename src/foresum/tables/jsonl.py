@@ -57,8 +57,12 @@ def _above(limit: int) -> str:
 
 PAST_DOUBLE = rf"9\d{{14}}[13579]\.0+|\d{{17,}}\.0+|(?:{_above(DOUBLE_WHOLE)})\.\d*[1-9]0*"
 """With a point, where a DOUBLE has no fractions. Programs print the even ones of 16 digits so."""
+OUT_OF_RANGE = (
+    rf"[\d.]*[1-9][\d.]*[eE](?:\+?(?:{_above(308)})|-(?:{_above(324)}))"
+    r"|(?:[2-9]|1\.[89]|[1-9]\d)[\d.]*[eE]\+?308"
+)
 TOO_LONG = {
-    "DOUBLE": f"{_above(DOUBLE_WHOLE)}|{LONG_FRACTION}|{PAST_DOUBLE}",
+    "DOUBLE": f"{_above(DOUBLE_WHOLE)}|{LONG_FRACTION}|{PAST_DOUBLE}|{OUT_OF_RANGE}",
     "BIGINT": _above(2**63 - 1),
     "JSON": f"{LONG_FRACTION}|{PAST_DOUBLE}",
 }

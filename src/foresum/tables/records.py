@@ -75,8 +75,13 @@ class Records:
         """Goes on from the last record that was taken."""
         quote = None if self._dialect.quoting == "none" else '"'
         self._start = self.line
-        separator = self._dialect.separator
-        for row in csv.reader(self._plain(), delimiter=separator, quotechar=quote, strict=strict):
+        for row in csv.reader(
+            self._plain(),
+            delimiter=self._dialect.separator,
+            quotechar=quote,
+            skipinitialspace=self._dialect.is_spaced,
+            strict=strict,
+        ):
             yield row
             self._start = self.line
 

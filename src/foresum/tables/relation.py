@@ -102,7 +102,8 @@ def text_field(name: str, form: FileFormat, dialect: Dialect) -> str:
     """
     if form != "csv":
         return quote(name)
-    return f"nullif({f'ltrim({quote(name)})' if dialect.is_spaced else quote(name)}, '')"
+    is_padded = dialect.is_spaced and not dialect.is_copied  # a copy has only the quoted spaces
+    return f"nullif({f'ltrim({quote(name)})' if is_padded else quote(name)}, '')"
 
 
 def _parsed(column: Column, form: FileFormat, dialect: Dialect, kind: str) -> str:

@@ -13,7 +13,9 @@ from foresum.engine import Engine, literal
 from foresum.model.table import Dialect, ReaderOptions
 from foresum.model.types import INTEGERS, is_moment, is_numeric
 from foresum.tables.conversion import (
+    FINER_TIMES,
     MOMENT_TYPE,
+    fitted,
     has_fractions,
     has_odd_times,
     inner_types,
@@ -31,6 +33,8 @@ THOUSANDS = r" *[-+]?[1-9]\d{0,2}[%s]\d{3} *"
 """A decimal mark that might as well part thousands."""
 SHARED_ZONE = r"(?i)(^|[^a-z])(ACT|ART|AST|BET|BST|CST|ECT|IST|NST|SST)($|[^a-z])"
 """Names that several time zones have. DuckDB takes BST for Bangladesh's."""
+WINTER_ZONES = {"PST": "Etc/GMT+8", "WET": "UTC", "[CM]ET": "Etc/GMT-1", "EET": "Etc/GMT-2"}
+"""Names of standard times, which DuckDB takes for regions. In summer they could mean either."""
 SURE_DIGITS = 15
 """A DOUBLE keeps any number of this many digits."""
 
@@ -132,7 +136,10 @@ def parsed(field: str, spelling: Spelling) -> str:
     """A field as a value. Inspection has shown that what fails to parse means null."""
     if spelling.type == UNTYPED:
         return "NULL"
-    return f"TRY_CAST({plain(field, spelling)} AS {spelling.type})"
+    value = plain(field, spelling)
+    if spelling.type in FINER_TIMES:
+        value = fitted(f"TRY_CAST({value} AS TIMESTAMP)", "TIMESTAMP", spelling.type)
+    return f"TRY_CAST({value} AS {spelling.type})"
 
 
 def is_absent(field: str) -> str:
@@ -150,6 +157,12 @@ def is_spelt(field: str, spelling: Spelling) -> str:
         )
     if "%Z" in spelling.date_format:
         looks += f" AND NOT regexp_matches({field}, {literal(SHARED_ZONE)})"
+        fixed = field
+        for name, zone in WINTER_ZONES.items():
+            fixed = rf"regexp_replace({fixed}, '(?i)(^|[^a-z]){name}($|[^a-z])', '\1{zone}\2')"
+        looks += f" AND ({parsed(fixed, spelling)} <> {parsed(field, spelling)}) IS NOT true"
+    if spelling.type == "FLOAT":
+        looks += f" AND NOT (isinf({parsed(field, spelling)}) AND regexp_matches({field}, '\\d'))"
     if spelling.type not in INTEGERS and may_lose_fractions("VARCHAR", spelling.type):
         looks += f" AND NOT {has_fractions(field, spelling.type)}"
     if inner_types(spelling.type) and MOMENT_TYPE.search(spelling.type):

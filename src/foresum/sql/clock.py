@@ -1,11 +1,13 @@
 """Each name for the present becomes the moment of the submit, unless it is the analyst's own."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 
+from foresum.model.errors import QueryError
 from foresum.sql.drafting import Drafter, become, is_aggregate, leaves, outermost
 from foresum.sql.functions import CLOCKS
-from foresum.sql.parse import Node, children, is_table, table_key, walk
+from foresum.sql.parse import Node, aggregates, children, is_table, table_key, walk
 
 
 def stop_clock(drafter: Drafter, query: Node, now: float) -> None:
@@ -44,7 +46,7 @@ def _own_uses(drafter: Drafter, node: Node, word: str, is_known: bool) -> Iterat
         is_known = any(_offers(drafter, s, word) for s in leaves(node["from_table"]))
         yield from _own_uses(drafter, node["from_table"], word, is_known)
         late = {key: node[key] for key in ("having", "qualify")}
-        yield from _own_uses(drafter, late, word, _is_late_own(node, word, is_known))
+        yield from _own_uses(drafter, late, word, _is_late_own(drafter, node, word, is_known))
         for call in outermost(late, is_aggregate):
             yield from _own_uses(drafter, call, word, is_known)
         for item in node["select_list"]:
@@ -59,14 +61,28 @@ def _own_uses(drafter: Drafter, node: Node, word: str, is_known: bool) -> Iterat
         yield from _own_uses(drafter, child, word, is_known)
 
 
-def _is_late_own(select: Node, word: str, is_column: bool) -> bool:
-    """In HAVING and QUALIFY, the clock comes before an alias that is no key."""
-    keys = [key.get("column_names", [""]) for key in select["group_expressions"]]
-    items = [item for item in select["select_list"] if table_key(item["alias"]) == word]
-    if not items or (is_column and not keys):
+def _is_late_own(drafter: Drafter, select: Node, word: str, is_column: bool) -> bool:
+    """In HAVING and QUALIFY, an alias hides a column that is no key, and the clock hides the alias.
+
+    A column that the groups show as it is must be a key, however GROUP BY names it.
+    """
+    items, keys = select["select_list"], select["group_expressions"]
+    aliases = [item["alias"] for item in items]
+    aliases += [each["key"] for item in items for each in item.get("replace_list", ())]
+    if not aggregates(select) or word not in map(table_key, aliases):
         return is_column
-    is_itself = any(table_key(item.get("column_names", [""])[-1]) == word for item in items)
-    return (is_column and is_itself) or any(table_key(path[-1]) == word for path in keys)
+    names = {table_key(each.get("column_names", [""])[-1]) for each in (*items, *keys)}
+    stars = (item for item in items if item["class"] == "STAR")
+    is_key = word in names or any(_is_in_star(drafter, select, star, word) for star in stars)
+    return (is_column and is_key) or word in map(_word, keys)
+
+
+def _is_in_star(drafter: Drafter, select: Node, star: Node, word: str) -> bool:
+    with drafter.open(), suppress(QueryError):  # it is correlated, or shows nothing
+        shown = drafter.columns(drafter.query("SELECT _0 FROM _1", star, select["from_table"]))
+        replaced = {table_key(each["key"]) for each in star["replace_list"]}
+        return word in {table_key(column.name) for column in shown} - replaced
+    return True
 
 
 def _offers(drafter: Drafter, source: Node, word: str) -> bool:

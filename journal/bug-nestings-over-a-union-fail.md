@@ -1,17 +1,23 @@
-# Three nestings over a union fail
+# Three nestings over a union failed
 
-**Found by:** The nested differential test, in 30,000 queries from seed 750000.
+**Found by:** The nested differential test, at seeds 750104, 750119 and 750107.
 
-**How it showed:** DuckDB answers these, and we give one of its errors. The first names, in HAVING, the alias of a share of a
-sorted union that has a subquery. The second has a column called `count_star()` in a correlated subquery. The third is a
-NATURAL join of text to a column of numbers that one arm lacks.
+**How it showed:** DuckDB answered these, and we gave one of its errors. The union was the cause of none.
 
-**Cause:** Not traced. In the third, the arm's null still has the numbers' type, so the text is cast to it.
+1. `HAVING` named the alias of a share, whose subquery read a CTE that had a subquery.
+2. A correlated `SELECT count(*)` used an outer column called `count_star()`. See [its own entry](bug-name-of-an-item-hid-a-column.md).
+3. A NATURAL join compared text with a column of numbers that had only nulls.
 
-**Fix:** None has been tried.
+**Cause:** In the first, DuckDB checks that a scalar subquery has one row, unless it is a total. Within another subquery it takes
+that check for a side effect, and then refuses the alias, or a window that is sorted by it. Inlining a CTE, or putting a stage's
+result in the place of a total, made such a nesting.
 
-**Test:** `test_some_nestings_over_a_union_are_answered`, which is expected to fail.
+In the third, DuckDB fails on the same cast. Only the test's DuckDB, whose optimizer is off, never came to it.
 
-That run had seven more differences. Three are fixed. Two came of the test's outdated rule for filtered lists. In two, tied
-`arg_max_null`s took another of the tied rows than the test expects, as it lets a call that nothing reads break the tie.
-The test has not been mended for that.
+**Fix:** Where DuckDB would refuse the rewritten query for that reason, `sql/scalars.py` turns the inner subquery into a total that
+counts its own rows. A second row still fails the job, with DuckDB's words inside a conversion error.
+
+For the third the product is unchanged. The test accepts a failure only if DuckDB, with its optimizer, fails on the very same cast.
+
+**Test:** `test_a_subquery_of_a_cte_that_has_one_is_no_side_effect`, `test_a_join_of_text_to_numbers_fails_as_in_duckdb` and "the alias of a
+share of a sorted union that has a subquery", in `tests/sql/test_nested.py`.

@@ -27,7 +27,7 @@ import pyarrow.parquet as pq
 
 import foresum
 from foresum.model.config import Limits
-from tests.differential.nesting import Nester
+from tests.differential.nesting import Nester, optimizing
 from tests.sql.desk import Desk
 from tests.sql.messy import difference
 
@@ -55,6 +55,7 @@ REWRITES = ("union", "padding", "total", "shared CTE", "sorted subquery", "set o
 REWRITES += ("rows", "groups", "outer", "upload")
 """A run fails unless each of these was in a query that ran in stages."""
 _REFUSAL = re.compile(" is not supported|(?<=cannot hold a UHUGEINT)")
+_PLACE = re.compile(" when casting from|\n")
 Ask = Callable[[str], tuple[pa.Table, int]]
 """Gives a query's answer, and how many stages it had."""
 
@@ -109,6 +110,16 @@ def on_a_cluster(folder: Path, lookups: dict[str, pa.Table]) -> Iterator[Ask]:
         yield ask
 
 
+def fails_alike(duck: duckdb.DuckDBPyConnection, sql: str, error: Exception) -> bool:
+    """Whether DuckDB as it comes, with its optimizer, fails on just the same cast."""
+    try:
+        with optimizing(duck):
+            duck.sql(sql).to_arrow_table()
+    except duckdb.ConversionException as its:
+        return _PLACE.split(str(its))[0] == _PLACE.split(str(error))[0]
+    return False
+
+
 def run_round(seed: int, queries: int, site=at_a_desk) -> tuple[Counter, list[str]]:
     """Gives counts, of the features of queries that ran in stages among others, and the faults."""
     counts, faults = Counter(), []
@@ -130,7 +141,9 @@ def run_round(seed: int, queries: int, site=at_a_desk) -> tuple[Counter, list[st
                     counts.update(query.features if stages > 1 else ())
                 except Exception as error:
                     what, *is_refused = _REFUSAL.split(str(error))
-                    complaint = "" if is_refused else repr(error)
+                    is_alike = not is_refused and fails_alike(duck, query.sql, error)
+                    complaint = "" if is_refused or is_alike else repr(error)
+                    counts.update(["fails as in DuckDB"] if is_alike else [])
                     counts.update(["refused", f"refused: {what}"] if is_refused else [])
                 if complaint:
                     faults.append(f"seed {seed}: {query.sql}\n    {complaint[:400]}")

@@ -6,6 +6,9 @@ the manual settles what DuckDB leaves open, a text has both spellings: `«ours¦
 
 import random
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial, reduce
 from typing import NamedTuple
 
 import duckdb
@@ -58,6 +61,15 @@ def spelled(text: str, side: int) -> str:
     return text
 
 
+@contextmanager
+def optimizing(duck: duckdb.DuckDBPyConnection) -> Iterator[None]:
+    duck.execute("PRAGMA enable_optimizer")
+    try:
+        yield
+    finally:
+        duck.execute("PRAGMA disable_optimizer")
+
+
 class Nester:
     def __init__(self, seed: int, duck: duckdb.DuckDBPyConnection) -> None:
         self.rng, self._duck = random.Random(seed), duck
@@ -73,14 +85,25 @@ class Nester:
         """One that DuckDB binds."""
         while True:
             self._ctes, self._features, self._count = [], set(), 0
-            self._is_large = False
+            self._is_large, self._paired = False, []
             try:
                 sql, is_ordered = self._top()
                 self._columns(sql)
+                sql = self._without_idle(self._with(sql))
             except (duckdb.Error, IndexError):
                 continue
-            sql = self._with(sql)
             return Nested(spelled(sql, 1), spelled(sql, 2), is_ordered, frozenset(self._features))
+
+    def _without_idle(self, sql: str) -> str:
+        """Of a pair, a call that nothing reads breaks no tie. DuckDB's optimizer tells which."""
+        for call, _ in self._paired:
+            marked = sql.replace(call, f"CASE WHEN bit_xor(random()::INT) > 0 THEN {call} END")
+            with optimizing(self._duck):
+                plan = self._duck.sql(f"EXPLAIN (FORMAT json) {spelled(marked, 1)}").fetchall()
+            if "bit_xor" not in str(plan):
+                self._features.add("idle call")
+                return reduce(lambda text, each: text.replace(*each), self._paired, sql)
+        return sql
 
     def _with(self, sql: str) -> str:
         return f"WITH {', '.join(self._ctes)} {sql}" if self._ctes else sql
@@ -309,7 +332,7 @@ class Nester:
     def _calls(self, refs: list[Ref], source: Source) -> list[str]:
         """Lists or picks that see the same rows settle their ties together: only in `_pair`."""
         if self._is_large and "ORDER BY" not in self._with(source.sql) and self.maybe(0.1):
-            return self._pair(self._of(refs), self._of(refs), self._whole(refs))
+            return self._pair(refs)
         calls = {}
         for i in range(self.pick(1, 2, 3)):
             tied = _TIED.fullmatch(call := self._call(refs, source))
@@ -318,18 +341,28 @@ class Nester:
             )
         return list(calls.values())
 
-    def _pair(self, x: str, y: str, by: str) -> list[str]:
+    def _pair(self, refs: list[Ref]) -> list[str]:
+        """With no FILTER, or with two that keep the same rows or others."""
         self._features.add("pair")
+        x, y, by = self._of(refs), self._of(refs), self._whole(refs)
         form = self.pick(
-            "list({0}«¦ ORDER BY {x}, {y}»)",
-            "list({0} ORDER BY {by}«¦, {x}, {y}»)",
-            "last({0} ORDER BY {by}«¦, {x}, {y}»)",
-            "«arg_max_null({0}, {by})¦first({0} ORDER BY {by} DESC, {x}, {y}) "
-            "FILTER ({by} NOT NULL)»",
+            "list({0}«¦ ORDER BY {ties}»){only}",
+            "list({0} ORDER BY {by}«¦, {ties}»){only}",
+            "last({0} ORDER BY {by}«¦, {ties}»){only}",
+            "«arg_max_null({0}, {by}){only}¦first({0} ORDER BY {by} DESC, {ties}) "
+            "FILTER ({by} NOT NULL AND {kept})»",
         )
         if x == y:
             raise IndexError("no pair")
-        return [form.format(each, x=x, y=y, by=by) for each in (x, y)]
+        tests = [f"{self._whole(refs)} % {self.pick(2, 3)} {self.pick('=', '<>')} 0" for _ in "xy"]
+        kept = self.pick(["true", "true"], tests, tests, [tests[0], f"NOT NOT {tests[0]}"])
+        both = ", ".join(f"CASE WHEN {k} THEN {v} END" for k, v in zip(kept, (x, y), strict=True))
+        for value, own in zip((x, y), kept, strict=True):
+            only = f" FILTER (WHERE {own})" * (own != "true")
+            call = partial(form.format, value, by=by, only=only, kept=own)
+            alone = value + " DESC NULLS FIRST" * ("arg_max" in form)
+            self._paired.append((call(ties=both), call(ties=alone)))
+        return [call for call, _ in self._paired]
 
     def _groups(self, source: Source) -> tuple[str, list[str], list[str]]:
         """The query, values that it may be sorted by, and its keys."""

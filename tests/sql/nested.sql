@@ -428,3 +428,36 @@ SELECT k, k IS NULL AS e, k IN (1, 2) AS f, k NOT IN (1, 2) AS g, count(*) AS n 
 
 -- a test and its opposite, both keys of grouping sets
 SELECT k IS NULL AS e, k IS NOT NULL AS f, count(*) AS n FROM u GROUP BY CUBE (1, k IS NOT NULL);
+
+-- the alias of a share of a sorted union that has a subquery
+WITH r AS (SELECT k FROM events UNION ALL SELECT k FROM labels WHERE k >= (SELECT min(k) FROM events) ORDER BY 1)
+SELECT k, count(*) / (SELECT count(*) FROM r) AS share FROM r GROUP BY 1 HAVING share IS NOT NULL;
+
+-- an outer column that is named as a correlated subquery's item
+SELECT count(*) FROM (SELECT price AS "count_star()" FROM events UNION ALL SELECT id FROM upload)
+  WHERE 1 < (SELECT count(*) FROM labels WHERE k = "count_star()");
+
+-- a sort by a column that is named as an item with no alias
+FROM (SELECT count(*) FROM (SELECT id % 7, k, count(*) FROM events GROUP BY 1, 2)
+  GROUP BY "count_star()" ORDER BY "count_star()" LIMIT 1);
+
+-- a sort by a column that is named as an item with no alias, after a star
+WITH a AS (SELECT -k AS k, upload.k + 1 AS "(k + 1)" FROM upload)
+FROM (SELECT *, k + 1 FROM a ORDER BY "(k + 1)" LIMIT 3);
+
+-- ordered by an item of an arm that reads a column of that item's name
+WITH a AS (SELECT k, count(*) FROM events GROUP BY k, zip)
+SELECT k, count(*) FROM a WHERE "count_star()" > 1 GROUP BY k UNION ALL SELECT 9, 0 ORDER BY count(*), 1;
+
+-- a tied pick whose partner nothing reads is as if it stood alone
+SELECT k, b FROM (SELECT k, arg_max_null(geo, zip) AS a,
+  «arg_max_null(id, zip)¦first(id ORDER BY zip DESC, id DESC)» AS b FROM events GROUP BY k);
+
+-- tied picks of a lookup, whose filters differ
+SELECT zip, first(name ORDER BY k > 1«¦, name, CASE WHEN id % 3 > 0 THEN price END») FILTER (id % 2 = 0) AS a,
+  first(price ORDER BY k > 1«¦, CASE WHEN id % 2 = 0 THEN name END, price») FILTER (id % 3 > 0) AS b
+FROM upload GROUP BY zip;
+
+-- tied lists of a union, whose filters differ
+SELECT list(name«¦ ORDER BY name») FILTER (id % 2 = 0) AS a,
+  list(id«¦ ORDER BY CASE WHEN id % 2 = 0 THEN name END, id») FILTER (id % 3 > 0) AS b FROM u;

@@ -13,7 +13,7 @@ import pytest
 
 from foresum.model.errors import QueryError
 from foresum.model.statements import read_statement
-from tests.differential.nested import LARGE, write_tables
+from tests.differential.nested import LARGE, fails_alike, write_tables
 from tests.differential.nesting import spelled
 from tests.sql.desk import Desk
 from tests.sql.messy import difference
@@ -109,29 +109,54 @@ def test_a_union_whose_member_is_null_is_named(places):
         places[0].answer(sql.format(""))
 
 
-@pytest.mark.xfail(raises=QueryError, strict=True, reason="the rewritten query fails")
+def test_a_join_of_text_to_numbers_fails_as_in_duckdb(places):
+    """Without its optimizer DuckDB casts nothing here, as the numbers are all null."""
+    desk, duck = places
+    sql = """SELECT count(*) FROM tiers NATURAL LEFT JOIN
+        (SELECT k AS z FROM events UNION ALL BY NAME SELECT {} AS _m0 FROM upload WHERE id < 3)"""
+    with pytest.raises(QueryError, match="Could not convert string 'x'") as failure:
+        desk.answer(sql.format("id"))
+    assert fails_alike(duck, sql.format("id"), failure.value)
+    assert not fails_alike(duck, sql.format("name"), failure.value)
+    assert desk.answer(sql.format("name"))[0].to_pylist() == [3]
+
+
+@pytest.mark.parametrize("table", ["events", "upload", "u"])
 @pytest.mark.parametrize(
-    "sql",
+    "use",
     [
-        "WITH r AS (SELECT k FROM events UNION ALL SELECT k FROM labels "
-        "WHERE k >= (SELECT min(k) FROM events) ORDER BY 1) SELECT k, "
-        "count(*) / (SELECT count(*) FROM r) AS share FROM r GROUP BY 1 HAVING share IS NOT NULL",
-        'SELECT count(*) FROM (SELECT price AS "count_star()" FROM events UNION ALL SELECT id '
-        'FROM upload) WHERE 1 < (SELECT count(*) FROM labels WHERE k = "count_star()")',
-        "SELECT count(*) FROM tiers NATURAL LEFT JOIN "
-        "(SELECT k AS z FROM events UNION ALL BY NAME SELECT id AS _m0 FROM upload WHERE id < 3)",
+        "SELECT k, count(*) / (SELECT count(*) FROM r) AS x FROM {} GROUP BY 1 HAVING x > 0.2",
+        "SELECT k, rank() OVER (ORDER BY count(*) / (SELECT count(*) FROM r)) FROM {} GROUP BY 1",
+        "SELECT k + (SELECT min(k) FROM r) AS x FROM {} WHERE x > 3",
     ],
 )
-def test_some_nestings_over_a_union_are_answered(places, sql):
+def test_a_subquery_of_a_cte_that_has_one_is_no_side_effect(places, table, use):
     desk, duck = places
-    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+    text = "WITH r AS (FROM upload WHERE k >= (SELECT {})) " + use.format(table)
+    for least in ("avg(k) FROM events", "k FROM tiers WHERE k = 1", "k FROM tiers WHERE k = 2"):
+        sql = with_union(text.format(least))
+        assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+    with pytest.raises(QueryError, match="More than one row"):
+        desk.answer(with_union(text.format("k FROM tiers")))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="DuckDB takes it for the clock")
-def test_a_name_of_the_clock_in_having_under_group_by_all(places):
+@pytest.mark.parametrize(
+    ("items", "keys"),
+    [
+        ("k, max(d) AS {0}", "ALL"),
+        ("d AS {0}, count(*)", "ALL"),
+        ("{0} AS x, max(d) AS {0}", "ALL"),
+        ("{0} AS x, max(d) AS {0}", "1"),
+        ("{0} AS x, max(d) AS {0}", "x"),
+        ("*, max(d) AS {0}", "ALL"),
+        ("* EXCLUDE ({0}), max(d) AS {0}", "ALL"),
+        ("* REPLACE (d AS {0}), count(*)", "1, 2, 3"),
+    ],
+)
+def test_a_name_of_the_clock_in_having(places, items, keys):
     desk, duck = places
-    sql = """SELECT k, max(d) AS "current_date" FROM (SELECT k, DATE '2001-01-01' + zip AS d,
-        d AS "current_date" FROM events) GROUP BY ALL HAVING "current_date" < DATE '2002-01-01'"""
+    sql = f"""SELECT {items} FROM (SELECT k, DATE '2001-01-01' + zip AS d, d + k AS {{0}}
+        FROM events) GROUP BY {keys} HAVING {{0}} < DATE '2001-01-05'""".format('"current_date"')
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
 
 

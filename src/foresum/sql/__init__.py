@@ -1,7 +1,8 @@
 """A query becomes a plan, and a plan is held against a table's summaries.
 
-Text to plan, in the order of `compile.py`: intake (parse, check, inline, clock, nanoseconds,
-choices), untangle, flatten (which reads, qualifies and cuts each SELECT), enclose, bind, windows.
+Text to plan, in the order of `compile.py`: intake (parse, check, naming, inline, scalars, clock,
+nanoseconds, choices), untangle, flatten (which reads, qualifies and cuts each SELECT), enclose,
+bind, windows.
 Plan to limits, in `limit.py`: probe, then infer. `ends.py` lists what may be judged by the ends of
 a range. A query that one plan cannot hold is first cut into several by `staging.py`.
 """

@@ -16,6 +16,7 @@ from foresum.sql.flatten import Flattener
 from foresum.sql.mistake import unsupported
 from foresum.sql.parse import Node, aggregates, is_table, modifier, parse, place, walk
 from foresum.sql.read import sort_key
+from foresum.sql.scalars import keep_steady
 
 
 def enclose(drafter: Drafter, query: Node, table: str, flattener: Flattener) -> tuple[Block, str]:
@@ -39,6 +40,7 @@ def enclose(drafter: Drafter, query: Node, table: str, flattener: Flattener) -> 
         for node in walk(query):
             if is_table(node, table):
                 raise unsupported(twice, place(node), hint)
+        keep_steady(drafter, query)
         settle_finished(drafter, query)
     become(core, parse(drafter.engine, over_groups(block, columns, "_all_groups")))
     return block, drafter.sql(query)

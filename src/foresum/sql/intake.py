@@ -23,19 +23,20 @@ from foresum.sql.clock import stop_clock
 from foresum.sql.drafting import Drafter
 from foresum.sql.inline import inline, keep_correlated
 from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
+from foresum.sql.naming import name_columns, name_from_outside
 from foresum.sql.nanoseconds import cut_nanoseconds
 from foresum.sql.parameters import fill, has_marks
 from foresum.sql.parse import (
     Node,
     is_table,
     keep_names,
-    name_items,
     parse,
     place,
     table_key,
     unparse,
     walk,
 )
+from foresum.sql.scalars import keep_steady
 from foresum.sql.spelling import spell_out
 from foresum.sql.ties import sort_by_position
 
@@ -86,13 +87,15 @@ def take_in(
             named = _with_names(engine, query, request.params or [])
     with pointing_into(sql):
         check(query := query if sql == request.sql else parse(engine, sql))
-        _name_columns(engine, query)
+        nameless = name_columns(engine, query)
         ctes = inline(query)
         lookups = _lookups_named(filter(is_table, walk(query)), layouts, lookups)
         drafter = Drafter(engine, layouts, lookups)
+        keep_steady(drafter, query)
         spell_out(drafter, query)
         keep_correlated(drafter, query, ctes)
         sort_by_position(drafter, query)
+        name_from_outside(drafter, nameless)
         stop_clock(drafter, query, now)
         cut_nanoseconds(engine, query, [c for x in layouts.values() for c in x.columns], lookups)
         settle_calls(drafter, query)
@@ -105,19 +108,6 @@ def _with_names(engine: Engine, query: Node, params: Parameters) -> str | None:
         return None
     sql = unparse(engine, query)
     return fill(sql, parse(engine, sql), params)
-
-
-def _name_columns(engine: Engine, query: Node) -> None:
-    """Each subquery's columns get the names that DuckDB gives them, before any is rewritten.
-
-    The answer's own names come from the text as it was written, unless a PIVOT has to make them.
-    """
-    nodes = list(walk(query))
-    nameless = {id(node["subquery"]["node"]) for node in nodes if node.get("class") == "SUBQUERY"}
-    if not any(node.get("type") == "PIVOT" for node in nodes):
-        nameless.add(id(query))
-    selects = (node for node in nodes if id(node) not in nameless)
-    name_items(engine, [item for select in selects for item in select.get("select_list", ())])
 
 
 def _checked(query: Node) -> Node:

@@ -43,6 +43,7 @@ from foresum.sql.latest import seek_extreme
 from foresum.sql.mistake import Mistake, pointing_into, unsupported
 from foresum.sql.parse import Node, children, modifier, place, table_key, walk
 from foresum.sql.regroup import by_arm, has_totals, lift_totals
+from foresum.sql.scalars import keep_steady
 from foresum.sql.sums import roughly
 from foresum.sql.untangle import untangle
 
@@ -122,13 +123,14 @@ class _Cutter:
         """The CTEs that are used more than once."""
         self._last: Node = {}
         """The node that gave way to the last stage."""
+        self._whole: Node = {}
         self._prefix = RESULT_PREFIX
         taken = [*drafter.layouts, *drafter.lookups]
         while any(table_key(name).startswith(self._prefix) for name in taken):
             self._prefix += "#"
 
     def cut(self, query: Node, sql: str, named: str | None) -> Script:
-        drafter = self.drafter
+        drafter, self._whole = self.drafter, query
         try:
             has_pivots = self._pivots(query)
         except _Unknown:
@@ -332,6 +334,7 @@ class _Cutter:
         stage = self._stages[text]
         items = (f"CAST(v{i} AS {c.type}) AS {quote(c.name)}" for i, c in enumerate(stage.columns))
         become(query, drafter.query(f"SELECT {', '.join(items)} FROM {quote(stage.name)}"))
+        keep_steady(drafter, self._whole)
 
     def _stages_in(self, node: Node) -> set[str]:
         return self.drafter.lookups_of(node).keys() & {s.name for s in self._stages.values()}

@@ -95,11 +95,12 @@ def stuck(ad_log, monkeypatch):
         yield db
 
 
-def test_ctrl_c_keeps_the_best_answer_with_its_bounds(stuck):
-    def heed_ctrl_c():
-        """What a script starts in the background ignores it, and so do that one's children."""
-        signal.signal(signal.SIGINT, signal.SIG_DFL)
+def heed_ctrl_c():
+    """What a script starts in the background ignores it, and so do that one's children."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
 
+
+def test_ctrl_c_keeps_the_best_answer_with_its_bounds(stuck):
     command = [*FORESUM, "query", "--format=csv", "SELECT sum(latency_ms) AS ms FROM events"]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen(command, preexec_fn=heed_ctrl_c, **pipes) as process:

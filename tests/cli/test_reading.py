@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from tests.cli.test_commands import FORESUM, foresum
+from tests.cli.test_commands import FORESUM, foresum, heed_ctrl_c
 from tests.waiting import eventually
 
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
@@ -53,7 +53,8 @@ def test_the_shell_counts_a_file_as_soon_as_it_is_there(folder, name):
 
 def test_ctrl_c_ends_a_piped_shell_before_its_next_statement(shared_cluster, db):
     db.submit("CREATE TABLE spared AS SELECT 1").result()
-    with subprocess.Popen([*FORESUM, "shell", "--url", shared_cluster.url], **PIPES) as shell:
+    command = [*FORESUM, "shell", "--url", shared_cluster.url]
+    with subprocess.Popen(command, preexec_fn=heed_ctrl_c, **PIPES) as shell:
         shell.stdin.write(f"{SLOW};\nDROP TABLE spared;\n")
         shell.stdin.close()
         eventually(lambda: any(job.request.sql == SLOW for job in db.jobs(limit=5)))

@@ -15,6 +15,7 @@ from foresum.blobs.local import BlobReader
 from foresum.model.table import Table
 from foresum.model.versions import load
 from foresum.tables.mounts import MOUNTED, CheckFolders, check_folders
+from tests.tables.disks import unmount
 from tests.tables.rig import PLAIN, write
 from tests.tables.test_freshness import answer
 from tests.waiting import eventually
@@ -188,8 +189,7 @@ def test_a_vanished_disk_or_worker_is_no_deletion(cluster, db, name):
     put(first, 0), put(second, 1)
     db.add_table(name, f"workers:{name}", samples=False)
     sql = f"SELECT count(*) // {ROWS} FROM {name} WHERE day = 0"
-    second.rename(away := second.with_name("away"))
-    second.mkdir()
+    away = unmount(cluster, second, second.with_name("away"))
     eventually(lambda: "is empty" in answer(db, sql)[1])
     cluster.nodes[2].kill()
     second.rmdir(), away.rename(second)

@@ -14,6 +14,7 @@ from foresum.engine import Engine
 from foresum.model.errors import ChunkError, JobStopped, TableError
 from foresum.scan.source import ChunkSource
 from foresum.tables.assembly import survey_here
+from tests.tables.disks import unmount
 from tests.tables.rig import write
 from tests.waiting import eventually
 
@@ -74,23 +75,22 @@ def test_a_job_that_meets_a_changed_file_makes_those_that_skip_it_say_so(db, nam
     assert "1.parquet" in answer(db, f"SELECT sum(x + 1) FROM {name} WHERE x = 0")[1]
 
 
-def test_an_empty_mount_point_keeps_its_files_until_they_are_forgotten(db, name, tmp_path):
+def test_an_empty_mount_point_keeps_its_files_until_they_are_forgotten(
+    shared_cluster, db, name, tmp_path
+):
     for disk in "ab":
         write(tmp_path / f"logs/{disk}/day=1/0.parquet", {"x": [1]})
     table, mount = db.add_table(name, tmp_path / "logs", samples=False), tmp_path / "logs/b"
-    mount.rename(tmp_path / "away")
-    mount.mkdir()
+    unmount(shared_cluster, mount, tmp_path / "away")
     for files in (3, 4):
         write(tmp_path / f"logs/a/day=1/{files}.parquet", {"x": [1]})
         with pytest.raises(TableError, match="logs/b is empty"):
             table.refresh()
         assert db.table(name).info.chunks == files
-    mount.rmdir()
     (tmp_path / "away").rename(mount)
     table.refresh()
     assert answer(db, f"SELECT sum(x) FROM {name}") == (4, "")
-    mount.rename(tmp_path / "away")
-    mount.mkdir()
+    unmount(shared_cluster, mount, tmp_path / "away")
     assert (table.refresh(forget_absent=True).info.chunks, table.info.stale) == (3, "")
 
 

@@ -1,0 +1,13 @@
+# Tests of vanished disks raced, and one of Ctrl-C needed the foreground
+
+**Found by** an independent study of tests that fail now and then, which paused tests and their clusters at random lines.
+
+**How it showed.** A test waited in vain for a table to say that its folder is empty. The test of Ctrl-C in a piped shell
+failed whenever a script had started the suite in the background.
+
+**Cause.** A disk was taken away by a rename and then a `mkdir`. A worker that looked in between found the folder missing,
+and rightly took its files for deleted. The shell inherited an ignored SIGINT.
+
+**Fix.** `tests/tables/disks.py` pauses the workers for those two steps. The shell starts with SIGINT's default action.
+
+**Test.** Those in `tests/tables/test_following.py`, `tests/tables/test_freshness.py` and `tests/cli/test_reading.py`.

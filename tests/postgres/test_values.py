@@ -117,6 +117,15 @@ def test_text_of_no_stated_type_is_what_its_place_calls_for(pg, item, text, expe
     assert pg.execute(f"SELECT {item} FROM sales", [text]).fetchone() == (expected,)
 
 
+@pytest.mark.parametrize(
+    ("condition", "count"),
+    [("day IN (%s, %s)", 3), ("day NOT IN (%s, %s)", 1), ("day::timestamp IN (%s, %s)", 3)],
+)
+def test_dates_with_offsets_may_be_listed(pg, condition, count):
+    sql = f"SELECT count(*) FROM sales WHERE {condition}"
+    assert pg.execute(sql, ["2026-03-02 +05:30", "2026-03-03 -08"]).fetchone() == (count,)
+
+
 def test_a_fraction_is_not_rounded_beside_one_that_may_not_be_null(pg):
     sql = "SELECT sum(price) * %s, quantile_disc(price, %s) FROM sales WHERE region <> %s"
     assert pg.execute(sql, ["0.5", "0.5", "1.50"]).fetchone() == (9, 6)

@@ -64,8 +64,11 @@ async def settled(
             if await fits(query, others | {number: written}):
                 return params[number]
             for other in rest:
-                if await fits(query, others | {number: other}):
-                    return other
+                # A date with an offset is still text, which `strict` may keep from being cast.
+                typed = [Typed("TIMESTAMPTZ", other)] if isinstance(other, str) else []
+                for form in (other, *typed):
+                    if await fits(query, others | {number: form}):
+                        return other
         await compile(tokens, params)  # the query may be at fault
         if isinstance(rest[0], list):  # a literal of a struct or a map is written in braces too
             return params[number]

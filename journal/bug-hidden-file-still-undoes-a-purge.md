@@ -1,14 +1,15 @@
-# A file under a mount point can still undo a purge
+# A file under a mount point still undid a purge
 
-**Found by:** An independent test of the latest fixes.
+**Found by** an independent test of the latest fixes.
 
-**How it showed:** Two workers hold `a` and `b`. One has them on a disk that is mounted over an older file. Unmount it, delete
-the other's `b`, refresh with `forget_absent`, purge, mount and refresh. `b` is back if the mount point is `chunks/` itself,
+**It showed** when two workers held `a` and `b`, one of them on a disk that was mounted over an older file. Unmount it, delete
+the other's `b`, refresh with `forget_absent`, purge, mount and refresh. `b` was back if the mount point was `chunks/` itself,
 or if the table was replaced, or dropped and added, before the purge.
 
-**Cause:** By reading: `mounting.py` builds the prefix `./`, which no path has. And a new table's survey checks folders
-against an empty `Places()`, so the note of the bare mount point is lost.
+**Cause.** The old file passed for the disk's return. What said otherwise was kept apart from the note of the loss, among the
+table's folders, so a new table lacked it. It was also matched by the prefix `./`, which no path has.
 
-**Fix:** None has been tried.
+**Fix.** The note itself says that a real mount point was lost, and goes wherever the note goes. Only a mount at that place,
+or the newest of the lost files, lifts it. A disk that was mounted inside it has a note of its own.
 
-**Test:** None yet.
+**Tests.** `test_a_hidden_file_is_no_sign_to_a_later_table_either` and the next, in `tests/tables/test_mount_notes.py`.

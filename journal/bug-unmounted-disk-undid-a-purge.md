@@ -13,5 +13,4 @@ disk is noted even if it has new files in the same folders.
 
 **Test.** `test_its_disk_goes_while_it_is_up`, and `test_a_mount_point_that_is_written_to_at_once_is_lost_until_it_is_mounted`
 
-**Still open.** A disk that goes after the drop and before the purge, as nothing knows a dropped table's folders. To keep
-them all in the drop's record would make that as large as the table. The test is `test_its_disk_goes_after_the_drop`.
+A disk that goes after the drop was [mended later](bug-disk-lost-after-a-drop-undid-a-purge.md).

@@ -1,8 +1,12 @@
 """A worker that was forgotten comes back with what a purge has erased."""
 
+import shutil
+from functools import partial
+
 import pytest
 
 import foresum
+from faults.decoding import files_with
 from tests.purge import test_leftovers
 from tests.purge.test_leftovers import ERASED, is_over, purge, put, stop
 from tests.waiting import eventually
@@ -210,19 +214,37 @@ def test_its_disk_goes_while_it_is_up(cluster, db, how):
     assert db.table(name).info.rows == 1
 
 
-@pytest.mark.xfail(reason="nothing knows the folders of a dropped table", strict=True)
-def test_its_disk_goes_after_the_drop(cluster, db):
-    own, disk = (node.folder / "chunks/later" for node in cluster.nodes[1:])
-    put(own / "a.parquet", ["kept"])
-    put(disk / "b.parquet", [ERASED])
-    db.add_table("later", "workers:later", samples=False).drop()
-    away = disk.rename(cluster.nodes[2].folder / "later")
+@pytest.mark.parametrize("how", ["dropped", "added", "narrowed", "uploaded"])
+def test_its_disk_goes_after_the_drop(cluster, db, how):
+    name = f"later_{how}"
+    own, top = (node.folder / "chunks" / name for node in cluster.nodes[1:])
+    put(own / "own/a.parquet", ["kept"])
+    put((disk := top / "disk") / "b.parquet", [ERASED])
+    table = db.add_table(name, f"workers:{name}", samples=False)
+    if how == "narrowed":
+        db.add_table(name, f"workers:{name}/own", samples=False, replace=True)
+    elif how == "uploaded":
+        db.upload(name, {"x": [1]}, replace=True)
+    else:
+        table.drop()
+    away = disk.rename(cluster.nodes[2].folder / name)
     disk.mkdir()
-    purge(db, "later")
-    table = db.add_table("later", "workers:later", samples=False)
+    if how == "added":
+        db.add_table(name, f"workers:{name}", samples=False)
+    purge(db, name)
+    table = db.add_table(name, f"workers:{name}", samples=False, replace=True)
     away.rename(disk)
     with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
         table.refresh()
+
+
+def test_a_purge_forgets_the_folders_of_a_dropped_table(cluster, db):
+    file = put(cluster.nodes[1].folder / "chunks/named/who=z-folder/a.parquet", ["kept"])
+    db.add_table("named", "workers:named", samples=False).drop()
+    shutil.rmtree(file.parents[1])
+    file.parents[1].mkdir()
+    purge(db, "named")
+    assert files_with("z-folder", cluster.nodes[0].folder) == []
 
 
 def spread(cluster, db, name):
@@ -317,17 +339,35 @@ def test_one_that_held_no_file_is_forgotten_by_any_table(cluster, db):
         eventually(lambda: is_over(db, "mine"))
     finally:
         down.start()
+        eventually(lambda: len(db.pool().workers) == 2)
 
 
-@pytest.mark.xfail(reason="a folder that is swapped for an empty one passes for a lost disk")
-def test_a_corrected_file_in_a_swapped_folder_is_counted_after_a_drop_and_a_purge(cluster, db):
-    first, second = (node.folder / "chunks/swapped" for node in cluster.nodes[1:])
+@pytest.mark.parametrize("then", ["refreshed", "replaced"])
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_corrected_file_in_a_swapped_folder_is_counted_after_a_drop_and_a_purge(
+    cluster, db, is_forgotten, then
+):
+    name = f"swapped{is_forgotten}{then}"
+    first, second = (node.folder / "chunks" / name for node in cluster.nodes[1:])
     put(first / "a.parquet", ["kept"])
     put(second / "b.parquet", ["kept", "erased"])
-    table = db.add_table("swapped", "workers:swapped", samples=False)
-    second.rename(cluster.nodes[2].folder / "swapped")
+    add = partial(db.add_table, name, f"workers:{name}", samples=False, pinned=True, replace=True)
+    table = add()
+    away = second.rename(cluster.nodes[2].folder / name)
     second.mkdir()
-    table.drop()
+    table.refresh(forget_absent=True) if is_forgotten else table.drop()
     put(second / "b.parquet", ["kept"])
-    purge(db, "swapped")
-    assert db.add_table("swapped", "workers:swapped", samples=False).info.rows == 2
+    purge(db, name)
+    if is_forgotten:
+        table.drop()
+    table = add()
+    assert table.info.rows == 2
+    second.rename(cluster.nodes[2].folder / f"{name}_new")
+    away.rename(second)  # with the old file at the corrected one's path
+    if then == "replaced":
+        assert add().info.rows == 1
+    with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
+        table.refresh()
+    assert db.table(name).info.rows == 1
+    (second / "b.parquet").touch()
+    assert table.refresh().info.rows == 3

@@ -5,7 +5,7 @@ from collections.abc import Set
 from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
-from foresum.model.entry import TABLES, key_of
+from foresum.model.entry import TABLES, Places, key_of
 from foresum.model.service import TableWrite, UsersAsk
 
 PURGES = "catalog/purges/"
@@ -13,7 +13,7 @@ PURGE_BEGUN, PURGE_CLEARED = "catalog/purge-begun", "catalog/purge-cleared"
 """Marks. Any purge writes one with its table's new entry, and the other once the ledger names
 nothing of the old files."""
 UNMOUNTED = "catalog/unmounted/"
-"""By dropped table, the folders whose disks it was missing. A purge of its name bars them."""
+"""By name, the `Former` folders of its tables. A purge of that name bars those that are missing."""
 
 
 def unmounted_key(name: str) -> str:
@@ -22,6 +22,16 @@ def unmounted_key(name: str) -> str:
 
 def purge_key(name: str) -> str:
     return PURGES + key_of(name).removeprefix(TABLES)
+
+
+class Former(Struct, frozen=True):
+    """Where on workers' disks the dropped or replaced tables of a name had files."""
+
+    source: str = ""
+    ended: float = 0.0
+    """These two are the last one's."""
+    places: Places = Places()
+    """Only its `folders` and `unmounted`."""
 
 
 class Removed(Struct, frozen=True):

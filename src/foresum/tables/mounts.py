@@ -21,8 +21,6 @@ GET_GENERATION = 0x80087601
 """Linux's FS_IOC_GETVERSION. It tells a folder from an earlier one with the same inode number."""
 MOUNTED = "//"
 """After a folder's path in `identities`, it says that the folder is a mount point."""
-BARE = "//bare"
-"""And this that it was one, and has since shown the files that its disk hid."""
 
 
 class CheckFolders(Struct, frozen=True):
@@ -38,6 +36,8 @@ class CheckFolders(Struct, frozen=True):
     """For each of those folders, one of the files that it held."""
     bare: list[str] = []
     """Folders in which another worker found nothing."""
+    sought: list[str] = []
+    """Mount points that have lost their disks."""
 
 
 class Folders(Struct, frozen=True):
@@ -47,9 +47,9 @@ class Folders(Struct, frozen=True):
     filled: list[str] = []
     """Those of the bare folders that hold files here."""
     mounted: list[str] = []
-    """The mount points that lead to a folder which holds files."""
+    """The mount points that lead to a folder which holds files, or are sought and hold some."""
     bared: list[str] = []
-    """Those that were mount points, and now hold files without their disks."""
+    """Those that were mount points, and are without their disks. They may show hidden files."""
 
 
 def check_folders(order: CheckFolders, base: Path) -> Folders:
@@ -88,12 +88,8 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         f + MOUNTED: 1 for f in holding if f not in changed and f + MOUNTED in order.noted
     }
     identities |= _only(order.noted, kept + [f + MOUNTED for f in kept])
-    bared = list(filter(is_lost, holding))
-    identities |= {
-        f + BARE: identities[f]
-        for f in holding
-        if f not in mounted and (f in bared or order.noted.get(f + BARE) == identities[f])
-    }
+    bared = list(filter(is_lost, with_parents([*order.holding, *order.emptied])))
+    mounted += [f for f in order.sought if is_mounted(f) and _has_files(base / f)]
     filled = [f for f in order.bare if _has_files(base / f)]
     return Folders(identities, unmounted, filled, mounted, bared)
 

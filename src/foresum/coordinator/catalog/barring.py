@@ -1,32 +1,38 @@
 """Keeps what a purge has erased from coming back on the disk of a worker that was forgotten.
 
+The rule: a file may count unless it is old enough to have been hidden from a purge, and lies where
+that purge could not look. That is a worker which was forgotten, or a folder in which some table of
+that name had files, and whose disk was missing then. `mounting` and `former` find those folders.
+
 A bar is never lifted, as the disk that has the old files may be mounted at any later time. It
 holds only for files from before the purge, so touching one has it counted. Nor does it hold for
-a file that the table has under another path.
+a file that the table has under another path, or one that the purge saw in the lost disk's place.
 
 A bar's key is a forgotten worker's name, or a name and a scope that it lost with a disk.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Set
 from functools import cache
-from itertools import takewhile
+from itertools import chain, takewhile
+from math import inf
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.looking import Differences, differences
-from foresum.coordinator.catalog.mounting import folder_of, not_back, scopes_of
-from foresum.ledger import View
-from foresum.model.codec import decode
+from foresum.coordinator.catalog.looking import Differences, copy_of
+from foresum.coordinator.catalog.mounting import Lost, folder_of, scopes_of, stamps_by_scope
 from foresum.model.entry import Places
-from foresum.model.purge import Purge, unmounted_key
+from foresum.model.purge import Purge
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, Listed
 from foresum.tables.listing import WILDCARD
+from foresum.tables.mounts import MOUNTED, with_parents
 from foresum.tables.watching import Seen
 
 WITHIN = "\0"
+ROUNDING = 1e-6
+"""In seconds. A float holds a stamp no better."""
 
 
 class Past(NamedTuple):
@@ -46,22 +52,27 @@ def may_share_files(*sources: str) -> bool:
     return is_nested and all(source.startswith(ON_WORKERS) for source in sources)
 
 
-def unmounted_in(places: Places) -> dict[str, int]:
-    return _keyed(places.unmounted)
+def on_lost(
+    lost: Lost, seen: Mapping[str, list[Listed]], began: float, ended: float = inf
+) -> dict[str, float]:
+    """The bars of a purge that has `seen` these files where the lost folders were.
+
+    They were written after the disk went, so each bar ends at the first. Under a bare mount point
+    they may have lain hidden instead, unless they were written since the table `ended`.
+    """
+    bars = {}
+    for holder, scopes in lost.items():
+        stamps = stamps_by_scope(seen.get(holder, ()))
+        for scope in (scope for scope in scopes if not scope.endswith(MOUNTED)):
+            is_bare = any(above + MOUNTED in scopes for above in with_parents([scope]))
+            last = max(scopes[scope], ended * 1e9 if is_bare else 0)
+            since = (stamp / 1e9 - ROUNDING for stamp in stamps.get(scope, ()) if stamp > last)
+            bars[holder + WITHIN + scope] = min([began, *since])
+    return bars
 
 
-def unmounted_of(view: View, name: str, table: Table | None) -> dict[str, int]:
-    """What dropped tables of that name were missing, less what the present one has back."""
-    record = view.get(unmounted_key(name))
-    lost: dict[str, dict[str, int]] = {}
-    for key, stamp in decode(record.value, dict[str, int]).items() if record else ():
-        holder, _, scope = key.partition(WITHIN)
-        lost.setdefault(holder, {})[scope] = stamp
-    chunks = table.chunks if table else []
-    for holder in lost:
-        files = ((c.path, stamp) for c in chunks for h, stamp, _ in c.copies if h == holder)
-        lost[holder] = not_back(lost[holder], files)
-    return _keyed(lost)
+def joined(*all_bars: Mapping[str, float]) -> dict[str, float]:
+    return {key: max(bars.get(key, 0.0) for bars in all_bars) for key in chain(*all_bars)}
 
 
 def wholly(barred: Iterable[str]) -> set[str]:
@@ -69,12 +80,15 @@ def wholly(barred: Iterable[str]) -> set[str]:
     return {key for key in barred if WITHIN not in key}
 
 
-def begun(purge: Purge, last: Purge | None, source: str, forgotten: Set[str]) -> Purge:
+def begun(
+    purge: Purge, last: Purge | None, source: str, forgotten: Set[str], former: Mapping[str, float]
+) -> Purge:
     """With its bars. They hold for any folder if the erased files may have lain elsewhere."""
     barred = last.barred if last else {}
-    if not source.startswith(ON_WORKERS) or (last and barred and last.source != source):
+    if former or not source.startswith(ON_WORKERS) or (last and barred and last.source != source):
         source = ON_WORKERS
-    return replace(purge, barred=barred | dict.fromkeys(forgotten, purge.began), source=source)
+    barred = joined(barred, former, dict.fromkeys(forgotten, purge.began))
+    return replace(purge, barred=barred, source=source)
 
 
 def left_by(
@@ -99,10 +113,7 @@ def at_first(past: Past, seen: Mapping[str, Seen]) -> dict[str, set[str]]:
     others = {(f.path, f.size) for h in seen for f, at in _bars(h, seen[h], past.barred) if not at}
     found = {}
     for holder in seen.keys() & _holders(past.barred):
-        new = {file.path for file in seen[holder].files}
-        if past.table:
-            new = set(differences(past.table, holder, seen[holder]).new)
-        older = _older(holder, seen[holder], new, past.barred, past.table)
+        older = _older(holder, seen[holder], past.barred, past.table)
         found[holder] = {f.path for f in older if (f.path, f.size) not in others}
     return found
 
@@ -114,7 +125,7 @@ def later(
     changes: Mapping[str, Differences],
     dropped: Collection[str],
 ) -> dict[str, set[str]]:
-    """By holder, the new paths that a refresh leaves out. It forgets the holders `dropped`.
+    """By holder, the paths that a refresh leaves out. It forgets the holders `dropped`.
 
     A copy of a chunk that stays is let in, since it joins that chunk only if it is the same.
     """
@@ -127,16 +138,24 @@ def later(
         holders = chunk.holders if chunk and chunk.size == file.size else ()
         return any(h not in dropped and (h, file.path) not in lost for h in holders)
 
-    older = {h: _older(h, seen[h], set(changes[h].new), places.barred, table) for h in barred}
+    older = {h: _older(h, seen[h], places.barred, table) for h in barred}
     return {h: {f.path for f in files if not may_join(f)} for h, files in older.items()}
 
 
 def _older(
-    holder: str, seen: Seen, paths: Set[str], barred: Mapping[str, float], table: Table | None
+    holder: str, seen: Seen, barred: Mapping[str, float], table: Table | None
 ) -> list[Listed]:
-    """A file that moves with its folder keeps its stamp, and is known by that and its inode."""
+    """Those that the table lacks, even if it has a later version at their path.
+
+    A file that moves with its folder keeps its stamp, and is known by that and its inode.
+    """
+
+    def is_kept(file: Listed) -> bool:
+        copy = copy_of(table, holder, file.path) if table else None
+        return copy is not None and copy.stamp == file.stamp
+
     files = _bars(holder, seen, barred)
-    older = [f for f, purged in files if purged and f.path in paths and f.stamp < purged * 1e9]
+    older = [f for f, purged in files if purged and f.stamp < purged * 1e9 and not is_kept(f)]
     held = {copy for chunk in (table.chunks if table and older else ()) for copy in chunk.copies}
     return [f for f in older if not (f.inode and (holder, f.stamp, f.inode) in held)]
 
@@ -153,10 +172,6 @@ def _bars(holder: str, seen: Seen, barred: Mapping[str, float]) -> list[tuple[Li
 
 def _keys(holder: str, scopes: Iterable[str]) -> set[str]:
     return {holder + WITHIN + scope for scope in scopes}
-
-
-def _keyed(lost: Mapping[str, Mapping[str, int]]) -> dict[str, int]:
-    return {h + WITHIN + scope: stamp for h in lost for scope, stamp in lost[h].items()}
 
 
 def _holders(keys: Iterable[str]) -> set[str]:

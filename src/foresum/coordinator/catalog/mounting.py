@@ -12,10 +12,10 @@ from foresum.model.entry import Places
 from foresum.model.errors import Error, TableError
 from foresum.model.table import Table
 from foresum.tables import SHARED, Listed, s3
-from foresum.tables.mounts import BARE, CheckFolders, Folders, with_parents
+from foresum.tables.mounts import MOUNTED, CheckFolders, Folders, with_parents
 from foresum.tables.watching import Seen
 
-WITNESS_SECONDS, DROP_SECONDS = 2.0, 5.0
+WITNESS_SECONDS = 2.0
 Lost = dict[str, dict[str, int]]
 """As `Places.unmounted`."""
 
@@ -106,22 +106,15 @@ async def check_replaced(
     """The folders of a table that is being replaced, which the new source need not cover."""
     holders, orders = list(held.keys() & looks.seen.keys()), []
     for holder in holders:
-        order = CheckFolders([], sorted(_folders(held[holder])), places.folders.get(holder, {}))
+        order = about(holder, folders_of(held[holder]), places)
         orders.append((order, [looks.by[holder]], CALL_SECONDS))
     return dict(zip(holders, await ask_each(workers, orders, Folders), strict=True))
 
 
-async def check_dropped(workers: Workers, held: Mapping[str, list[Listed]], places: Places) -> Lost:
-    """With the disks that have gone since the table's last survey. No worker holds it up."""
-    folders: dict[str, Folders] = {}
-
-    async def ask(holder: str, worker: Worker) -> None:
-        order = CheckFolders([], sorted(_folders(held[holder])), places.folders.get(holder, {}))
-        with suppress(Error):
-            folders[holder] = await worker.link.call(order, Folders, DROP_SECONDS)
-
-    await asyncio.gather(*(ask(h, worker) for h, worker in workers.live.items() if h in held))
-    return still_unmounted(places, folders, held, {})
+def about(holder: str, folders: Iterable[str], places: Places) -> CheckFolders:
+    """Asks which of these folders are lost, and which lost disks are back."""
+    sought = _marked(places.unmounted.get(holder, {}))
+    return CheckFolders([], sorted(folders), places.folders.get(holder, {}), sought=sought)
 
 
 def still_unmounted(
@@ -131,38 +124,60 @@ def still_unmounted(
     seen: Mapping[str, Seen],
 ) -> Lost:
     """The table may have let go of their files, which a purge must then keep from returning."""
-    left = {holder: dict(lost) for holder, lost in places.unmounted.items()}
-    for holder in folders.keys() - {SHARED}:
-        reply = folders[holder]
-        lost = _newest_lost(reply, held.get(holder, [])) | left.get(holder, {})
-        back = tuple(tree for mount in reply.mounted if (tree := f"{mount}/") in lost)
-        left[holder] = {s: stamp for s, stamp in lost.items() if not f"{s}/".startswith(back)}
-    for holder in left.keys() & seen.keys():
-        noted = folders[holder].identities if holder in folders else places.folders.get(holder, {})
-        bare = tuple(f"{key.removesuffix(BARE)}/" for key in noted if key.endswith(BARE))
-        files = ((f.path, f.stamp) for f in seen[holder].files if not f.path.startswith(bare))
-        left[holder] = not_back(left[holder], files)
+    left = {}
+    for holder in (places.unmounted.keys() | folders.keys()) - {SHARED}:
+        reply = folders.get(holder, Folders({}, {}))
+        lost = _newest_lost(reply, held.get(holder, [])) | places.unmounted.get(holder, {})
+        left[holder] = not_back(lost, seen[holder].files if holder in seen else [], reply.mounted)
     return {holder: lost for holder, lost in left.items() if lost}
 
 
-def not_back(lost: Mapping[str, int], files: Iterable[tuple[str, int]]) -> dict[str, int]:
-    """`files` are paths and stamps. One newer than all that were lost may be on the bare folder."""
-    oldest: dict[str, int] = {}
-    for path, stamp in files if lost else ():
-        folder = folder_of(path)
-        oldest[folder] = min(stamp, oldest.get(folder, stamp))
-    back = {s for f, stamp in oldest.items() for s in scopes_of({f}) if stamp <= lost.get(s, -1)}
-    return {scope: stamp for scope, stamp in lost.items() if scope not in back}
+def not_back(
+    lost: Mapping[str, int], files: Iterable[Listed], mounted: Iterable[str]
+) -> dict[str, int]:
+    """A folder is back once it shows a file that is no newer than those which were lost.
+
+    But a bare mount point may show older files, which its disk hid. So all under it stays lost
+    until it is mounted, or shows the very newest of the lost files.
+    """
+    stamps = stamps_by_scope(files if lost else ())
+    bare = {m for m in _marked(lost) if lost[m + MOUNTED] not in stamps.get(f"{m}/", ())}
+    bare.difference_update(mounted)
+    back = set(_marked(lost)) - bare
+
+    def is_away(scope: str) -> bool:
+        if not bare.isdisjoint(above := with_parents([scope])):
+            return True
+        return back.isdisjoint(above) and all(s > lost[scope] for s in stamps.get(scope, ()))
+
+    return {scope: stamp for scope, stamp in lost.items() if is_away(scope)}
+
+
+def trees_lost(mounts: Iterable[str], reply: Folders) -> list[str]:
+    """The scopes of these lost folders, and the marks of those that were real mount points."""
+    return [m + end for m in mounts for end in ("/", MOUNTED) if end == "/" or m in reply.bared]
+
+
+def stamps_by_scope(files: Iterable[Listed]) -> dict[str, set[int]]:
+    own: dict[str, set[int]] = {}
+    for file in files:
+        own.setdefault(_folder(file), set()).add(file.stamp)
+    stamps: dict[str, set[int]] = {}
+    for folder, some in own.items():
+        for scope in scopes_of({folder}):
+            stamps.setdefault(scope, set()).update(some)
+    return stamps
 
 
 def _newest_lost(reply: Folders, held: Iterable[Listed]) -> dict[str, int]:
-    lost: dict[str, int] = {}
-    for file in held if reply.unmounted or reply.bared else ():
-        scopes = [f"{mount}/" for mount in reply.bared if file.path.startswith(f"{mount}/")]
-        if mount := reply.unmounted.get(_folder(file)):
-            scopes += [_folder(file), f"{mount}/"]
-        lost |= {scope: max(file.stamp, lost.get(scope, 0)) for scope in scopes}
-    return lost
+    stamps = stamps_by_scope(held if reply.unmounted or reply.bared else ())
+    scopes = [*reply.unmounted, *trees_lost({*reply.unmounted.values(), *reply.bared}, reply)]
+    found = {scope: stamps.get(scope.replace(MOUNTED, "/")) for scope in scopes}
+    return {scope: max(some) for scope, some in found.items() if some}
+
+
+def _marked(lost: Iterable[str]) -> list[str]:
+    return [scope.removesuffix(MOUNTED) for scope in lost if scope.endswith(MOUNTED)]
 
 
 def scopes_of(folders: set[str]) -> set[str]:
@@ -178,5 +193,5 @@ def _folder(file: Listed) -> str:
     return folder_of(file.path)
 
 
-def _folders(files: Iterable[Listed]) -> set[str]:
+def folders_of(files: Iterable[Listed]) -> set[str]:
     return set(map(_folder, files))

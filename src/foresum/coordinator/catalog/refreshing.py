@@ -46,7 +46,7 @@ class Unsettled(Unavailable):
 
 class Refresher:
     def __init__(self, entries: Entries, looker: Looker, lookups: Lookups) -> None:
-        self._entries, self._looker, self._lookups = entries, looker, lookups
+        self._entries, self.looker, self._lookups = entries, looker, lookups
         self._workers = looker.workers
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._places = alru_cache(maxsize=512)(self._load_places)
@@ -176,7 +176,7 @@ class Refresher:
         return decode(record.value, Purge) if record else None
 
     async def first_version(self, blank: Entry, past: Past) -> Entry:
-        found = await surveying.survey(self._looker, blank.name, blank.source, blank.reader, past)
+        found = await surveying.survey(self.looker, blank.name, blank.source, blank.reader, past)
         return await self._uncommitted(blank, found)
 
     async def caught_up(self, entry: Entry) -> Entry:
@@ -189,7 +189,7 @@ class Refresher:
         return replace(entry, places=places, refresh_problem=found.problem)
 
     async def _resurvey(self, entry: Entry, forget_absent: bool) -> Surveyed:
-        source, workers, looker = entry.source, self._workers, self._looker
+        source, workers, looker = entry.source, self._workers, self.looker
         before, places = await self.table(entry), await self.places(entry)
         awaited = surveying.expected(source, before, places) if forget_absent else ()
         await surveying.await_workers(workers, awaited)

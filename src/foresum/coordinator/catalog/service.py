@@ -23,9 +23,8 @@ from msgspec.structs import replace as changed
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access, made_from, may_change
-from foresum.coordinator.catalog import pausing, receipts, retyping, surveying
+from foresum.coordinator.catalog import former, pausing, receipts, retyping, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
-from foresum.coordinator.catalog.barring import unmounted_in, unmounted_of
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
@@ -45,7 +44,6 @@ from foresum.model.config import Config
 from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
-from foresum.model.purge import unmounted_key
 from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, settle
 
@@ -154,7 +152,9 @@ class Catalog:
             version = old.version + 1 if old else 1
             private = bool(old and old.guard.private) if asked.private is None else asked.private
             guard = guard_after(old, entry, caller.user, private)
-            return await attempt.commit(changed(entry, version=version, guard=guard), revision)
+            left = await self._left_by(old) if old and not rival else {}
+            new = changed(entry, version=version, guard=guard)
+            return await attempt.commit(new, revision, beside=left)
 
         try:
             return await attempt.run(step)
@@ -239,7 +239,8 @@ class Catalog:
                 return await attempt.commit(old, revision)
             is_private = (not caller.is_everyone) if private is None else private
             guard = guard_after(old, entry, caller.user, is_private)
-            new, beside = changed(entry, version=old.version + 1 if old else 1, guard=guard), {}
+            new = changed(entry, version=old.version + 1 if old else 1, guard=guard)
+            beside = await self._left_by(old) if old else {}
             if maker and old and old.guard.id == guard.id:
                 await self._mirror.reach(revision)  # which shows the grants as they then stood
                 sources, grants = self.access.grants_to_keep(old, maker)
@@ -260,16 +261,7 @@ class Catalog:
             (entry, revision), left = await self._entries.read(name), {}
             if entry:
                 self.access.require_table(caller, entry, "drop")
-                with suppress(NotFound, Unavailable):  # a damaged table can still be dropped
-                    places, table = await self.refresher.places(entry), None
-                    with suppress(NotFound, Unavailable):
-                        if entry.table and entry.source.startswith(ON_WORKERS):
-                            table = await self.refresher.table(entry)
-                            places = await surveying.last_places(self._workers, table, places)
-                    view = self._mirror.records
-                    lost = unmounted_in(places) | unmounted_of(view, name, table)
-                    if lost or unmounted_key(name) in view:
-                        left = {unmounted_key(name): encode(lost)}
+                left = await self._left_by(entry)
             await attempt.commit(None, revision, beside=left)
 
         await attempt.run(step)
@@ -350,6 +342,9 @@ class Catalog:
             expiring.cancel()
             self.following.stop()
             self._upkeep.stop()
+
+    async def _left_by(self, old: Entry) -> dict[str, bytes]:
+        return await former.left_by(old, self.refresher, self._mirror.records)
 
     async def _expire_receipts(self) -> None:
         while True:

@@ -21,7 +21,6 @@ from foresum.coordinator.catalog import barring
 from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
 from foresum.coordinator.catalog.looking import Looker, Looks, differences
 from foresum.coordinator.catalog.mounting import (
-    check_dropped,
     check_folders,
     check_replaced,
     keep_unmounted,
@@ -94,7 +93,7 @@ async def survey(
     folders = await check_folders(looker.workers, source, looks, listings, {}, Places())
     found = await asyncio.to_thread(Survey, name, listings, None, source, reader, _declared(seen))
     table = await _inspect(looker.workers, found)
-    held = await asyncio.to_thread(_as_listings, past.table) if past.table else {}
+    held = await asyncio.to_thread(as_listings, past.table) if past.table else {}
     replaced = await check_replaced(looker.workers, looks, held, past.places)
     forgotten = barring.still_forgotten(past.forgotten | (held.keys() - seen.keys()), seen)
     places = Places(sorted(seen), forgotten=forgotten, barred=dict(past.barred))
@@ -142,7 +141,7 @@ async def resurvey(
 
     def listings_of(table: Table) -> tuple[Listings, Listings]:
         """What the holders listed when it was made, and what they list now."""
-        held = _as_listings(table)
+        held = as_listings(table)
         now = {holder: held[holder] for holder in held.keys() & {*workers.live, SHARED}}
         for holder, reply in seen.items():
             touched = set(chain(*changes[holder]))
@@ -161,6 +160,8 @@ async def resurvey(
         folders = await check_folders(workers, source, looks, looked, {}, places)
     for basis in part, previous:
         listings = (await asyncio.to_thread(listings_of, basis))[1]
+        for holder, barred in erased.items():
+            listings[holder] = [file for file in listings[holder] if file.path not in barred]
         left_out = await asyncio.to_thread(keep_unmounted, listings, held, folders, basis)
         found = await asyncio.to_thread(
             Survey, previous.name, listings, basis, source, declared=_declared(seen)
@@ -180,12 +181,6 @@ async def resurvey(
     is_partial = bool((found.uncounted and lost) or (found.outlived and gained))
     problems = left_out + found.left_out, unsure + found.unsure
     return Surveyed(table, places, *problems, is_settling, is_partial)
-
-
-async def last_places(workers: Workers, table: Table, places: Places) -> Places:
-    """Of a table that is being dropped."""
-    held = await asyncio.to_thread(_as_listings, table) if table.holders else {}
-    return replace(places, unmounted=await check_dropped(workers, held, places))
 
 
 def expected(source: str, table: Table, places: Places) -> set[str]:
@@ -239,7 +234,7 @@ def in_brief(items: Collection[str], separator: str = ", ", most: int = 3) -> st
     return separator.join(sorted(items)[:most] + rest)
 
 
-def _as_listings(table: Table) -> dict[str, list[Listed]]:
+def as_listings(table: Table) -> dict[str, list[Listed]]:
     """What its holders would list if nothing had changed."""
     listings = defaultdict(list)
     for chunk in table.chunks:

@@ -13,12 +13,12 @@ from msgspec.structs import replace
 
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access
-from foresum.coordinator.catalog import barring
+from foresum.coordinator.catalog import barring, former
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.surveying import expected, in_brief
+from foresum.coordinator.catalog.surveying import as_listings, expected, in_brief
 from foresum.coordinator.jobs.changing import has_taken_effect
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
@@ -60,8 +60,8 @@ class Beginning:
             jobs, view = await self.jobs_on(name), self.store.mirror.records
             if not (old or jobs or mark_key(name) in view or purge_key(name) in view):
                 raise NotFound(f"there is no table {name}, and no trace of one")
-            new, purge = await self._prepare(name, user, old, jobs)
-            await attempt.commit(new, revision, beside=_records(purge))
+            new, purge, left = await self._prepare(name, user, old, jobs)
+            await attempt.commit(new, revision, beside=_records(purge) | left)
 
         await attempt.run(step)
 
@@ -81,7 +81,7 @@ class Beginning:
             if purge.unseen <= table.everything:
                 emptyhanded = forgotten - table.holders
                 return purge.unlisted - (_absent(old, table, places) - emptyhanded)
-            new, again = await self._prepare(name, purge.user, old, await self.jobs_on(name))
+            new, again, _ = await self._prepare(name, purge.user, old, await self.jobs_on(name))
         elif purge.unseen:
             new, again = None, await self._of_successor(purge, forgotten)
         else:
@@ -113,22 +113,21 @@ class Beginning:
 
     async def _prepare(
         self, name: str, user: str, old: Entry | None, jobs: list[Job]
-    ) -> tuple[Entry | None, Purge]:
+    ) -> tuple[Entry | None, Purge, dict[str, bytes]]:
         workers, removed = frozenset(await self.enrol()), await self._count(name, old, jobs)
         lineage = old.lineage if old else ""
         purge = Purge(name, user, time.time(), removed, self.coordinators, workers, lineage)
         view = self.store.mirror.records
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
         forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
-        table = await self.refresher.table(old) if old and old.source else None
-        forgotten.update(barring.unmounted_of(view, name, table))
-        purge = barring.begun(purge, last, old.source if old else "", forgotten)
+        bars, left = await former.at_purge(purge, self.refresher.looker, view)
+        purge = barring.begun(purge, last, old.source if old else "", forgotten, bars)
         if old and old.source:
-            return await self._afresh(old, purge)
+            return *await self._afresh(old, purge), left
         if old and old.lookup:
             data = await asyncio.to_thread(rewritten, await self.entries.blobs.get(old.lookup))
             old = replace(old, lookup=await self.entries.put(data))
-        return old, purge
+        return old, purge, left
 
     async def _of_successor(self, purge: Purge, forgotten: Set[str]) -> Purge:
         nodes = self.coordinators, frozenset(await self.enrol())
@@ -148,8 +147,13 @@ class Beginning:
         table, places = await self._taken(old)
         absent = _absent(old, table, places)
         unseen = ChunkSet(c.id for c in table.chunks if not absent.isdisjoint(c.holders))
-        barred = places.barred | barring.left_by(purge, old.source)
-        barred |= dict.fromkeys([*places.forgotten, *barring.unmounted_in(places)], purge.began)
+        held = await asyncio.to_thread(as_listings, table) if places.unmounted else {}
+        barred = barring.joined(
+            places.barred,
+            barring.left_by(purge, old.source),
+            dict.fromkeys(places.forgotten, purge.began),
+            await asyncio.to_thread(barring.on_lost, places.unmounted, held, purge.began),
+        )
         if barred != places.barred:
             old = replace(old, places=await self.entries.store(replace(places, barred=barred)))
         purge = replace(purge, barred=purge.barred | barred)

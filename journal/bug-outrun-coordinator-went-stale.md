@@ -13,12 +13,17 @@ as a check. One lost seven times in a row, over 41 s.
 files that came later. The table then counts as checked at the time of that earlier look. In the runs that followed, no
 round lost more than twice.
 
-**Still open:** With the fix, 4 runs of 4 passed on two shared cores. But 2 of 3 failed when three ran at once, on 32
-cores with a load of 200. Those were not traced. In the runs that passed, each listing, inspection and commit took 2 to
-8 s, so a round took up to 20 s, and two such rounds are over the limit. An inspection also stops being urgent after half
-a second, which one of a new object can take, as it waits for S3's clock to tick. A change to that was not tried.
-The answers said that they were stale, and none was wrong.
+**Two more causes** showed on a starved machine, in a trace of each step:
 
-**Test:** `tests/tables/test_outrun.py`, and `test_a_growing_table_is_not_stale_beside_the_other_sources` in
-`tests/faults/test_changing_sources.py`, which is marked as expected to fail. Without the fix, its check failed 2 runs
-of 2 on two shared cores.
+- An inspection stopped being urgent after half a second, which one of a new object can take, as it waits for S3's clock to
+  tick. It was then exact work behind a full pool: one that needed 0.2 s of CPU was paused for 31 s. It is now urgent
+  whenever it has had under 30% of the time since it was asked for. A file that hangs can thus take that share, for 120 s of it.
+- Each refresh of a table of up to 64 KiB read all its objects again, for joins. That took 6 to 8 s. Past 8 objects, the first
+  join now reads them.
+
+With these, 3 runs of 3 passed on two cores that were shared, under a load of over 100 on 32 cores. On one such core for
+the whole cluster, a listing alone took 10 to 16 s and a round up to 52 s, which is past what the manual promises.
+
+**Test:** `tests/tables/test_outrun.py`, `test_a_slow_inspection_keeps_its_share_of_a_full_worker`, and
+`test_a_growing_table_is_not_stale_beside_the_other_sources` in `tests/faults/test_changing_sources.py`. Without the first
+fix, its check failed 2 runs of 2 on two shared cores.

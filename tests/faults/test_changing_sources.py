@@ -34,7 +34,6 @@ def test_a_fresh_answer_is_of_a_state_that_the_files_had(verdict):
     assert verdict["faults"] and all(figures["fresh"] for figures in verdict["all"].values())
 
 
-@pytest.mark.xfail(reason="on a starved machine, refreshes can take over 30 s", strict=False)
 def test_a_growing_table_is_not_stale_beside_the_other_sources(verdict):
     assert [breach for breach in verdict["broken"] if sources.CROWDED in breach] == []
 

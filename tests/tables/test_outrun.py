@@ -4,13 +4,14 @@ import asyncio
 from contextlib import nullcontext
 from math import inf
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.follower import Follower
 from foresum.coordinator.catalog.looking import Looks, has_overtaken
+from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.model.entry import Entry, Places
 from foresum.model.table import Chunk, Layout, Table
 from foresum.tables import SHARED, Listed, storage, summaries
@@ -92,3 +93,12 @@ async def test_a_log_is_checked_if_it_was_taken_after_it_was_listed(taken, check
         follower._as_of |= looks.as_of
         await follower._reckon([SHARED], looks)
     assert follower.checked == checked
+
+
+@pytest.mark.parametrize(("objects", "is_read"), [(2, True), (50, False)])
+async def test_a_refresh_does_not_wait_to_read_many_small_objects_again(objects, is_read):
+    lookups = Mock(try_to_store=AsyncMock(return_value="rows"), may_fit=lambda _: True)
+    entry = Entry(name="t", source="s3://b/t", lookup="old rows")
+    table = table_with([f"s3://b/t/{n}" for n in range(objects)])
+    new = await Refresher(AsyncMock(), Mock(), lookups).with_table(entry, table, may_defer=True)
+    assert (new.lookup, new.is_deferred) == (("rows", False) if is_read else (None, True))

@@ -4,12 +4,14 @@ import gzip
 import os
 import shutil
 import time
+from itertools import count
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from foresum.coordinator.catalog import surveying
+from foresum.coordinator.catalog.busy import BUSY_SECONDS, Busy
 from foresum.coordinator.catalog.looking import Looks
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.model.entry import Places
@@ -43,11 +45,12 @@ def log(tmp_path):
 
 @pytest.fixture
 def take(engine, tmp_path, monkeypatch):
-    """Gives the survey that a follower would commit. Its worker is this process."""
+    """Gives the survey that a follower would commit at that time. Its worker is this process."""
+    busy = Busy()
 
-    async def take(table, may_wait=True, after_listing=lambda: None):
+    async def take(table, may_wait=True, after_listing=lambda: None, at=0.0):
         files = list_files(str(tmp_path), Path())
-        seen = Seen(1, files, [], True, 0, 0, False, files[0].stamp / 1e9)
+        seen = Seen(1, files, [], True, 0, 0, False, max(file.stamp for file in files) / 1e9)
         looks = Looks({SHARED: seen}, {}, {SHARED: time.monotonic()}, {})
         after_listing()
         refresher = Refresher(Mock(), Mock(workers=Mock(live={})), Mock())
@@ -55,7 +58,8 @@ def take(engine, tmp_path, monkeypatch):
         refresher.places = AsyncMock(return_value=Places())
         refresher._commit = AsyncMock(side_effect=lambda _, found, __: found)
         entry = Mock(source=str(tmp_path), refresh_problem=None)
-        return await refresher.take(entry, looks, [SHARED], may_wait)
+        paths = busy.paths(table, looks.seen, at)
+        return await refresher.take(entry, looks, [SHARED], may_wait, paths)
 
     async def ask_each(_, orders, __):
         return [inspect(engine, order, Path()) for order, *_ in orders]
@@ -170,7 +174,6 @@ async def test_a_rotation_after_the_listing_loses_no_rows(engine, log, rotate, t
     assert found.table.chunks == table.chunks
 
 
-@pytest.mark.xfail(reason="nothing tells it from a file that is being rewritten")
 async def test_a_log_that_never_grew_is_taken_after_its_old_lines_are_moved_away(
     engine, log, take, monkeypatch
 ):
@@ -178,4 +181,62 @@ async def test_a_log_that_never_grew_is_taken_after_its_old_lines_are_moved_away
     log.rename(log.with_name(".old"))
     append(log, lines("jsonl", [100]))
     keep_busy(monkeypatch, log)
-    assert (await take(table)).table.chunks != table.chunks
+    assert (await take(table)).table.chunks == table.chunks
+    found = await take(table, at=BUSY_SECONDS)
+    assert (ask(engine, found.table, f"{SUM} WHERE i <= 100"), found.problem) == ([(1, 100)], None)
+
+
+async def test_a_new_file_that_never_holds_still_is_taken(engine, log, take, monkeypatch):
+    table = add(engine, log.parent)
+    append(today := log.with_stem("today"), lines("jsonl", [100]))
+    keep_busy(monkeypatch, today)
+    assert (await take(table)).table.chunks == table.chunks
+    found = await take(table, at=BUSY_SECONDS)
+    assert (ask(engine, found.table, f"{SUM} WHERE i <= 100"), found.problem) == ([(4, 103)], None)
+
+
+async def test_a_file_that_is_often_rewritten_does_not_become_a_log(engine, log, take, monkeypatch):
+    table = add(engine, log.parent)
+    log.write_text(lines("jsonl", [7]))
+    table = (await take(table)).table
+    log.write_text(lines("jsonl", [100]))
+    keep_busy(monkeypatch, log)
+    assert (await take(table, at=BUSY_SECONDS)).table.chunks == table.chunks
+
+
+async def test_a_log_is_still_one_after_a_listing_in_the_midst_of_its_rotation(
+    engine, log, take, monkeypatch
+):
+    table = add(engine, log.parent)
+    append(log, lines("jsonl", [3]))
+    table = (await take(table)).table
+    log.rename(log.with_stem("app.1"))
+    table = (await take(table)).table
+    append(log, lines("jsonl", [100]))
+    keep_busy(monkeypatch, log)
+    assert ask(engine, (await take(table)).table, f"{SUM} WHERE i <= 100") == [(5, 106)]
+
+
+@pytest.mark.xfail(reason="each rotation has all the numbered files inspected again")
+async def test_a_version_is_made_though_rotations_come_faster_than_all_files_are_read(
+    engine, log, take, monkeypatch
+):
+    def rotate():
+        for n in range(len(list(log.parent.iterdir())) - 1, 0, -1):
+            log.with_stem(f"app.{n}").rename(log.with_stem(f"app.{n + 1}"))
+        log.rename(log.with_stem("app.1"))
+        append(log, lines("jsonl", [100 + len(list(log.parent.iterdir()))]))
+
+    def examine(*facts, real=jsonl.examine):
+        found = real(*facts)
+        if next(examined) % 5 == 0:
+            rotate()
+        return found
+
+    for _ in range(6):
+        rotate()
+    table, examined = add(engine, log.parent), count(1)
+    rotate()
+    monkeypatch.setattr(jsonl, "examine", examine)
+    found = await take(table)
+    assert (len(found.table.chunks), found.problem) == (8, None)

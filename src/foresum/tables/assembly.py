@@ -20,7 +20,7 @@ may be a mistake, but an empty commit is a fact.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -77,8 +77,10 @@ class Survey:
         source: str = "",
         reader: ReaderOptions = ReaderOptions(),
         declared: Declared | None = None,
+        busy: Collection[str] = (),
     ) -> None:
-        """`declared` is the schema that came with the listing, if that was of a log."""
+        """`declared` is the schema that came with the listing, if that was of a log. The `busy`
+        paths are not expected to hold still."""
         if previous and all(chunk.logged for chunk in previous.chunks[:1]) and not declared:
             raise TableError(f"{source} has lost its log, which tells which of its files count")
         self._name, self._previous, self._source, self._declared = name, previous, source, declared
@@ -138,6 +140,7 @@ class Survey:
             f.size for files in self.wanted.values() for f in files if f.path not in self._old
         }
         self._renamed = rotation.renamed(self._old, self.wanted)
+        self._busy = {*busy, *self._renamed}
         paths = {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
         self.format: FileFormat = (
             _one_format(paths, self._reader.format) if paths or not declared else "parquet"
@@ -152,10 +155,10 @@ class Survey:
         return Inspect(*facts, earlier=earlier, logs=logs)
 
     def _is_log(self, path: str) -> bool:
-        """Whether it has grown, or its chunk seems to have been moved or copied to a new file."""
+        """Whether it has grown or is busy, or its chunk seems to have been copied to a new file."""
         old = self._old.get(path)
         has_grown = old is not None and old.fingerprint.endswith(GROWN)
-        return has_grown or path in self._renamed or bool(old and old.size in self._new_sizes)
+        return has_grown or path in self._busy or bool(old and old.size in self._new_sizes)
 
     @property
     def outlived(self) -> set[str]:
@@ -293,7 +296,8 @@ class Survey:
             raise TableError(self.left_out[0])
         moved = {p for p in self.outlived if self._renamed.get(p, p) not in self.uncounted}
         if self.format != "parquet":
-            moved |= rotation.copied([self._old[p] for p in self.outlived], fresh, self._begun_anew)
+            untraced = [self._old[path] for path in self.outlived - self._renamed.keys()]
+            moved |= rotation.copied(untraced, fresh, self._begun_anew)
         kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
         return self._lay_out(engine, kept, fresh, rows, next_id)
 

@@ -49,7 +49,7 @@ class Inspect(Struct, frozen=True):
     earlier: dict[str, tuple[int, str]] = {}
     """The size and fingerprint that the table has for some of them, by path."""
     logs: dict[str, Listed] = {}
-    """Those of them that have been seen to grow or to be rotated, as they were listed."""
+    """The paths that have been seen to grow or to be rotated, or never hold still, as listed."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -160,7 +160,7 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
     def hold(path: str) -> AbstractContextManager[Held]:
         form, compression = kind_of(path, order.reader.format)
         is_plain = form != "parquet" and compression == "none" and not s3.is_url(path)
-        if is_plain and path in order.earlier:
+        if is_plain and (path in order.earlier or path in order.logs):
             return _held_as_it_grows(path, folder, order)
         return _held_still(path, folder, is_parquet=form == "parquet")
 
@@ -203,7 +203,8 @@ def _held_as_it_grows(path: str, folder: Path, order: Inspect) -> Iterator[Held]
     So too if a log has been begun anew, unless that was after the listing, which then lacks the
     file that has its old lines.
     """
-    (size, fingerprint), local, file = order.earlier[path], folder / path, _describe(path, folder)
+    size, fingerprint = order.earlier.get(path, (0, ""))
+    local, file = folder / path, _describe(path, folder)
     is_appended = growing.is_appended(local, size, fingerprint)
     log = None if is_appended or not order.is_unasked else order.logs.get(path)
     if log and (file.size < log.size or not log.is_like(replace(log, inode=file.inode))):
@@ -216,7 +217,8 @@ def _held_as_it_grows(path: str, folder: Path, order: Inspect) -> Iterator[Held]
         time.sleep(CLOCK_TICK)
         with growing.start_of(local, end) as copy:
             whole = storage.fingerprint(copy, whole=True) + storage.GROWN
-            if not storage.matches(local, whole, end):
+            is_rotated = _describe(path, folder).inode != file.inode
+            if is_rotated or not storage.matches(local, whole, end):
                 raise ValueError("it is still being written")
             yield copy, replace(file, size=end), whole
     else:

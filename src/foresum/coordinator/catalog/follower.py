@@ -20,6 +20,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.busy import Busy
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.looking import (
     LOOK_SECONDS,
@@ -84,6 +85,7 @@ class Follower:
         self._as_of: dict[str, float] = {}
         self._unfinished: dict[str, float] = {}
         """The files that are left out while they are written, and since when each has counted."""
+        self._busy = Busy()
         self._asked: dict[str, tuple[float, Link | None]] = {}
         self._stirred: set[str] = set()
         self._unsettled_since = inf
@@ -346,8 +348,9 @@ class Follower:
             return looks
         listed = places.listed or table.holders
         may_wait = self.began < self._unsettled_since + UNSETTLED_SECONDS
+        busy = await asyncio.to_thread(self._busy.paths, table, looks.seen, self.began)
         try:
-            taken = await self._refresher.take(entry, looks, listed, may_wait)
+            taken = await self._refresher.take(entry, looks, listed, may_wait, busy)
         except Unsettled:
             self._unsettled_since = min(self._unsettled_since, self.began)
             self._stirred.update(looks.seen)

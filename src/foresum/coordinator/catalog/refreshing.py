@@ -28,11 +28,11 @@ from foresum.model.errors import NotFound, TableError, Unavailable
 from foresum.model.purge import Purge, purge_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.tables import misreading, proving
+from foresum.tables import misreading, proving, s3
 
 MOST_WARNINGS = 10
 TURN_SECONDS = 1.0
-EAGER_BYTES = 64 << 10
+EAGER_BYTES, EAGER_OBJECTS = 64 << 10, 8
 OF_A_VERSION = (
     *("version", "table", "synopsis", "lookup", "chunks", "rows", "size"),
     *("sampled", "problem", "warnings", "is_deferred"),
@@ -88,19 +88,20 @@ class Refresher:
                 return None
 
     async def take(
-        self, entry: Entry, looks: Looks, listed: Collection[str], may_wait: bool
+        self, entry: Entry, looks: Looks, listed: Collection[str], may_wait: bool, busy: Set[str]
     ) -> Entry | None:
         """Commit what was seen. None if another survey came first.
 
         A file that cannot be read while it is being written is no reason to call the table stale.
         But no version is fresh that has lost rows which may lie in such a file, or whose listing
-        may be torn. If it `may_wait` for a better one, it raises `Unsettled`.
+        may be torn. If it `may_wait` for a better one, it raises `Unsettled`. The `busy` paths
+        are taken as far as their whole lines go.
         """
         if looks.is_torn and may_wait:
             raise Unsettled("its files are being moved")
         before, places = await self.table(entry), await self.places(entry)
         found = await surveying.resurvey(
-            self._workers, entry.source, before, places, looks, listed, is_hasty=True
+            self._workers, entry.source, before, places, looks, listed, is_hasty=True, busy=busy
         )
         if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
             raise Unsettled(f"its files are changing: {found.problem}")
@@ -207,7 +208,9 @@ class Refresher:
         """
         rows = int(table.summaries["rows"].to_numpy().sum())
         size = int(table.sizes.sum())
-        is_put_off = may_defer and size > EAGER_BYTES and bool(entry.lookup or entry.is_deferred)
+        is_many = s3.is_url(entry.source) and len(table.chunks) > EAGER_OBJECTS
+        is_slow = is_many or size > EAGER_BYTES
+        is_put_off = may_defer and is_slow and bool(entry.lookup or entry.is_deferred)
         lookup = None if is_put_off else await self._lookups.try_to_store(table)
         return replace(
             entry,

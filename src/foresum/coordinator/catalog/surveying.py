@@ -111,6 +111,7 @@ async def resurvey(
     listed: Collection[str],
     forget_absent: bool = False,
     is_hasty: bool = False,
+    busy: Collection[str] = (),
 ) -> Surveyed:
     """The table as its source now stands, as far as that can be known.
 
@@ -164,7 +165,7 @@ async def resurvey(
             listings[holder] = [file for file in listings[holder] if file.path not in barred]
         left_out = await asyncio.to_thread(keep_unmounted, listings, held, folders, basis)
         found = await asyncio.to_thread(
-            Survey, previous.name, listings, basis, source, declared=_declared(seen)
+            Survey, previous.name, listings, basis, source, declared=_declared(seen), busy=busy
         )
         after = await _inspect(workers, found, is_hasty)
         if table := await asyncio.to_thread(amending.splice, previous, basis, after):

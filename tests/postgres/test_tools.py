@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from decimal import Decimal
 from pathlib import Path
 
 import pandas
@@ -55,6 +56,31 @@ def test_sqlalchemy_and_pandas(shared_cluster, db, true_answer):
     )
     assert pandas.read_sql(sql, engine).to_dict("list") == true_answer(sql).to_pydict()
     engine.dispose()
+
+
+@pytest.mark.parametrize("prepare_threshold", [None, 0])
+def test_sqlalchemy_keeps_the_digits_of_a_quotient(shared_cluster, db, prepare_threshold):
+    table = db.upload(
+        "budgets", {"spend": [Decimal("4.00")], "n": [1000], "x": [0.5]}, private=False
+    )
+    engine = sqlalchemy.create_engine(
+        shared_cluster.postgres_url.replace(":", "+psycopg:", 1),
+        connect_args={"prepare_threshold": prepare_threshold},
+    )
+    t, f = (
+        sqlalchemy.Table("budgets", sqlalchemy.MetaData(), autoload_with=engine).c,
+        sqlalchemy.func,
+    )
+    per_click = f.sum(t.spend) / f.nullif(f.sum(t.n), 0)
+    query = sqlalchemy.select(
+        per_click, f.count() / f.sum(t.spend * 100), f.avg(t.x), f.count() / 3
+    )
+    with engine.connect() as connection:
+        rows = [connection.execute(each).one() for each in (query, query.subquery().select())]
+    engine.dispose()
+    table.drop()
+    assert rows == [(Decimal("0.004"), Decimal("0.0025"), 0.5, Decimal(repr(1 / 3)))] * 2
+    assert type(rows[0][2]) is float
 
 
 @pytest.mark.xfail(reason="it is sent as `/`, which here keeps the fraction", strict=True)

@@ -53,6 +53,17 @@ def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
     return changed
 
 
+def undivided(tokens: list[Token]) -> list[Token]:
+    """With a sum for each `/ CAST(x AS NUMERIC)`, whose type is that of Postgres's quotient."""
+    changed = list(tokens)
+    for cast in _casts(tokens):
+        before = cast.around[0]
+        is_divisor = _is_slash(tokens, before) and word_at(tokens, before + 1) == "cast"
+        if is_divisor and word_at(tokens, cast.at) in NAMES:
+            changed[before] = tokens[before]._replace(text="+")
+    return changed
+
+
 def long_fractions(tokens: list[Token], params: Sequence[Parameter]) -> list[LongFraction]:
     """The values whose bare casts become decimals of over 18 places."""
     found = []

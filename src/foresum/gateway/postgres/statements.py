@@ -81,7 +81,8 @@ class StatementRunner:
 
     async def describe(self, tokens: list[Token], arguments: list[Argument]) -> list[Heading]:
         params = await self._settled(tokens, arguments)
-        return (await self._route(tokens, params, self._describe_job)).headings
+        result = await self._route(tokens, params, self._describe_job)
+        return _with_numerics(result, await self._quotients(tokens, params)).headings
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
@@ -94,7 +95,8 @@ class StatementRunner:
             params = await self._settled(tokens, arguments)
             compile = partial(self._route, params=params, as_job=self._describe_job)
             short = await shortened(tokens, params, compile)
-            result = await self._route(short, params, self._run_job)
+            quotients = await self._quotients(tokens, params)
+            result = _with_numerics(await self._route(short, params, self._run_job), quotients)
             return result if short == tokens else result._replace(names_vary=True)
 
     async def change(
@@ -114,6 +116,14 @@ class StatementRunner:
     async def _settled(self, tokens: list[Token], arguments: list[Argument]) -> list[Parameter]:
         compile = partial(self._route, as_job=self._describe_job)
         return await untyped.settled(tokens, arguments, compile)
+
+    async def _quotients(self, tokens: list[Token], params: list[Parameter]) -> set[int]:
+        """The columns that must be called `numeric`, or SQLAlchemy would round them."""
+        if (probe := numerics.undivided(tokens)) != tokens:
+            with suppress(QueryError):
+                headings = (await self._route(probe, params, self._describe_job)).headings
+                return {place for place, h in enumerate(headings) if h.oid == types.NUMERIC.oid}
+        return set()
 
     async def _describe_job(self, request: Request) -> ResultSet:
         outline = await _patiently(lambda: self._session.describe(request))
@@ -268,6 +278,16 @@ def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) ->
             bound = types.heading("", pa.float64())
         headings += (bound._replace(name=name) for name in sides)
     return headings
+
+
+def _with_numerics(result: ResultSet, places: set[int]) -> ResultSet:
+    headings = [
+        Heading(h.name, types.NUMERIC.oid, -1)
+        if place in places and h.oid == types.FLOAT8.oid
+        else h
+        for place, h in enumerate(result.headings)
+    ]
+    return result._replace(headings=headings)
 
 
 def _with_bounds(manifest: Manifest, cells: pa.Table, bounded: list[int]) -> pa.Table:

@@ -201,7 +201,8 @@ class Engine:
             pieces = (_crossed(crossing, pa.Table.from_batches([batch])) for batch in reader)
             try:
                 first = next(pieces, None)
-                yield crossing.finish(reader.schema.empty_table()) if first is None else first
+                none = pa.Table.from_batches([], reader.schema)
+                yield crossing.finish(none) if first is None else first
                 yield from pieces
             except OSError as error:  # Arrow keeps only the text of DuckDB's error
                 title = str(error).partition(" Error:")[0].replace(" ", "").lower()

@@ -63,6 +63,18 @@ def test_stored_rows_have_their_types_and_values(nesting):
 
 
 @pytest.mark.parametrize("nesting", NESTINGS)
+def test_a_stream_of_no_rows_has_its_types(nesting):
+    engine, sql = Engine(), f"SELECT {nesting.format(VALUES[0])} AS x WHERE false"
+    (streamed,) = engine.stream(sql, 10)
+    assert streamed.equals(as_stored(engine.query(sql)))
+
+
+def test_a_union_is_carried_in_an_answer_of_several_pages(db):
+    sql = "SELECT union_value(it := range), repeat('x', 1 << 20) FROM range(40) ORDER BY range"
+    assert db.submit(sql).result()[0].to_pylist() == list(range(40))
+
+
+@pytest.mark.parametrize("nesting", NESTINGS)
 @pytest.mark.parametrize("value", TOO_LARGE)
 def test_a_value_that_arrow_cannot_hold_is_named(nesting, value):
     engine, sql = Engine(), f"SELECT {nesting.format(value)} AS x"

@@ -30,7 +30,8 @@ async def publish(link: Link, order: Publish, is_wanted: Callable[[], bool]) -> 
             await put_page(link, manifest.job, cells.slice(start, length), is_wanted)
             for start in range(0, len(cells), length)
         ]
-        paged = replace(answer, cells=cells.schema.empty_table(), pages=pages + answer.pages)
+        none = pa.Table.from_batches([], cells.schema)  # `empty_table` fails for a union
+        paged = replace(answer, cells=none, pages=pages + answer.pages)
         order = replace(order, manifest=replace(manifest, answer=paged))
     await link.begin_call(order, type(None))
 

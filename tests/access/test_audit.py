@@ -15,6 +15,7 @@ from foresum.cluster import operate
 from foresum.coordinator import expiry
 from foresum.coordinator.audit.records import masked
 from foresum.ledger import Change, MemoryLedger, Mirror
+from foresum.ledger.batcher import MOST_BYTES
 from foresum.model.config import Audit
 from tests.waiting import eventually
 
@@ -46,6 +47,24 @@ def test_a_query_and_its_readers_outlive_the_job(secured, name):
     assert by_http == list(map(json.loads, printed.splitlines()))
     assert [r["id"] for r in by_http] == [r["id"] for r in records]
     assert query["sql"] in secured.command(secured.root_token, "audit", "--of", name).output
+
+
+def test_a_job_of_very_many_columns_is_recorded_as_reading_any(secured, name):
+    ann = secured.connect(secured.token(name))
+    table = ann.upload(name, {f"{n} {'Why? ' * 200}": [n] for n in range(600)})
+    assert ann.submit(f"FROM {name}").result().num_columns == 600
+    table.drop()
+    assert secured.root.audit(user=name, action="read")["columns"][0].as_py() == [f"{name}.*"]
+
+
+def test_the_command_pages_by_the_times_that_it_prints(secured, name):
+    ann = secured.connect(secured.token(name))
+    jobs, seen, until = [ann.submit(f"SELECT {n}").id for n in range(3)], [], []
+    words = "audit", "--of", name, "--action", "query", "--json", "--limit", "1"
+    for _ in jobs:
+        record = json.loads(secured.command(secured.root_token, *words, *until).output)
+        seen, until = [record["job"], *seen], ["--until", record["time"]]
+    assert seen == jobs
 
 
 def test_verifying_a_job_counts_as_reading_every_column(secured, name):
@@ -182,6 +201,7 @@ async def test_a_rider_takes_no_commit_of_its_own_and_outlasts_a_refused_one():
     assert ledger.records["rider"].revision == ledger.records["other"].revision == mirror.revision
     await asyncio.gather(*(mirror.deliver(mirror.riders.add(f"r{n}", b"")) for n in range(500)))
     assert len(ledger.records) == 502 and mirror.revision < 10
+    await mirror.deliver(mirror.riders.add("too large to share a commit", bytes(MOST_BYTES + 1)))
     running.cancel()
     with suppress(asyncio.CancelledError):
         await running

@@ -37,7 +37,7 @@ class Riders:
         size = sum(map(len, put.values()))
         for rider in self.waiting.values():
             size += len(rider.value)
-            if len(put) + len(change.delete) >= MOST_KEYS or size > MOST_BYTES:
+            if len(put) + len(change.delete) >= MOST_KEYS or (put and size > MOST_BYTES):
                 break
             aboard.append(rider)
             put[rider.key] = rider.value

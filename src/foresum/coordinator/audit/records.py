@@ -33,7 +33,7 @@ OPEN = "audit/open/"
 ACTIONS: dict[type, str] = {service.Submit: "query", CheckToken: "connect"}
 ABOUT_A_JOB_ONLY = service.GetJob, service.GetPlan, service.GetStory, service.GetTableVersion
 """Any other read of a job is taken to give its results."""
-MOST_TEXT = 2000
+MOST_TEXT, MOST_COLUMN_TEXT = 2000, 100_000
 PIECE = re.compile(
     r"""(?P<name>(?i:(?:limit|offset)\s+\d{1,3}|by\s+\d\d?(?:(?:\s+(?:asc|desc))?\s*,\s*\d\d?)*)
         (?![\w.])|(?![eE]')[^\W\d][\w$]*|\$\d+)
@@ -153,11 +153,13 @@ def _by(caller: Caller, action: str) -> AuditRecord:
 
 
 def _about(record: AuditRecord, job: Job) -> AuditRecord:
-    columns = (
+    columns = [
         f"{table}.{column}"
         for table in job.guards
         for column in job.reads.get(table.lower(), job.visible.get(table.lower(), "*"))
-    )
+    ]
+    if sum(map(len, columns)) > MOST_COLUMN_TEXT:  # a record must fit in a commit
+        columns = [f"{table}.*" for table in job.guards]
     return replace(record, job=job.id, tables=tuple(job.guards), columns=tuple(columns))
 
 

@@ -1,12 +1,15 @@
 """A view gives a reader with hidden columns its maker's rows, or is refused and stays unknown."""
 
+from contextlib import suppress
+
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import foresum
 from foresum.engine import Engine
-from foresum.model.errors import Denied, QueryError
+from foresum.model.errors import Denied, JobStopped, QueryError
 from foresum.sql.hiding import HIDDEN_IN_VIEW, spell_out_granted
 from foresum.sql.reads import columns_read
 
@@ -159,3 +162,60 @@ def test_a_reader_with_hidden_columns_is_refused_and_is_not_shown_the_text(secur
             job.compiled()
         assert ann.job(job.id).compiled()
         assert secured.http(secured.token("bob"), "GET", "/v1/jobs?search=secret").json() == []
+
+
+@pytest.fixture(scope="module")
+def limited(secured, tmp_path_factory):
+    """Bob, who has the table `partly` only in part."""
+    source = tmp_path_factory.mktemp("partly")
+    for number in range(3):
+        rows = pa.table({"country": ["a", "b"] * 500, "p": range(1000), "pay": range(1000)})
+        pq.write_table(rows, source / f"{number}.parquet")
+    table = secured.root.add_table("partly", source, private=True)
+    table.wait()
+    secured.root.grant(table, "bob", columns=["country", "p"])
+    with secured.connect(secured.token("bob")) as bob:
+        yield bob
+
+
+@pytest.mark.parametrize(
+    ("value", "sql"),
+    [
+        ("p", "SELECT sum(p) FROM {v}"),
+        ("p", "SELECT count(*) FROM {v} WHERE p > (SELECT avg(p) FROM {v})"),
+        ("country::INT", "SELECT sum(p) FROM {v}"),
+    ],
+)
+def test_no_route_of_a_job_has_a_hidden_views_text(secured, limited, name, value, sql):
+    view = f"SELECT CASE WHEN country <> 'secret' THEN {value} END AS p FROM partly"
+    secured.root.submit(f"CREATE VIEW {name} AS {view} WHERE country <> 'secret'").result(120)
+    job = limited.submit(sql.format(v=name), reuse=False)
+    with suppress(JobStopped):
+        job.result(120)
+    tails = ["", "/log", "/story", "/next", "/snapshots"]
+    for version in range(1, job.refresh().version + 1):
+        tails += f"/manifests/{version}", f"/snapshots/{version}", f"/snapshots/{version}/chunks"
+
+    def telling(token):
+        replies = {tail: secured.http(token, "GET", f"/v1/jobs/{job.id}{tail}") for tail in tails}
+        assert {reply.status for reply in replies.values()} == {200}
+        return [tail for tail, reply in replies.items() if b"secret" in reply.data]
+
+    assert telling(secured.root_token)
+    assert not telling(secured.token("bob"))
+
+
+def test_hidden_columns_do_not_hide_the_stages_of_ones_own_query(limited):
+    job = limited.submit("SELECT count(*) FROM partly WHERE p > (FROM partly SELECT avg(p))")
+    assert "avg(" in job.wait_exact(120).stages[0].sql
+
+
+def test_a_view_stays_hidden_once_it_is_dropped_and_its_name_is_taken(secured, limited, name):
+    view = f"CREATE VIEW {name} AS SELECT p FROM partly"
+    secured.root.submit(f"{view} WHERE country <> 'secret'").result(120)
+    (job := limited.submit(f"SELECT sum(p) FROM {name}")).result(120)
+    secured.root.submit(f"DROP VIEW {name}").result(120)
+    limited.submit(view).result(120)
+    with pytest.raises(Denied):
+        job.compiled()
+    assert limited.submit(f"SELECT max(p) FROM {name}").compiled()

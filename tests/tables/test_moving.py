@@ -8,7 +8,7 @@ import secrets
 import shutil
 import subprocess
 import sys
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -166,6 +166,24 @@ def test_a_job_that_has_published_starts_again_on_the_new_version(
     assert subprocess.check_output(read_anew, text=True).split() == [first.table_version, "6"]
     with pytest.raises(foresum.Error, match="its files have gone"):
         job.verify(first.version)
+
+
+def test_a_move_does_not_tell_one_with_hidden_columns_why_it_was_stale(cluster, db, name, doomed):
+    table = db.add_table(name, f"workers:{name}", samples=False, private=True)
+    db.grant(name, "bob", columns=["x"])
+    (torn := cluster.nodes[1].folder / "chunks" / name / "secret.parquet").write_bytes(b"PAR1")
+    with suppress(foresum.TableError):
+        table.refresh()
+    with last_worker_down(cluster, db):
+        job = db.submit(f"SELECT sum(x) FROM {name}")
+        eventually(lambda: job.refresh().version)
+        torn.unlink()
+        doomed.unlink()
+    assert job.wait_exact(120).moves
+    assert "secret" in job.snapshot(1).stale[0]
+    with foresum.connect(cluster.url, "bob") as bob:
+        (told,) = bob.job(job.id).snapshot(1).stale
+    assert "may differ" in told and "secret" not in told
 
 
 def test_a_job_lists_the_chunks_of_no_other_version(cluster, db, name, doomed):

@@ -24,6 +24,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from foresum.coordinator.reach import tables_of
+from foresum.engine import quote
 from foresum.ledger import View
 from foresum.model.access import EVERYONE, Caller, Grant, Grants, Guard, Seen
 from foresum.model.codec import decode
@@ -32,7 +33,7 @@ from foresum.model.entry import View as StoredView
 from foresum.model.errors import Denied, NotFound
 from foresum.model.job import Job
 from foresum.model.service import JobAction
-from foresum.sql.parse import GIVEN_SCHEMAS
+from foresum.sql.parse import GIVEN_SCHEMAS, table_key
 
 TableAction = Literal["read", "refresh", "replace", "drop", "share"]
 Allowed = frozenset[str] | None
@@ -91,9 +92,10 @@ class Access:
         """It has the text of each view that the job reads, as that was."""
         if caller.manages_all_jobs or not (job.written and " (view)" in job.request.sql):
             return True
-        views = [entry for name in job.guards if (entry := self.entry(name)) and entry.view]
-        if views and all(view.uploader == caller.user for view in views):
+        owners = {quote(f"{table_key(name)} (view)"): g.owner for name, g in job.guards.items()}
+        if {owner for cte, owner in owners.items() if cte in job.request.sql} == {caller.user}:
             return True
+        views = [entry for name in job.guards if (entry := self.entry(name)) and entry.view]
         return not self.is_limited(caller, job) and all(self.may_know(caller, v) for v in views)
 
     def table(self, caller: Caller, name: str) -> Entry:

@@ -24,9 +24,12 @@ from foresum.model.api import (
     TableInfo,
     TableOptions,
 )
+from foresum.model.codec import decode, encode
 from foresum.model.control import Story
 from foresum.model.errors import Unavailable
 from foresum.model.job import Progress, Request
+from foresum.model.snapshot import Manifest
+from foresum.model.withholding import Withholding
 
 R = TypeVar("R")
 JobAction = Literal["read", "cancel", "delete"]
@@ -135,12 +138,17 @@ class Stowed(Struct, frozen=True):
 
     inline: bytes
     blob: str
+    withholding: Withholding | None = None
+    """What the one who asked is not to be shown."""
 
     async def read(self, fetch: Callable[[str], Awaitable[bytes]]) -> bytes:
         try:
-            return await fetch(self.blob) if self.blob else zlib.decompress(self.inline)
+            data = await fetch(self.blob) if self.blob else zlib.decompress(self.inline)
         except zlib.error as error:
             raise Unavailable(f"this copy of a snapshot is damaged: {error}") from error
+        return (
+            encode(self.withholding.applied(decode(data, Manifest))) if self.withholding else data
+        )
 
 
 class NextSnapshot(AboutJob[tuple[Stowed | None, Progress]], frozen=True):

@@ -7,13 +7,14 @@ from msgspec.structs import replace
 from foresum.model.access import WITHHELD
 from foresum.model.entry import Entry
 from foresum.model.job import EDITION, ColumnsByTable, Job, Pin, Request
+from foresum.model.withholding import STALE
 
 
 def staleness(entry: Entry, visible: ColumnsByTable) -> tuple[str, ...]:
     why = entry.refresh_problem and (
         WITHHELD if entry.name.lower() in visible else entry.refresh_problem
     )
-    return (f"{entry.name} may differ from its files: {why}",) if why else ()
+    return (f"{entry.name}{STALE}{why}",) if why else ()
 
 
 def large_of(entries: dict[str, Entry]) -> list[Entry]:

@@ -18,6 +18,7 @@ from foresum.model.api import JobInfo
 from foresum.model.control import Story
 from foresum.model.errors import Denied, NotFound
 from foresum.model.job import Job, Progress
+from foresum.model.withholding import HIDDEN_VIEW, Withholding
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +36,7 @@ class JobAnswers:
             service.CancelJob: self._cancel,
             service.DeleteJob: self._delete,
             service.NextSnapshot: self._next,
-            service.GetSnapshot: lambda _, ask: jobs.snapshot(ask.id, ask.version),
+            service.GetSnapshot: self._snapshot,
             service.CheckBlob: lambda _, ask: jobs.require_blob(ask.caller, ask.id, ask.blob),
             service.GetTableVersion: self._table_version,
             service.GetStory: self._story,
@@ -87,11 +88,26 @@ class JobAnswers:
         self, _: Visit, ask: service.NextSnapshot
     ) -> tuple[service.Stowed | None, Progress]:
         stowed, progress = await self._jobs.next(ask.id, ask.after, ask.wait)
-        return stowed, self._progress(ask.caller, self._jobs.known(ask.id).job, progress)
+        job = self._jobs.known(ask.id).job
+        shown = stowed and self._shown(ask.caller, job, stowed)
+        return shown, self._progress(ask.caller, job, progress)
+
+    async def _snapshot(self, _: Visit, ask: service.GetSnapshot) -> service.Stowed:
+        stowed = await self._jobs.snapshot(ask.id, ask.version)
+        return self._shown(ask.caller, self._jobs.known(ask.id).job, stowed)
+
+    def _shown(self, caller: Caller, job: Job, stowed: service.Stowed) -> service.Stowed:
+        may_know_plan = self._access.may_know_plan(caller, job)
+        if may_know_plan and not self._access.is_limited(caller, job):
+            return stowed
+        whole = frozenset(map(str.lower, self._access.read_whole(caller, job)))
+        return replace(stowed, withholding=Withholding(whole, may_know_plan))
 
     async def _story(self, _: Visit, ask: service.GetStory) -> Story:
         story = await self._jobs.story(ask.id)
-        if not self._access.is_limited(ask.caller, job := self._jobs.known(ask.id).job):
+        if not self._access.may_know_plan(ask.caller, job := self._jobs.known(ask.id).job):
+            return replace(story, events=[replace(e, text=HIDDEN_VIEW) for e in story.events])
+        if not self._access.is_limited(ask.caller, job):
             return story
         hidden = set[str]()
         for entry in filter(None, map(self._access.entry, names_of(job))):
@@ -136,7 +152,9 @@ class JobAnswers:
         )
 
     def _progress(self, caller: Caller, job: Job, progress: Progress) -> Progress:
-        """An error may quote the rows."""
+        """An error may quote the rows, and after its first line the spelled-out query."""
+        if progress.message and not self._access.may_know_plan(caller, job):
+            progress = replace(progress, message=progress.message.partition("\n")[0])
         if not (progress.message and self._access.is_limited(caller, job)):
             return progress
         may_read = self._access.may_read_job(caller, job)

@@ -1,0 +1,46 @@
+"""What is taken out of a manifest for one who may read its job, but not all that lies behind it."""
+
+import pyarrow as pa
+from msgspec import Struct
+from msgspec.structs import replace
+
+from foresum.model.access import WITHHELD
+from foresum.model.snapshot import Answer, Manifest, StageSnapshot
+
+HIDDEN_VIEW = "(withheld, as it reads a view whose text is hidden from you)"
+STALE = " may differ from its files: "
+"""Between a table's name and the reason."""
+
+
+class Withholding(Struct, frozen=True):
+    whole: frozenset[str]
+    """The tables of which they may read every column, by name in lower case."""
+    may_know_plan: bool
+
+    def applied(self, manifest: Manifest) -> Manifest:
+        """They cannot verify it, so they need nothing of how it was made, which has expressions."""
+        answer = manifest.answer
+        if manifest.stages and answer.waiting_on and not self.may_know_plan:
+            answer = replace(answer, waiting_on=HIDDEN_VIEW)  # it names a stage's columns
+        return replace(
+            manifest,
+            answer=answer,
+            basis=b"",
+            resume=None,
+            demand=None,
+            stale=tuple(map(self._stale, manifest.stale)),
+            stages=list(map(self._stage, manifest.stages)),
+        )
+
+    def _stale(self, line: str) -> str:
+        table = line.partition(STALE)[0]
+        return line if table.lower() in self.whole else table + STALE + WITHHELD
+
+    def _stage(self, stage: StageSnapshot) -> StageSnapshot:
+        manifest = self.applied(stage.manifest)
+        if self.may_know_plan:
+            return replace(stage, manifest=manifest)
+        answer = Answer(pa.table({}), [], manifest.answer.ready)
+        manifest = replace(manifest, names=[], measures=[], subtotals=[], answer=answer)
+        request = replace(stage.request, sql=HIDDEN_VIEW, targets={})
+        return replace(stage, request=request, lookups={}, manifest=manifest, has_rows=False)

@@ -10,4 +10,5 @@ and rightly took its files for deleted. The shell inherited an ignored SIGINT.
 
 **Fix.** `tests/tables/disks.py` pauses the workers for those two steps. The shell starts with SIGINT's default action.
 
-**Test.** Those in `tests/tables/test_following.py`, `tests/tables/test_freshness.py` and `tests/cli/test_reading.py`.
+**Test.** Those in `tests/tables/test_following.py`, `tests/tables/test_freshness.py`, `tests/purge/test_returning.py`
+and `tests/cli/test_reading.py`.

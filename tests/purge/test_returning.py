@@ -9,6 +9,7 @@ import foresum
 from faults.decoding import files_with
 from tests.purge import test_leftovers
 from tests.purge.test_leftovers import ERASED, is_over, purge, put, stop
+from tests.tables.disks import unmount
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting)")
@@ -266,8 +267,7 @@ def test_a_narrower_source_bars_no_live_worker(cluster, db):
 @pytest.mark.parametrize("is_dropped_first", [False, True])
 def test_a_lost_folder_bars_none_beside_it(cluster, db, is_dropped_first):
     folder = spread(cluster, db, name := f"beside{is_dropped_first}")
-    away = folder.rename(cluster.nodes[2].folder / name)
-    folder.mkdir()
+    away = unmount(cluster, folder, cluster.nodes[2].folder / name)
     table = db.table(name).refresh(forget_absent=True)
     if not is_dropped_first:
         purge(db, name)
@@ -287,8 +287,7 @@ def test_a_file_that_the_table_has_taken_back_may_move_with_its_folder(cluster, 
     for folder in first, second:
         put(folder / "disk/old/b.parquet", ["kept"])
     table = db.add_table("moved", "workers:moved")
-    away = (second / "disk").rename(cluster.nodes[2].folder / "moved")
-    (second / "disk").mkdir()
+    away = unmount(cluster, second / "disk", cluster.nodes[2].folder / "moved")
     table.refresh()
     purge(db, "moved")
     away.rename(second / "disk")
@@ -303,8 +302,7 @@ def test_a_file_that_the_table_has_taken_back_may_move_with_its_folder(cluster, 
 
 def test_a_disk_that_came_back_before_the_purge_is_not_barred(cluster, db):
     folder = spread(cluster, db, "back")
-    away = folder.rename(cluster.nodes[2].folder / "back")
-    folder.mkdir()
+    away = unmount(cluster, folder, cluster.nodes[2].folder / "back")
     db.table("back").refresh(forget_absent=True).drop()
     away.rename(folder)
     table = db.add_table("back", "workers:back")

@@ -461,3 +461,19 @@ FROM upload GROUP BY zip;
 -- tied lists of a union, whose filters differ
 SELECT list(name«¦ ORDER BY name») FILTER (id % 2 = 0) AS a,
   list(id«¦ ORDER BY CASE WHEN id % 2 = 0 THEN name END, id») FILTER (id % 3 > 0) AS b FROM u;
+
+-- a tied pick whose partner a star excludes
+SELECT * EXCLUDE (a) FROM (SELECT k, first(name ORDER BY zip) AS a, first(-id ORDER BY zip«¦, -id») AS b FROM events GROUP BY k);
+
+-- a star that excludes one of two picks of one name
+SELECT * EXCLUDE (a) FROM (SELECT first(name ORDER BY zip«¦, name») AS b, count(*) AS a,
+  first(-id ORDER BY zip«¦, name, -id») AS a FROM events GROUP BY k);
+
+-- a sorted subquery's failing cast that a star excludes
+SELECT * EXCLUDE (n) FROM (SELECT id, «name::INT¦1» AS n FROM upload ORDER BY id LIMIT 3);
+
+-- JSON among a stage's texts
+SELECT count(*) FROM events WHERE to_json(k) IN (SELECT if(k < 3, k::VARCHAR, 'other') FROM archive GROUP BY 1);
+
+-- JSON, by its alias, among a stage's numbers
+SELECT to_json(name) AS j, count(*) FROM events WHERE j NOT IN (SELECT zip FROM archive) GROUP BY 1;

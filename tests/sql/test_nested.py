@@ -54,6 +54,11 @@ def test_it_gives_duckdbs_answer(places, case):
         ("SELECT last(DISTINCT k) FROM (FROM events ORDER BY id)", "last"),
         ("SELECT list(id) FROM ((FROM events ORDER BY k) UNION ALL FROM archive)", "sorted arms"),
         ("FROM tiers t LEFT JOIN LATERAL (FROM events WHERE k = t.k) ON true", "not supported"),
+        ("FROM (SELECT max(ts), (SELECT min(ts)) FROM events), (SELECT count(*) FROM u)", "outer"),
+        (
+            "FROM (SELECT max(COLUMNS(*)) FROM (SELECT ts, id FROM events)), (FROM u LIMIT 1)",
+            "COLUMNS",
+        ),
         ("SELECT e FROM events e", "no column e"),
         (EXISTS.format("(SELECT max(a.id))", ""), "This correlated subquery"),
         (EXISTS.format("1", "ORDER BY sum(id)"), "This correlated subquery"),

@@ -6,10 +6,12 @@ joined result of one row gives its values to the filter.
 """
 
 from collections.abc import Iterator, Set
+from contextlib import suppress
 
 from foresum.engine import literal
+from foresum.model.errors import QueryError
 from foresum.model.types import INTEGERS
-from foresum.sql.drafting import Drafter, become, is_subquery, outermost
+from foresum.sql.drafting import Drafter, become, clauses, is_subquery, outermost
 from foresum.sql.join import shared_names
 from foresum.sql.parse import Node, children, table_key, walk
 
@@ -24,12 +26,16 @@ class Constants:
         self._drafter, self._stages, self._awaited = drafter, stages, awaited
 
     def write_into(self, query: Node) -> None:
+        sources: dict[int, Node] = {}
         for node in walk(query):
             if node.get("type") == "SELECT_NODE":
+                own = outermost({"from": node["from_table"], "rest": clauses(node)}, is_subquery)
+                sources |= {id(each): node["from_table"] for each in own}
                 for join, source in list(_joined(node["from_table"])):
                     self._row(node, join, source)
             elif is_subquery(node) and self._is_of_results(node["subquery"]["node"]):
-                constant = self._list(node) if node["subquery_type"] == "ANY" else self._value(node)
+                is_list, rows = node["subquery_type"] == "ANY", sources.get(id(node))
+                constant = self._list(node, rows) if is_list else self._value(node)
                 if constant:
                     become(node, constant | {"alias": node["alias"]})
 
@@ -50,7 +56,16 @@ class Constants:
         text = None if self._is_awaited(as_text) else drafter.run(as_text)[0][0].as_py()
         return drafter.value(f"CAST({_constant(text, column.type)} AS {column.type})")
 
-    def _list(self, subquery: Node) -> Node | None:
+    def _may_be_json(self, value: Node, source: Node | None) -> bool:
+        """DuckDB compares JSON with a subquery's values by other rules than with a list's."""
+        drafter = self._drafter
+        with suppress(QueryError):  # it uses an alias, or an outer query's column
+            if source:
+                columns = drafter.columns(drafter.query("SELECT _0 FROM _1", value, source))
+                return any(column.type == "JSON" for column in columns)
+        return True
+
+    def _list(self, subquery: Node, source: Node | None) -> Node | None:
         drafter, inner = self._drafter, subquery["subquery"]["node"]
         first, *others = drafter.columns(inner)
         is_plain = first.type in (*INTEGERS, "VARCHAR", "DATE") and not others
@@ -58,6 +73,7 @@ class Constants:
             subquery["comparison_type"] != "COMPARE_EQUAL"
             or not is_plain
             or self._is_awaited(inner)
+            or self._may_be_json(subquery["child"], source)
         ):
             return None
         listing = f"SELECT DISTINCT v::VARCHAR FROM _0 AS r(v) ORDER BY 1 LIMIT {LONGEST_LIST + 1}"

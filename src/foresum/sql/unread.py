@@ -60,7 +60,18 @@ def unread_below(select: Node, unread: Names) -> Names:
     if any(star[part] for star in stars for part in ("columns", "replace_list", "rename_list")):
         return Names()
     computed = Names().union(*(_computed(leaf) for leaf in _subqueries(select)))
-    return (computed & unread if stars else computed) - names
+    return (computed & (unread | _excluded(select, stars)) if stars else computed) - names
+
+
+def _excluded(select: Node, stars: list[Node]) -> Names:
+    """What all these stars leave out, unless a subquery may have a second column of that name."""
+    names = Names.intersection(*(Names(map(table_key, star["exclude_list"])) for star in stars))
+    for leaf in _subqueries(select):
+        own = list(map(name_of, leaf["subquery"]["node"].get("select_list", ())))
+        if not own or "" in own or leaf["column_name_alias"]:
+            return Names()
+        names = Names(name for name in names if own.count(name) < 2)
+    return names
 
 
 def unread_items(select: Node, unread: Names) -> list[Node]:

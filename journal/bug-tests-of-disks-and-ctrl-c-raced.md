@@ -12,3 +12,6 @@ and rightly took its files for deleted. The shell inherited an ignored SIGINT.
 
 **Test.** Those in `tests/tables/test_following.py`, `tests/tables/test_freshness.py`, `tests/purge/test_returning.py`
 and `tests/cli/test_reading.py`.
+
+The test of a restored copy paused a worker for 4 of the 6 s after which its unwatched table is stale, so a second's delay
+failed it. It now waits for the next check, and meanwhile allows only that reason for staleness.

@@ -213,6 +213,12 @@ def test_a_restored_copy_is_set_aside_until_it_is_proved_the_same(cluster, db, n
         assert not job.snapshot().stale and table.chunks[0].id == 0
         return len(table.chunks[0].holders)
 
+    def is_checked():
+        """The pause alone may use up an unwatched table's 6 s."""
+        info = db.table(name).info
+        assert not info.stale or info.stale.endswith("listing them takes too long")
+        return cluster.is_watched or info.checked > resumed
+
     witness, restored = (node.folder / "chunks" / name / "a.parquet" for node in cluster.nodes[1:])
     for path in (witness, restored):
         write(path, {"x": np.arange(1_500_000)}, **PLAIN)
@@ -223,6 +229,8 @@ def test_a_restored_copy_is_set_aside_until_it_is_proved_the_same(cluster, db, n
         shutil.copy(witness, draft := restored.with_name(".draft"))
         draft.rename(restored)
         time.sleep(4)
+    resumed = time.time()
+    eventually(is_checked)
     eventually(lambda: holders() == 2)
 
 

@@ -31,7 +31,7 @@ from foresum.model.codec import decode
 from foresum.model.entry import TABLES, Entry, closed_key, grants_key, key_of
 from foresum.model.entry import View as StoredView
 from foresum.model.errors import Denied, NotFound
-from foresum.model.job import Job
+from foresum.model.job import ColumnsByTable, Job
 from foresum.model.service import JobAction
 from foresum.sql.parse import GIVEN_SCHEMAS, table_key
 
@@ -153,9 +153,9 @@ class Access:
     def private_sources(self, job: Job) -> list[Seen]:
         """The tables that it reads which were private at submit, or have been since.
 
-        Why one is stale is told by the job, and is no part of its rows.
+        Why one is stale is told by the job, and is no part of its rows. Nor are borrowed categories.
         """
-        sources = seen_in(replace(job, makes=None, stale=()))
+        sources = seen_in(replace(job, makes=None, stale=(), loans=()))
         return [seen for seen in sources if self._in_force(seen.table, seen.guard).private]
 
     def has_limits(self, caller: Caller) -> bool:
@@ -289,7 +289,14 @@ def _by_grantee(stored: bytes, guard: str) -> Mapping[tuple[str, str], Grant]:
 
 def _columns_read(job: Job, table: str) -> tuple[str, ...] | None:
     """None is all. Why a table is stale may quote any column that the job's user could read."""
-    return job.reads[table] if table in job.reads and not job.stale else job.visible.get(table)
+    if table not in job.reads or job.stale:
+        return job.visible.get(table)
+    taken = (loan for loan in job.loans if _reads_any(job, loan.takers))
+    return *job.reads[table], *(column for loan in taken for column in loan.givers.get(table, ()))
+
+
+def _reads_any(job: Job, columns: ColumnsByTable) -> bool:
+    return any(not {*own}.isdisjoint(job.reads.get(table, own)) for table, own in columns.items())
 
 
 def may_change(caller: Caller, entry: Entry) -> bool:

@@ -69,6 +69,13 @@ class NewRows(NamedTuple):
     """The ledger's revision at submit. The table must not have been written after it."""
 
 
+class Loan(Struct, frozen=True):
+    """Ordered categories that a job gives to columns which lack them, so that all compare."""
+
+    takers: ColumnsByTable
+    givers: ColumnsByTable
+
+
 class Job(Struct, frozen=True):
     """The part of a job that changes only if it moves to a newer version of a table."""
 
@@ -120,6 +127,8 @@ class Job(Struct, frozen=True):
     """Of a stage: whether only its exact answer is of use."""
     originals: dict[str, str] = {}
     """Of each lookup that it reads a copy of, with a wider ENUM, the blob id that was copied."""
+    loans: tuple[Loan, ...] = ()
+    """Whose categories those ENUMs list."""
 
     @property
     def pins(self) -> list[Pin]:

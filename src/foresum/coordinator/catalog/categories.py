@@ -19,6 +19,7 @@ import pyarrow as pa
 
 from foresum.model.crossing import STORED
 from foresum.model.errors import TableError
+from foresum.model.job import ColumnsByTable, Loan
 from foresum.model.lexing import literal, statements
 from foresum.model.nesting import children
 from foresum.model.scales import mark
@@ -126,6 +127,30 @@ def changes(
     return dict(found)
 
 
+def loans(
+    schemas: Mapping[str, pa.Schema],
+    types: Mapping[str, Mapping[str, str]],
+    changes: Mapping[str, Changes],
+) -> tuple[Loan, ...]:
+    """One for each list of categories that these changes draw on. `types` are of other tables."""
+    takers, givers = (defaultdict[str, ColumnsByTable](dict) for _ in range(2))
+
+    def note(found: dict[str, ColumnsByTable], table: str, column: str, own: Spelling) -> None:
+        parts = (p for each in own for p in (_spelt(each) if isinstance(each, str) else [each]))
+        for whole in {part.whole for part in parts}:
+            found[whole][table.lower()] = (*found[whole].get(table.lower(), ()), column)
+
+    for table, schema in schemas.items():
+        for place, spelling in changes.get(table, ()):
+            note(takers, table, schema.field(place).name, spelling)
+        for field in schema:
+            note(givers, table, field.name, _spelling_or_type(field))
+    for table, columns in types.items():
+        for column, kind in columns.items():
+            note(givers, table, column, [kind])
+    return tuple(Loan(takers[whole], givers[whole]) for whole in sorted(takers))
+
+
 def changed(rows: pa.Table, changes: Changes) -> pa.Table:
     for place, spelling in changes:
         text = "".join(each if isinstance(each, str) else each.sql() for each in spelling)
@@ -201,8 +226,11 @@ def _spelt(sql: str) -> Iterator[Part]:
 def _unparted(schema: pa.Schema) -> Iterator[str]:
     """What its columns' types say besides their parts."""
     for field in schema:
-        spelling = _spelling(field) or [(field.metadata or {}).get(STORED, b"").decode()]
-        yield from (each for each in spelling if isinstance(each, str))
+        yield from (each for each in _spelling_or_type(field) if isinstance(each, str))
+
+
+def _spelling_or_type(field: "pa.Field") -> Spelling:
+    return _spelling(field) or [(field.metadata or {}).get(STORED, b"").decode()]
 
 
 def _whole(every: list[str]) -> Part:

@@ -27,7 +27,7 @@ from foresum.model.api import Outline
 from foresum.model.codec import encode, table_from_bytes, table_to_bytes
 from foresum.model.entry import Entry, View
 from foresum.model.errors import Error, TableError
-from foresum.model.job import Request
+from foresum.model.job import Loan, Request
 from foresum.model.service import TableColumns
 from foresum.model.table import Table
 from foresum.sql.intake import sql_types
@@ -151,24 +151,25 @@ class Columns:
         sql: str,
         makes_table: bool,
         tables: Iterable[tuple[Caller, Entry]] = (),
-    ) -> dict[str, str]:
+    ) -> tuple[dict[str, str], tuple[Loan, ...]]:
         """By name, copies of those with an ENUM that lacks categories of another that it may meet.
 
         `tables` are the job's tables of files, which may have an ENUM as a stated type.
         """
         schemas = {name: await self._schema(lookup) for name, lookup in uploads.items()}
         if categories.are_whole(schemas.values()):
-            return {}
-        types = {kind for table in tables for kind in (await self.visible(*table)).values()}
-        copies = {}
-        for name, changes in categories.changes(schemas, sql, types, makes_table).items():
+            return {}, ()
+        stated = {entry.name: await self.visible(caller, entry) for caller, entry in tables}
+        types = {kind for columns in stated.values() for kind in columns.values()}
+        copies, by_table = {}, categories.changes(schemas, sql, types, makes_table)
+        for name, changes in by_table.items():
             key = uploads[name], hashlib.sha256(encode(changes)).digest()
             if (blob := self._widened.get(key, "")) not in named:
                 rows = table_from_bytes(await self._blobs.get(uploads[name]))
                 data = await asyncio.to_thread(table_to_bytes, categories.changed(rows, changes))
                 blob = self._widened[key] = await self._blobs.put(data, OWNER)
             copies[name] = blob
-        return copies
+        return copies, categories.loans(schemas, stated, by_table)
 
     async def with_parts(self, rows: pa.Table, lookups: Iterable[str]) -> pa.Table:
         """A made table's rows, whose ENUMs stay comparable as those that its query read are.

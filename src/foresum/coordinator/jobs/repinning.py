@@ -82,9 +82,9 @@ class Repinning:
             job = await self._with_lookup(job, name)
         if own := {name: blob for name, blob in job.lookups.items() if not is_given(name)}:
             widened = self._catalog.columns.widened
-            copies = await widened(own, self._named, job.request.sql, bool(job.makes))
+            copies, loans = await widened(own, self._named, job.request.sql, bool(job.makes))
             originals = {name: own[name] for name in copies} | job.originals
-            job = replace(job, lookups=job.lookups | copies, originals=originals)
+            job = replace(job, lookups=job.lookups | copies, originals=originals, loans=loans)
         return replace(job, edition=EDITION, reads={})
 
     async def _with_lookup(self, job: Job, name: str) -> Job:

@@ -400,8 +400,9 @@ class Submits:
         uploads = {n: b for n, b in lookups.items() if entries[n].is_lookup and not is_given(n)}
         tables = [(caller, entry) for entry in entries.values() if entry.table]
         widened = self._catalog.columns.widened
-        copies = await widened(uploads, self._named, request.sql, makes_table, tables)
-        job, lookups = replace(job, originals={n: uploads[n] for n in copies}), lookups | copies
+        copies, loans = await widened(uploads, self._named, request.sql, makes_table, tables)
+        job = replace(job, originals={n: uploads[n] for n in copies}, loans=loans)
+        lookups |= copies
         return replace(job, lookups=lookups, groups=tuple(sorted(caller.groups)), visible=visible)
 
     def _visible(self, caller: Caller, entries: Iterable[Entry]) -> ColumnsByTable:

@@ -57,7 +57,7 @@ class RecountAnswers:
             job = replace(job, visible={})
         if not (caller.manages_all_jobs or caller.user == job.user):
             job = replace(job, groups=(), visible={})
-        return replace(inputs.compiled, job=replace(job, makes=None))
+        return replace(inputs.compiled, job=replace(job, makes=None, loans=()))
 
     async def _recount(self, visit: Visit, ask: RunRecount) -> bytes:
         job, inputs = await self._load(visit, ask.id, ask.stage)

@@ -7,6 +7,8 @@ import click
 from foresum.cli.options import POSITIVE, Address, with_address
 from foresum.cli.purge import purge
 
+Words = tuple[str, ...]
+
 
 @click.group()
 def tables() -> None:
@@ -109,26 +111,30 @@ def drop(address: Address, name: str) -> None:
 @tables.command()
 @click.argument("name")
 @click.argument("reader", metavar="[USER]", required=False)
-@click.option("--group", help="In place of USER. All are in the group everyone.")
-@click.option("--columns", metavar="NAME,...", help="Only these columns.")
-@click.option("--without", metavar="NAME,...", help="Only the other columns that it has now.")
+@click.option("--group", multiple=True, help="In place of USER. All are in the group everyone.")
+@click.option("--columns", multiple=True, metavar="NAME,...", help="Only these columns.")
+@click.option(
+    "--without", multiple=True, metavar="NAME,...", help="Only the other columns that it has now."
+)
 @with_address
-def grant(
-    address: Address, name: str, reader: str | None, group: str | None, **limits: str | None
-) -> None:
+def grant(address: Address, name: str, reader: str | None, group: Words, **limits: Words) -> None:
     """Let a user or a group read a private table, and the jobs that read it."""
-    columns = {option: _names(text) for option, text in limits.items() if text is not None}
-    address.connect().grant(name, reader, group=group, **columns)
+    columns = {option: _names(",".join(texts)) for option, texts in limits.items() if texts}
+    db = address.connect()
+    for each in group or [None]:
+        db.grant(name, reader, group=each, **columns)
 
 
 @tables.command()
 @click.argument("name")
 @click.argument("reader", metavar="[USER]", required=False)
-@click.option("--group", help="In place of USER.")
+@click.option("--group", multiple=True, help="In place of USER.")
 @with_address
-def revoke(address: Address, name: str, reader: str | None, group: str | None) -> None:
+def revoke(address: Address, name: str, reader: str | None, group: Words) -> None:
     """Undo a grant, for earlier jobs too."""
-    address.connect().revoke(name, reader, group=group)
+    db = address.connect()
+    for each in group or [None]:
+        db.revoke(name, reader, group=each)
 
 
 def _names(text: str) -> list[str]:

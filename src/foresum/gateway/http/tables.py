@@ -27,7 +27,7 @@ from foresum.gateway.tokens import checked_name
 from foresum.model import service
 from foresum.model.access import Grant
 from foresum.model.api import KEY_HEADER, NewTable, Sharing, TableOptions
-from foresum.model.errors import Refused, Unavailable
+from foresum.model.errors import QueryError, Refused, Unavailable
 from foresum.model.purge import GetPurge, PurgeTable
 
 TABLE = "/v1/tables/{name:[^/]+}"
@@ -77,11 +77,13 @@ async def get_revision(request: web.Request) -> web.Response:
 
 @routes.put(TABLE)
 async def add(request: web.Request) -> web.Response:
+    _require_no_query(request)
     return await _write(request, service.AddTable, await body_of(request, NewTable))
 
 
 @routes.patch(TABLE)
 async def alter(request: web.Request) -> web.Response:
+    _require_no_query(request)
     return await _write(request, service.AlterTable, await body_of(request, TableOptions))
 
 
@@ -128,7 +130,8 @@ async def drop(request: web.Request) -> web.Response:
 @routes.delete(TABLE + "/groups/{group:[^/]+}")
 async def share(request: web.Request) -> web.Response:
     user, group = (checked_name(request.match_info.get(key, "")) for key in ("user", "group"))
-    is_granted = request.method == "PUT"
+    if is_granted := request.method == "PUT":
+        _require_no_query(request)
     asked = await body_of(request, Sharing) if is_granted and await request.read() else Sharing()
     return await _write(request, service.ShareTable, Grant(user, group, asked.columns), is_granted)
 
@@ -141,6 +144,12 @@ async def purge(request: web.Request) -> web.Response:
 @routes.get(TABLE + "/purge")
 async def get_purge(request: web.Request) -> web.Response:
     return reply(await ask(request, GetPurge(request[CALLER], request.match_info["name"])))
+
+
+def _require_no_query(request: web.Request) -> None:
+    """To ignore `?private=true` or `?columns=` would share more than was meant."""
+    if request.query:
+        raise QueryError("bad request: this route takes its options in the body, not in the URL")
 
 
 async def _write(

@@ -119,3 +119,17 @@ def test_what_went_into_a_table_between_is_as_the_job_read_it(cluster, ann, sour
         cluster.nodes[1].start()
     assert job.result(120)[0].to_pylist() == [9]
     assert ann.table(name).info.readers == ()
+
+
+def test_anothers_table_that_takes_a_sources_name_is_a_new_source(cluster, ann, name):
+    ann.upload(staff := f"{name}_staff", rows := pa.table({"pay": [9]}))
+    make(ann, name, nightly := f"SELECT pay FROM {staff}")
+    ann.grant(name, "bob")
+    ann.table(staff).drop()
+    ann.upload(staff, rows)
+    assert make(ann, name, nightly) == ("bob",)
+    ann.table(staff).drop()
+    with foresum.connect(cluster.url, "eve") as eve:
+        eve.upload(staff, rows)
+        eve.grant(staff, "ann")
+    assert make(ann, name, nightly) == ()

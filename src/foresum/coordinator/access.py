@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from foresum.coordinator.reach import tables_of
 from foresum.engine import quote
 from foresum.ledger import View
-from foresum.model.access import EVERYONE, Caller, Grant, Grants, Guard, Seen
+from foresum.model.access import EVERYONE, Caller, Grant, Grants, Guard, Seen, Source
 from foresum.model.codec import decode
 from foresum.model.entry import TABLES, Entry, closed_key, grants_key, key_of
 from foresum.model.entry import View as StoredView
@@ -135,9 +135,7 @@ class Access:
         tables = tables_of(job)
         return [name for name, guard in tables if self._allowed_pinned(caller, name, guard) is None]
 
-    def grants_to_keep(
-        self, old: Entry, job: Job
-    ) -> tuple[tuple[tuple[str, str], ...], list[Grant]]:
+    def grants_to_keep(self, old: Entry, job: Job) -> tuple[tuple[Source, ...], list[Grant]]:
         """The `made_from` and the grants of the table that a job makes in place of `old`.
 
         A grant passes on only the private columns that the table was made from when it was given.
@@ -153,7 +151,7 @@ class Access:
     def private_sources(self, job: Job) -> list[Seen]:
         """The tables that it reads which were private at submit, or have been since.
 
-        Why one is stale is told by the job, and is no part of its rows. Nor are borrowed categories.
+        Why one is stale is told by the job, and is no part of its rows. Nor are its loans.
         """
         sources = seen_in(replace(job, makes=None, stale=(), loans=()))
         return [seen for seen in sources if self._in_force(seen.table, seen.guard).private]
@@ -250,19 +248,19 @@ def given_guard(name: str, caller: Caller, shown: Iterable[Seen]) -> Guard:
 
 
 def made_from(
-    name: str, job: Job, sources: Iterable[Seen], besides: Iterable[tuple[str, str]] = ()
-) -> tuple[tuple[str, str], ...]:
+    name: str, job: Job, sources: Iterable[Seen], besides: Iterable[Source] = ()
+) -> tuple[Source, ...]:
     """With all that went into any of them that a query made, as the job read it."""
-    pairs = set(besides)
+    found = set(besides)
     for seen in sources:
-        pairs.update(_pairs(seen), job.made_from.get(seen.table.lower(), ()))
-    return tuple(sorted(pair for pair in pairs if pair[0] != name.lower()))
+        found.update(_sources(seen), job.made_from.get(seen.table.lower(), ()))
+    return tuple(sorted(each for each in found if each.table != name.lower()))
 
 
-def _pairs(seen: Seen) -> set[tuple[str, str]]:
+def _sources(seen: Seen) -> set[Source]:
     """A count of its rows is the empty name. A `*` is for unknown ones, and stands for no other."""
     columns = ["*"] if seen.columns is None else ["", *seen.columns]
-    return {(seen.table.lower(), column) for column in columns}
+    return {Source(seen.table.lower(), seen.guard.owner, column) for column in columns}
 
 
 def _holder(grant: Grant) -> Caller:

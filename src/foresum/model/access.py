@@ -1,5 +1,7 @@
 """Who may read a table, as the ledger records it. `foresum.coordinator.access` has the rules."""
 
+from typing import NamedTuple
+
 from msgspec import Struct
 
 EVERYONE = "everyone"
@@ -50,6 +52,15 @@ class Guard(Struct, frozen=True, omit_defaults=True):
     """Whether this era began under a release that keeps a private guard when its table goes."""
     shows: "tuple[Seen, ...]" = ()
     """Of a table that is given at submit: what one must be able to read, to be given its rows."""
+
+
+class Source(NamedTuple):
+    """A private column that went into a made table."""
+
+    table: str
+    owner: str
+    """Another's table may take the name of one that is dropped."""
+    column: str
 
 
 class Seen(Struct, frozen=True):

@@ -4,7 +4,7 @@ from urllib.parse import quote
 
 from msgspec import Struct
 
-from foresum.model.access import Guard
+from foresum.model.access import Guard, Source
 from foresum.model.errors import TableError
 from foresum.model.table import ReaderOptions
 
@@ -131,7 +131,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     """A view has no rows of its own."""
     is_retyped: bool = False
     """Of an upload: whether its columns have been given types that DuckDB reads rightly."""
-    made_from: tuple[tuple[str, str], ...] = ()
+    made_from: tuple[Source, ...] = ()
     """If a query made it, the private tables and columns that went into it. A `*` is unknown."""
 
     @property

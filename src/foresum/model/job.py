@@ -5,7 +5,7 @@ from typing import Annotated, Literal, NamedTuple
 from msgspec import Meta, Struct
 from msgspec.structs import asdict, replace
 
-from foresum.model.access import Caller, Guard
+from foresum.model.access import Caller, Guard, Source
 from foresum.model.parameters import Parameters
 from foresum.model.table import Layout
 
@@ -121,7 +121,7 @@ class Job(Struct, frozen=True):
     written: Request | None = None
     """What its user sent, if `request` is another: with views spelled out, for one."""
     makes: NewRows | None = None
-    made_from: dict[str, tuple[tuple[str, str], ...]] = {}
+    made_from: dict[str, tuple[Source, ...]] = {}
     """If it makes a table: by each made table that it reads, in lower case, what went into that."""
     is_input: bool = False
     """Of a stage: whether only its exact answer is of use."""

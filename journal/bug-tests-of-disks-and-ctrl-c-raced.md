@@ -15,3 +15,6 @@ and `tests/cli/test_reading.py`.
 
 The test of a restored copy paused a worker for 4 of the 6 s after which its unwatched table is stale, so a second's delay
 failed it. It now waits for the next check, and meanwhile allows only that reason for staleness.
+
+The test of a last line that must lie still waited for a second chunk. A file that was created 0.1 s before its first write
+is one while it is empty, so the test now waits for the row.

@@ -246,7 +246,7 @@ def test_a_last_line_that_is_written_by_turns_must_lie_still(db, name, tmp_path)
     (tmp_path / "a.csv").write_text("name,x\na,1\n")
     db.add_table(name, tmp_path, samples=False)
     (path := tmp_path / "b.csv").write_text("name,x\nb,2")
-    eventually(lambda: db.table(name).info.chunks == 2)
+    eventually(lambda: db.table(name).info.rows == 2)  # it may be a chunk while it is yet empty
     assert time.time() - path.stat().st_ctime >= 1
 
 

@@ -123,6 +123,22 @@ def test_no_list_of_columns_and_no_view_keeps_an_erased_category(cluster, db):
     assert files_with(ERASED, cluster.folder) == []
 
 
+def test_no_view_keeps_an_erased_field_name(cluster, db, tmp_path):
+    file, kept = tmp_path / "a.jsonl", '{"seen": {"bob": 1}}\n'
+    file.write_text(kept + kept.replace("bob", ERASED))
+    db.add_table("keyed", tmp_path)
+    db.upload("apart", pa.table({"n": [1]}))
+    for view, source in ("near", "keyed"), ("far", "near"), ("elsewhere", "apart"):
+        db.submit(f"CREATE VIEW {view} AS FROM {source}").result()
+    file.write_text(kept)
+    purge(db, "keyed")
+    assert files_with(ERASED, cluster.folder) == []
+    assert db.submit("FROM far").result().to_pylist() == [{"seen": {"bob": 1}}]
+    assert list(db.table("far").columns()) == ["seen"]
+    db.table("apart").drop()
+    assert list(db.table("elsewhere").columns()) == ["n"]
+
+
 def test_categories_keep_their_order_through_purges(cluster, db):
     kind = pl.Enum(["low", ERASED, "mid", "high"])
     was, now = pl.Series(["mid", "low"], dtype=kind), pl.Series(["high", "mid"], dtype=kind)

@@ -173,6 +173,41 @@ def test_the_next_build_learns_nothing_from_the_jobs_that_are_to_go(lone, db, tm
     assert files_with(PLANTED, lone.folder) == []
 
 
+@pytest.mark.parametrize("source", ["people JOIN teams USING (team)", "teams"])
+def test_another_table_and_its_jobs_keep_no_rollup_that_quotes_a_purged_job(
+    lone, db, tmp_path, source
+):
+    def rollups_serve(sql):
+        (job := db.submit(sql, reuse=False)).result()
+        return bool(job.snapshot().manifest.rolled)
+
+    for number in range(4):
+        write(tmp_path, number)
+    table = db.add_table("people", tmp_path).wait()
+    if source == "teams":
+        db.submit("CREATE VIEW teams AS FROM people").result()
+    else:
+        db.upload("teams", pa.table({"team": [f"team{n}" for n in range(12)]}))
+    sql = "SELECT team, sum(spend) FILTER (WHERE email <> '{}') FROM {} GROUP BY 1"
+    doomed, own = sql.format(PLANTED, source), sql.format("person1@example.com", "people")
+    for each in [doomed, own] * 3:
+        db.submit(each, reuse=False).result()
+    table.wait()
+    assert rollups_serve(doomed)
+    answer = (kept := db.submit(BY_TEAM)).result()
+    db.purge("teams")
+    assert files_with(PLANTED, lone.folder) == []
+    assert not backup_holds_it(lone, tmp_path / "after.tar")
+    assert db.job(kept.id).result() == answer
+    assert not db.job(kept.id).verify()
+    (tmp_path / "after.tar").unlink()
+    table.wait()
+    assert rollups_serve(own)
+    assert is_right(db, tmp_path)
+    assert files_with(PLANTED, lone.folder) == []
+    db.purge("people")  # later tests count its jobs
+
+
 def test_a_lone_coordinator_and_files_on_a_worker_that_is_down(lone, db, tmp_path):
     up, down = (node.folder / "chunks/people" for node in lone.nodes[1:])
     for number in range(4):

@@ -13,6 +13,9 @@ from foresum.coordinator.workers import Workers
 from foresum.ledger import MemoryLedger
 from foresum.model.entry import Entry
 from foresum.model.errors import QueryError, Unavailable
+from foresum.model.plan import Aggregate
+from foresum.model.purge import PURGE_CLEARED
+from foresum.model.rollup import WHOLE, Rollup
 from foresum.model.synopsis import Synopsis
 from foresum.model.tuning import RollupTuning
 from tests.tables.rig import add, write
@@ -26,13 +29,14 @@ class Scene:
         self.first, self.second = (
             upkeep.Upkeep(self.entries, workers, Traffic(RollupTuning())) for _ in range(2)
         )
+        self.views = {}
         self.builds: list[asyncio.Future[str]] = []
 
     async def build(self, workers, table, wanted, previous, conclude, **_):
         self.builds.append(asyncio.get_running_loop().create_future())
         marks = [await asyncio.shield(self.builds[-1])] * len(table.chunks)
         summaries = table.summaries.append_column("id", [table.ids]).append_column("by", [marks])
-        await conclude(Synopsis(summaries))
+        await conclude(Synopsis(summaries, views=self.views))
 
     async def publish(self, table) -> None:
         entry, revision = await self.entries.read("t")
@@ -74,6 +78,16 @@ async def test_a_build_under_way_is_left_alone(scene, monkeypatch):
     scene.builds[0].set_result("first")
     await scene.look(scene.second, until=lambda entry: entry.sampled)
     assert (len(scene.builds), await scene.marks()) == (1, ["first"])
+
+
+@pytest.mark.parametrize(("only", "is_kept"), [(None, True), ("t.x <> 7", False)])
+async def test_a_build_that_outlasts_a_purge_commits_no_sql_of_its_jobs(scene, only, is_kept):
+    measure = Aggregate("avg", 't."x"', "BIGINT", "DOUBLE", only)
+    scene.views = {"r": Rollup((), (), "", WHOLE, (measure,))}
+    scene.first._traffic.cleared = await scene.entries.ledger.commit({}, {PURGE_CLEARED: b""})
+    scene.builds[0].set_result("first")
+    entry = await scene.look(scene.first, until=lambda entry: entry.sampled or scene.builds[1:])
+    assert bool(entry.synopsis) == is_kept
 
 
 async def test_a_claim_is_kept_alive_until_its_synopsis_is_committed(scene, monkeypatch):

@@ -43,6 +43,14 @@ class Versions:
         self._kept[family] = value, min(max(size, LEAST_BYTES), KEPT_BYTES // 2)
         return value
 
+    async def head(self, blob: str, kind: type[V]) -> V:
+        """It may lack its chunks or packs, and its summaries."""
+        if not versions.is_root(blob):
+            return await self.load(blob, kind)
+        head = (await self.root(blob)).head
+        value: V = await self._shared(head, self._load_head, head, kind)
+        return value
+
     async def _shared(self, key: str, *recipe: Any) -> Any:
         """Callers who come while it is made wait for the same one."""
         if (value := self._alive.get(key)) is None:

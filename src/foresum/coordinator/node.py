@@ -41,6 +41,7 @@ from foresum.coordinator.planners.supervisor import Forked, Planners
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.cleaning import Cleaner
 from foresum.coordinator.purging.inspecting import Inspector
+from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.restoring import christen, why_closed
 from foresum.coordinator.retention import Retention
 from foresum.coordinator.service.dispatch import Door
@@ -64,7 +65,7 @@ from foresum.model.entry import Entry
 from foresum.model.errors import Error, Unavailable
 from foresum.model.lookups import GetLookup
 from foresum.model.machine import Hello
-from foresum.model.purge import PURGES, Purge
+from foresum.model.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.sql import table_names
 from foresum.system import take_precedence
 from foresum.tables.watching import Stirred
@@ -134,7 +135,8 @@ class Coordinator:
         catalog = self.catalog
         beginning = Beginning(*shared[:2], catalog.refresher, frozenset(members), catalog.enrol)
         cleaning = Inspector(*shared), self.planners, self._sweep, self._scrub
-        self._cleaner = Cleaner(name, folder, beginning, *cleaning)
+        unlearning = Unlearning(*shared[:2], catalog.traffic)
+        self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
         self._archive = Archive(config.audit, self.mirror, self.blobs)
         self._door = Door(name, self.store, self.catalog, self._tokens, self._recorder)
@@ -231,6 +233,8 @@ class Coordinator:
         for key, record in changes.items():
             if record and key.startswith(PURGES):
                 self.catalog.traffic.heed(decode(record.value, Purge))
+            elif key == PURGE_CLEARED:
+                self.catalog.traffic.cleared = record.revision if record else 0
             elif key.startswith(rules.SNAPSHOT):
                 id = key.removeprefix(rules.SNAPSHOT).rpartition("/")[0]
                 if record is None or id not in self.store.jobs:

@@ -12,6 +12,7 @@ from foresum.model.entry import Entry
 from foresum.model.purge import Purge
 from foresum.model.rollup import Demand
 from foresum.model.tuning import RollupTuning
+from foresum.synopses.rollups.forgetting import Text, texts_of
 
 RECENT_JOBS = 2000
 """Rollups are chosen from so many."""
@@ -38,6 +39,8 @@ class Traffic:
         self._tables: dict[str, dict[int, str]] = defaultdict(dict)
         self._insisted: dict[str, float] = {}
         self._is_purging: dict[str, bool] = {}
+        self.cleared = 0
+        """The revision of `PURGE_CLEARED`. All jobs that were purged by then are forgotten."""
 
     def note(self, job: str, submitted: float, demand: Demand, stage: int = 0) -> None:
         self._tables[job][stage] = table = demand.table.rpartition("/")[0]
@@ -55,6 +58,10 @@ class Traffic:
         jobs = sorted(self._of(entry), key=lambda job: job[0])[-RECENT_JOBS:]
         times = [self._insisted.get(entry.name.lower(), 0.0), *(at for at, _ in jobs[-1:])]
         return [demand for _, demand in jobs], max(times)
+
+    def asked(self, table: str) -> set[Text]:
+        """By all the jobs that are kept."""
+        return texts_of(demand for _, demand in self._jobs.get(table.lower(), {}).values())
 
     def is_due(self, entry: Entry) -> bool:
         if entry.reviewed is None:  # as in a table that was stored before there were views

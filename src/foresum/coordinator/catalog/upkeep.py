@@ -37,9 +37,11 @@ from foresum.coordinator.catalog.traffic import Traffic, settled_until
 from foresum.coordinator.workers import Workers
 from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Error, Fenced, TableError, Unavailable
+from foresum.model.purge import PURGE_CLEARED
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.synopses.lifecycle import Wanted
+from foresum.synopses.rollups.forgetting import quoting
 from foresum.synopses.rollups.layout import demand_key
 from foresum.system import Background
 
@@ -249,7 +251,7 @@ class Upkeep:
     async def _build(
         self, due: Entry, fence: dict[str, int], watch: _Watch, troubles: Troubles
     ) -> None:
-        name, began = due.name, time.monotonic()
+        name, began, cleared = due.name, time.monotonic(), self._traffic.cleared
         entry, _ = await self._entries.read(name)  # under the claim, so it has the last build
         if entry is None or not entry.wants_synopses or entry.lineage != due.lineage:
             raise Fenced(f"{name} is gone")
@@ -266,7 +268,7 @@ class Upkeep:
             done = built
             if is_final and wanted.review and demands and entry.built:
                 done = replace(built, settled_until=settled_until(time.monotonic() - began))
-            await self._commit(done, table, fence, synopsis, is_final, troubles)
+            await self._commit(done, table, fence, synopsis, is_final, troubles, cleared)
             watch.failing_since = None
 
         conclude = partial(commit, is_final=True)
@@ -331,7 +333,9 @@ class Upkeep:
         synopsis: Synopsis,
         is_final: bool,
         troubles: Troubles,
+        cleared: int,
     ) -> None:
+        """`cleared` is the last purge before the build. A later one may have taken its traffic."""
         for _ in range(TRIES):
             entry, revision = await self._entries.read(built.name)
             if entry is None or not entry.chunks or entry.lineage != built.lineage:
@@ -346,6 +350,10 @@ class Upkeep:
             if is_final:
                 new = replace(new, sampled=is_current, built=built.version, reviewed=built.reviewed)
                 new = replace(new, settled_until=built.settled_until)
-            if new == entry or await self._entries.write(new, revision, fence):
+            purged = self._traffic.cleared
+            if purged != cleared and quoting(synopsis, self._traffic.asked(built.name)):
+                raise Fenced(f"the rollups of {built.name} were chosen for jobs that are purged")
+            expect = fence | {PURGE_CLEARED: purged}
+            if new == entry or await self._entries.write(new, revision, expect):
                 return
         raise Fenced(f"{built.name} was dropped, replaced or taken over")

@@ -78,6 +78,10 @@ class JobStore:
                 self.jobs[id] = Status(job, progress)
                 if progress.state == "running":
                     self.running[id] = self.jobs[id]
+        for key, record in changes.items():  # a purge rewrites ended jobs, and not their progress
+            id = key.removeprefix(rules.JOB)
+            if record and id != key and id in self.jobs and rules.PROGRESS + id not in changes:
+                self.jobs[id] = self.jobs[id]._replace(job=decode(record.value, Job))
         for id in ids:
             if waiters := self._changed.pop(id, None):
                 waiters.set()

@@ -25,6 +25,7 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.purging import clearing
 from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.inspecting import Inspector, Tell
+from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.restoring import CLOSED, LEDGER_ID
 from foresum.ledger import BARRIERS, revision_of
 from foresum.model.codec import decode
@@ -44,6 +45,7 @@ class Cleaner:
     name: str
     folder: Path
     beginning: Beginning
+    unlearning: Unlearning
     inspector: Inspector
     planners: Planners
     sweep: Callable[[], Awaitable[None]]
@@ -132,6 +134,9 @@ class Cleaner:
         started = revision_of(self._view, barrier := BARRIERS + self.name)
         has_copied = started and any(purge.coordinators for purge in purges.values())
         if cleared and (self._cleaned != mark or has_copied):
+            while jobs := await self.unlearning.run():
+                tell(f"running jobs use a rollup that quotes a purged job: {in_brief(jobs)}")
+                await asyncio.sleep(RETRY_SECONDS)
             tell(f"{self.name} is sweeping its blobs and rewriting its ledger's files")
             await self.sweep()
             await self.scrub(cleared)

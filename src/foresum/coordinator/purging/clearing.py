@@ -107,6 +107,8 @@ def _blank(receipt: Receipt, table: str) -> Receipt:
     if entry and key_of(entry.name) == key_of(table):
         entry = replace(entry, warnings=(), drift=(0, ""), view=None, made_from=())
         entry = replace(entry, problem=None, delay=None, refresh_problem=None)
+    elif entry and entry.view:
+        entry = replace(entry, view=replace(entry.view, columns={}))
     return replace(receipt, entry=entry, failure=failure and replace(failure, message=PURGED))
 
 

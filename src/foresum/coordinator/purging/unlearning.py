@@ -1,0 +1,136 @@
+"""Taking from other tables and views what they have of a purged table and its jobs.
+
+Nothing records which jobs taught a rollup, and they may have expired. So a purge takes each rollup
+with SQL that no job which is kept has asked for. Any coordinator may do this, any number of times.
+A build that is under way checks its own commits: see `catalog.upkeep`.
+"""
+
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache, partial
+
+from msgspec.structs import replace
+
+from foresum.blobs import owner_of
+from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.traffic import Traffic
+from foresum.coordinator.catalog.upkeep import CLAIMS
+from foresum.coordinator.jobs import rules
+from foresum.coordinator.jobs.doomed import purge_of
+from foresum.coordinator.jobs.store import JobStore
+from foresum.ledger import Change, View, revision_of
+from foresum.model.codec import encode
+from foresum.model.entry import FENCE, Entry, is_name, key_of
+from foresum.model.errors import NotFound, Unavailable
+from foresum.model.job import Job
+from foresum.model.purge import PURGE_BEGUN, PURGES, purge_key
+from foresum.model.rollup import Rollup
+from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.model.versions import is_root, pack
+from foresum.synopses.rollups.forgetting import quoting, without
+
+AT_ONCE, MOST_BYTES = 25, 256 << 10
+"""Of the jobs in one commit. A larger job goes alone."""
+
+
+@dataclass
+class Unlearning:
+    entries: Entries
+    store: JobStore
+    traffic: Traffic
+
+    async def run(self) -> list[str]:
+        """Gives the running jobs that still use such a rollup. It is done once there are none."""
+        entries = await self.entries.all()
+        tables = {key_of(e.name) for e in entries if not e.view}
+        for entry in entries:
+            while not await self._mend(entry, tables):
+                now, _ = await self.entries.read(entry.name)
+                entry = now or Entry(name=entry.name)
+        await self.store.mirror.sync()
+        return await self._mend_jobs()
+
+    async def _mend(self, old: Entry, tables: set[str]) -> bool:
+        """False if the entry has changed since it was read."""
+        new, put = old, dict[str, bytes]()
+        if old.view and old.view.columns and not self._is_apart(old.view.reads, tables):
+            new = replace(old, view=replace(old.view, columns={}))  # they may name a JSON key
+        elif old.synopsis:
+            with suppress(NotFound):  # it has been replaced, or is lost
+                head = await self.entries.versions.head(old.synopsis, Synopsis)
+                if rollups := quoting(head, self.traffic.asked(old.name)).keys():
+                    synopsis = without(await self.entries.load(old.synopsis, Synopsis), rollups)
+                    table = await self.entries.load(old.table, Table)
+                    blob = await self.entries.store_synopsis(synopsis, table, old.synopsis)
+                    new = replace(old, synopsis=blob, sampled=False, reviewed=None)
+                    put = {CLAIMS + old.lineage: b"", FENCE: b""}  # stops its build, and submits
+        if not (old.view or old.synopsis):
+            return True
+        now, revision = await self.entries.read(old.name)
+        return now == old and (new is old or await self.entries.write(new, revision, put=put))
+
+    def _is_apart(self, reads: tuple[str, ...], tables: set[str]) -> bool:
+        """From every purge. A view that it reads may have read other tables when it was made."""
+        view = self.store.mirror.records
+        return all(is_name(n) and key_of(n) in tables and purge_key(n) not in view for n in reads)
+
+    async def _mend_jobs(self) -> list[str]:
+        """An ended job reads no rollup again, so its own synopsis loses only those measures."""
+        versions, asked, running = self.entries.versions, cache(self.traffic.asked), list[str]()
+        jobs = [job for job, _ in self.store.jobs.values()]
+        found: dict[str, dict[str, Rollup]] = {}
+        for blob, table in {p.synopsis: p.table for job in jobs for p in job.pins}.items():
+            with suppress(NotFound):
+                if blob and (head := await versions.head(blob, Synopsis)).has_rollups:
+                    name = (await versions.head(table, Table)).name
+                    found |= {blob: rollups} if (rollups := quoting(head, asked(name))) else {}
+        ended = []
+        for job in jobs:
+            if any(pin.synopsis in found for pin in job.pins):
+                running += [job.id] * (job.id in self.store.running)
+                ended += [job.id] * (job.id not in self.store.running)
+        while ids := [ended.pop() for _ in ended[:AT_ONCE]]:
+            fence, kept = revision_of(self.store.mirror.records, FENCE), self.store.jobs
+            some = [kept[id].job for id in ids if id in kept]
+            blobs = {pin.synopsis or "" for job in some for pin in job.pins} & found.keys()
+            copies = {blob: await self._copy(blob, found[blob]) for blob in blobs}
+            pinned = [_pinning(job, copies) for job in some]
+            while _rewrite(self.store.mirror.records, pinned, fence):
+                await self.store.settle(partial(_rewrite, jobs=pinned, fence=fence))
+        return running
+
+    async def _copy(self, blob: str, rollups: dict[str, Rollup]) -> str:
+        versions, put = self.entries.versions, self.entries.blobs.put
+        head = await versions.head(blob, Synopsis)
+        head = replace(head, views=head.views | rollups)
+        if not is_root(blob):
+            return await put(encode(head), owner_of(blob))
+        root = await versions.root(blob)
+        root = replace(root, head=await put(pack(head), owner_of(root.head)))
+        return await put(encode(root), owner_of(blob))
+
+
+def _pinning(job: Job, copies: dict[str, str]) -> Job:
+    def copy(blob: str | None) -> str | None:
+        return copies.get(blob or "", blob)
+
+    others = {name: replace(pin, synopsis=copy(pin.synopsis)) for name, pin in job.others.items()}
+    return replace(job, synopsis=copy(job.synopsis), others=others)
+
+
+def _rewrite(view: View, jobs: list[Job], fence: int) -> Change | None:
+    """Not while a purge deletes jobs, as these would then look like later ones."""
+    put = dict[str, bytes]()
+    for job in jobs:
+        key, value = rules.JOB + job.id, encode(job)
+        fits = not put or sum(map(len, put.values())) + len(value) <= MOST_BYTES
+        if fits and key in view and view[key].value != value:
+            put[key] = value
+    if not put:
+        return None
+    if revision_of(view, FENCE) != fence:
+        raise Unavailable("a sweep came between other jobs' synopses and their commit")
+    if not all(purge_of(view, key).is_cleared for key in view if key.startswith(PURGES)):
+        raise Unavailable("another purge is deleting its jobs")
+    return Change({key: revision_of(view, key) for key in (*put, FENCE, PURGE_BEGUN)}, put)

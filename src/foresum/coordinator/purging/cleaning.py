@@ -94,7 +94,8 @@ class Cleaner:
             jobs = await self.beginning.jobs_on(purge.table, *QUOTING)
             jobs = [job for job in jobs if job.id in self._store.jobs]
             ids = [job.id for job in jobs if is_earlier(self._view, purge, job)]
-            for rule in partial(clearing.delete_jobs, ids=ids), clearing.blank_receipts:
+            blanks = clearing.blank_receipts, clearing.blank_views
+            for rule in partial(clearing.delete_jobs, ids=ids), *blanks:
                 while rule(self._view, key):
                     await self._store.settle(partial(rule, key=key))
             await self._store.settle(

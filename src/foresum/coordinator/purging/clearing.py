@@ -10,11 +10,13 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.ledger import BARRIERS, Change, View
 from foresum.model.codec import ChunkSet, decode, encode
-from foresum.model.entry import key_of
+from foresum.model.entry import TABLES, Entry, is_name, key_of
 from foresum.model.purge import PURGE_CLEARED, Purge
 
 AT_ONCE = 25
-"""Jobs or receipts. etcd takes 128 writes in a commit."""
+"""Jobs, views or receipts. etcd takes 128 writes in a commit."""
+MOST_BYTES = 256 << 10
+"""Of the records that one commit rewrites. A larger one goes alone."""
 PURGED = "the reason has been purged"
 
 
@@ -46,6 +48,24 @@ def blank_receipts(view: View, key: str) -> Change | None:
                 change.expect[name], change.put[name] = record.revision, encode(blank)
             if len(change.put) == AT_ONCE:
                 break
+    return change if change.put else None
+
+
+def blank_views(view: View, key: str) -> Change | None:
+    """Their stored types may name a JSON key. A view beneath may once have read any table."""
+    purged, change = key_of(purge_of(view, key).table), Change({}, {})
+    entries = {k: decode(r.value, Entry) for k, r in view.items() if k.startswith(TABLES)}
+    apart = {name for name, entry in entries.items() if not entry.view} - {purged}
+    for name, entry in entries.items():
+        if not (entry.view and entry.view.columns):
+            continue
+        if not all(is_name(read) and key_of(read) in apart for read in entry.view.reads):
+            blank = encode(replace(entry, view=replace(entry.view, columns={})))
+            if change.put and sum(map(len, (blank, *change.put.values()))) > MOST_BYTES:
+                break
+            change.expect[name], change.put[name] = view[name].revision, blank
+        if len(change.put) == AT_ONCE:
+            break
     return change if change.put else None
 
 

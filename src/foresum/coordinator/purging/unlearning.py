@@ -1,4 +1,4 @@
-"""Taking from other tables and views what they have of a purged table and its jobs.
+"""Taking from other tables what they have learnt from purged jobs.
 
 Nothing records which jobs taught a rollup, and they may have expired. So a purge takes each rollup
 with SQL that no job which is kept has asked for. Any coordinator may do this, any number of times.
@@ -18,20 +18,18 @@ from foresum.coordinator.catalog.upkeep import CLAIMS
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.purging.clearing import AT_ONCE, MOST_BYTES
 from foresum.ledger import Change, View, revision_of
 from foresum.model.codec import encode
-from foresum.model.entry import FENCE, Entry, is_name, key_of
+from foresum.model.entry import FENCE, Entry
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.job import Job
-from foresum.model.purge import PURGE_BEGUN, PURGES, purge_key
+from foresum.model.purge import PURGE_BEGUN, PURGES
 from foresum.model.rollup import Rollup
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.versions import is_root, pack
 from foresum.synopses.rollups.forgetting import quoting, without
-
-AT_ONCE, MOST_BYTES = 25, 256 << 10
-"""Of the jobs in one commit. A larger job goes alone."""
 
 
 @dataclass
@@ -42,38 +40,27 @@ class Unlearning:
 
     async def run(self) -> list[str]:
         """Gives the running jobs that still use such a rollup. It is done once there are none."""
-        entries = await self.entries.all()
-        tables = {key_of(e.name) for e in entries if not e.view}
-        for entry in entries:
-            while not await self._mend(entry, tables):
+        for entry in await self.entries.all():
+            while entry.synopsis and not await self._mend(entry):
                 now, _ = await self.entries.read(entry.name)
                 entry = now or Entry(name=entry.name)
         await self.store.mirror.sync()
         return await self._mend_jobs()
 
-    async def _mend(self, old: Entry, tables: set[str]) -> bool:
+    async def _mend(self, old: Entry) -> bool:
         """False if the entry has changed since it was read."""
-        new, put = old, dict[str, bytes]()
-        if old.view and old.view.columns and not self._is_apart(old.view.reads, tables):
-            new = replace(old, view=replace(old.view, columns={}))  # they may name a JSON key
-        elif old.synopsis:
-            with suppress(NotFound):  # it has been replaced, or is lost
-                head = await self.entries.versions.head(old.synopsis, Synopsis)
-                if rollups := quoting(head, self.traffic.asked(old.name)).keys():
-                    synopsis = without(await self.entries.load(old.synopsis, Synopsis), rollups)
-                    table = await self.entries.load(old.table, Table)
-                    blob = await self.entries.store_synopsis(synopsis, table, old.synopsis)
-                    new = replace(old, synopsis=blob, sampled=False, reviewed=None)
-                    put = {CLAIMS + old.lineage: b"", FENCE: b""}  # stops its build, and submits
-        if not (old.view or old.synopsis):
-            return True
+        new = old
+        with suppress(NotFound):  # it has been replaced, or is lost
+            head = await self.entries.versions.head(old.synopsis or "", Synopsis)
+            if not (rollups := quoting(head, self.traffic.asked(old.name)).keys()):
+                return True
+            synopsis = without(await self.entries.load(old.synopsis, Synopsis), rollups)
+            table = await self.entries.load(old.table, Table)
+            blob = await self.entries.store_synopsis(synopsis, table, old.synopsis)
+            new = replace(old, synopsis=blob, sampled=False, reviewed=None)
         now, revision = await self.entries.read(old.name)
-        return now == old and (new is old or await self.entries.write(new, revision, put=put))
-
-    def _is_apart(self, reads: tuple[str, ...], tables: set[str]) -> bool:
-        """From every purge. A view that it reads may have read other tables when it was made."""
-        view = self.store.mirror.records
-        return all(is_name(n) and key_of(n) in tables and purge_key(n) not in view for n in reads)
+        fences = {CLAIMS + old.lineage: b"", FENCE: b""}  # of its build, and of submits
+        return now == old and (new is old or await self.entries.write(new, revision, put=fences))
 
     async def _mend_jobs(self) -> list[str]:
         """An ended job reads no rollup again, so its own synopsis loses only those measures."""

@@ -477,3 +477,7 @@ SELECT count(*) FROM events WHERE to_json(k) IN (SELECT if(k < 3, k::VARCHAR, 'o
 
 -- JSON, by its alias, among a stage's numbers
 SELECT to_json(name) AS j, count(*) FROM events WHERE j NOT IN (SELECT zip FROM archive) GROUP BY 1;
+
+-- an unread list that has the name of a column which its partner reads
+SELECT k, b FROM (SELECT k, list(name) FILTER (price > 0) AS price, list(id«¦ ORDER BY id») FILTER (price > 0) AS b
+  FROM events GROUP BY k);

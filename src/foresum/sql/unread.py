@@ -75,14 +75,25 @@ def _excluded(select: Node, stars: list[Node]) -> Names:
 
 
 def unread_items(select: Node, unread: Names) -> list[Node]:
-    """Of those columns, the ones that no item that is read uses by its alias."""
-    found = []
+    """Of those columns, the ones that no item that is read uses by its alias.
+
+    Within an aggregate, no name can be the alias of another.
+    """
+    found, unread_calls = [], unread
     for item in reversed(select["select_list"] if unread else ()):
-        if name_of(item) in unread:
+        if name_of(item) in (unread_calls if any(outermost(item, is_aggregate)) else unread):
             found.append(item)
         else:
             unread -= _mentioned(item)
+            unread_calls -= _mentioned({"parts": list(_beside_calls(item))})
     return found
+
+
+def _beside_calls(item: Node) -> Iterator[Node]:
+    """Its names, stars and subqueries that are in no aggregate."""
+    kinds = "COLUMN_REF", "STAR", "SUBQUERY"
+    parts = outermost(item, lambda node: is_aggregate(node) or node.get("class") in kinds)
+    return (part for part in parts if not is_aggregate(part))
 
 
 def name_of(item: Node) -> str:

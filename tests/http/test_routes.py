@@ -42,6 +42,24 @@ def test_a_repeated_put_makes_one_job_and_an_id_is_not_shared(http):
     assert http("PUT", path, json={"sql": SQL, "error": 0.5}).status == 403
 
 
+@pytest.mark.parametrize(
+    ("first", "second", "status"),
+    [
+        ([1], [True], 403),
+        ([1], [1.0], 403),
+        ([[0.0]], [[-0.0]], 403),
+        ({"1": 1}, {"1": True}, 403),
+        ({"1": 1, "2": 2}, {"2": 2, "1": 1}, 200),
+    ],
+)
+def test_an_id_is_not_shared_by_parameters_that_only_python_finds_equal(
+    http, first, second, status
+):
+    path, sql = f"/v1/jobs/{secrets.token_hex(4)}", "SELECT $1" + ", $2" * (len(first) - 1)
+    for params, expected in (first, 200), (second, status), (first, 200):
+        assert http("PUT", path, json={"sql": sql, "params": params}).status == expected
+
+
 def test_rows_come_in_windows_and_as_downloads(http, finished, true_answer):
     truth, path = true_answer(SQL), finished + "/snapshots/newest"
     window = http("GET", path + "?offset=1&limit=2").json()

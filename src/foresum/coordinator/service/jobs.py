@@ -15,9 +15,10 @@ from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.model import service
 from foresum.model.access import Caller
 from foresum.model.api import JobInfo
+from foresum.model.codec import encode
 from foresum.model.control import Story
 from foresum.model.errors import Denied, NotFound
-from foresum.model.job import Job, Progress
+from foresum.model.job import Job, Progress, Request
 from foresum.model.withholding import HIDDEN_VIEW, Withholding
 
 log = logging.getLogger(__name__)
@@ -45,10 +46,8 @@ class JobAnswers:
     async def _submit(self, visit: Visit, ask: service.Submit) -> JobInfo:
         id, caller, waits = ask.id, ask.caller, partial(visit.require_caller, ask.ticket)
         status = await self._jobs.submit(id, caller, ask.request, waits, ask.sent)
-        if (status.job.user, status.job.written or status.job.request) != (
-            caller.user,
-            ask.request,
-        ):
+        recorded = status.job.written or status.job.request
+        if status.job.user != caller.user or not _is_same(recorded, ask.request):
             raise Denied(f"another job has the id {id}")
         self._access.require_job(caller, status.job, "read")
         log.info("job submitted", extra={"job": id, "user": caller.user})
@@ -159,3 +158,13 @@ class JobAnswers:
             return progress
         may_read = self._access.may_read_job(caller, job)
         return replace(progress, message=censored(progress.message) if may_read else "")
+
+
+def _is_same(one: Request, other: Request) -> bool:
+    """To Python, 1, 1.0 and True are equal, and so are structs whose fields differ in order."""
+
+    def values(request: Request) -> bytes:
+        params = request.params
+        return encode(sorted(params.items()) if isinstance(params, dict) else params)
+
+    return one == other and values(one) == values(other)

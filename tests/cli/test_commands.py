@@ -211,3 +211,10 @@ def test_verify_says_that_a_snapshot_matches(run, db):
     job = db.submit(SQL)
     job.result()
     assert run("verify", job.id, "--version=1").stdout.endswith("MATCHES\n")
+
+
+def test_a_parameter_that_no_double_holds_is_text(run):
+    given = "a=123e4567", "b=1e-999", "c=1e3", "d=0e5"
+    options = [part for pair in given for part in ("--param", pair)]
+    done = run("query", "SELECT $a a, $b b, $c c, $d d", "--format=json", *options)
+    assert json.loads(done.stdout) == [{"a": "123e4567", "b": "1e-999", "c": 1000, "d": 0}]

@@ -1,6 +1,7 @@
 """`foresum query` and `foresum shell`."""
 
 import json
+import math
 import sys
 from pathlib import Path
 from typing import Any
@@ -23,13 +24,21 @@ from foresum.cli.options import (
 INTERRUPTED = 130
 
 
+def _double(text: str) -> float:
+    """One that is out of range, such as `123e4567`, is more likely a code than a number."""
+    value, digits = float(text), text.lower().partition("e")[0]
+    if math.isinf(value) or (not value and digits.strip("-.0")):
+        raise ValueError(text)
+    return value
+
+
 def _params(*given: Any) -> dict[str, object] | None:
     def entry(key: str, text: str) -> tuple[str, object]:
         from foresum.model.parameters import Typed
 
         name, _, kind = key.partition("::")
         try:
-            return name, Typed(kind, text) if kind else json.loads(text)
+            return name, Typed(kind, text) if kind else json.loads(text, parse_float=_double)
         except ValueError:
             return name, text
 

@@ -193,6 +193,13 @@ def test_a_value_that_python_lacks_is_refused_by_name(shared_cluster, db, value)
         own.cursor().execute(sql).fetchall()
 
 
+@pytest.mark.parametrize("value", ["'{}'::TIME", "['{}'::TIME_NS]", "{{'t': ['{}'::TIME, NULL]}}"])
+def test_the_end_of_a_day_is_refused_for_polars_by_name(db, value):
+    with pytest.raises(foresum.Error, match=r"odd.*24:00"):
+        db.query(f"SELECT {value.format('24:00')} AS odd").to_polars()
+    assert len(db.query(f"SELECT {value.format('23:59:59.999999')} AS odd").to_polars()) == 1
+
+
 def test_months_are_refused_for_polars_by_name(db):
     with pytest.raises(foresum.Error, match="odd"):
         db.query("SELECT INTERVAL 1 MONTH AS odd FROM events LIMIT 1").to_polars()

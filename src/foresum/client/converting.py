@@ -4,9 +4,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from foresum.model.errors import TableError
-from foresum.model.spelling import has_infinite_moment
+from foresum.model.spelling import PER_SECOND, has_infinite_moment, parts_of
 
 
 @contextmanager
@@ -24,6 +25,8 @@ def converting(name: str, column: pa.ChunkedArray, library: str) -> Iterator[Non
 
 def for_polars(name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Polars has durations, but no intervals."""
+    if any(map(_has_end_of_day, column.chunks)):  # which it would make null
+        raise ValueError("it has the time 24:00")
     if not pa.types.is_interval(column.type):
         return column
     with converting(name, column, "Polars"):
@@ -32,3 +35,11 @@ def for_polars(name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
             raise ValueError("it has an interval with months")
         micros = [v and v.days * 86_400 * 10**6 + v.nanoseconds // 1000 for v in values]
         return pa.chunked_array([micros], pa.duration("us"))
+
+
+def _has_end_of_day(array: pa.Array) -> bool:
+    if pa.types.is_nested(kind := array.type):
+        return any(map(_has_end_of_day, parts_of(array)))
+    if not pa.types.is_time64(kind):
+        return False
+    return bool((pc.max(array.cast(pa.int64())).as_py() or 0) >= 86_400 * PER_SECOND[kind.unit])

@@ -174,6 +174,30 @@ def test_ordered_categories_keep_their_order(db, frame, sql, expected):
     assert answer(db, frame, sql)[0].to_pylist() == expected
 
 
+def pieces(*lists):
+    coded = (pa.DictionaryArray.from_arrays([*range(len(n)), None], n, ordered=True) for n in lists)
+    return pa.table({"tier": pa.chunked_array(coded)})
+
+
+@pytest.mark.parametrize(
+    ("lists", "expected"),
+    [
+        ([["low", "high"], ["low", "mid", "high"]], ["low", "mid", "high"]),
+        ([["mid", "high"], ["low"], ["low", "mid"]], ["low", "mid", "high"]),
+        ([["c", "d"], ["b"], ["a", "d"]], ["a", "b", "c", "d"]),
+    ],
+)
+def test_pieces_with_different_categories_keep_the_order_of_each(db, lists, expected):
+    found = answer(db, pieces(*lists), "SELECT tier FROM t ORDER BY 1")[0].to_pylist()
+    values = sorted((name for names in lists for name in names), key=expected.index)
+    assert found == values + [None] * len(lists)
+
+
+def test_pieces_that_disagree_about_an_order_are_refused(db):
+    with pytest.raises(foresum.Error, match="pieces of tier disagree"):
+        db.upload("t", pieces(["a", "b"], ["b", "a"]))
+
+
 def test_polars_objects_are_uploaded_as_their_values(db):
     frame = pl.DataFrame({"n": [1, 2], "x": pl.Series([Decimal("1.5"), None], dtype=pl.Object)})
     table = db.upload("objects", frame)

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.coordinator.catalog import categories
+from foresum.coordinator.catalog.ordering import in_one_order, is_ordered_text
 from foresum.model.codec import table_from_bytes, table_to_bytes
 from foresum.model.errors import TableError
 from foresum.model.intervals import with_intervals
@@ -36,6 +37,9 @@ def _converted(rows: pa.Table) -> pa.Table:
         if _has_bad_codes(field.type):
             pieces = rows[place].chunks or [pa.nulls(0, field.type)]
             column = pa.chunked_array(map(_decoded, pieces))
+            rows = rows.set_column(place, field.with_type(column.type), column)
+        if is_ordered_text(rows.field(place).type):
+            column = in_one_order(field.name, rows[place])
             rows = rows.set_column(place, field.with_type(column.type), column)
     return rows
 

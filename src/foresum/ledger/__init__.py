@@ -1,6 +1,16 @@
 """The small, strongly consistent store that says what has been committed."""
 
-from foresum.ledger.base import Change, Ledger, Record, Update, View, revision_of
+from foresum.ledger.base import (
+    Change,
+    Ledger,
+    Record,
+    Update,
+    View,
+    extra_seconds,
+    fits,
+    require_fit,
+    revision_of,
+)
 from foresum.ledger.etcd import EtcdLedger
 from foresum.ledger.member import BARRIERS, EtcdMember
 from foresum.ledger.memory import MemoryLedger
@@ -21,5 +31,8 @@ __all__ = [
     "Update",
     "View",
     "WriteOff",
+    "extra_seconds",
+    "fits",
+    "require_fit",
     "revision_of",
 ]

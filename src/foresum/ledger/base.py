@@ -8,10 +8,15 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
+from foresum.model.errors import Refused
+
 T = TypeVar("T")
 
 SYNC_TRIES = (0.5, 1.0, 1.5)
 """The seconds allowed for each. A read in flight when etcd's leader dies is never answered."""
+MOST_RECORD_MB = 4
+"""While a commit is being stored, all others wait."""
+SLOWEST_BYTES_A_SECOND = 1 << 18
 
 
 class Record(NamedTuple):
@@ -41,6 +46,24 @@ class Change(NamedTuple):
 
 def revision_of(view: View, key: str) -> int:
     return view[key].revision if key in view else 0
+
+
+def extra_seconds(put: Mapping[str, bytes]) -> float:
+    """To allow a commit for its size. If it were cut off at each try, it would never be made."""
+    return sum(map(len, put.values())) // SLOWEST_BYTES_A_SECOND
+
+
+def fits(value: bytes) -> bool:
+    return len(value) <= MOST_RECORD_MB << 20
+
+
+def require_fit(what: str, value: bytes) -> None:
+    """For a new record whose size a user decides. It is the same for either ledger."""
+    if not fits(value):
+        raise Refused(
+            f"{what} takes {len(value):,} bytes to record, with the names and types of its "
+            f"columns, and may take {MOST_RECORD_MB} MB. Use fewer columns, or shorter names"
+        )
 
 
 class Ledger(Protocol):

@@ -19,7 +19,7 @@ FEW = 3
 GATHER_SECONDS, CROWD_SECONDS = 0.01, 0.04
 """Calls gather for longer when they are known to come from a crowd, which waits anyway."""
 MOST_KEYS, MOST_BYTES = 120, 1 << 19
-"""etcd takes 128 expectations, 128 writes and 1.5 MB."""
+"""etcd takes 128 expectations and 128 writes."""
 
 
 class Call(NamedTuple):

@@ -34,12 +34,13 @@ class Comparer:
 
     async def vet(self) -> None:
         """Open `served` once a majority has all the same records. Raises `Damaged`."""
-        start = b"\0"
+        start, limit = b"\0", KEYS_AT_START
         while start:
-            if (page := await self._agreed(start, KEYS_AT_START)) is None:
+            if (page := await self._agreed(start, limit)) is None:
+                limit = max(1, limit // 4)  # large records may take too long to read together
                 await asyncio.sleep(RETRY_SECONDS)
             else:
-                start = page.following
+                start, limit = page.following, KEYS_AT_START
         self._served.doubt = ""
 
     async def patrol(self) -> None:

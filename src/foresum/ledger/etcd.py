@@ -23,12 +23,12 @@ from typing import Any, NamedTuple
 import aiohttp
 from msgspec import json
 
-from foresum.ledger.base import SYNC_TRIES, Record, Update, retried
+from foresum.ledger.base import SYNC_TRIES, Record, Update, extra_seconds, retried
 from foresum.ledger.sealing import TAG, Damaged, seal, unseal
 from foresum.ledger.sockets import socket_folder
 from foresum.model.errors import Unavailable
 
-CALL_TIMEOUT, SLOW_TIMEOUT = aiohttp.ClientTimeout(total=5), aiohttp.ClientTimeout(total=600)
+CALL_SECONDS, SLOW_SECONDS = 5.0, 600.0
 FOR_EVER = aiohttp.ClientTimeout(total=None, connect=5)
 KEYS_A_PAGE = 2000
 NO_KEY = "\0"
@@ -114,7 +114,8 @@ class EtcdLedger:
         compare = [_key(k) | {"target": "MOD", "mod_revision": str(at)} for k, at in expect.items()]
         success = [{"request_put": _put(k, value)} for k, value in put.items()]
         success += [{"request_delete_range": _span(k) if k[-1] == "/" else _key(k)} for k in delete]
-        reply = await self.request("kv/txn", {"compare": compare, "success": success})
+        body = {"compare": compare, "success": success}
+        reply = await self._ask("kv/txn", body, CALL_SECONDS + extra_seconds(put))
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     async def revision(self) -> int:
@@ -125,7 +126,7 @@ class EtcdLedger:
         await self.request("kv/deleterange", _key(NO_KEY * (1 + size)))
 
     async def watch(self) -> AsyncIterator[Update]:
-        revision, everything = await self._read("")
+        revision, everything = await self._read("", is_slow=True)  # a page may be very large
         yield Update(revision, everything)
         create = {"create_request": _span("") | {"start_revision": str(revision + 1)}}
         async with self._post("watch", create, FOR_EVER) as response:
@@ -144,8 +145,7 @@ class EtcdLedger:
 
     async def request(self, method: str, body: Mapping[str, object], is_slow: bool = False) -> Any:
         """Any call of etcd's v3 API."""
-        async with self._post(method, body, SLOW_TIMEOUT if is_slow else CALL_TIMEOUT) as response:
-            return json.decode(await response.read())
+        return await self._ask(method, body, SLOW_SECONDS if is_slow else CALL_SECONDS)
 
     async def alarms(self) -> Sequence[str]:
         """What this member says is wrong with the cluster, such as NOSPACE."""
@@ -203,12 +203,12 @@ class EtcdLedger:
             await self._range(_key(NO_KEY), revision)  # refused if a compaction has passed it
         return Update(last, records)
 
-    async def _read(self, prefix: str) -> tuple[int, dict[str, Record]]:
+    async def _read(self, prefix: str, is_slow: bool = False) -> tuple[int, dict[str, Record]]:
         query = {**_span(prefix), "limit": str(KEYS_A_PAGE)}
         records: dict[str, Record] = {}
         revision = await self._revision_soon()
         while True:
-            reply = await self._range(query, revision)
+            reply = await self._range(query, revision, is_slow)
             records.update(self._entry(*pair) for pair in _page(reply).pairs)
             if not reply.get("more"):
                 return revision, records
@@ -220,10 +220,14 @@ class EtcdLedger:
             return await retried(self.revision, SYNC_TRIES)
         return await self.revision()
 
-    async def _range(self, query: Mapping[str, str], revision: int) -> Any:
+    async def _range(self, query: Mapping[str, str], revision: int, is_slow: bool = False) -> Any:
         """From this member's own copy. It refuses a revision that it does not have."""
         at = {"revision": str(revision), "serializable": True}
-        return await self.request("kv/range", {**query, **at})
+        return await self.request("kv/range", {**query, **at}, is_slow)
+
+    async def _ask(self, method: str, body: Mapping[str, object], seconds: float) -> Any:
+        async with self._post(method, body, aiohttp.ClientTimeout(total=seconds)) as response:
+            return json.decode(await response.read())
 
     @asynccontextmanager
     async def _post(

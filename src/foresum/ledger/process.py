@@ -32,6 +32,7 @@ TUNING = {
     "auto-compaction-retention": "1m",
     "snapshot-count": 5000,  # `scrubbing` must write so many entries to be rid of a log file
     "quota-backend-bytes": 8 << 30,
+    "max-request-bytes": 64 << 20,  # a backup may have records from before `MOST_RECORD_MB`
     "logger": "zap",
     "log-level": "error",
 }

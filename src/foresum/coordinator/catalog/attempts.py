@@ -18,9 +18,9 @@ from foresum.coordinator.catalog import receipts
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.receipts import Call, Receipt
 from foresum.coordinator.guards import left_behind
-from foresum.ledger import Change, Mirror, View, revision_of
+from foresum.ledger import Change, Mirror, View, fits, require_fit, revision_of
 from foresum.model.api import Failure
-from foresum.model.codec import decode
+from foresum.model.codec import decode, encode
 from foresum.model.entry import Entry, key_of
 from foresum.model.errors import Error, Fenced, Unavailable, rebuild
 
@@ -108,6 +108,8 @@ class Attempt:
         change = await self._admit(receipt)
         expect, put = {**change.expect, **rewriting}, change.put | dict.fromkeys(rewriting, b"")
         old = self._mirror.records.get(key_of(self._call.table))  # or else the commit fails
+        if entry and (old is None or fits(old.value)):
+            require_fit(f"the {entry.kind} {entry.name}", encode(entry))
         put |= {**beside, **left_behind(old and decode(old.value, Entry), entry)}
         change = Change(expect, put, change.delete)
         if entry is None:

@@ -28,7 +28,7 @@ from foresum.coordinator.jobs.moving import Moves, resumable
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
-from foresum.model.codec import decode
+from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
 from foresum.model.control import Conclude, Keep, Publish, Start, Stop
 from foresum.model.errors import (
@@ -55,6 +55,8 @@ LONGEST_TURN = 1.0
 FOLLOWER_SECONDS = 0.01
 ADOPTIONS = 64
 """Under way at once. The other orphans wait, and stay with their owner if it comes back."""
+MOST_READS_BYTES = 1 << 19
+"""A job whose list of columns is longer is recorded as reading all that its user may."""
 log = logging.getLogger(__name__)
 
 
@@ -140,7 +142,8 @@ class Ownership:
             async with tenure.turn:
                 if stand_in is None:
                     reads = await self._start(tenure, None, retry_after)
-                    job = tenure.job = replace(job, reads=reads or {})
+                    is_short = len(encode(reads)) <= MOST_READS_BYTES
+                    job = tenure.job = replace(job, reads=(is_short and reads) or {})
                 fence, more = await check(), beside(job)
                 await (settle or self._store.settle)(
                     lambda view: rules.create(view, job, self._me, epoch, fence, more)

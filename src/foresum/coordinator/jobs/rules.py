@@ -18,7 +18,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.receipts import intent_key
-from foresum.ledger import Change, View, revision_of
+from foresum.ledger import Change, View, require_fit, revision_of
 from foresum.model.codec import decode, encode
 from foresum.model.entry import FENCE
 from foresum.model.errors import Fenced, NotFound
@@ -91,9 +91,10 @@ def create(
         return None
     if revision_of(view, FENCE) != fence:
         raise Fenced("the versions of the tables may have been swept away")
+    require_fit("the query", record := encode(job))
     return Change(
         {PROGRESS + job.id: 0, DELETED + job.id: 0, FENCE: fence},
-        {JOB + job.id: encode(job), PROGRESS + job.id: encode(Progress(owner, epoch)), **beside},
+        {JOB + job.id: record, PROGRESS + job.id: encode(Progress(owner, epoch)), **beside},
     )
 
 

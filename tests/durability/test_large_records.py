@@ -1,0 +1,36 @@
+"""Records that are larger than the 1.5 MB which etcd takes unless it is told otherwise."""
+
+import pyarrow as pa
+import pytest
+
+import foresum
+from foresum.cluster import operate
+from foresum.model.errors import Refused
+
+WIDE = pa.table({f"c{n}{'x' * 50_000}": [n] for n in range(36)})
+
+
+def test_a_large_record_is_restored_into_three_and_stored_there(tmp_path):
+    with foresum.LocalCluster(workers=1, planners=1) as one, foresum.connect(one.url) as db:
+        db.upload("wide", WIDE)
+        db.submit("CREATE VIEW old AS FROM wide").result()
+        dumped = operate.backup(one.config, path := tmp_path / "backup.tar")
+    assert max(map(len, dumped.records.values())) > 1.5 * 2**20
+
+    with foresum.LocalCluster(None, 3, workers=1, planners=1) as three:
+        operate.restore(three.config, path)
+        with foresum.connect(three.url) as db:
+            db.submit("CREATE VIEW new AS FROM wide").result()
+            assert db.submit("FROM old UNION FROM new").result() == WIDE
+            dumped = operate.backup(three.config, tmp_path / "again.tar")
+    assert max(len(v) for key, v in dumped.records.items() if key.startswith("job/")) < 2**20
+
+
+def test_a_view_that_is_too_large_to_record_is_refused_by_name(db):
+    table = db.upload("long_named", pa.table({"s": [{"x" * 100_000: 1}]}))
+    columns = ", ".join(f"s AS s{n}" for n in range(45))
+    try:
+        with pytest.raises(Refused, match=r"the view too_large takes .* 4 MB"):
+            db.submit(f"CREATE VIEW too_large AS SELECT {columns} FROM long_named")
+    finally:
+        table.drop()

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 import pyarrow as pa
 
+from foresum.coordinator.catalog.ordering import TEXTS, is_ordered_text
 from foresum.model.crossing import STORED
 from foresum.model.errors import TableError
 from foresum.model.job import ColumnsByTable, Loan
@@ -29,7 +30,6 @@ PART = b"foresum.part"
 MOST_UNUSED = 1_000
 MOST_LISTED = 100_000
 """Every query of the table pays for each category of each column."""
-_TEXTS = pa.string(), pa.large_string(), pa.string_view()
 _CODED = pa.dictionary(pa.int32(), pa.large_string())
 _NAME_OR_ENUM = re.compile(r"""("[^"]*"|ENUM\((?:'[^']*'|, )*+\))""")
 _DESCRIBES = re.compile(r"\s*(describe|desc|show)\b", re.IGNORECASE)
@@ -65,7 +65,11 @@ def noted(rows: pa.Table, may_refuse: bool = True) -> pa.Table:
     """
     parts, fuller = dict[int, Part](), dict[int, Part]()
     for place, field in enumerate(rows.schema):
-        if _is_ordered(field.type) and not _spelling(field) and (part := _declared(rows[place])):
+        if (
+            is_ordered_text(field.type)
+            and not _spelling(field)
+            and (part := _declared(rows[place]))
+        ):
             used = parts[place] = part.only(_texts(rows[place]))
             fuller[place] = used if len(part.ranks) - len(used.ranks) > MOST_UNUSED else part
     earlier = _parts([rows.schema])
@@ -94,7 +98,7 @@ def narrowed(rows: pa.Table) -> pa.Table:
             used = _texts(rows[place])
             own = [each if isinstance(each, str) else each.only(used) for each in spelling]
             rows = changed(rows, [(place, own)])
-        if _is_ordered(field.type):
+        if is_ordered_text(field.type):
             coded = rows[place].cast(_CODED)
             rows = rows.set_column(place, rows.field(place).with_type(_CODED), coded)
     return rows
@@ -245,15 +249,11 @@ def _texts(column: "pa.ChunkedArray") -> set[str]:
         kind = (array := arrays.pop()).type
         if pa.types.is_dictionary(kind):
             arrays.append(taken(array.dictionary, array.indices.unique()))
-        elif kind in _TEXTS:
+        elif kind in TEXTS:
             found.update(array.cast(pa.large_string()).unique().drop_null().to_pylist())
         elif kind.num_fields:
             arrays += children(array)
     return found
-
-
-def _is_ordered(kind: pa.DataType) -> bool:
-    return bool(pa.types.is_dictionary(kind) and kind.ordered and kind.value_type in _TEXTS)
 
 
 def _parts(schemas: Iterable[pa.Schema]) -> list[Part]:

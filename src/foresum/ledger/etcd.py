@@ -223,7 +223,9 @@ class EtcdLedger:
     async def _range(self, query: Mapping[str, str], revision: int, is_slow: bool = False) -> Any:
         """From this member's own copy. It refuses a revision that it does not have."""
         at = {"revision": str(revision), "serializable": True}
-        return await self.request("kv/range", {**query, **at}, is_slow)
+        if is_slow:
+            return await self._ask("kv/range", {**query, **at}, SLOW_SECONDS)
+        return await self.request("kv/range", {**query, **at})
 
     async def _ask(self, method: str, body: Mapping[str, object], seconds: float) -> Any:
         async with self._post(method, body, aiohttp.ClientTimeout(total=seconds)) as response:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from foresum.coordinator.jobs import rules
-from foresum.ledger import Change, Mirror, Record, View
+from foresum.ledger import Change, Mirror, Record, View, extra_seconds
 from foresum.model.codec import decode
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.job import Job, Progress
@@ -57,7 +57,7 @@ class JobStore:
         while change := rule(self.mirror.records):
             unanswered += 1
             with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(COMMIT_SECONDS):
+                async with asyncio.timeout(COMMIT_SECONDS + extra_seconds(change.put)):
                     if await self.mirror.commit(change):
                         return
                     unanswered = 0

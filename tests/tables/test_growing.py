@@ -7,7 +7,7 @@ import pytest
 
 import foresum
 from foresum.model.errors import ChunkError
-from foresum.tables import storage
+from foresum.tables import delimited, growing, storage, unfinished
 from foresum.tables.inspection import Inspect, inspect
 from tests.tables.rig import SOURCE, add, ask, flip
 from tests.waiting import eventually
@@ -44,6 +44,60 @@ def test_a_version_is_read_as_it_was_though_lines_are_added(engine, tmp_path, fo
     flip(path, 5)
     with pytest.raises(ChunkError, match="has changed"):
         ask(engine, table, SUM)
+
+
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be"])
+def test_lines_may_be_added_in_utf_16(engine, tmp_path, encoding):
+    (path := tmp_path / "a.csv").write_text("\ufeffi,name\r\n1,Ann\r\n", encoding)
+    table = add(engine, path)
+    with path.open("a", encoding=encoding) as file:
+        print("2,Bob", file=file, flush=True)
+        assert ask(engine, table, SUM) == [(1, 1)]
+        table, whole = add(engine, path, table), path.stat().st_size
+        print(
+            "3,\u0100\u0a05\u0100\u010a", end="", file=file, flush=True
+        )  # with a line end's bytes
+        assert ask(engine, table, SUM) == [(2, 3)]
+        assert growing.lines_end(path, path.stat().st_size) == whole
+
+
+def keep_writing(monkeypatch, file, text):
+    """Between the two readings of each inspection."""
+
+    def tally(rows, real=delimited._tally):
+        found = real(rows)
+        print(text, end="", file=file, flush=True)
+        return found
+
+    monkeypatch.setattr(delimited, "_tally", tally)
+
+
+@pytest.mark.parametrize(("begun", "text"), [("", "7,10\n"), ("7,1", "0\n7,1")])
+def test_a_log_that_never_holds_still_can_be_added(engine, tmp_path, monkeypatch, begun, text):
+    def await_last_line(*facts, real=unfinished.await_last_line):
+        print(text, end="", file=file, flush=True)
+        real(*facts)
+
+    with begin(tmp_path / "a.csv", 3).open("a") as file:
+        print(begun, end="", file=file, flush=True)
+        keep_writing(monkeypatch, file, text)
+        monkeypatch.setattr(unfinished, "await_last_line", await_last_line)
+        table = add(engine, tmp_path)
+    assert ask(engine, table, "SELECT DISTINCT i, v FROM t ORDER BY i") == [
+        *((i, 1) for i in range(3)),
+        (7, 10),
+    ]
+
+
+def test_a_refresh_says_that_a_rewritten_file_is_unfinished(engine, tmp_path, monkeypatch):
+    table = add(engine, path := begin(tmp_path / "a.csv", 3))
+    with path.open("w") as file:
+        print("i,v\n9,9", file=file, flush=True)
+        keep_writing(monkeypatch, file, "9,9\n")
+        order = Inspect(
+            [str(path)], earlier={c.path: (c.size, c.fingerprint) for c in table.chunks}
+        )
+        assert "still being written" in inspect(engine, order, tmp_path).problems[str(path)]
 
 
 def test_a_last_line_that_goes_on_is_a_change(engine, tmp_path):

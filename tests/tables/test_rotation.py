@@ -16,7 +16,7 @@ from foresum.coordinator.catalog.looking import Looks
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.model.entry import Places
 from foresum.tables import SHARED, jsonl
-from foresum.tables.inspection import inspect
+from foresum.tables.inspection import CLOCK_TICK, inspect
 from foresum.tables.listing import list_files
 from foresum.tables.watching import Seen
 from tests.tables.rig import add, ask
@@ -120,6 +120,13 @@ async def test_a_damaged_file_keeps_its_chunk_though_another_arrives(engine, log
     assert (await take(table, may_wait=False)).table.summaries["rows"].to_pylist() == [3, 5]
 
 
+async def test_a_smaller_file_is_no_copy_though_it_is_named_like_one(engine, log, take):
+    table = add(engine, log.parent)
+    log.write_text(HALF_LINE)
+    begin(log.with_stem("app-2"), 2)
+    assert (await take(table, may_wait=False)).table.summaries["rows"].to_pylist() == [3, 2]
+
+
 async def test_a_half_line_that_is_only_appended_holds_up_no_other_file(engine, log, take):
     table = add(engine, log.parent)
     append(log, HALF_LINE)
@@ -172,6 +179,24 @@ async def test_a_rotation_after_the_listing_loses_no_rows(engine, log, rotate, t
     append(log, lines("jsonl", [4]))
     found = await take(table, after_listing=lambda: rotate(log, lines("jsonl", [5])))
     assert found.table.chunks == table.chunks
+
+
+@pytest.mark.parametrize("rows", [1, 9], ids=["shorter", "longer"])
+@pytest.mark.parametrize("had", [0, 1, None], ids=["header", "a row", "new"])
+async def test_a_log_not_seen_to_grow_loses_no_rows_by_a_rotation_after_the_listing(
+    engine, tmp_path, rotate, take, had, rows
+):
+    def rotate_later():
+        time.sleep(CLOCK_TICK)
+        rotate(log, "i,v\n" + lines("csv", range(3, 3 + rows)))
+
+    log = begin(tmp_path / "old.csv", 1).with_stem("app")
+    if had is not None:
+        begin(log, had)
+    table = add(engine, tmp_path)
+    begin(log, 3)
+    assert (await take(table, after_listing=rotate_later)).table.chunks == table.chunks
+    assert ask(engine, (await take(table)).table, SUM) == [(4 + rows, sum(range(3 + rows)))]
 
 
 async def test_a_log_that_never_grew_is_taken_after_its_old_lines_are_moved_away(

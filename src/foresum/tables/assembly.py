@@ -140,19 +140,22 @@ class Survey:
             f.size for files in self.wanted.values() for f in files if f.path not in self._old
         }
         self._renamed = rotation.renamed(self._old, self.wanted)
-        self._busy = {*busy, *self._renamed}
         paths = {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
         self.format: FileFormat = (
             _one_format(paths, self._reader.format) if paths or not declared else "parquet"
         )
+        self._bare = _without_rows(previous) if previous and self.format != "parquet" else set()
+        self._busy = {*busy, *self._renamed, *self._bare}
 
     def order(self, files: list[Listed]) -> Inspect:
         """What to ask a worker about some of the `wanted` copies."""
         paths, logged = [f.path for f in files], {f.path: f.logged for f in files if f.logged}
         earlier = {c.path: (c.size, c.fingerprint) for c in map(self._old.get, paths) if c}
-        logs = {file.path: file for file in files if self._is_log(file.path)}
+        logs = list(filter(self._is_log, paths))
+        listed = {file.path: file for file in files if self.format != "parquet"}
         facts = paths, self._source, self._reader, self._declared, logged
-        return Inspect(*facts, earlier=earlier, logs=logs)
+        bare = [path for path in paths if path in self._bare]
+        return Inspect(*facts, earlier=earlier, logs=logs, bare=bare, listed=listed)
 
     def _is_log(self, path: str) -> bool:
         """Whether it has grown or is busy, or its chunk seems to have been copied to a new file."""
@@ -297,7 +300,7 @@ class Survey:
         moved = {p for p in self.outlived if self._renamed.get(p, p) not in self.uncounted}
         if self.format != "parquet":
             untraced = [self._old[path] for path in self.outlived - self._renamed.keys()]
-            moved |= rotation.copied(untraced, fresh, self._begun_anew)
+            moved |= rotation.copied(untraced, fresh, self._begun_anew, self.format)
         kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
         return self._lay_out(engine, kept, fresh, rows, next_id)
 
@@ -424,6 +427,10 @@ class Survey:
         layout = replace(layout, notes=tuple(ambiguity.notes(layout, chunks, whole).items()))
         whole = whole.combine_chunks()
         return Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
+
+
+def _without_rows(table: Table) -> set[str]:
+    return {table.chunks[n].path for n in np.flatnonzero(table.summaries["rows"].to_numpy() == 0)}
 
 
 def _one_format(paths: set[str], stated: FileFormat | None) -> FileFormat:

@@ -5,6 +5,7 @@ proves that copy to be the chunk. So a file that has been seen to grow has such 
 then on, however large it is: see `storage.GROWN`.
 """
 
+import codecs
 import os
 import tempfile
 import time
@@ -18,6 +19,8 @@ from foresum.tables import storage
 ACTIVE_SECONDS = 3600.0
 """A file that has grown so lately may do so again while it is read."""
 PIECE_BYTES = 2**20
+WIDE_LINE_ENDS = {codecs.BOM_UTF16_LE: b"\n\0", codecs.BOM_UTF16_BE: b"\0\n"}
+"""By the mark that a file begins with."""
 
 
 def is_plain(layout: Layout, chunk: Chunk) -> bool:
@@ -41,9 +44,12 @@ def is_appended(path: Path, size: int, fingerprint: str) -> bool:
 def lines_end(path: Path, size: int) -> int:
     """Where the last whole line in so many bytes ends. 0 if that is far back."""
     with path.open("rb", buffering=0) as file:
-        start = max(size - PIECE_BYTES, 0)
-        last = os.pread(file.fileno(), size - start, start).rfind(b"\n")
-    return start + last + 1 if last >= 0 else 0
+        start, end = max(size - PIECE_BYTES, 0), WIDE_LINE_ENDS.get(file.read(2), b"\n")
+        tail = os.pread(file.fileno(), size - start, start)
+    last = tail.rfind(end)
+    while last >= 0 and (start + last) % len(end):  # the halves of two other characters
+        last = tail.rfind(end, 0, last + 1)
+    return start + last + len(end) if last >= 0 else 0
 
 
 def require_start(path: Path, chunk: Chunk) -> None:

@@ -26,10 +26,12 @@ from foresum.tables.listing import Listed, kind_of, of_status
 from foresum.tables.partitions import partition_keys
 from foresum.tables.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.relation import ROW_NUMBER, hides, reader
+from foresum.tables.rotation import came_after
 from foresum.tables.schema import stated_types
 
 CLOCK_TICK, S3_TICK = 0.02, 1.2
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
+UNFINISHED = "it is still being written"
 
 Held = tuple[Path, Listed, str]
 """A local path for a file, its description and its fingerprint."""
@@ -48,8 +50,12 @@ class Inspect(Struct, frozen=True):
     """Whether the files were only noticed. If so, nobody has said that they are finished."""
     earlier: dict[str, tuple[int, str]] = {}
     """The size and fingerprint that the table has for some of them, by path."""
-    logs: dict[str, Listed] = {}
-    """The paths that have been seen to grow or to be rotated, or never hold still, as listed."""
+    logs: list[str] = []
+    """The paths that have been seen to grow or to be rotated, or never hold still."""
+    bare: list[str] = []
+    """Those of them whose chunk has no rows. A log that is begun anew begins with that too."""
+    listed: dict[str, Listed] = {}
+    """How the text files among `paths` were listed."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -98,9 +104,10 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     engine.use_time_zone("UTC")
     described: dict[str, tuple[Column, ...]] = {}
     found: dict[Shape, list[tuple[Listed, str, dict[str, Any]]]] = {}
-    problems, stated = {}, stated_types(engine, order.reader.types)
+    problems: dict[str, str] = {}
+    stated = stated_types(engine, order.reader.types)
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
-    for path, held in _each_held(order, folder):
+    for path, held in _each_held(order, folder, problems):
         try:
             form, compression = kind_of(path, order.reader.format)
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
@@ -154,15 +161,30 @@ def hash_whole(path: str, folder: Path) -> Hashed:
         return Hashed(file, digest)
 
 
-def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
-    """Objects in S3 are all fetched at once."""
+def _each_held(
+    order: Inspect, folder: Path, problems: dict[str, str]
+) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
+    """Objects in S3 are all fetched at once.
+
+    A client cannot wait for a log to hold still. So if it asked for a file that has come to be
+    among the `problems`, and that has grown since it was listed, it is given again as a log.
+    """
+
+    def is_plain(path: str) -> bool:
+        form, compression = kind_of(path, order.reader.format)
+        return form != "parquet" and compression == "none" and not s3.is_url(path)
 
     def hold(path: str) -> AbstractContextManager[Held]:
-        form, compression = kind_of(path, order.reader.format)
-        is_plain = form != "parquet" and compression == "none" and not s3.is_url(path)
-        if is_plain and (path in order.earlier or path in order.logs):
+        if is_plain(path) and (path in order.earlier or order.is_unasked):
             return _held_as_it_grows(path, folder, order)
-        return _held_still(path, folder, is_parquet=form == "parquet")
+        is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
+        return _held_still(path, folder, is_parquet=is_parquet)
+
+    def seems_a_log(path: str) -> bool:
+        if path in order.listed and (path in order.logs or path not in order.earlier):
+            with suppress(OSError):
+                return is_plain(path) and (folder / path).stat().st_size > order.listed[path].size
+        return False
 
     @contextmanager
     def arrival(path: str) -> Iterator[Held]:
@@ -174,7 +196,12 @@ def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractCont
             url: threads.submit(lambda url: copies.enter_context(hold(url)), url)
             for url in filter(s3.is_url, order.paths)
         }
-        yield from ((path, arrival(path)) for path in order.paths)
+        for path in order.paths:
+            yield path, arrival(path)
+            if path in problems and not order.is_unasked and seems_a_log(path):
+                del problems[path]
+                as_log = replace(order, is_unasked=True, logs=[path])
+                yield path, _held_as_it_grows(path, folder, as_log)
 
 
 @contextmanager
@@ -191,25 +218,33 @@ def _held_still(
             copy.start(parquet.Wanted(()) if is_parquet else None)
             yield Path(copy.path), file, copy.wait()
     else:
-        yield folder / path, file, storage.fingerprint(folder / path, whole)
-        if _describe(path, folder) != file:
-            raise ValueError("it is still being written")
+        try:
+            yield folder / path, file, storage.fingerprint(folder / path, whole)
+        except (ValueError, QueryError):  # which a change would explain
+            if _describe(path, folder) == file:
+                raise
+        else:
+            if _describe(path, folder) == file:
+                return
+        raise ValueError(UNFINISHED)
 
 
 @contextmanager
 def _held_as_it_grows(path: str, folder: Path, order: Inspect) -> Iterator[Held]:
     """If lines have only been added, a copy of the whole ones, so that more may come meanwhile.
 
-    So too if a log has been begun anew, unless that was after the listing, which then lacks the
-    file that has its old lines.
+    So too if a log has been begun anew. No file is taken that was rotated after the listing, which
+    then lacks the file that has its old lines.
     """
+
+    def is_rotated(now: Listed) -> bool:
+        has_old_rows, listed = is_appended and path not in order.bare, order.listed.get(path)
+        return bool(listed and not has_old_rows and came_after(listed, now, local, is_log))
+
     size, fingerprint = order.earlier.get(path, (0, ""))
     local, file = folder / path, _describe(path, folder)
-    is_appended = growing.is_appended(local, size, fingerprint)
-    log = None if is_appended or not order.is_unasked else order.logs.get(path)
-    if log and (file.size < log.size or not log.is_like(replace(log, inode=file.inode))):
-        raise ValueError("it is still being written")
-    is_begun_anew = log is not None and file.size != size
+    is_appended, is_log = growing.is_appended(local, size, fingerprint), path in order.logs
+    is_begun_anew = order.is_unasked and is_log and file.size != size
     end = growing.lines_end(local, file.size) if is_appended or is_begun_anew else 0
     if end > (size if is_appended else 0) and (
         end == file.size or (order.is_unasked and unfinished.may_have_writer(local))
@@ -217,13 +252,17 @@ def _held_as_it_grows(path: str, folder: Path, order: Inspect) -> Iterator[Held]
         time.sleep(CLOCK_TICK)
         with growing.start_of(local, end) as copy:
             whole = storage.fingerprint(copy, whole=True) + storage.GROWN
-            is_rotated = _describe(path, folder).inode != file.inode
-            if is_rotated or not storage.matches(local, whole, end):
-                raise ValueError("it is still being written")
+            is_start = storage.matches(local, whole, end) and growing.lines_end(copy, end) == end
+            is_start = is_start and (not is_appended or storage.matches(copy, fingerprint, size))
+            now = _describe(path, folder)
+            if not is_start or now.inode != file.inode or is_rotated(now):
+                raise ValueError(UNFINISHED)
             yield copy, replace(file, size=end), whole
     else:
         has_grown = is_appended or fingerprint.endswith(storage.GROWN)
         with _held_still(path, folder, whole=has_grown) as (_, file, found):
+            if is_rotated(file):
+                raise ValueError(UNFINISHED)
             yield local, file, found + storage.GROWN * has_grown
 
 

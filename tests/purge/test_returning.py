@@ -1,6 +1,7 @@
 """A worker that was forgotten comes back with what a purge has erased."""
 
 import shutil
+import time
 from functools import partial
 
 import pytest
@@ -246,6 +247,33 @@ def test_a_purge_forgets_the_folders_of_a_dropped_table(cluster, db):
     file.parents[1].mkdir()
     purge(db, "named")
     assert files_with("z-folder", cluster.nodes[0].folder) == []
+
+
+def test_nor_does_it_keep_the_name_of_one_that_was_made_again(cluster, db):
+    top = cluster.nodes[1].folder / "chunks/remade"
+    for folder in "y-folder", "other":
+        put(top / folder / "a.parquet", ["kept"])
+    db.add_table("remade", "workers:remade", samples=False).drop()
+    (top / "y-folder").rename(top.parents[1] / "remade")
+    (top / "y-folder").mkdir()
+    purge(db, "remade")
+    assert files_with("y-folder", cluster.nodes[0].folder) == []
+
+
+def test_a_folder_is_swapped_and_written_to_between_the_drop_and_the_purge(cluster, db):
+    own, top = (node.folder / "chunks/refilled" for node in cluster.nodes[1:])
+    put(own / "a.parquet", ["kept"])
+    put(top / "b.parquet", ["kept", ERASED])
+    db.add_table("refilled", "workers:refilled", samples=False).drop()
+    dropped, away = time.time(), top.rename(top.parents[1] / "refilled")
+    eventually(lambda: put(top / "b.parquet", ["kept"]).stat().st_mtime > dropped)
+    purge(db, "refilled")
+    table = db.add_table("refilled", "workers:refilled", samples=False, pinned=True)
+    assert table.info.rows == 2
+    shutil.rmtree(top)
+    away.rename(top)
+    with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
+        table.refresh()
 
 
 def spread(cluster, db, name):

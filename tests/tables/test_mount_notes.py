@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from foresum.coordinator.catalog.barring import on_lost
+from foresum.coordinator.catalog.barring import key_for, on_lost
 from foresum.coordinator.catalog.mounting import about, not_back, still_unmounted
 from foresum.model.entry import Places
 from foresum.tables import Listed
@@ -94,7 +94,7 @@ def test_a_hidden_file_is_no_sign_to_a_later_table_either(tmp_path, monkeypatch,
         return Places(unmounted=still_unmounted(places, {"w": reply}, {"w": held}, seen))
 
     places = replaced(replaced(Places(folders={"w": noted}), [Listed("t/d/a", 1, 10)]), [])
-    assert on_lost(places.unmounted, {}, 9.0)[f"w\0{point}/"] == 9.0
+    assert on_lost(places.unmounted, {}, 9.0)[key_for("w", f"{point}/")] == 9.0
     mounts.append(mount)
     assert not replaced(places, []).unmounted
 
@@ -107,5 +107,5 @@ def test_a_disk_that_is_back_does_not_vouch_for_one_that_was_mounted_inside_it()
 def test_a_file_under_a_bare_mount_point_ends_a_bar_only_if_it_came_after_the_drop():
     lost = {"w": {"t/": 10**9, "t//": 10**9}}
     seen = {"w": [Listed("t/hidden", 1, 2 * 10**9), Listed("t/new", 1, 6 * 10**9)]}
-    assert on_lost(lost, seen, began=9.0) == {"w\0t/": 9.0}
-    assert on_lost(lost, seen, began=9.0, ended=4.0) == {"w\0t/": pytest.approx(6.0)}
+    assert on_lost(lost, seen, began=9.0) == {key_for("w", "t/"): 9.0}
+    assert on_lost(lost, seen, began=9.0, ended=4.0) == {key_for("w", "t/"): pytest.approx(6.0)}

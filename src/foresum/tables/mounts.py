@@ -50,6 +50,8 @@ class Folders(Struct, frozen=True):
     """The mount points that lead to a folder which holds files, or are sought and hold some."""
     bared: list[str] = []
     """Those that were mount points, and are without their disks. They may show hidden files."""
+    swapped: list[str] = []
+    """The emptied folders in whose place another now lies, with files."""
 
 
 def check_folders(order: CheckFolders, base: Path) -> Folders:
@@ -69,6 +71,7 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         is_plain = folder + MOUNTED not in order.noted and not _is(Path.is_symlink, base / folder)
         return is_plain and "=" in Path(folder).name and is_same(str(Path(folder).parent))
 
+    swapped = []
     for folder in order.emptied:
         chain = with_parents([folder])
         nearest = next((above for above in chain if _is(Path.is_dir, base / above)), chain[-1])
@@ -76,8 +79,11 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
             unmounted[folder] = mounts[-1]
         elif folder in order.witnesses and _is(Path.is_file, base / order.witnesses[folder]):
             unmounted[folder] = folder  # it was away only while it was listed
-        elif not (is_same(nearest) or is_cleared(nearest) or _has_files(base / nearest)):
-            unmounted[folder] = nearest
+        elif not (is_same(nearest) or is_cleared(nearest)):
+            if not _has_files(base / nearest):
+                unmounted[folder] = nearest
+            elif nearest == folder:
+                swapped.append(folder)
     holding, kept = with_parents(order.holding), with_parents(unmounted)
     identities = {folder: _identity(base / folder) for folder in holding}
     mounted = list(filter(is_mounted, holding))
@@ -91,7 +97,7 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
     bared = list(filter(is_lost, with_parents([*order.holding, *order.emptied])))
     mounted += [f for f in order.sought if is_mounted(f) and _has_files(base / f)]
     filled = [f for f in order.bare if _has_files(base / f)]
-    return Folders(identities, unmounted, filled, mounted, bared)
+    return Folders(identities, unmounted, filled, mounted, bared, swapped)
 
 
 def _still_holding(

@@ -8,11 +8,13 @@ A bar is never lifted, as the disk that has the old files may be mounted at any 
 holds only for files from before the purge, so touching one has it counted. Nor does it hold for
 a file that the table has under another path, or one that the purge saw in the lost disk's place.
 
-A bar's key is a forgotten worker's name, or a name and a scope that it lost with a disk.
+A bar's key is a forgotten worker's name, or a name and a scope that it lost with a disk. It has
+only the scope's digest, as a folder's name may be the erased value.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Set
 from functools import cache
+from hashlib import blake2b
 from itertools import chain, takewhile
 from math import inf
 from pathlib import PurePosixPath
@@ -67,7 +69,7 @@ def on_lost(
             is_bare = any(above + MOUNTED in scopes for above in with_parents([scope]))
             last = max(scopes[scope], ended * 1e9 if is_bare else 0)
             since = (stamp / 1e9 - ROUNDING for stamp in stamps.get(scope, ()) if stamp > last)
-            bars[holder + WITHIN + scope] = min([began, *since])
+            bars[key_for(holder, scope)] = min([began, *since])
     return bars
 
 
@@ -170,8 +172,13 @@ def _bars(holder: str, seen: Seen, barred: Mapping[str, float]) -> list[tuple[Li
     return [(file, latest(folder_of(file.path))) for file in seen.files]
 
 
+def key_for(holder: str, scope: str) -> str:
+    digest = blake2b(scope.encode(errors="surrogatepass"), digest_size=8).hexdigest()
+    return holder + WITHIN + digest
+
+
 def _keys(holder: str, scopes: Iterable[str]) -> set[str]:
-    return {holder + WITHIN + scope for scope in scopes}
+    return {key_for(holder, scope) for scope in scopes}
 
 
 def _holders(keys: Iterable[str]) -> set[str]:

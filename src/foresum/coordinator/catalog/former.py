@@ -1,7 +1,7 @@
 """Keeps a table's folders past its drop, so that a purge of its name can tell which are missing.
 
 The record lies in the ledger, so it has only each worker's mount points and uppermost folders.
-A folder's name may be the erased value, so a purge leaves only what is lost.
+A folder's name may be the erased value, so a purge leaves only the lost mount points.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from foresum.coordinator.catalog.mounting import (
     about,
     folders_of,
     not_back,
+    stamps_by_scope,
     still_unmounted,
     trees_lost,
 )
@@ -45,9 +46,9 @@ async def left_by(old: Entry, refresher: Refresher, view: View) -> dict[str, byt
         held = await asyncio.to_thread(as_listings, await refresher.table(old))
     workers, before = refresher.looker.workers, _former(view, old.name)
     own = {holder: folders_of(files) for holder, files in held.items()}
-    replies, earlier = await asyncio.gather(_ask(workers, own, places), _lost(workers, before))
+    replies, earlier = await asyncio.gather(_ask(workers, own, places), _ask_about(workers, before))
     lost = await asyncio.to_thread(still_unmounted, places, replies, held, {})
-    for holder, scopes in earlier.items():
+    for holder, scopes in _lost(before, earlier).items():
         lost[holder] = lost.get(holder, {}) | not_back(scopes, held.get(holder, []), [])
     noted = before.places.folders
     folders = {h: noted.get(h, {}) | places.folders.get(h, {}) for h in {*noted, *places.folders}}
@@ -62,13 +63,19 @@ async def at_purge(
     if (key := unmounted_key(purge.table)) not in view:
         return {}, {}
     former = _former(view, purge.table)
-    lost = await _lost(looker.workers, former)
-    holders = lost.keys() & looker.workers.live.keys()
+    replies = await _ask_about(looker.workers, former)
+    lost = _lost(former, replies)
+    swapped = {holder: reply.swapped for holder, reply in replies.items() if reply.swapped}
+    holders = {*lost, *swapped} & looker.workers.live.keys()
     looks = await looker.look(former.source, Places(), holders, 0, LIST_SECONDS, is_thorough=True)
     seen = {holder: reply.files for holder, reply in looks.seen.items()}
+    for holder in swapped.keys() & seen.keys():  # lost too, if all its files came since the drop
+        trees = {f"{folder}/" for folder in swapped[holder]} & stamps_by_scope(seen[holder]).keys()
+        lost[holder] = dict.fromkeys(trees, int(former.ended * 1e9)) | lost.get(holder, {})
     lost = {h: away for h in lost if (away := not_back(lost[h], seen.get(h, []), []))}
     bars = await asyncio.to_thread(barring.on_lost, lost, seen, purge.began, former.ended)
-    left = Former(former.source, former.ended, Places(unmounted=lost)) if lost else Former()
+    disks = {holder: own for holder, scopes in lost.items() if (own := _mount_points(scopes))}
+    left = Former(former.source, former.ended, Places(unmounted=disks)) if disks else Former()
     return bars, {key: encode(left)}
 
 
@@ -77,11 +84,20 @@ def _former(view: View, name: str) -> Former:
     return decode(record.value, Former) if record else Former()
 
 
-async def _lost(workers: Workers, former: Former) -> Lost:
+def _mount_points(scopes: dict[str, int]) -> dict[str, int]:
+    return {scope: at for scope, at in scopes.items() if scope.rstrip("/") + MOUNTED in scopes}
+
+
+async def _ask_about(workers: Workers, former: Former) -> dict[str, Folders]:
+    places = former.places
+    folders = {h: _plain(places.folders.get(h, {})) for h in {*places.folders, *places.unmounted}}
+    return await _ask(workers, folders, places)
+
+
+def _lost(former: Former, replies: Mapping[str, Folders]) -> Lost:
     """With the disks that have gone since it was written, and without those that are mounted."""
-    places, lost = former.places, dict(former.places.unmounted)
-    folders = {h: _plain(places.folders.get(h, {})) for h in {*places.folders, *lost}}
-    for holder, reply in (await _ask(workers, folders, places)).items():
+    lost = dict(former.places.unmounted)
+    for holder, reply in replies.items():
         gone = trees_lost({*reply.unmounted.values(), *reply.bared}, reply)
         scopes = dict.fromkeys(gone, int(former.ended * 1e9)) | lost.get(holder, {})
         lost[holder] = not_back(scopes, [], reply.mounted)

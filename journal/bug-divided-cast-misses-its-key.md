@@ -11,7 +11,10 @@ alias, a division in `HAVING`, or `t.k` beside `k`. 0.2.0 answered them.
 change together only there, so one in `WHERE` or in an aggregate leaves the key a decimal. Of 13,894 random grouped
 queries that DuckDB binds, all bind after the change.
 
-**Cost:** Such a key is told as `float8`, as it already was where GROUP BY spelt the cast. A decimal would have cut the
-dividend to three places.
+At first they became `DOUBLE`s, and a check of that fix found 19-digit ids merged into one group. DuckDB's own decimal
+would merge fractions past three places. So they are `DECIMAL(38,18)`, by way of text, which adds no digits to a `DOUBLE`.
 
-**Test:** `test_a_divided_cast_matches_its_key_however_that_is_given` and its neighbours, in `tests/postgres/test_values.py`.
+**Cost:** A key of over 20 digits fails its job, as may the product of two such keys.
+
+**Test:** `test_a_divided_cast_matches_its_key_however_that_is_given` and its neighbours, in `tests/postgres/test_values.py`,
+and `tests/postgres/test_keys.py`.

@@ -78,6 +78,7 @@ def test_an_upload_keeps_times_wherever_they_are(db, frame, expected):
     ("values", "expected"),
     [
         ({"b": 7, "a": 8}, ["7", "8"]),
+        ({0: "a", 1: np.nan}, ["a", None]),
         (pd.Series([dt.date(2026, 1, 1), np.nan]), ["2026-01-01", None]),
         (
             pd.Series(

@@ -1,13 +1,20 @@
 """How a long request is dated around a stall, on a clock that only the test moves."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import pytest
 
 from foresum.gateway.http import arrivals
+from foresum.gateway.postgres.messages import Reader
 
 STALLED, WOKE = 100.0, 101.0
+
+
+async def catch_up():
+    for _ in range(5000):
+        await asyncio.sleep(0)
 
 
 @pytest.fixture
@@ -16,6 +23,7 @@ async def dated(monkeypatch):
     clock = SimpleNamespace(now=STALLED)
     monkeypatch.setattr(arrivals, "time", SimpleNamespace(monotonic=lambda: clock.now))
     dates = arrivals.Arrivals()
+    await catch_up()
     clock.now = WOKE
     dates.time_on(None, False)
 
@@ -25,6 +33,7 @@ async def dated(monkeypatch):
         sock = SimpleNamespace(getsockopt=lambda *_: arrivals.IDLE_MILLISECONDS.pack(*idle))
         request = SimpleNamespace(
             method="PUT",
+            task=asyncio.current_task(),
             headers=headers,
             body_exists=True,
             transport=SimpleNamespace(get_extra_info=lambda _: sock),
@@ -50,7 +59,25 @@ async def test_a_head_that_is_ahead_of_its_body_has_filled_no_socket(dated):
 
 
 async def test_one_that_comes_after_the_gateway_has_caught_up_is_new(dated):
-    for _ in range(5000):
-        await asyncio.sleep(0)
+    await catch_up()
     assert dated(replied=50, received=WOKE + 0.09) == WOKE + 0.09
     assert dated(WOKE + 0.1, WOKE + 0.1, body_bytes=0, headers={"Expect"}) == WOKE + 0.1
+
+
+async def test_one_that_waited_for_the_gateway_to_start_is_as_old_as_its_connection():
+    idle = arrivals.IDLE_MILLISECONDS.pack(3000, 0)
+    transport = SimpleNamespace(
+        get_extra_info=lambda _: SimpleNamespace(getsockopt=lambda *_: idle)
+    )
+    assert arrivals.Arrivals().time_on(transport, is_long=True) <= time.monotonic() - 3
+
+
+async def test_postgres_messages_that_come_on_each_others_heels_share_a_date():
+    dates = iter([1.0, 2.0])
+    reader = Reader(SimpleNamespace(time_on=lambda *_: next(dates)))
+    for turns, expected in (0, 1.0), (1, 1.0), (2, 1.0), (20, 2.0):
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        reader.feed_data(b"S")
+        await reader.readexactly(1)
+        assert reader.arrived == expected

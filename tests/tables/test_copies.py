@@ -108,6 +108,11 @@ def test_what_is_in_doubt_is_refused(engine, tmp_path, texts, reader, cause):
             {"types": {"t": "TIMESTAMP_MS"}},
             ["1960-01-01 23:59:59.999"],
         ),
+        (
+            "t\n1/1/2024 23:59:59.999999999\n",
+            {"types": {"t": "TIMESTAMP_S"}, "date_format": "%d/%m/%Y %H:%M:%S.%n"},
+            ["2024-01-01 23:59:59"],
+        ),
         ("t\n1/1/2024 10:00 PST\n", ZONED, ["2024-01-01 18:00:00+00"]),
         ("t\ninf\n1e30\n", {"types": {"t": "FLOAT"}}, ["inf", "1e+30"]),
         ('n, t\n1, "  x"\n2,   y\n3, " "\n4, \n', {}, ["  x", "y", " ", None]),
@@ -118,7 +123,17 @@ def test_a_value_is_read_as_it_is_written(engine, tmp_path, text, reader, expect
     assert [value for (value,) in ask(engine, table, "SELECT t::VARCHAR FROM t")] == expected
 
 
-@pytest.mark.parametrize("number", ["1e400", "-2.5E+308", "1e-400"])
+@pytest.mark.parametrize(
+    "number",
+    [
+        "1e400",
+        "-2.5E+308",
+        "1e-400",
+        pytest.param(
+            "123e307", marks=pytest.mark.xfail(reason="its exponent is in range", strict=True)
+        ),
+    ],
+)
 def test_a_json_number_that_is_out_of_range_is_refused(engine, tmp_path, number):
     (tmp_path / "a.jsonl").write_text(f'{{"y":0e-400,"x":1}}\n{{"y":5e-324,"x":{number}}}\n')
     with pytest.raises(TableError, match=r"\bx has"):

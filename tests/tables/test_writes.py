@@ -78,10 +78,12 @@ def test_a_call_that_was_refused_does_not_succeed_later(db, name, prepare):
 
 def test_a_refresh_takes_effect_once(db, name, prepare, tmp_path):
     prepare("add")()
+    db.table(name).alter(pinned=True)  # or it would take the new file by itself
     send = prepare("refresh")
     send()
     write(tmp_path / "one/1.parquet", {"x": [1]})
     assert (send().status, rows_in(db, name)) == (200, 1)
+    assert db.table(name).refresh().info.rows == 2
 
 
 @pytest.mark.parametrize("kind", ["upload", "replace", "drop"])
@@ -151,6 +153,25 @@ def test_a_bare_write_that_sat_in_a_paused_coordinator_cannot_undo_a_later_one(c
                 process.resume()
             eventually(lambda: rest.done())
         assert first.getresponse().status in (409, 503) and rows_in(db, "t") == 2
+
+
+def test_a_bare_write_behind_another_request_cannot_undo_a_later_one(db, name, shared_cluster):
+    """The first request is held up by its own body, and more of the second comes after it."""
+    url, body = urlsplit(shared_cluster.url.split(",")[0]), bytes(table_to_bytes(rows(1)))
+    first, second = (
+        f"PUT /v1/tables/{table}/rows?replace=1 HTTP/1.1\r\nHost: {url.netloc}\r\n"
+        f"Connection: {after}\r\nContent-Length: {len(body)}\r\n\r\n".encode()
+        + body
+        for table, after in ((f"{name}_first", "keep-alive"), (name, "close"))
+    )
+    with socket.create_connection((url.hostname, url.port)) as client:
+        client.sendall(first[:-1])
+        time.sleep(0.3)
+        db.upload(name, rows(2))
+        client.sendall(first[-1:] + second)
+        replies = client.makefile("rb").read()
+    db.table(f"{name}_first").drop()
+    assert b"HTTP/1.1 409" in replies and rows_in(db, name) == 2
 
 
 def test_a_bare_write_whose_body_is_late_cannot_undo_a_later_one(db, name, shared_cluster):

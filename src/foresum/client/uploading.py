@@ -83,8 +83,8 @@ def _column(name: object, values: Any) -> Any:
             plain = pandas.Series(values).astype(object)
             is_text = all(isinstance(value, str) for value in plain.dropna())
             return values if is_text else _column(name, plain.where(plain.notna(), None))
-    if isinstance(values, Mapping):  # Arrow would give its labels
-        values = list(values.values())
+    if isinstance(values, Mapping):  # Arrow would give its labels. pandas writes a gap as NaN
+        values = [None if isinstance(v, float) and v != v else v for v in values.values()]
     if isinstance(values, np.ndarray) and values.dtype.kind in "SU":  # or cut these at a zero
         return pa.array(values.tolist(), pa.from_numpy_dtype(values.dtype))
     if not (isinstance(values, list | tuple) or kind is np.dtype(object)):

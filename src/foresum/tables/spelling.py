@@ -138,7 +138,8 @@ def parsed(field: str, spelling: Spelling) -> str:
         return "NULL"
     value = plain(field, spelling)
     if spelling.type in FINER_TIMES:
-        value = fitted(f"TRY_CAST({value} AS TIMESTAMP)", "TIMESTAMP", spelling.type)
+        found = "TIMESTAMP_NS" if "%n" in spelling.date_format else "TIMESTAMP"
+        value = fitted(f"TRY_CAST({value} AS {found})", found, spelling.type)
     return f"TRY_CAST({value} AS {spelling.type})"
 
 

@@ -4,6 +4,8 @@ The kernel takes requests while a process is paused, and on Linux it tells how l
 last received or sent. For a short request that is the answer. A long one fills the socket, and its
 rest comes only once the process wakes. So until the process has caught up after a stall, a long
 request is taken to be as old as the stall, or as its connection's opening or last reply if later.
+The time before the process started is such a stall. A request that is sent without waiting for the
+reply to the one before may have been held up behind it, and so takes its date.
 """
 
 import asyncio
@@ -11,6 +13,8 @@ import socket
 import struct
 import sys
 import time
+from math import inf
+from weakref import WeakKeyDictionary
 
 from aiohttp import web
 
@@ -27,8 +31,10 @@ IDLE_MILLISECONDS = struct.Struct("44xI4xI")
 
 class Arrivals:
     def __init__(self) -> None:
-        self._ticked = self._stalled = time.monotonic()
-        self._woke, self._turns_left = float("-inf"), 0
+        self._stalled, self._turns_left = -inf, 0
+        self._ticked = time.monotonic()
+        self._wake(self._ticked)
+        self._behind = WeakKeyDictionary[asyncio.Task[None], float]()
         self._tick()
 
     def time_of(self, request: web.Request) -> float:
@@ -36,7 +42,13 @@ class Arrivals:
         transport = None if request.method == "GET" else request.transport
         body, was_prompted = request.content, "Expect" in request.headers
         is_long = not body.is_eof() and (was_prompted or body.total_bytes > 0)
-        return self.time_on(transport, is_long, was_prompted)
+        own = self.time_on(transport, is_long, was_prompted)
+        return min(own, self._behind.pop(request.task, inf))
+
+    def note_end(self, request: web.Request) -> None:
+        """Call it before the reply is whole."""
+        if request.protocol._messages:  # which are the connection's next requests
+            self._behind[request.task] = request[ARRIVED]
 
     def time_on(
         self, transport: asyncio.BaseTransport | None, is_long: bool, was_prompted: bool = False
@@ -63,10 +75,13 @@ class Arrivals:
         if now > self._ticked + 2 * TICK:
             if not self._is_waking(self._ticked):
                 self._stalled = self._ticked
-            if not self._turns_left:
-                asyncio.get_running_loop().call_soon(self._count_turn)
-            self._woke, self._turns_left = now, WAKING_TURNS
+            self._wake(now)
         self._ticked = now
+
+    def _wake(self, now: float) -> None:
+        if not self._turns_left:
+            asyncio.get_running_loop().call_soon(self._count_turn)
+        self._woke, self._turns_left = now, WAKING_TURNS
 
     def _count_turn(self) -> None:
         self._turns_left -= 1

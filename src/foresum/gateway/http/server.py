@@ -83,6 +83,8 @@ def application(config: Config, name: str, front: Front, identities: Identities)
         except Exception as error:
             log.exception("%s %s failed", request.method, request.path)
             return failure(Error(f"{name} failed: {error!r}"))
+        finally:
+            arrivals.note_end(request)
 
     async def finish(_: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(HEADERS)

@@ -16,6 +16,8 @@ from foresum.model.statements import BY_SQL
 
 OPENING_BYTES = 10_000
 LONG_BYTES = 1 << 14
+REFILL_TURNS = 4
+"""Of the event loop, in which what waits in the socket, or in its TLS, is read."""
 """So much may have filled the socket, so that its rest came late."""
 CHANGED = "cached plan must not change result type"
 STATES: dict[type, str] = {
@@ -96,7 +98,10 @@ def utf8(data: bytes) -> str:
 
 
 class Reader(asyncio.StreamReader):
-    """It knows when the oldest of the bytes that it holds reached this machine."""
+    """It knows when the oldest of the bytes that it holds reached this machine.
+
+    Those that come just as it has been emptied were waiting for room, and are as old as the last.
+    """
 
     _buffer: bytearray
     _transport: asyncio.BaseTransport | None
@@ -104,9 +109,23 @@ class Reader(asyncio.StreamReader):
     def __init__(self, arrivals: Arrivals) -> None:
         super().__init__()
         self._arrivals, self.arrived = arrivals, time.monotonic()
+        self._refilling = 0
+
+    async def readexactly(self, n: int) -> bytes:
+        data = await super().readexactly(n)
+        if not self._buffer:
+            self._refilling += 1
+            self._await_refill(REFILL_TURNS)
+        return data
+
+    def _await_refill(self, turns: int) -> None:
+        if turns:
+            asyncio.get_running_loop().call_soon(self._await_refill, turns - 1)
+        else:
+            self._refilling -= 1
 
     def feed_data(self, data: Any) -> None:
-        if not self._buffer:
+        if not (self._buffer or self._refilling):
             with suppress(OSError):  # it has been closed
                 self.arrived = self._arrivals.time_on(self._transport, len(data) >= LONG_BYTES)
         super().feed_data(data)

@@ -1,7 +1,8 @@
 """Casts to a bare `NUMERIC`, which keeps every digit in Postgres and three places in DuckDB.
 
 Drivers write such a cast by themselves, on a value and on a divisor. A value's is widened to hold
-it. One beside a division is to `DOUBLE`, which the division would make of it anyway.
+it. One beside a division is to `DOUBLE`, which the division would make of it anyway, unless
+it is also a group's key, which must keep its digits.
 So it is with a bare `FLOAT`, which has double precision in Postgres and single in DuckDB.
 """
 
@@ -42,10 +43,14 @@ def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
     changed, casts = list(tokens), list(_casts(tokens))
     bare = [cast for cast in casts if _is_bare(tokens, cast.at)]
     doubled = {cast.at for cast in bare if cast.divides}
-    doubled |= _matching(tokens, bare) if doubled else set()
+    keys = _matching(tokens, bare) if doubled else set()
     for cast in casts:
         is_float = word_at(tokens, cast.at) == "float" and word_at(tokens, cast.at + 1) != "("
-        if is_float or cast.at in doubled:
+        if cast.at in keys:  # by way of text, or a DOUBLE would gain digits
+            link = "::" if tokens[cast.at - 1].text == "::" else ")::"
+            exact = f"VARCHAR{link}DECIMAL({MOST_DIGITS}, {DIGITS}" + ")" * (link == "::")
+            changed[cast.at] = tokens[cast.at]._replace(text=exact)
+        elif is_float or cast.at in doubled:
             changed[cast.at] = tokens[cast.at]._replace(text="DOUBLE")
     for at in range(len(tokens)):
         if _is_cast(tokens, at) and (kind := _holding(_value(tokens, at, params))):

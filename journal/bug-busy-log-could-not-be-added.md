@@ -8,11 +8,10 @@ written", or "two readings of it gave different rows".
 **Cause.** A file that the table lacked had to hold still for a whole inspection. A change was looked for only after one that
 had succeeded, so a failure that the change had caused was blamed on the file's text.
 
-**Fix.** If an add or a refresh cannot read a new file or a known log, and that has grown since it was listed, its whole lines are
-taken by a proved copy. A file that changed during a failed inspection is said to be still being written.
+**Fix.** Only the message: a file that changed during a failed inspection is said to be still being written.
 
-**Cost.** Such a file is inspected twice. A plain text file that is still being copied is added as far as its whole lines go, and
-then followed, where the add failed. One that is open, ends within a line and does not grow meanwhile is still refused.
+**Tried and undone.** An add took the whole lines of a file that had grown since it was listed. That added the log. But it also
+added a file that was still being copied, and answered from a part of it with no warning, which is worse than a refusal.
 
-**Test.** `test_a_log_that_never_holds_still_can_be_added` and `test_a_refresh_says_that_a_rewritten_file_is_unfinished`, in
-`tests/tables/test_growing.py`.
+**Test.** `test_a_log_that_never_holds_still_can_be_added`, which is expected to fail, and
+`test_a_refresh_says_that_a_rewritten_file_is_unfinished`, in `tests/tables/test_growing.py`.

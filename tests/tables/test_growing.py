@@ -6,7 +6,7 @@ from itertools import count
 import pytest
 
 import foresum
-from foresum.model.errors import ChunkError
+from foresum.model.errors import ChunkError, TableError
 from foresum.tables import delimited, growing, storage, unfinished
 from foresum.tables.inspection import Inspect, inspect
 from tests.tables.rig import SOURCE, add, ask, flip
@@ -73,6 +73,7 @@ def keep_writing(monkeypatch, file, text):
 
 
 @pytest.mark.parametrize(("begun", "text"), [("", "7,10\n"), ("7,1", "0\n7,1")])
+@pytest.mark.xfail(raises=TableError, strict=True, reason="so does a file that is half copied")
 def test_a_log_that_never_holds_still_can_be_added(engine, tmp_path, monkeypatch, begun, text):
     def await_last_line(*facts, real=unfinished.await_last_line):
         print(text, end="", file=file, flush=True)

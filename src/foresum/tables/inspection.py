@@ -107,7 +107,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     problems: dict[str, str] = {}
     stated = stated_types(engine, order.reader.types)
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
-    for path, held in _each_held(order, folder, problems):
+    for path, held in _each_held(order, folder):
         try:
             form, compression = kind_of(path, order.reader.format)
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
@@ -161,14 +161,8 @@ def hash_whole(path: str, folder: Path) -> Hashed:
         return Hashed(file, digest)
 
 
-def _each_held(
-    order: Inspect, folder: Path, problems: dict[str, str]
-) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
-    """Objects in S3 are all fetched at once.
-
-    A client cannot wait for a log to hold still. So if it asked for a file that has come to be
-    among the `problems`, and that has grown since it was listed, it is given again as a log.
-    """
+def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
+    """Objects in S3 are all fetched at once."""
 
     def is_plain(path: str) -> bool:
         form, compression = kind_of(path, order.reader.format)
@@ -180,12 +174,6 @@ def _each_held(
         is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
         return _held_still(path, folder, is_parquet=is_parquet)
 
-    def seems_a_log(path: str) -> bool:
-        if path in order.listed and (path in order.logs or path not in order.earlier):
-            with suppress(OSError):
-                return is_plain(path) and (folder / path).stat().st_size > order.listed[path].size
-        return False
-
     @contextmanager
     def arrival(path: str) -> Iterator[Held]:
         with nullcontext(fetches[path].result()) if path in fetches else hold(path) as held:
@@ -196,12 +184,7 @@ def _each_held(
             url: threads.submit(lambda url: copies.enter_context(hold(url)), url)
             for url in filter(s3.is_url, order.paths)
         }
-        for path in order.paths:
-            yield path, arrival(path)
-            if path in problems and not order.is_unasked and seems_a_log(path):
-                del problems[path]
-                as_log = replace(order, is_unasked=True, logs=[path])
-                yield path, _held_as_it_grows(path, folder, as_log)
+        yield from ((path, arrival(path)) for path in order.paths)
 
 
 @contextmanager

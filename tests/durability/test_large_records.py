@@ -1,10 +1,17 @@
 """Records that are larger than the 1.5 MB which etcd takes unless it is told otherwise."""
 
+import io
+import tarfile
+
 import pyarrow as pa
 import pytest
 
 import foresum
 from foresum.cluster import operate
+from foresum.ledger.base import MOST_RESTORED_MB
+from foresum.model.backup import Dumped
+from foresum.model.codec import encode
+from foresum.model.entry import Entry, View, key_of
 from foresum.model.errors import Refused
 
 WIDE = pa.table({f"c{n}{'x' * 50_000}": [n] for n in range(36)})
@@ -34,3 +41,25 @@ def test_a_view_that_is_too_large_to_record_is_refused_by_name(db):
             db.submit(f"CREATE VIEW too_large AS SELECT {columns} FROM long_named")
     finally:
         table.drop()
+
+
+def backup_of_a_view(path, size):
+    entry = Entry(name="v", view=View("SELECT 1 AS x", (), {"x" * size: "INTEGER"}))
+    ledger = encode(Dumped({key_of("v"): encode(entry)}, [], format=3))
+    with tarfile.open(path, "w") as tar:
+        (header := tarfile.TarInfo(operate.LEDGER)).size = len(ledger)
+        tar.addfile(header, io.BytesIO(ledger))
+    return path
+
+
+def test_the_largest_record_that_is_restored_outlasts_a_restart(tmp_path):
+    most, path = MOST_RESTORED_MB << 20, tmp_path / "backup.tar"
+    with foresum.LocalCluster(tmp_path / "three", 3, workers=1, planners=1) as cluster:
+        with pytest.raises(foresum.Error, match="record catalog/tables/v takes"):
+            operate.restore(cluster.config, backup_of_a_view(path, most))
+        operate.restore(cluster.config, backup_of_a_view(path, most - 2000))
+    with (
+        foresum.LocalCluster(tmp_path / "three", 3, workers=1, planners=1) as cluster,
+        foresum.connect(cluster.url) as db,
+    ):
+        assert db.submit("FROM v").result().to_pylist() == [{"x": 1}]

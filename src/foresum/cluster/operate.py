@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from foresum.blobs import blob_id, owner_of
 from foresum.coordinator.backup import loading_order
 from foresum.ledger import WriteOff
+from foresum.ledger.base import MOST_RESTORED_MB
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config
@@ -145,6 +146,13 @@ async def _load(config: Config, tar: tarfile.TarFile) -> Dumped:
     if dumped.format >= 4 and CHECKSUM not in members:
         raise Error(f"the backup is damaged: it lacks {CHECKSUM}")
     records, attempt = loading_order(dumped), secrets.token_hex(8)
+    for key, value in records.items():
+        if len(value) > MOST_RESTORED_MB << 20 and len(config.coordinators) > 1:
+            raise Error(
+                f"the backup's record {key} takes {len(value):,} bytes, and several coordinators "
+                f"take {MOST_RESTORED_MB} MB. Restore it into one, delete that job or view, and "
+                "back up again"
+            )
     for id in dumped.blobs:  # the cluster is not touched until all is known to be whole
         blob(id)
     with closing(AnyCoordinator(config)) as cluster:

@@ -16,6 +16,8 @@ SYNC_TRIES = (0.5, 1.0, 1.5)
 """The seconds allowed for each. A read in flight when etcd's leader dies is never answered."""
 MOST_RECORD_MB = 4
 """While a commit is being stored, all others wait."""
+MOST_RESTORED_MB = 9
+"""Of an earlier release's record. etcd would take one of over 10 MB, and then never start again."""
 SLOWEST_BYTES_A_SECOND = 1 << 18
 
 

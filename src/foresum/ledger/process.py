@@ -16,6 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
+from foresum.ledger.base import MOST_RESTORED_MB
 from foresum.ledger.etcd import etcd_url
 from foresum.ledger.sockets import socket_folder
 from foresum.model.config import Config, Member
@@ -32,7 +33,7 @@ TUNING = {
     "auto-compaction-retention": "1m",
     "snapshot-count": 5000,  # `scrubbing` must write so many entries to be rid of a log file
     "quota-backend-bytes": 8 << 30,
-    "max-request-bytes": 64 << 20,  # a backup may have records from before `MOST_RECORD_MB`
+    "max-request-bytes": (MOST_RESTORED_MB << 20) + (1 << 19),
     "logger": "zap",
     "log-level": "error",
 }

@@ -2,11 +2,13 @@
 
 import asyncio
 from collections import deque
+from heapq import heappop, heappush
 from itertools import count, cycle
 from types import SimpleNamespace
 
 import pytest
 
+from foresum.client.transport import RETRIES, RETRY_SECONDS
 from foresum.coordinator.jobs import admission
 from foresum.coordinator.jobs.admission import INTERVAL, TICK, Admission
 from foresum.coordinator.jobs.store import Status
@@ -167,6 +169,38 @@ def test_nor_do_jobs_that_only_wait_for_a_worker(play, stage):
 def test_an_overload_of_a_minute_is_over_within_20_s(play):
     flood, after = steady(0, 60, load=10), steady(60, 30, load=0.5)
     assert all(wait is not None and wait < 0.02 for wait in play(flood + after)[-5 * RATE :])
+
+
+def with_retries(arrivals):
+    """When each job is let in by a queue that serves 5 a second, if its client retries as ours."""
+    queue, tries = admission.StandingQueue(10, 8), [(at, at, 0) for at in arrivals]
+    let_in, served, ticks = {}, 0.0, 0
+    while tries:
+        now, began, refusals = heappop(tries)
+        for id, (_, since) in list(queue.waiting.items()):
+            if (due := max(served, since) + 0.2) <= now:
+                queue.leave(id, served := due)
+        while ticks * TICK <= now:
+            queue.forget(now, lambda _: True)
+            queue.note(now, queue.expected > queue.target)
+            ticks += 1
+        queue.arrive(str(began), now)
+        if not (seconds := queue.retry_after(now)):
+            queue.waiting[str(began)], let_in[began] = (str(began), now), now
+        elif refusals < RETRIES and now + seconds - began <= RETRY_SECONDS:
+            heappush(tries, (now + seconds, began, refusals + 1))
+    return let_in
+
+
+def test_retries_do_not_keep_the_queue_full_after_a_long_flood():
+    let_in = with_retries([n / 25 for n in range(60 * 25)]).values()
+    assert max(let_in) <= 60 and len(let_in) >= 60 * 5
+
+
+@pytest.mark.parametrize(("rate", "seconds"), [(10, 20), (6, 120)])
+def test_a_short_flood_or_a_slight_excess_is_still_told_to_come_back_soon(rate, seconds):
+    let_in = with_retries([n / rate for n in range(seconds * rate)])
+    assert any(began > seconds - 5 and at > began for began, at in let_in.items())
 
 
 async def test_a_refusal_leaves_no_job_and_spares_reuse_and_repeats(node):

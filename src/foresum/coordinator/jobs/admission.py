@@ -53,6 +53,8 @@ PASSING_SHARE = 0.5
 jobs that needed a worker show this of the second queue, as the others pass even a jammed pool."""
 RETRIED_SECONDS = 20.0
 """For which a client may go on trying a submit that was refused."""
+LONG_RETRY = 4 * INTERVAL
+"""The longest time to retry, before it is spread. No client waits for so long by itself."""
 FLOOD, FLOODED_SHARE = 1.5, 0.2
 """While new jobs come at so many times its pace, a queue that is refusing keeps to so much of its
 target. Otherwise a whole target's worth would be left to wait behind when they stop."""
@@ -76,6 +78,7 @@ class StandingQueue:
         self._lately = deque[float]()
         """The same times, of the last interval."""
         self._over_since, self._last_overloaded, self._last_refused = inf, -inf, -inf
+        self._refusing_since = inf
 
     @property
     def expected(self) -> float:
@@ -137,17 +140,27 @@ class StandingQueue:
         return self.is_overloaded(now) and self.expected > self._bearable(now)
 
     def retry_after(self, now: float) -> float:
-        """0 if there is room. Otherwise about when there will be, spread so that few meet there."""
+        """0 if there is room. Otherwise about when there will be, spread so that few meet there.
+
+        In a flood that lasts, new jobs take all the room that comes. Retries would only multiply
+        the work of refusing, and keep the queue full for as long again after the flood.
+        """
         if not self.is_full(now):
             return 0.0
-        late = self.expected - self._bearable(now)
+        if now - self._last_refused >= INTERVAL:
+            self._refusing_since = now
+        is_lasting = self._is_flood and now - self._refusing_since > RETRIED_SECONDS
+        late = inf if is_lasting else self.expected - self._bearable(now)
         self._last_overloaded = self._last_refused = now
-        return min(max(late, INTERVAL / 2), 4 * INTERVAL) * random.uniform(1.0, 1.5)
+        return min(max(late, INTERVAL / 2), LONG_RETRY) * random.uniform(1.0, 1.5)
 
     def _bearable(self, now: float) -> float:
-        is_flood = len(self._lately) * self._gap > FLOOD * INTERVAL * self.seen
-        is_strict = is_flood and now - self._last_refused < INTERVAL
+        is_strict = self._is_flood and now - self._last_refused < INTERVAL
         return max(FLOODED_SHARE * self.target, self.least_target) if is_strict else self.target
+
+    @property
+    def _is_flood(self) -> bool:
+        return len(self._lately) * self._gap > FLOOD * INTERVAL * self.seen
 
     @property
     def _gap(self) -> float:

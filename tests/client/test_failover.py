@@ -271,3 +271,19 @@ def test_overload_is_no_refusal_of_a_write_that_another_coordinator_may_have(scr
         pytest.raises(foresum.Unavailable, match="may yet take effect"),
     ):
         db.submit("DROP TABLE t")
+
+
+def test_submits_do_not_queue_behind_one_whose_thread_is_slow_to_start(monkeypatch):
+    def start_with_the_other(thread):
+        if threading.current_thread() in (threading.main_thread(), other):
+            both.wait(timeout=30)
+        start(thread)
+
+    both, start, answers = threading.Barrier(2), threading.Thread.start, []
+    monkeypatch.setattr(race, "LATE", 3600)
+    monkeypatch.setattr(threading.Thread, "start", start_with_the_other)
+    other = threading.Thread(target=lambda: answers.append(race.race("c", int, bool, [])))
+    start(other)
+    answers.append(race.race("c", int, bool, []))
+    other.join()
+    assert answers == [0, 0]

@@ -10,7 +10,8 @@ share one such trial.
 import os
 from collections import deque
 from collections.abc import Callable, Hashable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Executor, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from threading import Thread
 from time import monotonic
 from typing import Any, TypeVar
 
@@ -31,35 +32,46 @@ _trials: dict[tuple[int, Hashable], Future[bool]] = {}
 
 
 def race(coordinator: Hashable, call: Callable[[], T], own: Check, others: Sequence[Check]) -> T:
-    threads = ThreadPoolExecutor(2 + len(others))
-    try:
-        answer = threads.submit(call)
-        if not _is_any_done([answer], LATE):
-            key, mine = (os.getpid(), coordinator), Future[bool]()
-            try:
-                if (trial := _trials.setdefault(key, mine)) is mine:
-                    mine.set_result(_is_outrun([answer, threads.submit(own)], others, threads))
-            finally:
-                if _trials.get(key) is mine:
-                    del _trials[key]
-                if not mine.done():
-                    mine.set_result(False)
-            _is_any_done([answer, trial], None)
-            if not answer.done() and trial.result():
-                raise Unavailable("a coordinator is silent while another answers")
-        return answer.result()
-    finally:
-        threads.shutdown(wait=False)
+    answer = _start(call)
+    if not _is_any_done([answer], LATE):
+        key, mine = (os.getpid(), coordinator), Future[bool]()
+        try:
+            if (trial := _trials.setdefault(key, mine)) is mine:
+                mine.set_result(_is_outrun([answer, _start(own)], others))
+        finally:
+            if _trials.get(key) is mine:
+                del _trials[key]
+            if not mine.done():
+                mine.set_result(False)
+        _is_any_done([answer, trial], None)
+        if not answer.done() and trial.result():
+            raise Unavailable("a coordinator is silent while another answers")
+    return answer.result()
 
 
-def _is_outrun(signs: list[Future[Any]], others: Sequence[Check], threads: Executor) -> bool:
+def _start(call: Callable[[], T]) -> Future[T]:
+    """Not in a `ThreadPoolExecutor`. All of those start their threads one at a time, under one
+    lock, so on a busy machine a process's submits would queue there for many seconds."""
+    future = Future[T]()
+
+    def run() -> None:
+        try:
+            future.set_result(call())
+        except BaseException as error:
+            future.set_exception(error)
+
+    Thread(target=run).start()
+    return future
+
+
+def _is_outrun(signs: list[Future[Any]], others: Sequence[Check]) -> bool:
     """One that is unwell is asked again, since all are while their ledger elects a leader."""
     unasked = deque(others)
     asked: dict[Future[bool], tuple[Check, float]] = {}
     while not _is_any_done(signs, LATE):
         if unasked:
             check = unasked.popleft()
-            asked[threads.submit(check)] = check, monotonic()
+            asked[_start(check)] = check, monotonic()
         _is_any_done([*signs, *asked], TURN if unasked else None)
         for rival in [rival for rival in asked if rival.done()]:
             check, began = asked.pop(rival)

@@ -17,7 +17,8 @@ In the third, DuckDB fails on the same cast. Only the test's DuckDB, whose optim
 **Fix:** Where DuckDB would refuse the rewritten query for that reason, `sql/scalars.py` turns the inner subquery into a total that
 counts its own rows. A second row still fails the job, with DuckDB's words inside a conversion error.
 
-For the third the product is unchanged. The test accepts a failure only if DuckDB, with its optimizer, fails on the very same cast.
+For the third the product is unchanged. The test accepts a failure only if DuckDB, with its optimizer, fails on a cast
+between the same types. Which row it meets first may differ, as at seed 802003.
 
 **Test:** `test_a_subquery_of_a_cte_that_has_one_is_no_side_effect`, `test_a_join_of_text_to_numbers_fails_as_in_duckdb` and "the alias of a
 share of a sorted union that has a subquery", in `tests/sql/test_nested.py`.

@@ -55,7 +55,7 @@ REWRITES = ("union", "padding", "total", "shared CTE", "sorted subquery", "set o
 REWRITES += ("rows", "groups", "outer", "upload")
 """A run fails unless each of these was in a query that ran in stages."""
 _REFUSAL = re.compile(" is not supported|(?<=cannot hold a UHUGEINT)")
-_PLACE = re.compile(" when casting from|\n")
+_PARTICULARS = re.compile(r"'[^']*'|(?: when casting from|\n).*", re.DOTALL)
 Ask = Callable[[str], tuple[pa.Table, int]]
 """Gives a query's answer, and how many stages it had."""
 
@@ -111,12 +111,12 @@ def on_a_cluster(folder: Path, lookups: dict[str, pa.Table]) -> Iterator[Ask]:
 
 
 def fails_alike(duck: duckdb.DuckDBPyConnection, sql: str, error: Exception) -> bool:
-    """Whether DuckDB as it comes, with its optimizer, fails on just the same cast."""
+    """Whether DuckDB as it comes, with its optimizer, fails on the same cast, of whichever row."""
     try:
         with optimizing(duck):
             duck.sql(sql).to_arrow_table()
     except duckdb.ConversionException as its:
-        return _PLACE.split(str(its))[0] == _PLACE.split(str(error))[0]
+        return _PARTICULARS.sub("", str(its)) == _PARTICULARS.sub("", str(error))
     return False
 
 

@@ -168,3 +168,11 @@ def test_a_name_of_the_clock_in_having(places, items, keys):
 def test_a_column_may_be_called_pivot():
     sql = "SELECT k AS pivot, t.pivot FROM events JOIN tiers t ON true"
     assert read_statement(sql).query == sql
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is taken for the second key")
+def test_an_expression_of_an_alias_is_not_the_key_that_it_spells(places):
+    desk, duck = places
+    sql = """SELECT price AS p, price IS NULL, count(*) FROM events
+        GROUP BY ROLLUP (1, price IS NULL) HAVING p IS NULL"""
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)

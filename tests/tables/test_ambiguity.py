@@ -167,6 +167,25 @@ def test_a_time_beyond_a_finer_type_is_refused_with_its_remedy(engine, tmp_path,
 
 
 @pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    ("far", "zone"), [("9999-12-31", ""), ("0001-01-01T00:00:00", ""), ("9999-12-31T00:00:00", "Z")]
+)
+def test_a_nested_json_time_beyond_a_finer_type_is_refused(engine, tmp_path, far, zone, step):
+    def line(time):
+        return json.dumps({"s": [{"t": time + zone, "until": "9999-12-31"}, None]}) + "\n"
+
+    old, new = [line("2024-01-01T00:00:00.000000001"), line(far)][::step]
+    before = table_of(engine, tmp_path, old, line("2024-01-01T00:00:00"), suffix="jsonl")
+    (tmp_path / "2.jsonl").write_text(new)
+    with pytest.raises(TableError, match=r"s\.t is .*\.jsonl has others"):
+        add(engine, tmp_path)
+    assert ask(engine, add(engine, tmp_path, before), "SELECT count(s[1].t) FROM t") == [(2,)]
+    kind = f"STRUCT(t TIMESTAMP{'TZ' * len(zone)}, until DATE)[]"
+    table = add(engine, tmp_path, types={"s": kind})
+    assert ask(engine, table, "SELECT count(s[1].t) FROM t") == [(3,)]
+
+
+@pytest.mark.parametrize("step", [1, -1])
 def test_a_new_file_whose_times_no_type_would_hold_is_left_out(engine, tmp_path, step):
     old, new = [pa.array([1], pa.timestamp("ns")), [datetime(9999, 12, 31)]][::step]
     write(tmp_path / "old.parquet", {"t": old})

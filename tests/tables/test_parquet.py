@@ -317,3 +317,11 @@ def test_stated_types_settle_files_that_disagree(engine, tmp_path):
 def test_a_stated_type_must_be_one_and_name_a_column(engine, tmp_path, stated, cause):
     with pytest.raises(TableError, match=cause):
         add(engine, write(tmp_path / "0.parquet", {"x": [1]}), types=stated)
+
+
+@pytest.mark.xfail(reason="DuckDB reads BYTE_STREAM_SPLIT only for integers and floats")
+def test_a_wide_decimal_in_byte_stream_split_is_read(engine, tmp_path):
+    rows = pa.table({"x": pa.array([Decimal("1.25")], pa.decimal256(50, 2))})
+    options = {"use_dictionary": False, "column_encoding": "BYTE_STREAM_SPLIT"}
+    pq.write_table(rows, tmp_path / "0.parquet", **options)
+    assert contents(engine, add(engine, tmp_path)) == [(1.25,)]

@@ -168,6 +168,8 @@ class Dialect(Struct, frozen=True, array_like=True):
     mere_names: tuple[str, ...] = ()
     """Digests of labels like those of totals, on rows that are too small to be any. A shape holds
     no value itself, as that may be hidden from a user, or purged."""
+    far_times: tuple[tuple[str | None, ...], ...] = ()
+    """For JSON: the keys that lead to nested times which nanoseconds do not reach."""
 
 
 class Shape(Struct, frozen=True, array_like=True):

@@ -13,7 +13,7 @@ from foresum.engine import Engine
 from foresum.model.errors import FarTimes, TableError
 from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Shape
 from foresum.model.types import FLOATS, is_moment, is_numeric
-from foresum.tables.conversion import DOUBLE_WHOLE, IN_MICROSECONDS, would_round
+from foresum.tables.conversion import DOUBLE_WHOLE, IN_MICROSECONDS, is_far, would_round
 from foresum.tables.dialect import STATE_HEADER
 from foresum.tables.schema import UNTYPED, type_at
 from foresum.tables.totals import counted_twice
@@ -148,17 +148,33 @@ def refuse_far_times(
         kind = fine.get(column.name.lower(), column.type)
         ends = [end for end in (f"min{i}", f"max{i}") if end in summaries.column_names]
         for end in ends if kind != column.type and is_moment(column.type) else ():
-            far = f"SELECT abs(epoch({end})) >= {2**63 / 1e9} FROM summaries"
+            far = f"SELECT {is_far(end)} FROM summaries"
             flags = engine.query(far, summaries=summaries.select([end]))[0].to_pylist()
             reasons = {
-                chunk.path: f"{column.name} is {kind}, which holds only the years 1678 to 2261, "
-                f"but {chunk.path} has others. State its type in `types` as "
-                f"{IN_MICROSECONDS[kind]}, which has no nanoseconds"
-                for chunk, is_far in zip(chunks, flags, strict=True)
-                if is_far
+                chunk.path: _too_far(column.name, kind, chunk.path)
+                for chunk, flag in zip(chunks, flags, strict=True)
+                if flag
             }
             if reasons:
                 raise FarTimes(next(iter(reasons.values())), reasons)
+
+
+def refuse_nested_far_times(
+    engine: Engine, examples: Mapping[Shape, str], columns: Sequence[Column]
+) -> None:
+    """Those of JSON files, which have no ranges."""
+    types = {column.name.lower(): column.type for column in columns}
+    for shape, path in examples.items():
+        for name, *route in shape.dialect.far_times:
+            if (kind := type_at(engine, types[(name or "").lower()], route)) in IN_MICROSECONDS:
+                raise TableError(_too_far(".".join(filter(None, (name, *route))), kind, path))
+
+
+def _too_far(name: str, kind: str, path: str) -> str:
+    return (
+        f"{name} is {kind}, which holds only the years 1678 to 2261, but {path} has others. "
+        f"State its type in `types` as {IN_MICROSECONDS[kind]}, which has no nanoseconds"
+    )
 
 
 def notes(layout: Layout, chunks: Sequence[Chunk], summaries: pa.Table) -> dict[str, str]:

@@ -393,6 +393,8 @@ class Survey:
             partitions.refuse_half_stored(used, self._source)
             partitions.refuse_misfits(engine, by_folder, stated)
             columns = unify(engine, used, is_text, list(by_folder), stated)
+            if not self._doubted:
+                ambiguity.refuse_nested_far_times(engine, used, columns)
 
         def converted(of: list[Chunk], taken: pa.Table, had: tuple[Column, ...]) -> pa.Table:
             if not (self._doubted or self._declared):  # or a table that was in use would be lost

@@ -62,6 +62,11 @@ def converted(column: Column, quirks: Collection[Quirk], kind: str, is_stated: b
     return value
 
 
+def is_far(time: str) -> str:
+    """Whether nanoseconds do not reach it."""
+    return f"abs(epoch({time})) >= {2**63 / 1e9}"
+
+
 def given(text: str | None, kind: str) -> str:
     """A partition's value, ready to be cast to `kind`."""
     if text is None:

@@ -11,6 +11,7 @@ numbers. The same digits inside a string change nothing.
 
 import re
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import compress
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,7 @@ from foresum.tables.conversion import (
     has_fractions,
     has_odd_times,
     inner_types,
+    is_far,
     may_lose_fractions,
 )
 from foresum.tables.dialect import ends_of
@@ -116,7 +118,9 @@ def examine(
             for name, inner in structure.items()
         )
 
-    leaves |= _nested_times(engine, path, Shape(columns(), dialect), leaves)
+    untimed = Shape(columns(), dialect)
+    leaves |= (times := _nested_times(engine, path, untimed, leaves))
+    far_times = _far_times(engine, path, untimed, times)
     typed = columns()
     read = tuple(
         Column(c.name, "VARCHAR") if c.type == "JSON" and c.name in found else c for c in typed
@@ -125,6 +129,7 @@ def examine(
     nested = tuple(route for route in long_numbers if len(route) > 1)
     as_text = [c.name for c in read if c.name in fractional and _mixes(c, c.name not in found)]
     shape = Shape(read, replace(dialect, long_numbers=nested, fractions_as_text=tuple(as_text)))
+    shape = replace(shape, dialect=replace(shape.dialect, far_times=far_times))
     types = {column.name.lower(): column.type for column in read}
     if copies.is_needed("jsonl", shape, types):
         with copies.copied(engine, path, "jsonl", shape, types) as copy:
@@ -314,6 +319,18 @@ def _nested_times(
         found = {route: one.type for route, one in zip(routes, chosen, strict=True) if one != TEXT}
         routes = list(found)
     return found
+
+
+def _far_times(
+    engine: Engine, path: Path, shape: Shape, times: dict[Route, str]
+) -> tuple[Route, ...]:
+    routes = [r for r, kind in times.items() if MOMENT_TYPE.fullmatch(kind) and "_NS" not in kind]
+    if not routes:
+        return ()
+    tests = ((_values(route), is_far(f"TRY_CAST(_t AS {times[route]})")) for route in routes)
+    flags = (f"bool_or(list_bool_or(list_transform({v}, lambda _t: {far})))" for v, far in tests)
+    found = engine.query(f"SELECT [{', '.join(flags)}] FROM {reader('jsonl', [str(path)], shape)}")
+    return tuple(compress(routes, found[0][0].as_py()))
 
 
 def _values(route: Route) -> str:

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from foresum.coordinator.catalog.barring import key_for, on_lost
+from foresum.coordinator.catalog.barring import Past, at_first, key_for, on_lost
 from foresum.coordinator.catalog.mounting import about, not_back, still_unmounted
 from foresum.model.entry import Places
 from foresum.tables import Listed
@@ -109,3 +109,24 @@ def test_a_file_under_a_bare_mount_point_ends_a_bar_only_if_it_came_after_the_dr
     seen = {"w": [Listed("t/hidden", 1, 2 * 10**9), Listed("t/new", 1, 6 * 10**9)]}
     assert on_lost(lost, seen, began=9.0) == {key_for("w", "t/"): 9.0}
     assert on_lost(lost, seen, began=9.0, ended=4.0) == {key_for("w", "t/"): pytest.approx(6.0)}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a bar cannot name the files it spares"
+)
+def test_a_later_table_counts_a_hidden_file_that_the_purge_saw(tmp_path, monkeypatch):
+    mounts = [SimpleNamespace(mountpoint=str(tmp_path / "t"))]
+    monkeypatch.setattr(psutil, "disk_partitions", lambda **_: mounts)
+    (tmp_path / "t").mkdir()
+    places = Places(folders={"w": check_folders(CheckFolders(["t"], [], {}), tmp_path).identities})
+    (tmp_path / "t").rename(tmp_path / "away")
+    (tmp_path / "t").mkdir()
+    (tmp_path / "t/hidden").touch()
+    mounts.clear()
+    reply, shown = (
+        check_folders(about("w", ["t"], places), tmp_path),
+        [Listed("t/hidden", 1, 10**9)],
+    )
+    lost = still_unmounted(places, {"w": reply}, {"w": [Listed("t/a", 1, 2 * 10**9)]}, {})
+    past = Past(barred=on_lost(lost, {"w": shown}, began=9.0, ended=4.0))
+    assert not any(at_first(past, {"w": SimpleNamespace(files=shown)}).values())

@@ -15,6 +15,7 @@ from foresum.coordinator.catalog.looking import Looker
 from foresum.coordinator.catalog.mounting import (
     Lost,
     about,
+    after_purge,
     folders_of,
     not_back,
     stamps_by_scope,
@@ -74,7 +75,7 @@ async def at_purge(
         lost[holder] = dict.fromkeys(trees, int(former.ended * 1e9)) | lost.get(holder, {})
     lost = {h: away for h in lost if (away := not_back(lost[h], seen.get(h, []), []))}
     bars = await asyncio.to_thread(barring.on_lost, lost, seen, purge.began, former.ended)
-    disks = {holder: own for holder, scopes in lost.items() if (own := _mount_points(scopes))}
+    disks = after_purge(lost)
     left = Former(former.source, former.ended, Places(unmounted=disks)) if disks else Former()
     return bars, {key: encode(left)}
 
@@ -82,10 +83,6 @@ async def at_purge(
 def _former(view: View, name: str) -> Former:
     record = view.get(unmounted_key(name))
     return decode(record.value, Former) if record else Former()
-
-
-def _mount_points(scopes: dict[str, int]) -> dict[str, int]:
-    return {scope: at for scope, at in scopes.items() if scope.rstrip("/") + MOUNTED in scopes}
 
 
 async def _ask_about(workers: Workers, former: Former) -> dict[str, Folders]:

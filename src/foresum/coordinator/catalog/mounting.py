@@ -153,6 +153,15 @@ def not_back(
     return {scope: stamp for scope, stamp in lost.items() if is_away(scope)}
 
 
+def after_purge(lost: Lost) -> Lost:
+    """Only the real mount points. Bars stand for the rest, whose names may be the erased value."""
+    disks = {
+        holder: {s: stamp for s, stamp in scopes.items() if s.rstrip("/") + MOUNTED in scopes}
+        for holder, scopes in lost.items()
+    }
+    return {holder: scopes for holder, scopes in disks.items() if scopes}
+
+
 def trees_lost(mounts: Iterable[str], reply: Folders) -> list[str]:
     """The scopes of these lost folders, and the marks of those that were real mount points."""
     return [m + end for m in mounts for end in ("/", MOUNTED) if end == "/" or m in reply.bared]

@@ -16,6 +16,7 @@ from foresum.coordinator.access import Access
 from foresum.coordinator.catalog import barring, former
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.mounting import after_purge
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.coordinator.catalog.surveying import as_listings, expected, in_brief
@@ -154,8 +155,9 @@ class Beginning:
             dict.fromkeys(places.forgotten, purge.began),
             await asyncio.to_thread(barring.on_lost, places.unmounted, held, purge.began),
         )
-        if barred != places.barred:
-            old = replace(old, places=await self.entries.store(replace(places, barred=barred)))
+        left = replace(places, barred=barred, unmounted=after_purge(places.unmounted))
+        if left != places:
+            old = replace(old, places=await self.entries.store(left))
         purge = replace(purge, barred=purge.barred | barred)
         notes = await asyncio.to_thread(
             ambiguity.notes, table.layout, table.chunks, table.summaries

@@ -7,3 +7,6 @@
   hold it until the new thread has run. Short of CPU, that allowed about 20 starts a second. Up to 312 threads waited for the lock.
 - **Fix.** `client/race.py` starts plain threads. On the same three cores, tries then took under 2 s.
 - **Test.** `test_submits_do_not_queue_behind_one_whose_thread_is_slow_to_start`.
+- **Measured.** With [the fix for retries](bug-retries-outlasted-a-flood.md) alone, the overload test recovered in 7 to 17 s (6 runs, at a load of
+  153 to 174). With both, it took 0 to 4.1 s (15 runs, at 52 to 145). Held to two cores of that machine, one run before the fixes did not
+  recover, and 13 jobs changed owner. Three runs after them took 7 to 13 s, and in one 11 jobs still changed owner.

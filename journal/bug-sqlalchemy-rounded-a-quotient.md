@@ -8,6 +8,7 @@
 scale of the expression's type.
 
 **Fix.** A query with `/ CAST(x AS NUMERIC)` is also compiled with `+` there. Columns that are then decimals are sent as
-`numeric`. That costs such queries one more compile. A quotient of an `avg` is still a `float8`, as the `avg` is.
+`numeric`. If that does not compile, all
+its `DOUBLE`s are. That costs such queries one more compile. A quotient of an `avg` is still a `float8`, as the `avg` is.
 
 **Test.** `test_sqlalchemy_keeps_the_digits_of_a_quotient` in `tests/postgres/test_tools.py`.

@@ -46,3 +46,12 @@ def test_a_table_that_is_made_keeps_its_grants_and_only_its_own_categories(users
     ann.grant("made", "bob")
     ann.submit("CREATE OR REPLACE TABLE made AS SELECT n, b FROM t").result(120)
     assert "secret" not in str(bob.submit("FROM made").result(120))
+
+
+def test_one_that_spells_out_its_type_loses_them(users):
+    ann, bob = users
+    ann.submit("CREATE OR REPLACE TABLE spelt AS SELECT a FROM t").result(120)
+    ann.grant("spelt", "bob")
+    ann.submit("CREATE OR REPLACE TABLE spelt AS SELECT typeof(a) FROM t").result(120)
+    with pytest.raises(Denied):
+        bob.submit("FROM spelt")

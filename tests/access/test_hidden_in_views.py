@@ -184,6 +184,7 @@ def limited(secured, tmp_path_factory):
         ("p", "SELECT sum(p) FROM {v}"),
         ("p", "SELECT count(*) FROM {v} WHERE p > (SELECT avg(p) FROM {v})"),
         ("country::INT", "SELECT sum(p) FROM {v}"),
+        ("('secret' || country)::INT", "SELECT sum(p) FROM {v}"),
     ],
 )
 def test_no_route_of_a_job_has_a_hidden_views_text(secured, limited, name, value, sql):

@@ -77,6 +77,8 @@ def test_sqlalchemy_keeps_the_digits_of_a_quotient(shared_cluster, db, prepare_t
     )
     with engine.connect() as connection:
         rows = [connection.execute(each).one() for each in (query, query.subquery().select())]
+        span = sqlalchemy.text("INTERVAL 1 DAY / CAST(2 AS NUMERIC)")
+        assert connection.scalar(sqlalchemy.select(per_click, span)) == Decimal("0.004")
     engine.dispose()
     table.drop()
     assert rows == [(Decimal("0.004"), Decimal("0.0025"), 0.5, Decimal(repr(1 / 3)))] * 2

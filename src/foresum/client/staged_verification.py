@@ -17,7 +17,8 @@ from foresum.engine import Engine
 from foresum.estimate.composing import Part
 from foresum.model.api import Compiled
 from foresum.model.codec import table_from_bytes
-from foresum.model.errors import QueryError
+from foresum.model.errors import Error, QueryError
+from foresum.model.job import EDITION
 from foresum.model.snapshot import Answer, ChunkStates
 from foresum.model.table import Table
 from foresum.model.versions import load
@@ -47,6 +48,8 @@ class StagedVerification:
             given = {name: blob for name, blob in listed.lookups.items() if name in results}
             is_same = all(self._rows(blob).equals(results[name]) for name, blob in given.items())
             if stage is None or stage.sql != listed.request.sql or not is_same:
+                if self._job.edition < EDITION:
+                    raise Error("it cannot be recomputed, as an earlier release chose its stages")
                 yield f"{listed.name} was not run with the results of the stages before it"
                 return
             compiled = self._compiled(number)  # whose target may have been narrowed since

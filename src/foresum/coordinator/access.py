@@ -16,6 +16,7 @@ may have been private by then. So each job on such a table is left to its own us
 Nothing here waits. `service.dispatch` applies it, and catches up with the ledger for it.
 """
 
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from difflib import get_close_matches
 from functools import lru_cache
@@ -40,6 +41,7 @@ Allowed = frozenset[str] | None
 """Of a table's columns. None is all."""
 NOTHING = frozenset[str]()
 AUDIT = "system.audit"
+SPELLS_TYPES = re.compile(r"(?i)typeof|\b(describe|desc\s+select|show|summarize)\b")
 UNTRACED = "untraced"
 """The id of no table, so that no grant holds for it."""
 
@@ -151,9 +153,11 @@ class Access:
     def private_sources(self, job: Job) -> list[Seen]:
         """The tables that it reads which were private at submit, or have been since.
 
-        Why one is stale is told by the job, and is no part of its rows. Nor are its loans.
+        Why one is stale is told by the job, and is no part of its rows. Nor are its loans,
+        unless it may spell out a type.
         """
-        sources = seen_in(replace(job, makes=None, stale=(), loans=()))
+        loans = job.loans if SPELLS_TYPES.search(job.request.sql) else ()
+        sources = seen_in(replace(job, makes=None, stale=(), loans=loans))
         return [seen for seen in sources if self._in_force(seen.table, seen.guard).private]
 
     def has_limits(self, caller: Caller) -> bool:

@@ -151,9 +151,10 @@ class JobAnswers:
         )
 
     def _progress(self, caller: Caller, job: Job, progress: Progress) -> Progress:
-        """An error may quote the rows, and after its first line the spelled-out query."""
+        """An error may quote the rows, and the spelled-out query."""
         if progress.message and not self._access.may_know_plan(caller, job):
-            progress = replace(progress, message=progress.message.partition("\n")[0])
+            kind, mark, _ = progress.message.partition("\n")[0].partition(" Error: ")
+            progress = replace(progress, message=kind + (mark and mark + HIDDEN_VIEW))
         if not (progress.message and self._access.is_limited(caller, job)):
             return progress
         may_read = self._access.may_read_job(caller, job)

@@ -7,7 +7,8 @@ columns, since tools such as Superset take those by their places.
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+import sys
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -117,13 +118,15 @@ class StatementRunner:
         compile = partial(self._route, as_job=self._describe_job)
         return await untyped.settled(tokens, arguments, compile)
 
-    async def _quotients(self, tokens: list[Token], params: list[Parameter]) -> set[int]:
+    async def _quotients(self, tokens: list[Token], params: list[Parameter]) -> Container[int]:
         """The columns that must be called `numeric`, or SQLAlchemy would round them."""
-        if (probe := numerics.undivided(tokens)) != tokens:
-            with suppress(QueryError):
-                headings = (await self._route(probe, params, self._describe_job)).headings
-                return {place for place, h in enumerate(headings) if h.oid == types.NUMERIC.oid}
-        return set()
+        if (probe := numerics.undivided(tokens)) == tokens:
+            return ()
+        try:
+            headings = (await self._route(probe, params, self._describe_job)).headings
+        except QueryError:  # any may be one
+            return range(sys.maxsize)
+        return {place for place, h in enumerate(headings) if h.oid == types.NUMERIC.oid}
 
     async def _describe_job(self, request: Request) -> ResultSet:
         outline = await _patiently(lambda: self._session.describe(request))
@@ -280,7 +283,7 @@ def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) ->
     return headings
 
 
-def _with_numerics(result: ResultSet, places: set[int]) -> ResultSet:
+def _with_numerics(result: ResultSet, places: Container[int]) -> ResultSet:
     headings = [
         Heading(h.name, types.NUMERIC.oid, -1)
         if place in places and h.oid == types.FLOAT8.oid

@@ -1,0 +1,22 @@
+"""`verify` accuses no job for having been cut into stages by another release."""
+
+import pytest
+
+import foresum
+from foresum.planner import scripts
+
+
+def test_an_earlier_releases_stages_are_not_called_faulty(db, monkeypatch):
+    job = db.submit("SELECT count(*) FROM events WHERE user_id > (SELECT avg(user_id) FROM events)")
+    job.result(120)
+
+    def course_of(*facts, real=scripts.course_of):
+        course = real(*facts)
+        stages = [stage._replace(sql=stage.sql + " ") for stage in course.script.stages]
+        return course._replace(script=course.script._replace(stages=stages))
+
+    monkeypatch.setattr(scripts, "course_of", course_of)
+    assert "was not run with" in job.verify()[0]
+    monkeypatch.setattr("foresum.client.staged_verification.EDITION", 10**6)
+    with pytest.raises(foresum.Error, match="earlier release"):
+        job.verify()

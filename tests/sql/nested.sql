@@ -481,3 +481,9 @@ SELECT to_json(name) AS j, count(*) FROM events WHERE j NOT IN (SELECT zip FROM 
 -- an unread list that has the name of a column which its partner reads
 SELECT k, b FROM (SELECT k, list(name) FILTER (price > 0) AS price, list(id«¦ ORDER BY id») FILTER (price > 0) AS b
   FROM events GROUP BY k);
+
+-- the alias of a key by position, whose value a later key has
+SELECT price AS p, p AS q, count(*) FROM events GROUP BY CUBE (1, price) HAVING p IS NULL OR p > 1;
+
+-- ordered by what an item spells, which a later key spells too
+SELECT k + 1 AS a, count(*) FROM events GROUP BY CUBE (1, k + 1) ORDER BY k + 1 DESC, 2;

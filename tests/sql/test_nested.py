@@ -170,9 +170,30 @@ def test_a_column_may_be_called_pivot():
     assert read_statement(sql).query == sql
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it is taken for the second key")
 def test_an_expression_of_an_alias_is_not_the_key_that_it_spells(places):
     desk, duck = places
     sql = """SELECT price AS p, price IS NULL, count(*) FROM events
         GROUP BY ROLLUP (1, price IS NULL) HAVING p IS NULL"""
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
+@pytest.mark.parametrize("table", ["events", "u"])
+@pytest.mark.parametrize(
+    "sets", ["ROLLUP (1, {0})", "CUBE (p, {0})", "GROUPING SETS ((price), ({0}), ())"]
+)
+@pytest.mark.parametrize(
+    ("key", "item", "clause"),
+    [
+        ("coalesce(price, 5)", "1", "HAVING coalesce(p, 5) = 5"),
+        ("price + 1", "p + 1", ""),
+        ("abs(price)", "count(*) OVER (PARTITION BY abs(p))", ""),
+        ("price IN (1, 2)", "1", "QUALIFY count(*) OVER () > 0 AND p IN (1, 2)"),
+        ("-price", "grouping(price)", "ORDER BY -p, 1, 2, 3"),
+        ("price + 0", "sum(p + 0)", "HAVING p + 0 > 2"),
+    ],
+)
+def test_an_alias_in_each_clause_over_grouping_sets(places, table, sets, key, item, clause):
+    desk, duck = places
+    sql = f"SELECT price AS p, {item} AS x, count(*) FROM {table} GROUP BY {sets.format(key)} "
+    sql = with_union(sql + clause)
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), "ORDER" in clause)

@@ -2,7 +2,7 @@
 
 from foresum.model.macros import ROUNDED_SUM
 from foresum.model.plan import Listing
-from foresum.sql.expression import NULL, Expr, cast, operator
+from foresum.sql.expression import NULL, Expr, behind_alias, cast, is_alias, operator
 from foresum.sql.mistake import Misnamed, Mistake
 from foresum.sql.reduce import Primitive, reduce
 
@@ -34,6 +34,8 @@ class Cut:
         """`value`, over the groups."""
         if value in self.keys:
             return Expr("name", f"k{self.keys[value]}")
+        if is_alias(value):
+            return self.above(behind_alias(value))
         if value.kind == "aggregate":
             for arg in value.args:
                 check_row_level(arg, "An aggregate")
@@ -65,6 +67,7 @@ class Cut:
         return Expr("name", f"a{self.primitives.setdefault(primitive, len(self.primitives))}")
 
     def _grouping(self, call: Expr) -> Expr:
+        call = call.map(lambda arg: arg if arg in self.keys else behind_alias(arg))
         if any(arg not in self.keys for arg in call.args):
             raise Misnamed("Each argument of GROUPING must be in GROUP BY.", call.at)
         masks = []

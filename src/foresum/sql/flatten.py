@@ -15,7 +15,16 @@ from foresum.sql import unnest
 from foresum.sql.bind import Binder
 from foresum.sql.block import Block, Sort, Tangled
 from foresum.sql.cut import Cut, check_row_level
-from foresum.sql.expression import TRUE, Expr, as_column, column, conjoin
+from foresum.sql.expression import (
+    TRUE,
+    Expr,
+    as_alias,
+    as_column,
+    behind_alias,
+    column,
+    conjoin,
+    unaliased,
+)
 from foresum.sql.join import Join, is_by_row, is_inner, join
 from foresum.sql.mistake import Mistake, unsupported
 from foresum.sql.parse import Node, aggregates, is_table, modifier, place, position, table_key, walk
@@ -26,6 +35,7 @@ from foresum.sql.relations import Lookups
 
 Joined = tuple[list[Join], list[Binding]]
 """Some joins, and the columns that they offer."""
+Resolve = Callable[[Expr], Expr]
 
 _EARLY_WINDOW = "A window over rows that are not yet aggregated"
 _WINDOW_HINT = "Aggregate or LIMIT them in a subquery first."
@@ -54,6 +64,7 @@ class Flattener:
         if len(node["group_sets"]) > 1 and (twins := self._twins(node, scope, columns)):
             scope, columns = self._select_list(node, offered, twins)
         where = [scope.qualify(self._read(node["where_clause"]))] if node["where_clause"] else []
+        where = list(map(unaliased, where))
         if block.cut:
             return self._over_groups(node, block, scope, columns, where)
         block.filter += [check_row_level(each, "WHERE") for each in where]
@@ -98,7 +109,14 @@ class Flattener:
         if node["having"]:
             block.having = [above(scope.qualify_having(self._read(node["having"]), groups))]
         block.is_distinct = aggregates(node) and modifier(node, "DISTINCT") is not None
-        self._finish(node, block, lambda value: above(scope.qualify(value)))
+        items = {_without_twin(b.value): b.value for b in columns}
+
+        def sort_key(written: Expr) -> Expr:
+            """One that spells an item is that item, though a later key may spell it too."""
+            value = scope.qualify(written)
+            return above(items.get(value, value))
+
+        self._finish(node, block, lambda value: above(scope.qualify(value)), sort_key)
         if block.has_windows and not aggregates(node):
             raise unsupported(_EARLY_WINDOW, hint=_WINDOW_HINT)
         if not (groups or cut.primitives or node["group_sets"] or node["having"]):
@@ -118,7 +136,9 @@ class Flattener:
         (inner.qualify if inner.has_windows else inner.having).extend(where)
         return self._finish(node, replace(inner, columns=columns), scope.qualify)
 
-    def _finish(self, node: Node, block: Block, resolve: Callable[[Expr], Expr]) -> Block:
+    def _finish(
+        self, node: Node, block: Block, resolve: Resolve, sort_key: Resolve | None = None
+    ) -> Block:
         if node["qualify"]:
             block.qualify.append(resolve(self._read(node["qualify"])))
         if order := modifier(node, "ORDER"):
@@ -128,7 +148,7 @@ class Flattener:
                 for value in (
                     [binding.value for binding in block.columns]
                     if _is_by_all(order["orders"])
-                    else self._sort_keys(each["expression"], block.columns, resolve)
+                    else self._sort_keys(each["expression"], block.columns, sort_key or resolve)
                 )
                 if value.find("name", "window")
             ]
@@ -157,8 +177,13 @@ class Flattener:
                 value = _apart(shown.value, f"item {len(columns)}") if is_twin else shown.value
                 columns.append(shown._replace(value=as_column(value)))
                 if shown.is_alias:
+                    if len(columns) in map(position, node["group_expressions"]):
+                        value = shown.value  # only the column itself is the key at that position
                     is_key = _is_nulled(node, shown.name, len(columns))
-                    aliases[table_key(shown.name)] = as_column(value) if is_key else value
+                    value = as_column(value) if is_key else value
+                    if len(node["group_sets"]) > 1:
+                        value = as_alias(value, len(columns))
+                    aliases[table_key(shown.name)] = value
         return scope, columns
 
     def _item(self, item: Node, scope: Scope) -> list[Binding]:
@@ -193,7 +218,7 @@ class Flattener:
 
     def _group(self, node: Node, scope: Scope, columns: list[Binding]) -> Expr:
         written = self._read(node)
-        return _by_position(written, columns) or as_column(scope.qualify(written))
+        return _by_position(written, columns) or as_column(behind_alias(scope.qualify(written)))
 
     def _twins(self, node: Node, scope: Scope, columns: list[Binding]) -> set[int]:
         """The columns that GROUP BY names by alias or position, and whose value a later key has.
@@ -384,6 +409,10 @@ def _set_apart(columns: list[Binding]) -> list[Binding]:
         return b if is_first else b._replace(value=_apart(b.value, str(places[b.value, b.name])))
 
     return list(map(mark, columns))
+
+
+def _without_twin(value: Expr) -> Expr:
+    return value.args[0] if value.kind == "form" and value.text.startswith("(/* item ") else value
 
 
 def _apart(value: Expr, label: str) -> Expr:

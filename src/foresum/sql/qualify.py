@@ -8,7 +8,7 @@ from collections.abc import Container, Mapping
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from foresum.sql.expression import Expr
+from foresum.sql.expression import Expr, unaliased
 from foresum.sql.mistake import Misnamed, suggest
 from foresum.sql.parse import table_key
 
@@ -58,7 +58,8 @@ class Scope:
             written = replace(value, args=(Expr("name", name),))
             own = replace(value, args=(replace(value.args[0], args=()),))
             return self.qualify(written) if self.is_column(written) else own
-        return value.map(self.qualify)
+        qualified = value.map(self.qualify)
+        return unaliased(qualified) if value.kind == "aggregate" else qualified
 
     def qualify_having(self, value: Expr, keys: Container[Expr]) -> Expr:
         if value.kind not in ("name", "field", "aggregate"):

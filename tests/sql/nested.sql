@@ -487,3 +487,20 @@ SELECT price AS p, p AS q, count(*) FROM events GROUP BY CUBE (1, price) HAVING 
 
 -- ordered by what an item spells, which a later key spells too
 SELECT k + 1 AS a, count(*) FROM events GROUP BY CUBE (1, k + 1) ORDER BY k + 1 DESC, 2;
+
+-- ordered by a table's column, which an arm shows by its bare name
+SELECT count(*), k FROM events GROUP BY k UNION ALL SELECT 0, 9 ORDER BY events.k;
+
+-- ordered by a table's column, which an arm shows by a star
+SELECT -id, * FROM events e UNION ALL SELECT -id, * FROM archive ORDER BY e.id DESC;
+
+-- ordered by a table's column, in an arm that reads a column of an item's name
+WITH a AS (SELECT k, count(*) FROM upload GROUP BY k, zip)
+SELECT k, count(*) FROM a WHERE "count_star()" > 1 GROUP BY k UNION ALL SELECT 9, 0 ORDER BY a.k;
+
+-- an item that is named as a column of a PIVOT
+WITH p AS (PIVOT (SELECT k, zip, price FROM events) ON zip IN (1, 2) USING sum(price)) SELECT k, 1, "1" FROM p;
+
+-- an item that is named as a column of a PIVOT, before a star in an arm
+WITH p AS (PIVOT (SELECT k, zip, price FROM upload) ON zip IN (1, 2) USING sum(price))
+SELECT 1, * FROM p WHERE "1" > 0 UNION ALL SELECT 2, * FROM p;

@@ -197,3 +197,19 @@ def test_an_alias_in_each_clause_over_grouping_sets(places, table, sets, key, it
     sql = f"SELECT price AS p, {item} AS x, count(*) FROM {table} GROUP BY {sets.format(key)} "
     sql = with_union(sql + clause)
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), "ORDER" in clause)
+
+
+@pytest.mark.parametrize("table", ["events", "upload"])
+def test_a_union_is_sorted_by_a_column_of_a_pivot_that_lists_no_values(places, table):
+    desk, duck = places
+    sql = f"""WITH p AS (PIVOT (SELECT k, zip, price FROM {table}) ON zip USING sum(price))
+        SELECT k, 1, "1" AS v FROM p UNION ALL SELECT k, 2, "2" FROM p ORDER BY p.k, 2"""
+    found = desk.answer(read_statement(sql).query)
+    assert not difference(found, duck.sql(sql).to_arrow_table(), True)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it stays a constant")
+def test_a_literal_that_spells_a_key_of_grouping_sets_is_that_key(places):
+    desk, duck = places
+    sql = "SELECT 2 AS p, k + 2, count(*) FROM events GROUP BY ROLLUP (k, 1)"
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)

@@ -33,9 +33,13 @@ def name_columns(engine: Engine, query: Node) -> Nameless:
 
 
 def name_from_outside(drafter: Drafter, nameless: Nameless) -> None:
+    """By a select list, as a subquery's own names could not repeat."""
     for select, names in nameless:
-        with drafter.open(), suppress(QueryError):  # it is correlated
-            names = [column.name for column in drafter.columns(select)]
+        is_whole = len(names) == len(select["select_list"])
+        with drafter.open(), suppress(QueryError):  # it is correlated, or awaits a PIVOT's values
+            names, is_whole = [column.name for column in drafter.columns(select)], True
         if names:
-            aliases = ", ".join(map(quote, names))
-            become(select, drafter.query(f"FROM _0 AS named({aliases})", dict(select)))
+            places = ", ".join(f'"#{i}"' for i in range(len(names)))
+            items = ", ".join(f'"#{i}" AS {quote(name)}' for i, name in enumerate(names))
+            items += "" if is_whole else f", * EXCLUDE ({places})"
+            become(select, drafter.query(f"SELECT {items} FROM _0 named({places})", dict(select)))

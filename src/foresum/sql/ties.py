@@ -3,12 +3,14 @@
 DuckDB puts them in an order that changes with the LIMIT, so pages by OFFSET would overlap.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from copy import deepcopy
+from functools import partial
 
 from foresum.engine import quote
 from foresum.model.errors import QueryError
-from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, shape
+from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, leaves, outermost, shape
 from foresum.sql.parse import Node, aggregates, modifier, placed, position, table_key, walk
 from foresum.sql.unread import Names, name_of, unread_below
 from foresum.sql.windows import BY_PEERS
@@ -144,18 +146,55 @@ def sort_by_position(drafter: Drafter, query: Node) -> None:
         for sort in (modifier(union, "ORDER") or {"orders": []})["orders"]:
             if (key := sort["expression"])["class"] != "STAR" and position(key) is None:
                 with drafter.open(), suppress(QueryError):  # it is correlated, or has a mistake
-                    at = _place_in(drafter, union, key)
+                    at = _place_in(drafter, union, key, _as_written)
+                    if at is None and len(key.get("column_names", ())) == 2:
+                        at = _place_in(drafter, union, key, partial(_as_column, drafter))
                     sort["expression"] = key if at is None else drafter.value(str(at + 1))
 
 
-def _place_in(drafter: Drafter, query: Node, key: Node) -> int | None:
-    names = [table_key(each.name) for each in drafter.columns(query)]
-    if (name := table_key(".".join(key.get("column_names", ())))) in names:
-        return names.index(name)
+def _place_in(
+    drafter: Drafter, query: Node, key: Node, find: Callable[[Node, Node], int | None]
+) -> int | None:
+    def names(of: Node) -> list[str]:
+        """Only where they are needed, as a PIVOT's may not be known yet."""
+        return [table_key(each.name) for each in drafter.columns(of)]
+
+    path = list(map(table_key, key.get("column_names", ())))
+    if len(path) == 1 and path[0] in (own := names(query)):
+        return own.index(path[0])
     if query["type"] == "SELECT_NODE":
-        return next((i for i, item in enumerate(placed(query)) if shape(item) == shape(key)), None)
+        return find(query, key)
     for arm in query["children"]:
-        if (at := _place_in(drafter, arm, key)) is not None:
+        if (at := _place_in(drafter, arm, key, find)) is not None:
             is_by_name = query["setop_type"] == "UNION_BY_NAME"
-            return names.index(table_key(drafter.columns(arm)[at].name)) if is_by_name else at
+            return names(query).index(names(arm)[at]) if is_by_name else at
+    return None
+
+
+def _as_written(select: Node, key: Node) -> int | None:
+    return next((i for i, item in enumerate(placed(select)) if shape(item) == shape(key)), None)
+
+
+def _as_column(drafter: Drafter, select: Node, key: Node) -> int | None:
+    """The place of `t.x`, which may also be shown as `x`, or by a star."""
+    source, (table, name) = select["from_table"], map(table_key, key["column_names"])
+    tables = [table_key(leaf["alias"] or leaf.get("table_name", "")) for leaf in leaves(source)]
+    if table not in tables:
+        return None
+    alone = drafter.query("SELECT _0 FROM _1", key, source)
+    if not drafter.binds(alone) and (tables[1:] or drafter.binds(drafter.query("FROM _0", source))):
+        return None
+    at = 0
+    for item in select["select_list"]:
+        if list(map(table_key, item.get("column_names", ()))) in ([name], [table, name]):
+            return at
+        names = [""]
+        if not placed({"select_list": [item]}):
+            shown = drafter.columns(drafter.query("SELECT _0 FROM _1", item, source))
+            names = [table_key(column.name) for column in shown]
+        if item["class"] == "STAR" and table_key(item["relation_name"]) in ("", table):
+            is_replaced = any(table_key(each["key"]) == name for each in item["replace_list"])
+            if names.count(name) == 1 and not (is_replaced or item["rename_list"]):
+                return at + names.index(name)
+        at += len(names)
     return None

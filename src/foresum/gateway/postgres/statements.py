@@ -192,8 +192,8 @@ class StatementRunner:
         sql = catalog.respell(templates.respelled(untyped.respelled(tokens)), params, caller.user)
         needs_tables = catalog.reads_catalog(tokens) or "to_regclass" in sql
         tables = await _patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
-        relations = catalog.relations(sql, tables, settings, caller.user)
-        ask = Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
+        relations, zone = catalog.relations(sql, tables, settings), settings.get("timezone")
+        ask = Evaluate(caller, sql, zone, catalog.SETUP, relations)
         return _small(await _patiently(lambda: front.ask(ask)))
 
     async def _outcome(

@@ -1,6 +1,5 @@
 """`current_user` and its like, in a job. DuckDB would give its own name for them."""
 
-import re
 from collections.abc import Iterator, Set
 
 from foresum.gateway.postgres.catalog import CLAUSES, USERS
@@ -8,31 +7,15 @@ from foresum.gateway.postgres.untyped import word_at
 from foresum.model.lexing import Token, literal
 from foresum.model.service import TableColumns
 
-USER = re.compile(r"\buser\b", re.IGNORECASE)
-MAKE_COLUMNS = "pivot", "pivot_wider", "unnest", "columns", "system"
-
 
 def words_in(tokens: list[Token], tables: list[TableColumns]) -> set[str]:
     """Those that it has, but for the names of its tables and their columns."""
-    words = {token.name for token in tokens if token.kind == "word"} & {*USERS, "user"}
-    if "user" in words and _may_make_user(tokens):
-        words.remove("user")
+    words = {token.name for token in tokens if token.kind == "word"} & USERS
     names = {token.name.lower() for token in tokens}
     for table in tables:
         if table.name.lower() in names:
             words -= {name.lower() for name in (table.name, *table.columns)}
-            if not table.columns or any(map(USER.search, table.columns.values())):
-                words.discard("user")
     return words
-
-
-def _may_make_user(tokens: list[Token]) -> bool:
-    """It is a common name, which a field or a value may give to a column."""
-    return any(
-        word_at(tokens, at) in MAKE_COLUMNS
-        or (USER.search(token.text) and (token.kind != "word" or word_at(tokens, at - 1) == "."))
-        for at, token in enumerate(tokens)
-    )
 
 
 def disguised(tokens: list[Token], words: Set[str]) -> list[Token]:

@@ -1,13 +1,19 @@
 """How a long request is dated around a stall, on a clock that only the test moves."""
 
 import asyncio
+import socket
 import time
+from math import inf
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from aiohttp import web
 
-from foresum.gateway.http import arrivals
+from foresum.gateway.http import arrivals, server
 from foresum.gateway.postgres.messages import Reader
+from foresum.model.config import Limits
+from foresum.model.errors import Refused
 
 STALLED, WOKE = 100.0, 101.0
 
@@ -47,7 +53,7 @@ async def dated(monkeypatch):
 async def test_one_that_may_have_filled_its_socket_is_as_old_as_the_stall(dated):
     assert dated(replied=50, received=WOKE + 0.1) == STALLED
     assert dated(replied=STALLED + 0.5, received=WOKE + 0.1) == STALLED + 0.5
-    assert dated(WOKE + 0.1, WOKE + 0.1, body_bytes=0, headers={"Expect"}) == STALLED
+    assert dated(replied=50, received=WOKE + 0.1, body_bytes=0, headers={"Expect"}) == STALLED
 
 
 async def test_one_that_follows_a_reply_since_the_stall_is_new(dated):
@@ -61,7 +67,7 @@ async def test_a_head_that_is_ahead_of_its_body_has_filled_no_socket(dated):
 async def test_one_that_comes_after_the_gateway_has_caught_up_is_new(dated):
     await catch_up()
     assert dated(replied=50, received=WOKE + 0.09) == WOKE + 0.09
-    assert dated(WOKE + 0.1, WOKE + 0.1, body_bytes=0, headers={"Expect"}) == WOKE + 0.1
+    assert dated(replied=50, received=WOKE + 0.1, body_bytes=0, headers={"Expect"}) == WOKE + 0.1
 
 
 async def test_one_that_waited_for_the_gateway_to_start_is_as_old_as_its_connection():
@@ -70,6 +76,36 @@ async def test_one_that_waited_for_the_gateway_to_start_is_as_old_as_its_connect
         get_extra_info=lambda _: SimpleNamespace(getsockopt=lambda *_: idle)
     )
     assert arrivals.Arrivals().time_on(transport, is_long=True) <= time.monotonic() - 3
+
+
+async def test_the_prompt_for_its_body_does_not_hide_when_it_connected(monkeypatch):
+    monkeypatch.setattr(arrivals, "WAKING_TURNS", 1 << 60)
+    monkeypatch.setattr(arrivals, "WAKING_SECONDS", inf)
+    dates = []
+
+    async def note(gate, request):
+        dates.append(request[arrivals.ARRIVED])
+        raise Refused("it has been dated")
+
+    monkeypatch.setattr(server.Gate, "identify", note)
+    config = SimpleNamespace(limits=Limits(), coordinators=[])
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        connecting = time.monotonic()
+        reader, writer = await asyncio.open_connection(*listener.getsockname())
+        writer.write(
+            b"PUT /v1/tables/t/rows HTTP/1.1\r\nHost: localhost\r\n"
+            b"Expect: 100-continue\r\nContent-Length: 9\r\n\r\n"
+        )
+        sent = time.monotonic()
+        await asyncio.sleep(0.2)
+        runner = web.AppRunner(server.application(config, "c", None, Mock()))
+        await runner.setup()
+        await web.SockSite(runner, listener).start()
+        assert await reader.readuntil(b"\r\n\r\n") == b"HTTP/1.1 100 Continue\r\n\r\n"
+        await reader.readline()
+        writer.close()
+        await runner.cleanup()
+    assert connecting - 0.05 < dates[0] < sent + 0.1
 
 
 async def test_postgres_messages_that_come_on_each_others_heels_share_a_date():

@@ -17,6 +17,7 @@ from math import inf
 from weakref import WeakKeyDictionary
 
 from aiohttp import web
+from aiohttp.web_urldispatcher import _default_expect_handler
 
 from foresum.wire.accepting import BACKLOG
 
@@ -40,20 +41,22 @@ class Arrivals:
     def time_of(self, request: web.Request) -> float:
         """Call it as soon as the request's head has been read."""
         transport = None if request.method == "GET" else request.transport
-        body, was_prompted = request.content, "Expect" in request.headers
-        is_long = not body.is_eof() and (was_prompted or body.total_bytes > 0)
-        own = self.time_on(transport, is_long, was_prompted)
-        return min(own, self._behind.pop(request.task, inf))
+        body, expects = request.content, "Expect" in request.headers
+        is_long = not body.is_eof() and (expects or body.total_bytes > 0)
+        return min(self.time_on(transport, is_long), self._behind.pop(request.task, inf))
+
+    async def prompt(self, request: web.Request) -> None:
+        """Dates a request that expects a 100 before that is sent, as it would pass for a reply."""
+        request[ARRIVED] = self.time_of(request)
+        await _default_expect_handler(request)
 
     def note_end(self, request: web.Request) -> None:
         """Call it before the reply is whole."""
         if request.protocol._messages:  # which are the connection's next requests
             self._behind[request.task] = request[ARRIVED]
 
-    def time_on(
-        self, transport: asyncio.BaseTransport | None, is_long: bool, was_prompted: bool = False
-    ) -> float:
-        """Of what has just been read. A prompt is a 100, which was sent but is no reply."""
+    def time_on(self, transport: asyncio.BaseTransport | None, is_long: bool) -> float:
+        """Of what has just been read."""
         self._note_stall(now := time.monotonic())
         earliest = self._stalled if self._is_waking(now) else now
         sock = transport and transport.get_extra_info("socket")
@@ -61,7 +64,6 @@ class Arrivals:
             return earliest
         info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, IDLE_MILLISECONDS.size)
         sent, received = (now - idle / 1000 for idle in IDLE_MILLISECONDS.unpack(info))
-        sent = earliest if was_prompted else sent
         return min(received, max(earliest, sent)) if is_long and sent <= self._woke else received
 
     def _is_waking(self, now: float) -> bool:

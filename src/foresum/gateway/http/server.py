@@ -6,8 +6,9 @@ is, and turns a `foresum.Error` into a status and a JSON body. Only `/v1/` needs
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, nullcontext
+from typing import cast
 
 from aiohttp import web
 
@@ -55,7 +56,8 @@ def application(config: Config, name: str, front: Front, identities: Identities)
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-        request[ARRIVED] = arrivals.time_of(request)
+        if ARRIVED not in request:
+            request[ARRIVED] = arrivals.time_of(request)
         try:
             gate.check_origin(request)
             if not is_api(request):
@@ -96,6 +98,9 @@ def application(config: Config, name: str, front: Front, identities: Identities)
     app[tables.IN_FLIGHT], app[IDENTITIES] = InFlight(), identities
     app.on_response_prepare.append(finish)
     for module in (jobs, snapshots, tables, oversight, pool):
-        app.add_routes(module.routes)
+        app.add_routes(
+            web.route(it.method, it.path, it.handler, expect_handler=arrivals.prompt, **it.kwargs)
+            for it in cast(Iterable[web.RouteDef], module.routes)
+        )
     app.add_routes(page)
     return app

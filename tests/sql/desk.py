@@ -25,19 +25,19 @@ class Desk:
         self.stages = 0
         """Of the last query."""
 
-    def answer(self, sql: str) -> pa.Table:
+    def answer(self, sql: str, params=None) -> pa.Table:
         layouts = {n: self.tables[n].layout for n in table_names(sql) if n in self.tables}
         self.stages = 0
         if len(layouts) == 1:
             try:
-                plan = self._plan(sql, *layouts, self.lookups)
+                plan = self._plan(sql, *layouts, self.lookups, params)
             except QueryError:
                 pass
             else:
                 cells = self._run(plan, self.lookups)
                 return cells.rename_columns([output.name for output in plan.outputs])
         return self._in_stages(
-            scripts.Question(Request(sql), NOW.timestamp(), layouts, self.lookups)
+            scripts.Question(Request(sql, params=params), NOW.timestamp(), layouts, self.lookups)
         )
 
     def _in_stages(self, question: scripts.Question) -> pa.Table:
@@ -55,9 +55,9 @@ class Desk:
         cells = scripts.exact_answer(engine, question, course, results).cells
         return cells.rename_columns(course.names)
 
-    def _plan(self, sql, table, lookups):
-        layout = self.tables[table].layout
-        return compile_query(self.engine, Request(sql), table, layout, lookups, NOW.timestamp())
+    def _plan(self, sql, table, lookups, params=None):
+        layout, request = self.tables[table].layout, Request(sql, params=params)
+        return compile_query(self.engine, request, table, layout, lookups, NOW.timestamp())
 
     def _run(self, plan, lookups) -> pa.Table:
         engine, table = self.engine, self.tables[plan.table]

@@ -208,8 +208,44 @@ def test_a_union_is_sorted_by_a_column_of_a_pivot_that_lists_no_values(places, t
     assert not difference(found, duck.sql(sql).to_arrow_table(), True)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it stays a constant")
 def test_a_literal_that_spells_a_key_of_grouping_sets_is_that_key(places):
     desk, duck = places
     sql = "SELECT 2 AS p, k + 2, count(*) FROM events GROUP BY ROLLUP (k, 1)"
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
+@pytest.mark.parametrize("table", ["events", "u"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 2 AS p, 2, k + 2, k + 02, sum(k + 2), (SELECT 2) FROM {} GROUP BY k, ROLLUP (p)",
+        "SELECT 2 AS p, k + 2, k * 2 FROM {} AS t GROUP BY k, CUBE (1, t.k + 2)",
+        "SELECT 2 AS k, k + 2, count(*) FROM {} GROUP BY ROLLUP (zip), k",
+        "SELECT 2::INT AS p, 2 AS q, k + 2::INT, k + 2 FROM {} GROUP BY k, ROLLUP (1)",
+        "SELECT name || 'a', 'a', k + 2.5 FROM {} GROUP BY name, k, CUBE ('a', 2.5)",
+        "SELECT 2 AS p, count(*) FROM {} WHERE k > 2 GROUP BY ROLLUP (1, k) HAVING count(*) > 2",
+        "SELECT 2 AS p, sum(2) OVER () FROM {} GROUP BY k, ROLLUP (1) ORDER BY 2, 1 LIMIT 2",
+        "SELECT *, 2, k + 2 FROM (SELECT k, zip FROM {}) GROUP BY 1, 2, ROLLUP (3)",
+        "SELECT * REPLACE (2 AS zip), k + 2 FROM (SELECT k, zip FROM {}) GROUP BY 1, ROLLUP (2)",
+        "SELECT 4 AS p, k + (SELECT max(k) FROM archive) FROM {} GROUP BY k, ROLLUP (1)",
+        "SELECT k + (SELECT max(k) FROM archive) FROM {} GROUP BY k, ROLLUP (k + 4::INT)",
+        """SELECT (SELECT max(k) FROM archive), (SELECT min(k) + 4 FROM archive),
+            k + (SELECT max(k) FROM archive) FROM {} GROUP BY k, ROLLUP (1)""",
+    ],
+)
+def test_only_what_is_written_alike_spells_a_constant_key(places, table, sql):
+    (desk, duck), sql = places, with_union(sql.format(table))
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT 'é', 2 AS p, k > $1, k > 2 FROM events GROUP BY k, ROLLUP (2)",
+        "SELECT $1 AS p, k + $1, k + $2, k + 2::INT FROM events GROUP BY k, ROLLUP (1)",
+    ],
+)
+def test_a_parameter_spells_only_itself(places, sql):
+    (desk, duck), params = places, [2] * (1 + ("$2" in sql))
+    truth = duck.sql(sql, params=params).to_arrow_table()
+    assert not difference(desk.answer(sql, params), truth, False)

@@ -23,7 +23,7 @@ def alike(select: Node, calls: list[Node], order: Callable[[Node], list[Node]]) 
     """
     calls = sorted(calls, key=lambda call: place(call) or 0)
     keys = [deepcopy(_rows_of(call, order(call))) for call in calls]
-    _unqualify({"keys": keys}, select["from_table"])
+    unqualify({"keys": keys}, select["from_table"])
     found: dict[object, list[Node]] = {}
     for call, key in zip(calls, keys, strict=True):
         is_alone = call["distinct"] or not _varies(value_of(call))
@@ -83,7 +83,7 @@ def _filter_of(call: Node) -> Node | None:
     return call.get("filter") or call.get("filter_expr")
 
 
-def _unqualify(keys: Node, source: Node) -> None:
+def unqualify(keys: Node, source: Node) -> None:
     """`t.x` is `x`, if that stands alone too, and so is not ambiguous."""
     tables = {table_key(each["alias"] or each.get("table_name", "")) for each in leaves(source)}
     paths = [node["column_names"] for node in walk(keys) if "column_names" in node]

@@ -22,6 +22,7 @@ from foresum.sql.choices import settle_calls, settle_finished
 from foresum.sql.clock import stop_clock
 from foresum.sql.drafting import Drafter
 from foresum.sql.inline import inline, keep_correlated
+from foresum.sql.literals import mark_literal_keys
 from foresum.sql.mistake import Mistake, pointing_into, suggest, unsupported
 from foresum.sql.naming import name_columns, name_from_outside
 from foresum.sql.nanoseconds import cut_nanoseconds
@@ -79,11 +80,11 @@ def take_in(
 ) -> Intake:
     """The query must name each of these large tables. It was submitted at Unix time `now`."""
     engine.use_time_zone(request.time_zone)
-    sql, named = request.sql, None
+    sql, named, filled = request.sql, None, dict[range, str]()
     with pointing_into(sql):
         query = parse(engine, sql)
         if request.params or "?" in sql or "$" in sql:
-            sql = fill(sql, query, request.params or [])
+            sql, filled = fill(sql, query, request.params or [])
             named = _with_names(engine, query, request.params or [])
     with pointing_into(sql):
         check(query := query if sql == request.sql else parse(engine, sql))
@@ -96,6 +97,7 @@ def take_in(
         keep_correlated(drafter, query, ctes)
         sort_by_position(drafter, query)
         name_from_outside(drafter, nameless)
+        mark_literal_keys(drafter, query, filled)
         stop_clock(drafter, query, now)
         cut_nanoseconds(engine, query, [c for x in layouts.values() for c in x.columns], lookups)
         settle_calls(drafter, query)
@@ -107,7 +109,7 @@ def _with_names(engine: Engine, query: Node, params: Parameters) -> str | None:
     if not keep_names(engine, query, has_marks):
         return None
     sql = unparse(engine, query)
-    return fill(sql, parse(engine, sql), params)
+    return fill(sql, parse(engine, sql), params)[0]
 
 
 def _checked(query: Node) -> Node:

@@ -21,8 +21,8 @@ def has_marks(node: Node) -> bool:
     return any(map(_is_mark, walk(node)))
 
 
-def fill(sql: str, query: Node, params: Parameters) -> str:
-    """`sql` with a constant at each place where its tree has a parameter."""
+def fill(sql: str, query: Node, params: Parameters) -> tuple[str, dict[range, str]]:
+    """`sql` with a constant for each parameter in its tree, and whose bytes each of those are."""
     named = params.items() if isinstance(params, Mapping) else enumerate(params, 1)
     values = {str(name).lower(): value for name, value in named}
     marks = {place(node): node for node in filter(_is_mark, walk(query))}
@@ -30,7 +30,7 @@ def fill(sql: str, query: Node, params: Parameters) -> str:
         {place(node) for parent in walk(query) for node in find(parent) if node}
         for find in (_counts, _compared, _sought)
     )
-    text = sql.encode()
+    text, from_end = sql.encode(), list[tuple[int, int, str]]()
     for mark in sorted(marks.values(), key=lambda n: -n["query_location"]):
         name, start = mark["identifier"].lower(), mark["query_location"]
         if name not in values:
@@ -43,10 +43,12 @@ def fill(sql: str, query: Node, params: Parameters) -> str:
             raise Mistake(f"Parameter {name} is malformed: {error}.", start) from None
         is_container = start in sought and isinstance(value, list | str | Typed)
         padded = f" {constant} " if is_container else f"({constant})"
-        text = text[:start] + padded.encode() + text[start + mark["query_location_length"] :]
+        rest = text[start + mark["query_location_length"] :]
+        text = text[:start] + padded.encode() + rest
+        from_end.append((len(text) - start, len(rest), name))
     if spare := values.keys() - {mark["identifier"].lower() for mark in marks.values()}:
         raise Mistake(f"The query has no place for parameter {min(spare)}.")
-    return text.decode()
+    return text.decode(), {range(len(text) - a, len(text) - b): name for a, b, name in from_end}
 
 
 def _is_mark(node: Node) -> bool:

@@ -10,6 +10,7 @@ import pytest
 import foresum
 from foresum.engine import Engine
 from foresum.model.errors import Denied, JobStopped, QueryError
+from foresum.model.withholding import HIDDEN_VIEW, without_views
 from foresum.sql.hiding import HIDDEN_IN_VIEW, spell_out_granted
 from foresum.sql.reads import columns_read
 
@@ -162,6 +163,39 @@ def test_a_reader_with_hidden_columns_is_refused_and_is_not_shown_the_text(secur
             job.compiled()
         assert ann.job(job.id).compiled()
         assert secured.http(secured.token("bob"), "GET", "/v1/jobs?search=secret").json() == []
+
+
+def test_a_refusal_quotes_nothing_of_a_hidden_view(secured, name):
+    with secured.connect(secured.token("ann")) as ann, secured.connect(secured.token("bob")) as bob:
+        ann.upload(name, STAFF.append_column("secret", STAFF["team"]))
+        ann.grant(name, "bob", without=["id"])
+        views = {
+            "gone": f"SELECT team FROM {name} WHERE secret <> 'b'",
+            "typed": f"SELECT team FROM {name} WHERE team <> 'sec' || 'ret' AND team <> 'secret'",
+        }
+        for view, sql in views.items():
+            ann.submit(f"CREATE VIEW {name}_{view} AS {sql}").result(120)
+        ann.upload(name, STAFF.set_column(0, "team", STAFF["pay"]), replace=True)
+        for view in views:
+            with pytest.raises(foresum.Error, match=r"Error|no column") as caught:
+                bob.submit(f"SELECT count(*) FROM {name}_{view}").result(120)
+            assert "secret" not in str(caught.value)
+        with pytest.raises(QueryError, match="secret"):
+            ann.submit(f"SELECT count(*) FROM {name}_gone")
+
+
+@pytest.mark.parametrize(
+    ("error", "shown"),
+    [
+        ("There is no column Tier.\n\nLINE 1: tier", "There is no column …."),
+        ("There is no column nothing.", "There is no column nothing."),
+        ("Conversion Error: Could not convert string 'dlog' to INT32", HIDDEN_VIEW),
+        ("Conversion Error: Could not convert string 'x1' to INT32", "string 'x1' to INT32"),
+    ],
+)
+def test_an_error_keeps_what_is_about_the_readers_own_query(error, shown):
+    view = "SELECT k FROM t WHERE tier = reverse('gold') -- no column"
+    assert without_views(error, "SELECT nothing FROM v WHERE k = 'x1'", [view]).endswith(shown)
 
 
 @pytest.fixture(scope="module")

@@ -26,6 +26,7 @@ from foresum.model.control import SpellOut
 from foresum.model.entry import Entry, is_name
 from foresum.model.errors import NotFound, QueryError
 from foresum.model.job import Request
+from foresum.model.withholding import without_views
 from foresum.sql.parse import table_key
 
 Provider = Callable[[Caller], Awaitable[pa.Table]]
@@ -78,14 +79,17 @@ class Resolver:
         return [name for name in names if table_key(name) not in keys and is_name(name)]
 
     @contextmanager
-    def discreetly(self, caller: Caller, entries: Mapping[str, Entry]) -> Iterator[None]:
+    def discreetly(
+        self, caller: Caller, entries: Mapping[str, Entry], written: str
+    ) -> Iterator[None]:
         """An error may quote the spelled-out query, and so a view that the caller may not know."""
         try:
             yield
         except QueryError as error:
-            if all(self._access.may_know(caller, entry) for entry in entries.values()):
+            unknown = (e.view for e in entries.values() if not self._access.may_know(caller, e))
+            if not (views := [view.sql for view in unknown if view]):
                 raise
-            raise type(error)(str(error).partition("\n")[0]) from None
+            raise type(error)(without_views(str(error), written, views)) from None
 
     async def _entry(self, caller: Caller, name: str) -> Entry:
         if provider := self.providers.get(name):

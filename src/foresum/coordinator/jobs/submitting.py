@@ -169,7 +169,7 @@ class Submits:
                 entries = await asyncio.wait_for(self._checked(entries), seconds)
         except Fenced as error:
             raise Unavailable(str(error)) from error
-        with self._resolver.discreetly(caller, entries):
+        with self._resolver.discreetly(caller, entries, query):
             try:
                 return await planners.outline(await self._pinned("", caller, request, entries))
             except NeedsRows as refusal:
@@ -334,7 +334,7 @@ class Submits:
         stand_in = None if leader is None else partial(self._reuse.copy, leader=leader)
         writes = lambda job: records.of_query(caller, listed(job)), submission.settle
         try:
-            with self._resolver.discreetly(caller, entries):
+            with self._resolver.discreetly(caller, entries, given.request.sql):
                 await self._ownership.begin(job, stand_in, check, retry_after, kept, *writes)
         except (Overloaded, QueryError) as error:
             self._admission.withdraw(id)

@@ -107,6 +107,17 @@ def test_a_purged_upload_compares_with_an_enum_that_is_spelt_out(db):
     assert ask(db, "SELECT lv > 'mid'::ENUM('low', 'mid', 'high') FROM a") == [True]
 
 
+def test_it_does_so_however_the_names_are_quoted(db):
+    upload(db, "a", ["high"], ["low", "m'd", "high"])
+    db.purge("a")
+    for kind in (
+        "ENUM($$low$$, $x$m'd$x$, 'high')",
+        r"ENUM(E'\x6cow', e'm\'d', 'high')",
+        "\"ENUM\"(('low'), 'm''d', 'hi'\n'gh' -- )\n)",
+    ):
+        assert ask(db, f"SELECT lv > 'low'::{kind} FROM a AS enum(id, lv)") == [True]
+
+
 def test_a_purge_changes_no_comparison_with_an_enum_from_elsewhere(db, tmp_path):
     kind = "ENUM('low', 'it''s (mid)', 'high')"
     upload(db, "a", ["low", "high"], ["low", "it's (mid)", "high"])
@@ -145,6 +156,30 @@ def test_a_purge_keeps_two_scales_apart(db):
     assert types(db, "s") == [["BIGINT", *["ENUM('low', 'high')"] * 2]] * 2
     for sql in "FROM s", "SELECT p, r, count(*) FROM s GROUP BY ALL":
         assert list(db.submit(sql).result(60).to_pandas().p.cat.categories) == ["low", "high"]
+
+
+def test_what_keeps_two_scales_apart_is_not_shown(db, tmp_path):
+    p = pd.Categorical(["low", "high"], ["low", "mid", "high"], ordered=True)
+    r = pd.Categorical(["high", "low"], ["low", "medium", "high"], ordered=True)
+    db.upload("s", pd.DataFrame({"id": [0, 1], "p": p, "r": r}))
+    db.purge("s")
+    pd.DataFrame({"id": [0]}).to_parquet(tmp_path / "0.parquet")
+    db.add_table("events", tmp_path)
+    kind = "ENUM('low', 'high')"
+    for sql in (
+        "SELECT typeof(p) FROM s",
+        "SELECT typeof(r), count(*) FROM events JOIN s USING (id) GROUP BY typeof(r)",
+        "SELECT d.column_type FROM (DESCRIBE SELECT p FROM s) AS d",
+        "SELECT column_type FROM (SUMMARIZE SELECT p FROM s)",
+    ):
+        assert ask(db, sql)[0] == kind
+    for sql in "SUMMARIZE s", "/* first */ DESCRIBE s":
+        assert db.submit(sql).result(60)["column_type"].to_pylist() == ["BIGINT", kind, kind]
+    rows = db.submit("SELECT [p] AS l, {'r': r} AS s, map([id], [p]) FROM s ORDER BY id").result(60)
+    assert rows["l"].to_pylist() == [["low"], ["high"]]
+    nested = [column.combine_chunks() for column in rows.columns]
+    for array in nested[0].values, nested[1].field(0), nested[2].items:
+        assert array.dictionary.to_pylist() == ["low", "high"]
 
 
 @pytest.mark.parametrize("sql", ["FROM listed", "DESCRIBE seen", "FROM outer_turned"])

@@ -2,8 +2,8 @@
 
 All that holds for a query however it is run is written into the tree here.
 
-A coordinator's front process may call `table_names` and `sql_types` from any thread.
-They evaluate nothing.
+A coordinator's front process may call `table_names`, `sql_types` and `enum_names` from any
+thread. They evaluate nothing.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -38,6 +38,7 @@ from foresum.sql.parse import (
     walk,
 )
 from foresum.sql.scalars import keep_steady
+from foresum.sql.scales import hide_scales
 from foresum.sql.spelling import spell_out
 from foresum.sql.ties import sort_by_position
 
@@ -71,6 +72,14 @@ def sql_types(schema: pa.Schema) -> dict[str, str]:
     return {column.name: column.type for column in columns}
 
 
+def enum_names(listed: str) -> list[str]:
+    """The categories of `ENUM(listed)`, in whichever way its strings are quoted."""
+    with _parser_lock:
+        (cast,) = parse(_parser(), f"SELECT CAST(NULL AS ENUM({listed}\n))")["select_list"]
+    constants = (node["literal"] for node in walk(cast["type_expr"]) if "literal" in node)
+    return [constant.get("text", "") for constant in constants]
+
+
 def take_in(
     engine: Engine,
     request: Request,
@@ -98,6 +107,7 @@ def take_in(
         sort_by_position(drafter, query)
         name_from_outside(drafter, nameless)
         mark_literal_keys(drafter, query, filled)
+        hide_scales(drafter, query)
         stop_clock(drafter, query, now)
         cut_nanoseconds(engine, query, [c for x in layouts.values() for c in x.columns], lookups)
         settle_calls(drafter, query)

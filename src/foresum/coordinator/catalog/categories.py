@@ -11,7 +11,7 @@ import re
 from collections import ChainMap, Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
-from itertools import islice, pairwise, takewhile
+from itertools import islice, pairwise
 from typing import NamedTuple
 
 import msgspec
@@ -19,12 +19,13 @@ import pyarrow as pa
 
 from foresum.coordinator.catalog.ordering import TEXTS, is_ordered_text
 from foresum.model.crossing import STORED
-from foresum.model.errors import TableError
+from foresum.model.errors import QueryError, TableError
 from foresum.model.job import ColumnsByTable, Loan
-from foresum.model.lexing import literal, statements
+from foresum.model.lexing import Token, literal, spell, statements
 from foresum.model.nesting import children
 from foresum.model.scales import mark
 from foresum.model.taking import taken
+from foresum.sql.intake import enum_names
 
 PART = b"foresum.part"
 MOST_UNUSED = 1_000
@@ -33,7 +34,7 @@ MOST_LISTED = 100_000
 _CODED = pa.dictionary(pa.int32(), pa.large_string())
 _NAME_OR_ENUM = re.compile(r"""("[^"]*"|ENUM\((?:'[^']*'|, )*+\))""")
 _DESCRIBES = re.compile(r"\s*(describe|desc|show)\b", re.IGNORECASE)
-"""Such a query compares no values, and would show a mark."""
+"""Such a query compares no values, and so needs no mark."""
 
 
 class Part(NamedTuple):
@@ -222,9 +223,26 @@ def _spelt(sql: str) -> Iterator[Part]:
     """The ENUMs that a query or a type lists."""
     for tokens in statements(sql) if "enum" in sql.lower() else ():
         for at, (word, bracket) in enumerate(pairwise(tokens)):
-            if (word.name, bracket.text) == ("enum", "("):
-                inside = takewhile(lambda token: token.text != ")", islice(tokens, at + 2, None))
-                yield _whole([token.value for token in inside if token.kind == "string"])
+            if (word.name.lower(), bracket.text) == ("enum", "("):
+                with suppress(QueryError):  # it is no type
+                    yield _whole(_names(_bracketed(islice(tokens, at + 2, None))))
+
+
+def _bracketed(tokens: Iterable[Token]) -> list[Token]:
+    """Up to the end of a bracket that is open."""
+    inside, depth = list[Token](), 1
+    for token in tokens:
+        if not (depth := depth + (token.text == "(") - (token.text == ")")):
+            break
+        inside.append(token)
+    return inside
+
+
+def _names(listed: list[Token]) -> list[str]:
+    """A stored type has plain strings, and may have too many to be parsed for each job."""
+    if all(t.text[0] == "'" for t in listed[::2]) and all(t.text == "," for t in listed[1::2]):
+        return [token.value for token in listed[::2]]
+    return enum_names(spell(listed))
 
 
 def _unparted(schema: pa.Schema) -> Iterator[str]:

@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import foresum
@@ -90,10 +91,38 @@ def test_an_upload_keeps_times_wherever_they_are(db, frame, expected):
         (np.array(["a\0b"]), ["a\0b"]),
         ([3 * pd.DateOffset(months=1), -pd.DateOffset(days=2)], ["3 months", "-2 days"]),
         ([2 * pd.DateOffset()], ["2 days"]),
+        (
+            [pd.DateOffset(days=1.5), -pd.DateOffset(months=1, weeks=0.5), None],
+            ["1 day 12:00:00", "-1 month -3 days -12:00:00", None],
+        ),
+        ([pd.DateOffset(hours=1.1), 3 * pd.DateOffset(seconds=0.7)], ["01:06:00", "00:00:02.1"]),
     ],
 )
 def test_an_upload_keeps_values_that_arrow_would_change(db, values, expected):
     assert answer(db, {"x": values}, "SELECT x::TEXT FROM t")[0].to_pylist() == expected
+
+
+FINE = pd.Timestamp("2026-01-01 00:00:00.123456789")
+
+
+@pytest.mark.parametrize(
+    ("nest", "item"), [(lambda t: t, "x"), (lambda t: [t], "x[1]"), (lambda t: {"t": t}, "x.t")]
+)
+def test_zoned_objects_keep_their_nanoseconds(db, nest, item):
+    times = [None, MIXED[1].replace(tzinfo=dt.UTC), FINE.tz_localize("Asia/Tokyo"), pd.NaT]
+    values = list(map(nest, times))
+    for frame in pd.DataFrame({"x": pd.Series(values, dtype=object)}), {"x": values}:
+        found = answer(db, frame, f"SELECT epoch_ns({item}) FROM t")[0].to_pylist()
+        assert found == [None, pd.Timestamp(times[1]).value, times[2].value, None]
+
+
+@pytest.mark.parametrize("zone", [None, dt.UTC])
+def test_nanoseconds_beside_a_time_that_they_do_not_reach_are_refused_by_name(db, zone):
+    fine, far = FINE.tz_localize(zone), dt.datetime(9999, 12, 31, tzinfo=zone)
+    with pytest.raises(foresum.TableError, match=r"x has 9999-12-31.*\.123456789.*floor"):
+        db.upload("t", {"x": [fine, far]})
+    found = answer(db, {"x": [fine.floor("us"), far]}, "SELECT year(x) FROM t")
+    assert found[0].to_pylist() == [2026, 9999]
 
 
 def test_dicts_of_different_labels_are_not_paired_by_place(db):
@@ -197,6 +226,27 @@ def test_pieces_with_different_categories_keep_the_order_of_each(db, lists, expe
 def test_pieces_that_disagree_about_an_order_are_refused(db):
     with pytest.raises(foresum.Error, match="pieces of tier disagree"):
         db.upload("t", pieces(["a", "b"], ["b", "a"]))
+
+
+def by_way_of_parquet(folder, tiers, **options):
+    frame = pd.DataFrame({"tier": pd.Categorical(tiers, TIERS, ordered=True)})
+    frame.to_parquet(folder / "t.parquet", row_group_size=2, **options)
+    return pq.read_table(folder / "t.parquet")
+
+
+def test_an_order_that_parquet_did_not_keep_is_refused_with_the_cause(db, tmp_path):
+    tiers = ["high", "low", "low", "high"]
+    with pytest.raises(foresum.TableError, match=r"pieces of tier disagree.*use_dictionary"):
+        db.upload("t", by_way_of_parquet(tmp_path, tiers, use_dictionary=False))
+    found = answer(db, by_way_of_parquet(tmp_path, tiers), "SELECT max(tier) FROM t")
+    assert found[0].to_pylist() == ["high"]
+
+
+@pytest.mark.xfail(reason="Arrow presents the order of the rows as that of the categories")
+def test_an_order_that_parquet_did_not_keep_is_not_made_up(db, tmp_path):
+    rows = by_way_of_parquet(tmp_path, ["high", "low"], use_dictionary=False)
+    with pytest.raises(foresum.TableError, match="tier"):
+        answer(db, rows, "SELECT max(tier) FROM t")
 
 
 def test_polars_objects_are_uploaded_as_their_values(db):

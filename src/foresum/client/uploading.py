@@ -1,7 +1,9 @@
 """A frame as Arrow rows that mean what it meant. Left to itself, Arrow changes some times."""
 
 import datetime as dt
+import math
 import sys
+from collections import Counter
 from collections.abc import KeysView, Mapping
 from numbers import Real
 from typing import Any
@@ -10,6 +12,8 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.model.intervals import with_intervals
+
+CLOCK_PARTS = "hours", "minutes", "seconds", "milliseconds", "microseconds"
 
 
 def rows_of(frame: Any) -> pa.Table:
@@ -111,10 +115,18 @@ def _alike(name: object, values: list[Any]) -> list[Any]:
 
 
 def _spelt_out(name: object, offset: Any) -> Any:
-    """Arrow leaves out a `DateOffset`'s multiplier, and parts such as `day=31`."""
+    """Arrow leaves out a `DateOffset`'s multiplier, fractions, and parts such as `day=31`."""
     if not all(part.endswith("s") for part in offset.kwds) or offset.normalize:
         raise ValueError(f"{name} has {offset}, which is no length of time")
-    return type(offset)(**{part: n * offset.n for part, n in (offset.kwds or {"days": 1}).items()})
+    parts = Counter({part: n * offset.n for part, n in (offset.kwds or {"days": 1}).items()})
+    fraction, days = math.modf(7 * parts["weeks"] + parts["days"])
+    clock = dt.timedelta(fraction, **{part: float(parts[part]) for part in CLOCK_PARTS})
+    return type(offset)(
+        months=int(12 * parts["years"] + parts["months"]),
+        days=int(days),
+        microseconds=clock // dt.timedelta.resolution,
+        nanoseconds=int(parts["nanoseconds"]),
+    )
 
 
 def _alike_times(name: object, values: list[Any]) -> list[Any]:
@@ -130,10 +142,26 @@ def _alike_times(name: object, values: list[Any]) -> list[Any]:
         raise ValueError(f"{name} has times both with and without a zone")
     if not any(isinstance(time, dt.datetime) for time in times):
         return values
-    if any(getattr(time, "nanosecond", 0) and not getattr(time, "tzinfo", 0) for time in times):
-        stamp = sys.modules["pandas"].Timestamp
-        return [stamp(v).as_unit("ns").asm8 if isinstance(v, dt.date) else v for v in values]
+    if fine := next((time for time in times if getattr(time, "nanosecond", 0)), None):
+        return _in_nanoseconds(name, values, fine)
     return [dt.datetime.combine(v, dt.time()) if type(v) is dt.date else v for v in values]
+
+
+def _in_nanoseconds(name: object, values: list[Any], fine: Any) -> list[Any]:
+    """Arrow would cut objects to microseconds. `fine` is one of them that has more."""
+    pandas, kind = sys.modules["pandas"], pa.array([fine]).type
+
+    def whole(time: dt.date) -> Any:
+        try:
+            stamp = pandas.Timestamp(time).as_unit("ns")
+        except pandas.errors.OutOfBoundsDatetime:
+            raise ValueError(
+                f"{name} has {time}, which nanoseconds do not reach, and {fine}, which needs "
+                'them. Cut them off with `floor("us")`, or make the times text'
+            ) from None
+        return pa.scalar(stamp.value, pa.timestamp("ns", kind.tz)) if kind.tz else stamp.asm8
+
+    return [whole(v) if isinstance(v, dt.date) else v for v in values]
 
 
 def _holds_objects(value: object) -> bool:

@@ -29,7 +29,8 @@ def in_one_order(name: str, column: "pa.ChunkedArray") -> "pa.ChunkedArray":
     except CycleError as error:
         raise TableError(
             f"the pieces of {name} disagree about the order of its categories: "
-            f"{' < '.join(error.args[1])[:200]}. Give them all the same, or make them unordered"
+            f"{' < '.join(error.args[1])[:200]}. Give them all the same, or make them unordered. "
+            "A Parquet file keeps no order if it was written with `use_dictionary=False`"
         ) from None
     return pa.chunked_array(
         pa.DictionaryArray.from_arrays(

@@ -8,6 +8,6 @@ that read `s` failed with a conversion error. At the top level the table was ref
 **Cause.** The check rests on each file's range of values, and nested fields have none.
 
 **Fix.** A JSON file's shape notes the nested places that have such times, which takes one more pass over a file that has nested
-times. The table is refused with the remedy, or a new file is left out. A nested time in Parquet is still found only by a job.
+times. The table is refused with the remedy, or a new file is left out. For Parquet, see [its own entry](bug-nested-far-parquet-time.md).
 
 **Test.** `test_a_nested_json_time_beyond_a_finer_type_is_refused` in `tests/tables/test_ambiguity.py`.

@@ -185,6 +185,41 @@ def test_a_nested_json_time_beyond_a_finer_type_is_refused(engine, tmp_path, far
     assert ask(engine, table, "SELECT count(s[1].t) FROM t") == [(3,)]
 
 
+NESTINGS = {
+    "STRUCT(n BIGINT, t {})": lambda t: pa.StructArray.from_arrays([pa.array([1]), t], "nt"),
+    "{}[]": lambda t: pa.ListArray.from_arrays([0, 1], t),
+    "MAP(VARCHAR, {})": lambda t: pa.MapArray.from_arrays([0, 1], ["k"], t),
+}
+FINE = pa.array([1], pa.timestamp("ns"))
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize("kind", NESTINGS)
+@pytest.mark.parametrize(
+    "far", [[date(9999, 12, 31)], [datetime(1, 1, 1)], pa.array([10**13], pa.timestamp("ms"))]
+)
+def test_a_nested_parquet_time_beyond_a_finer_type_is_refused(engine, tmp_path, far, kind, step):
+    old, new = ({"s": NESTINGS[kind](times)} for times in [FINE, pa.array(far)][::step])
+    write(tmp_path / "0.parquet", old)
+    write(tmp_path / "1.parquet", {"s": NESTINGS[kind](pa.array([datetime(2262, 1, 1)]))})
+    before = add(engine, tmp_path)
+    write(tmp_path / "2.parquet", new)
+    with pytest.raises(TableError, match=r"s(\.t)? is TIMESTAMP_NS.*\.parquet has others"):
+        add(engine, tmp_path)
+    assert len(contents(engine, add(engine, tmp_path, before))) == 2
+    assert len(contents(engine, add(engine, tmp_path, types={"s": kind.format("TIMESTAMP")}))) == 3
+
+
+def test_a_table_that_has_nested_far_times_already_takes_new_files(engine, tmp_path, monkeypatch):
+    for number, times in enumerate([FINE, pa.array([date(9999, 12, 31)])]):
+        write(tmp_path / f"{number}.parquet", {"n": [1], "s": NESTINGS["{}[]"](times)})
+    with monkeypatch.context() as earlier:
+        earlier.setattr(ambiguity, "refuse_nested_far_times", lambda *_: None)
+        before = add(engine, tmp_path)
+    write(tmp_path / "2.parquet", {"n": [1]})
+    assert ask(engine, add(engine, tmp_path, before), "SELECT sum(n) FROM t", ["n"]) == [(3,)]
+
+
 @pytest.mark.parametrize("step", [1, -1])
 def test_a_new_file_whose_times_no_type_would_hold_is_left_out(engine, tmp_path, step):
     old, new = [pa.array([1], pa.timestamp("ns")), [datetime(9999, 12, 31)]][::step]

@@ -129,15 +129,36 @@ def test_a_value_is_read_as_it_is_written(engine, tmp_path, text, reader, expect
         "1e400",
         "-2.5E+308",
         "1e-400",
-        pytest.param(
-            "123e307", marks=pytest.mark.xfail(reason="its exponent is in range", strict=True)
-        ),
+        "123e307",
+        "1e-324",
+        "-0.01e-322",
+        "1.7976931348623159e308",
+        "1e0400",
+        pytest.param(f"0.{'0' * 330}1", id="zeros"),
+        pytest.param(f"1{'0' * 250}e60", id="digits"),
     ],
 )
 def test_a_json_number_that_is_out_of_range_is_refused(engine, tmp_path, number):
     (tmp_path / "a.jsonl").write_text(f'{{"y":0e-400,"x":1}}\n{{"y":5e-324,"x":{number}}}\n')
     with pytest.raises(TableError, match=r"\bx has"):
         add(engine, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "value", ["[1,1e-324,123e307]", '{"z": -123e307 }', '[{"z":1e-324}]', '["a",1e-324]']
+)
+def test_a_nested_json_number_that_is_out_of_range_is_refused(engine, tmp_path, value):
+    with pytest.raises(TableError, match=r"\bx(\.z)? has"):
+        table_of(engine, tmp_path, f'{{"y":1e300,"x":{value}}}\n', suffix="jsonl")
+
+
+@pytest.mark.parametrize(
+    "number", ["1.7976931348623157e308", "0.001e310", "1000e-326", "3e-324", "-0.0e999", "1e100"]
+)
+def test_a_json_number_that_is_just_in_range_is_read(engine, tmp_path, number):
+    text = 'é \\", 123e307, \\\\'
+    table = table_of(engine, tmp_path, f'{{"1e999":"{text}","x":{number}}}\n', suffix="jsonl")
+    assert in_order(engine, table) == [('é ", 123e307, \\', float(number))]
 
 
 def test_a_separator_in_quotes_is_no_rival(engine, tmp_path):
@@ -230,3 +251,23 @@ def test_random_json_numbers_are_text_as_written(engine, tmp_path):
     text = "[" + ",\n".join(f'{{\n "x": {one}\n}}' for one in numbers) + "]"
     table = table_of(engine, tmp_path, text, suffix="json", types={"x": "VARCHAR"})
     assert in_order(engine, table) == [(one,) for one in numbers]
+
+
+@pytest.mark.parametrize("space", ["\xa0", "\u2003", "\u3000"])
+@pytest.mark.parametrize("row", ["{0}x, {0}y", 'x, "{0}y"', "x,{0}y", "x, {0} y", "x, {0}"])
+def test_only_plain_spaces_after_a_comma_are_padding(engine, tmp_path, space, row):
+    line = row.format(space)
+    table = table_of(engine, tmp_path, f"k, v, n\n{line}, 1\n")
+    (expected,) = csv.reader([line], skipinitialspace=True)
+    assert in_order(engine, table) == [(*expected, 1)]
+
+
+@pytest.mark.parametrize("value", ['["a",%s]', '[{"y":"a"},{"y":-%s}]', '[1,{"y":[%s]}]'])
+def test_a_long_fraction_in_a_list_of_mixed_items_is_not_rounded(engine, tmp_path, value):
+    for stated in {}, {"x": "JSON"}:
+        with pytest.raises(TableError, match=r"\bx(\.y)? has"):
+            table_of(engine, tmp_path, f'{{"x":{value % LONG}}}\n', suffix="jsonl", types=stated)
+    assert in_order(engine, add(engine, tmp_path, types={"x": "VARCHAR"})) == [(value % LONG,)]
+    row = f'{{"x":{value % 1.5},"text":"[{LONG}]","n":{LONG}}}\n'
+    table = table_of(engine, tmp_path, row, suffix="jsonl", types={"n": "DOUBLE"})
+    assert ask(engine, table, "SELECT len(x), text FROM t") == [(2, f"[{LONG}]")]

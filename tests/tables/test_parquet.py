@@ -319,9 +319,60 @@ def test_a_stated_type_must_be_one_and_name_a_column(engine, tmp_path, stated, c
         add(engine, write(tmp_path / "0.parquet", {"x": [1]}), types=stated)
 
 
-@pytest.mark.xfail(reason="DuckDB reads BYTE_STREAM_SPLIT only for integers and floats")
-def test_a_wide_decimal_in_byte_stream_split_is_read(engine, tmp_path):
-    rows = pa.table({"x": pa.array([Decimal("1.25")], pa.decimal256(50, 2))})
-    options = {"use_dictionary": False, "column_encoding": "BYTE_STREAM_SPLIT"}
-    pq.write_table(rows, tmp_path / "0.parquet", **options)
-    assert contents(engine, add(engine, tmp_path)) == [(1.25,)]
+def write_split(path, columns, split, **options):
+    encodings = dict.fromkeys(split, "BYTE_STREAM_SPLIT")
+    return write(path, columns, use_dictionary=False, column_encoding=encodings, **options)
+
+
+@pytest.mark.parametrize(
+    ("value", "kind"),
+    [
+        (Decimal("1.25"), pa.decimal256(50, 2)),
+        (Decimal("-1234567890123456789012.25"), pa.decimal128(30, 2)),
+        (Decimal("1.25"), pa.decimal128(9, 2)),
+        (1.5, pa.float16()),
+        (b"a\0\xff", pa.binary(3)),
+        (bytes(range(16)), pa.uuid()),
+    ],
+)
+def test_fixed_length_values_in_byte_stream_split_are_read(engine, tmp_path, value, kind):
+    values = pa.array([value, None], kind)
+    columns = {"n": [1, 2], "x": values, "xs": pa.ListArray.from_arrays([0, 2, 2], values)}
+    plain = add(engine, write(tmp_path / "0.parquet", columns))
+    write_split(tmp_path / "1.parquet", columns, ["x", "xs.list.element"])
+    write_split(tmp_path / "2.parquet", columns, ["x"])
+    table = add(engine, tmp_path)
+    assert contents(engine, table) == contents(engine, plain) * 3
+    for name in columns:
+        sql = f"SELECT {name} FROM t ORDER BY _chunk"
+        assert ask(engine, table, sql, [name]) == ask(engine, plain, sql, [name]) * 3
+
+
+def test_some_row_groups_of_a_split_file_are_read(engine, tmp_path):
+    columns = {"s": list("abcdefg"), "x": [Decimal(n) for n in range(7)], "n": range(7)}
+    table = add(engine, write_split(tmp_path / "0.parquet", columns, ["x"], row_group_size=2))
+    found = ask(engine, table, "SELECT _block, n, x FROM t", ["n", "x"], lambda *_: [3, 1])
+    assert sorted(found) == [(1, 2, 2), (1, 3, 3), (3, 6, 6)]
+
+
+@pytest.mark.parametrize("has_int96", [False, True])
+def test_the_columns_beside_a_split_one_keep_their_values(engine, tmp_path, has_int96):
+    columns = {
+        "x": [Decimal("1.25")],
+        "X": [2**63 - 1],
+        "": pa.array([2**64 - 1], pa.uint64()),
+        "far": [datetime(9999, 12, 31, 1, 2, 3, 4)],
+        "fine": pa.array([-1], pa.timestamp("ns", "Asia/Tokyo")),
+        "clock": pa.array([1], pa.time64("ns")),
+        "span": pa.array([5], pa.duration("s")),
+        "coded": pa.array(["a"]).dictionary_encode(),
+        "nested": [{"a.b": [date(1, 1, 1)], "f": nan}],
+        "map": pa.array([[(1, b"\xff")]], pa.map_(pa.int8(), pa.binary())),
+        "json": pa.array(['{"a": 1}'], pa.json_()),
+        "nothing": [None],
+    }
+    options = {"use_deprecated_int96_timestamps": has_int96}
+    plain = add(engine, write(tmp_path / "0.parquet", columns, **options))
+    split = add(engine, write_split(tmp_path / "1.parquet", columns, ["x"], **options))
+    sql = "SELECT COLUMNS(*)::VARCHAR FROM t"
+    assert ask(engine, split, sql) == ask(engine, plain, sql)

@@ -133,7 +133,7 @@ class ReaderOptions(Struct, frozen=True, omit_defaults=True):
 
 
 class Dialect(Struct, frozen=True, array_like=True):
-    """How a text file is written. Most fields are for CSV."""
+    """How a text file is written. Most fields are for CSV, and two serve Parquet too."""
 
     compression: str = "none"
     separator: str = ","
@@ -157,7 +157,8 @@ class Dialect(Struct, frozen=True, array_like=True):
     long_numbers: tuple[tuple[str | None, ...], ...] = ()
     """For JSON: the keys that lead to nested integers past 2**53, with None for a list's items."""
     is_copied: bool = False
-    """Whether DuckDB finds other rows in it than it has, and so must be given a plain copy."""
+    """Whether DuckDB finds other rows in it than it has, or cannot decode a column of Parquet,
+    and so must be given a plain copy."""
     fractions_as_text: tuple[str, ...] = ()
     """For JSON: the columns that may have a fraction where the shape has text."""
     has_sure_point: bool = False
@@ -169,7 +170,7 @@ class Dialect(Struct, frozen=True, array_like=True):
     """Digests of labels like those of totals, on rows that are too small to be any. A shape holds
     no value itself, as that may be hidden from a user, or purged."""
     far_times: tuple[tuple[str | None, ...], ...] = ()
-    """For JSON: the keys that lead to nested times which nanoseconds do not reach."""
+    """For JSON and Parquet: the keys that lead to nested times which nanoseconds do not reach."""
 
 
 class Shape(Struct, frozen=True, array_like=True):

@@ -18,7 +18,7 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
-from foresum.tables import copies, growing, parquet, s3, storage
+from foresum.tables import copies, growing, parquet, s3, splitting, storage
 from foresum.tables.downloads import Window
 from foresum.tables.parquet import Wanted
 from foresum.tables.relation import ROW_NUMBER, Part, hides, relation
@@ -74,13 +74,15 @@ class ChunkSource:
                 with storage.blame(chunk.path, chunk.id):
                     is_divisible = blocks is not None and _has_row_groups(layout, chunk)
                     chosen = _blocks(path, partial(blocks, chunk), is_divisible) if blocks else None
-                if chosen != {} and is_copied(chunk.shape):
-                    shape = layout.shapes[chunk.shape]
-                    with storage.blame(chunk.path, chunk.id):
+                    if chosen == {}:
+                        continue
+                    part, shape = Part(chunk, path, chosen), layout.shapes[chunk.shape]
+                    if is_copied(chunk.shape) and layout.format == "parquet":
+                        part = kept.enter_context(splitting.readable(engine, part, shape, types))
+                    elif is_copied(chunk.shape):
                         copy = copies.copied(engine, Path(path), layout.format, shape, types)
-                        parts.append(Part(chunk, str(kept.enter_context(copy)), chosen, True))
-                elif chosen != {}:
-                    parts.append(Part(chunk, path, chosen))
+                        part = Part(chunk, str(kept.enter_context(copy)), chosen, True)
+                parts.append(part)
             engine.allow(part.path for part in parts)
             try:
                 yield Rows(relation(layout, parts, columns), {})

@@ -13,7 +13,13 @@ from foresum.engine import Engine
 from foresum.model.errors import FarTimes, TableError
 from foresum.model.table import Chunk, Column, Layout, ReaderOptions, Shape
 from foresum.model.types import FLOATS, is_moment, is_numeric
-from foresum.tables.conversion import DOUBLE_WHOLE, IN_MICROSECONDS, is_far, would_round
+from foresum.tables.conversion import (
+    DOUBLE_WHOLE,
+    IN_MICROSECONDS,
+    inner_types,
+    is_far,
+    would_round,
+)
 from foresum.tables.dialect import STATE_HEADER
 from foresum.tables.schema import UNTYPED, type_at
 from foresum.tables.totals import counted_twice
@@ -160,14 +166,22 @@ def refuse_far_times(
 
 
 def refuse_nested_far_times(
-    engine: Engine, examples: Mapping[Shape, str], columns: Sequence[Column]
+    examples: Mapping[Shape, str], columns: Sequence[Column], before: Sequence[Column] = ()
 ) -> None:
-    """Those of JSON files, which have no ranges."""
-    types = {column.name.lower(): column.type for column in columns}
+    """Those that summaries have no ranges for, unless the table had them so `before`."""
     for shape, path in examples.items():
-        for name, *route in shape.dialect.far_times:
-            if (kind := type_at(engine, types[(name or "").lower()], route)) in IN_MICROSECONDS:
-                raise TableError(_too_far(".".join(filter(None, (name, *route))), kind, path))
+        for route in shape.dialect.far_times:
+            kind = _type_at(columns, route)
+            if kind in IN_MICROSECONDS and kind != _type_at(before, route):
+                raise TableError(_too_far(".".join(filter(None, route)), kind, path))
+
+
+def _type_at(columns: Sequence[Column], route: Sequence[str | None]) -> str:
+    inner: dict[str | None, str] = {column.name.lower(): column.type for column in columns}
+    for key in route:
+        kind = inner.get(key and key.lower()) or inner.get(None, "")
+        inner = inner_types(kind)
+    return kind
 
 
 def _too_far(name: str, kind: str, path: str) -> str:

@@ -394,7 +394,10 @@ class Survey:
             partitions.refuse_misfits(engine, by_folder, stated)
             columns = unify(engine, used, is_text, list(by_folder), stated)
             if not self._doubted:
-                ambiguity.refuse_nested_far_times(engine, used, columns)
+                new = {shapes[chunk.shape]: chunk.path for chunk in reversed(fresh)}
+                ambiguity.refuse_nested_far_times(new, columns)
+                if self._previous:
+                    ambiguity.refuse_nested_far_times(used, columns, self._previous.layout.columns)
 
         def converted(of: list[Chunk], taken: pa.Table, had: tuple[Column, ...]) -> pa.Table:
             if not (self._doubted or self._declared):  # or a table that was in use would be lost

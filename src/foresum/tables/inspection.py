@@ -16,8 +16,27 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.errors import ChunkError, QueryError
-from foresum.model.table import Chunk, Column, FileFormat, Layout, Logged, ReaderOptions, Shape
-from foresum.tables import delimited, growing, jsonl, parquet, proving, s3, storage, unfinished
+from foresum.model.table import (
+    Chunk,
+    Column,
+    Dialect,
+    FileFormat,
+    Layout,
+    Logged,
+    ReaderOptions,
+    Shape,
+)
+from foresum.tables import (
+    delimited,
+    growing,
+    jsonl,
+    parquet,
+    proving,
+    s3,
+    splitting,
+    storage,
+    unfinished,
+)
 from foresum.tables.dialect import verify_archive
 from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
@@ -294,6 +313,9 @@ def _read_footer(
         is_small = proving.is_proved(str(path), path.stat().st_size)
         quirks += tuple(proving.disproved(path, footer, stored, columns, is_small))
     shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), has_units=True)
+    far_times = tuple(parquet.far_times(footer, stored, shape))
+    is_split = any(map(splitting.is_split, stored))
+    shape = replace(shape, dialect=Dialect(is_copied=is_split, far_times=far_times))
     row = parquet.summarise(footer, stored, shape)
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}

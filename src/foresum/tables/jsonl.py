@@ -12,6 +12,7 @@ numbers. The same digits inside a string change nothing.
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import compress
+from json import loads
 from pathlib import Path
 from typing import Any
 
@@ -32,13 +33,11 @@ from foresum.tables.conversion import (
     may_lose_fractions,
 )
 from foresum.tables.dialect import ends_of
+from foresum.tables.parquet import Route
 from foresum.tables.relation import json_rows, reader
 from foresum.tables.schema import MOST_FIELDS, UNTYPED, is_temporal, type_at, widest
 from foresum.tables.spelling import NOTHING, TEXT, TIMES, Spelling, choose
 from foresum.tables.text import PROPOSING_ROWS, STREAMED_ROWS, Summary, TextFile, too_long
-
-Route = tuple[str | None, ...]
-"""The keys that lead to a value. None stands for the items of a list."""
 
 MOST_COLUMNS = 2000
 INTEGERS = ("BIGINT", "UBIGINT", "HUGEINT")
@@ -59,15 +58,14 @@ def _above(limit: int) -> str:
 
 PAST_DOUBLE = rf"9\d{{14}}[13579]\.0+|\d{{17,}}\.0+|(?:{_above(DOUBLE_WHOLE)})\.\d*[1-9]0*"
 """With a point, where a DOUBLE has no fractions. Programs print the even ones of 16 digits so."""
-OUT_OF_RANGE = (
-    rf"[\d.]*[1-9][\d.]*[eE](?:\+?(?:{_above(308)})|-(?:{_above(324)}))"
-    r"|(?:[2-9]|1\.[89]|[1-9]\d)[\d.]*[eE]\+?308"
-)
+TOO_LARGE, TOO_SMALL = "1e999", "1e-999"
+"""Written over each number that a DOUBLE would make infinite or zero, as no pattern tells those."""
 TOO_LONG = {
-    "DOUBLE": f"{_above(DOUBLE_WHOLE)}|{LONG_FRACTION}|{PAST_DOUBLE}|{OUT_OF_RANGE}",
+    "DOUBLE": f"{_above(DOUBLE_WHOLE)}|{LONG_FRACTION}|{PAST_DOUBLE}|{TOO_LARGE}|{TOO_SMALL}",
     "BIGINT": _above(2**63 - 1),
-    "JSON": f"{LONG_FRACTION}|{PAST_DOUBLE}",
+    "JSON": f"{LONG_FRACTION}|{PAST_DOUBLE}|{TOO_SMALL}",
 }
+ROUNDED = re.compile(f"-?(?:{TOO_LONG['JSON']})")
 TAKES_OBJECT = re.compile(rf"(?s)VARCHAR|JSON|{UNTYPED}|(STRUCT|MAP)\(.*\)")
 FRACTIONAL = re.compile("DOUBLE|JSON")
 _MARKED = r"""regexp_replace(json::VARCHAR, '("(?:[^"\\]|\\.)*")|\{\}', '\1' || chr(1), 'g')"""
@@ -78,6 +76,9 @@ FILLED = (
 )
 """A row, with a key in each empty object, which has no structure without one. A mark goes after
 each string, and in place of those."""
+EXTREME = r"[:,\[]\s*-?[\d.]+[eE][-+]?\d{3,}\s*[,}\]]|\d{200}"
+"""A row without this has no number near the ends of a DOUBLE's range."""
+TOKEN = r'"(?:[^"\\]|\\.)*"|\d[-+\d.eE]*|[^"\d]+'
 
 
 def examine(
@@ -208,20 +209,27 @@ def _structures(
         marked = rf"regexp_replace(row, {number}, '\1true\2', 'g')"
         items.append(f"if(regexp_matches(row, {number}), json_structure({marked}), NULL)")
     merged: list[Any] = [None] * len(items)
+    is_mixed = """contains(json_structure(row)::VARCHAR, '"JSON"')"""
+    items.append(f"if(regexp_matches(row, {number}), if({is_mixed}, row, NULL), NULL)")
     fractions, fractional = set[Route](), set[str]()
     for batch in engine.stream(
-        f"SELECT {', '.join(items)} FROM (SELECT {FILLED} AS row "
-        f"FROM {json_rows(str(path), compression)})",
+        f"SELECT {', '.join(items)} FROM (SELECT {_marking_range('filled')} AS row "
+        f"FROM (SELECT {FILLED} AS filled FROM {json_rows(str(path), compression)}))",
         STREAMED_ROWS,
     ):
-        for i, column in enumerate(batch.columns):
+        *structures, mixed = batch.columns
+        for text in mixed.drop_null().to_pylist():  # a list of mixed items shows no change
+            fractions.update(
+                _rounded(loads(text, parse_float=ROUNDED.fullmatch, parse_int=str), ())
+            )
+        for i, column in enumerate(structures):
             for text in column.unique().drop_null().to_pylist():
                 row = json.decode(text)
                 if not i and isinstance(row, dict):
                     new = row.keys() - fractional
                     fractional |= {key for key in new if FRACTIONAL.search(str(row[key]))}
                 merged[i] = _merge(merged[i] or "NULL", row)
-        pairs = batch.filter(batch.columns[-1].is_valid()).columns
+        pairs = batch.filter(structures[-1].is_valid()).columns[:-1]
         for own, marked in set(zip(pairs[0].to_pylist(), pairs[-1].to_pylist(), strict=True)):
             after, before = (set(_leaves(json.decode(each), ())) for each in (marked, own))
             fractions |= {route for route, _ in after - before}
@@ -231,6 +239,28 @@ def _structures(
         for kind, marked in zip(TOO_LONG, marks, strict=True)
     }
     return structure, too_long_for | {"JSON": fractions}, fractional
+
+
+def _rounded(value: Any, route: Route) -> Iterator[Route]:
+    """The places in a row that have a match of `ROUNDED`."""
+    if isinstance(value, re.Match):
+        yield route
+    elif isinstance(value, dict):
+        for key, inner in value.items():
+            yield from _rounded(inner, (*route, key))
+    elif isinstance(value, list):
+        for inner in value:
+            yield from _rounded(inner, (*route, None))
+
+
+def _marking_range(row: str) -> str:
+    """The row, with `TOO_LARGE` or `TOO_SMALL` for each such number."""
+    mark = (
+        "CASE if(regexp_matches(_t, '^[0.]*[1-9]'), TRY_CAST(_t AS DOUBLE), NULL) "
+        f"WHEN 'inf'::DOUBLE THEN '{TOO_LARGE}' WHEN 0 THEN '{TOO_SMALL}' ELSE _t END"
+    )
+    marked = f"list_transform(regexp_extract_all({row}, {literal(TOKEN)}), lambda _t: {mark})"
+    return f"if(regexp_matches({row}, {literal(EXTREME)}), array_to_string({marked}, ''), {row})"
 
 
 def _unfilled(structure: Any) -> Any:

@@ -5,7 +5,7 @@ believed.
 """
 
 import json
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -19,7 +19,10 @@ from foresum.model.types import FLOATS
 from foresum.tables.schema import is_ordered
 
 MICROSECONDS = {"milliseconds": 1000, "microseconds": 1}
+NANOSECONDS = {"milliseconds": 10**6, "microseconds": 10**3, "days": 86_400 * 10**9}
 
+Route = tuple[str | None, ...]
+"""The keys that lead to a value. None stands for the items of a list, or the values of a map."""
 Span = tuple[int, int]
 """A range of bytes, without its end."""
 
@@ -94,6 +97,42 @@ def summarise(footer: pq.FileMetaData, stored: list[list[Stored]], shape: Shape)
         if filled and all(s.has_min_max for s in filled):
             row[f"min{i}"], row[f"max{i}"] = _range(filled, column.type)
     return row
+
+
+def far_times(footer: pq.FileMetaData, stored: list[list[Stored]], shape: Shape) -> list[Route]:
+    """The nested places whose ranges show times that nanoseconds do not reach."""
+    if not any(column.type.endswith(("]", ")")) for column in shape.columns):
+        return []
+    fields, found = footer.schema.to_arrow_schema(), []
+    for column, field, numbers in zip(shape.columns, fields, leaves(footer), strict=True):
+        if "statistics" not in shape.quirks_of(column.name):
+            for leaf, route in zip(numbers, _routes(field.type), strict=True):
+                if route and any(_is_far(one.statistics) for one in stored[leaf]):
+                    found.append((column.name, *route))
+    return found
+
+
+def _routes(kind: pa.DataType) -> Iterator[Route | None]:
+    """To each stored column within it. None leads to the keys of a map."""
+    kind = getattr(kind, "storage_type", kind)
+    inner = [(kind.field(i).name, kind.field(i).type) for i in range(kind.num_fields)]
+    if pa.types.is_map(kind):
+        yield from [None] * _count_leaves(kind.key_type)
+        inner = [("", kind.item_type)]
+    for name, member in inner:
+        key = name if pa.types.is_struct(kind) else None
+        yield from (None if route is None else (key, *route) for route in _routes(member))
+    if not inner:
+        yield ()
+
+
+def _is_far(stated: pq.Statistics | None) -> bool:
+    """DuckDB stores infinity as the largest number, and every type has it."""
+    if not (stated and stated.has_min_max and stated.logical_type.type in ("DATE", "TIMESTAMP")):
+        return False
+    unit = json.loads(stated.logical_type.to_json()).get("timeUnit", "days")
+    ends = {abs(stated.min_raw), abs(stated.max_raw)} - {2 ** (31 if unit == "days" else 63) - 1}
+    return unit in NANOSECONDS and any(end * NANOSECONDS[unit] >= 2**63 for end in ends)
 
 
 def row_starts(path: Path) -> list[int]:

@@ -137,7 +137,8 @@ def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> s
             continue  # an empty text file
         values = folders(chunk, layout.shapes[chunk.shape].partitions, as_text)
         is_alone = part.blocks is not None or hidden[chunk.shape]
-        batches.setdefault(number if is_alone else (chunk.shape, *values.values()), []).append(part)
+        alike = chunk.shape, part.is_copy, *values.values()
+        batches.setdefault(number if is_alone else alike, []).append(part)
     selects = [_select(layout, batch, columns, types, as_text) for batch in batches.values()]
     if not selects:
         nothing = [f"NULL::{types[name.lower()]} AS {quote(name)}" for name in columns]

@@ -85,3 +85,16 @@ def test_a_token_that_expires_ends_its_stream_and_is_recorded_in_its_session(sec
     finally:
         job.cancel()
     assert denials(secured, name, "action", "detail") == [("connect", "an expired token")]
+
+
+def test_a_sound_query_over_postgres_is_not_recorded_as_refused(secured, name):
+    """The gateway learns what `user` and a divided key are from queries that do not compile."""
+    secured.root.upload(name, pa.table({"user": ["x"], "k": [3], "secret": [7]}))
+    secured.root.grant(name, name, without=["secret"])
+    with secured.pg(secured.token(name)) as pg:
+        sql = f"SELECT user, k::numeric, k::numeric / 2, current_user FROM {name} GROUP BY 1, 2"
+        assert pg.execute(sql).fetchall() == [("x", 3, 1.5, name)]
+        assert denials(secured, name, "tables") == []
+        with pytest.raises(psycopg.Error):
+            pg.execute(f"SELECT user, secret FROM {name}")
+    assert denials(secured, name, "tables") == [([name],)]

@@ -2,7 +2,11 @@
 
 from decimal import Decimal
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+
+import foresum
 
 
 @pytest.mark.parametrize("cast", ["k::numeric", "CAST(k AS numeric)"])
@@ -15,8 +19,94 @@ def test_keys_that_are_also_divided_stay_apart(db, pg, cast, keys):
     assert rows == [(Decimal(repr(key)), pytest.approx(key / 2, rel=1e-15)) for key in keys]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="such a key has 18 places")
 def test_those_that_differ_past_18_places_stay_apart(pg):
     keys = "(VALUES (1e-20), (2e-20)) t(k)"
     sql = f"SELECT k::numeric, k::numeric / 2 FROM {keys} GROUP BY 1"
     assert len(pg.execute(sql).fetchall()) == 2
+
+
+KEYS = {
+    "whole": [10, 20],
+    "tiny": [1e-20, 2e-20],
+    "gap": [1.5, float("nan")],
+    "huge": [1.0, 1e25],
+    "price": [0.29, 2.675],
+    "single": pa.array([0.1, 12.5], pa.float32()),
+    "fine": pa.array([Decimal("1e-20"), Decimal("2e-20")], pa.decimal128(38, 22)),
+    "total": pa.array([Decimal(3), Decimal(10**25)], pa.decimal128(38, 0)),
+    "word": ["10.5", "20"],
+    "flag": [False, True],
+}
+
+
+@pytest.fixture(scope="module")
+def keyed(shared_cluster, tmp_path_factory):
+    pq.write_table(pa.table(KEYS), path := tmp_path_factory.mktemp("pg") / "keys.parquet")
+    with foresum.connect(shared_cluster.url) as db:
+        table = db.add_table("keyed", path, samples=False)
+        yield
+        table.drop()
+
+
+@pytest.mark.usefixtures("keyed")
+@pytest.mark.parametrize(
+    ("key", "item", "expected"),
+    [
+        ("whole", "{} * {} / 2", "50 200"),
+        ("word", "{} * {} / 2", "55.125 200"),
+        ("huge", "{} * {} > 1", "0 1"),
+        ("tiny", "{}", "1e-20 2e-20"),
+        ("tiny", "{} / 2", "5e-21 1e-20"),
+        ("fine", "{}", "1e-20 2e-20"),
+        ("gap", "{}", "1.5 NaN"),
+        ("huge", "{}", "1 1e25"),
+        ("single", "{}", "0.1 12.5"),
+        ("flag", "{} / 2", "0 0.5"),
+        ("price", "floor({} * 100)", "29 267"),
+        ("price", "round({}, 2)", "0.29 2.68"),
+        ("total", "coalesce(nullif({}, 3), 0.5)", "0.5 1e25"),
+    ],
+)
+@pytest.mark.parametrize("cast", ["{}::numeric", "CAST({} AS numeric)"])
+def test_a_divided_key_has_a_type_that_holds_it(pg, cast, key, item, expected):
+    sql = f"SELECT {item} FROM keyed GROUP BY {{}} HAVING {{}} / 2 >= 0 ORDER BY {{}}"
+    found = pg.execute(sql.replace("{}", cast.format(key))).fetchall()
+    assert [str(float(value)) for (value,) in found] == [str(float(x)) for x in expected.split()]
+
+
+@pytest.mark.usefixtures("keyed")
+def test_keys_of_one_name_have_their_own_types(pg):
+    sql = """SELECT a.whole::numeric, b.whole::numeric, a.whole::numeric / b.whole::numeric
+        FROM keyed a, (SELECT 0.5::float8 AS whole) b GROUP BY 1, 2 ORDER BY 1"""
+    assert pg.execute(sql).fetchall() == [(10, 0.5, 20), (20, 0.5, 40)]
+
+
+@pytest.mark.usefixtures("keyed")
+def test_a_divided_key_is_numeric_when_it_is_described_too(pg):
+    sql = b"SELECT tiny::numeric, tiny::numeric / $1 FROM keyed GROUP BY 1 ORDER BY 1"
+    assert not pg.pgconn.prepare(b"", sql, [pg.adapters.types["int4"].oid]).error_message
+    assert pg.pgconn.describe_prepared(b"").ftype(0) == pg.adapters.types["numeric"].oid
+    assert float(pg.pgconn.exec_prepared(b"", [b"2"]).get_value(0, 0)) == 1e-20
+
+
+@pytest.mark.usefixtures("keyed")
+@pytest.mark.parametrize(("kind", "key"), [("TABLE", "tiny"), ("VIEW", "whole")])
+def test_a_create_may_have_a_divided_key(pg, kind, key):
+    query = f"SELECT {key}::numeric AS k, {key}::numeric / 2 AS half FROM keyed GROUP BY 1"
+    pg.execute(f"CREATE {kind} pg_halves AS {query}")
+    found = pg.execute("SELECT half FROM pg_halves ORDER BY k").fetchall()
+    pg.execute(f"DROP {kind} pg_halves")
+    assert found == [(each / 2,) for each in KEYS[key]]
+
+
+@pytest.mark.usefixtures("keyed")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="these have 18 places")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT {0} * 100, {0} / 2 FROM keyed GROUP BY {0}".format("tiny::numeric"),
+        "SELECT {0}, {0} / 2 FROM keyed GROUP BY 1".format("tiny::text::numeric"),
+    ],
+)
+def test_a_computed_float_and_a_text_keep_all_their_places(pg, sql):
+    assert pg.execute(sql).fetchone()[0] > 0

@@ -76,6 +76,8 @@ def test_sqlalchemy_keeps_the_digits_of_a_quotient(shared_cluster, db, prepare_t
         per_click, f.count() / f.sum(t.spend * 100), f.avg(t.x), f.count() / 3
     )
     with engine.connect() as connection:
+        mean = f.avg(t.spend, type_=t.spend.type)
+        of_means = connection.execute(sqlalchemy.select(mean / f.sum(t.n), f.avg(t.spend))).one()
         rows = [connection.execute(each).one() for each in (query, query.subquery().select())]
         span = sqlalchemy.text("INTERVAL 1 DAY / CAST(2 AS NUMERIC)")
         assert connection.scalar(sqlalchemy.select(per_click, span)) == Decimal("0.004")
@@ -83,6 +85,7 @@ def test_sqlalchemy_keeps_the_digits_of_a_quotient(shared_cluster, db, prepare_t
     table.drop()
     assert rows == [(Decimal("0.004"), Decimal("0.0025"), 0.5, Decimal(repr(1 / 3)))] * 2
     assert type(rows[0][2]) is float
+    assert of_means == (Decimal("0.004"), 4) and type(of_means[1]) is float
 
 
 @pytest.mark.xfail(reason="it is sent as `/`, which here keeps the fraction", strict=True)

@@ -447,8 +447,3 @@ def test_a_pattern_in_the_catalog_has_postgress_escape(pg, cursor, pattern, valu
     sql = "SELECT column_name FROM information_schema.columns WHERE table_name = 'sales'"
     found = cursor(pg).execute(f"{sql} AND column_name {pattern}", [value])
     assert found.fetchall() == [("pg_class",)]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may be a column")
-def test_the_bare_word_user_is_the_caller(pg):
-    assert pg.execute("SELECT user").fetchone() == ("local",)

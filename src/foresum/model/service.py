@@ -88,6 +88,8 @@ class Submit(UsersAsk[JobInfo], frozen=True):
 
 class DescribeQuery(UsersAsk[Outline], frozen=True):
     request: Request
+    is_probe: bool = False
+    """Whether the gateway wrote it to fail, and shows the caller nothing of how it did."""
 
 
 class Evaluate(UsersAsk[pa.Table], frozen=True):

@@ -100,6 +100,7 @@ WINDOWS = _names("""
     rank_dense row_number
 """)
 
+USERS = _names("user current_user session_user current_role")
 CLOCKS = {
     **dict.fromkeys(
         _names("now current_timestamp get_current_timestamp transaction_timestamp"), "TIMESTAMPTZ"

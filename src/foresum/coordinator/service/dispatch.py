@@ -108,7 +108,10 @@ class Door:
             await self._recorder.record(records.of_turned_away(ask, why))
             raise
         except QueryError:
-            if isinstance(ask, Submit | DescribeQuery) and self._access.has_limits(ask.caller):
+            is_own = isinstance(ask, Submit) or (
+                isinstance(ask, DescribeQuery) and not ask.is_probe
+            )
+            if is_own and self._access.has_limits(ask.caller):
                 await self._record_refusal(ask, "it is not valid with the columns that are granted")
             raise
         except (TableError, Unavailable) as error:

@@ -106,7 +106,7 @@ def reads_catalog(tokens: list[Token]) -> bool:
 
 
 def relations(
-    sql: str, tables: list[TableColumns], settings: SessionSettings
+    sql: str, tables: list[TableColumns], settings: SessionSettings, user: str
 ) -> dict[str, pa.Table]:
     """What the views rest on. A table keeps its oid for as long as no other's name collides."""
     columns, taken = [], set[int]()
@@ -123,6 +123,7 @@ def relations(
     rows = [dict(zip(_COLUMNS.names, column, strict=True)) for column in columns]
     shown = pa.table({"name": list(settings.values), "setting": list(settings.values.values())})
     given = {"_columns": pa.Table.from_pylist(rows, _COLUMNS), "_types": _TYPES, "_settings": shown}
+    given["_caller"] = pa.table({"name": [user]})
     for name in information.COLUMNS:
         if (spelled := f"information_schema_{name}") in sql:
             given[spelled] = information.relation(name, tables, _spelling)

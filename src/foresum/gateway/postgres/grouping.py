@@ -56,7 +56,8 @@ def _selects(tokens: list[Token]) -> list[_Select]:
     for at, token in enumerate(tokens):
         level, (before, word, after) = levels[-1], (word_at(tokens, at + n) for n in (-1, 0, 1))
         select, is_keyword = level.select, before not in (".", "as")
-        if word == "select" and is_keyword:
+        is_created = before == "as" and not level.clause
+        if word == "select" and (is_keyword or is_created):
             is_correlated = not level.is_top and _reads_groups(level)
             selects.append(_Select(select.at if is_correlated else at, is_correlated))
             levels[-1] = _Level(selects[-1], word)

@@ -2,7 +2,7 @@
 
 Drivers write such a cast by themselves, on a value and on a divisor. A value's is widened to hold
 it. One beside a division is to `DOUBLE`, which the division would make of it anyway, unless
-it is also a group's key, which must keep its digits.
+it is also a group's key, which must keep its digits: see `keys`.
 So it is with a bare `FLOAT`, which has double precision in Postgres and single in DuckDB.
 """
 
@@ -20,10 +20,12 @@ from foresum.model.parameters import Parameter, Typed
 
 NAMES = "numeric", "decimal"
 DIGITS, PLACES, MOST_DIGITS = 18, 3, 38
+MEANS = {"avg", "mean", "stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop"}
+"""Of exact numbers these are `numeric` in Postgres, and a `DOUBLE` in DuckDB."""
 NUMBER = re.compile(r"-?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?", re.I | re.A)
 
 
-class _Cast(NamedTuple):
+class Cast(NamedTuple):
     at: int
     """The place of its type."""
     operand: tuple[str, ...]
@@ -41,9 +43,8 @@ class LongFraction(NamedTuple):
 
 def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
     changed, casts = list(tokens), list(_casts(tokens))
-    bare = [cast for cast in casts if _is_bare(tokens, cast.at)]
-    doubled = {cast.at for cast in bare if cast.divides}
-    keys = _matching(tokens, bare) if doubled else set()
+    doubled = {cast.at for cast in casts if cast.divides and _is_bare(tokens, cast.at)}
+    keys = {cast.at for alike in divided_keys(tokens) for cast in alike} if doubled else set()
     for cast in casts:
         is_float = word_at(tokens, cast.at) == "float" and word_at(tokens, cast.at + 1) != "("
         if cast.at in keys:  # by way of text, or a DOUBLE would gain digits
@@ -69,6 +70,16 @@ def undivided(tokens: list[Token]) -> list[Token]:
     return changed
 
 
+def unaveraged(tokens: list[Token]) -> list[Token]:
+    """With an extreme for each mean, so that it is exact just if its argument is."""
+    return [
+        token._replace(text="max")
+        if word_at(tokens, at) in MEANS and word_at(tokens, at + 1) == "("
+        else token
+        for at, token in enumerate(tokens)
+    ]
+
+
 def long_fractions(tokens: list[Token], params: Sequence[Parameter]) -> list[LongFraction]:
     """The values whose bare casts become decimals of over 18 places."""
     found = []
@@ -82,24 +93,25 @@ def long_fractions(tokens: list[Token], params: Sequence[Parameter]) -> list[Lon
     return found
 
 
-def _matching(tokens: list[Token], bare: list[_Cast]) -> set[int]:
+def divided_keys(tokens: list[Token]) -> Iterator[list[Cast]]:
     """A key's casts change together, where they would otherwise no longer match."""
+    bare = [cast for cast in _casts(tokens) if _is_bare(tokens, cast.at)]
+    if not any(cast.divides for cast in bare):
+        return
     roles = grouping.roles(tokens)
-    alike = defaultdict[tuple[int, tuple[str, ...]], list[_Cast]](list)
+    alike = defaultdict[tuple[int, tuple[str, ...]], list[Cast]](list)
     for cast in bare:
         if role := roles.get(cast.at):
             alike[role.select, cast.operand].append(cast)
-    found = set[int]()
     for casts in alike.values():
         uses = {(roles[cast.at].is_key, cast.divides) for cast in casts}
         if any(
             (True, divides) in uses and (False, not divides) in uses for divides in (True, False)
         ):
-            found.update(cast.at for cast in casts)
-    return found
+            yield casts
 
 
-def _casts(tokens: list[Token]) -> Iterator[_Cast]:
+def _casts(tokens: list[Token]) -> Iterator[Cast]:
     opened: list[int] = []
     openers: dict[int, int] = {}
     for at, token in enumerate(tokens):
@@ -116,7 +128,7 @@ def _casts(tokens: list[Token]) -> Iterator[_Cast]:
             yield _cast(tokens, tokens[start:at], at + 1, (start - 3, at + 3))
 
 
-def _cast(tokens: list[Token], operand: list[Token], at: int, around: tuple[int, int]) -> _Cast:
+def _cast(tokens: list[Token], operand: list[Token], at: int, around: tuple[int, int]) -> Cast:
     is_last = word_at(tokens, around[1]) != "::"
     divides = is_last and any(_is_slash(tokens, place) for place in around)
     names = (  # `t.k` matches `k`
@@ -124,7 +136,7 @@ def _cast(tokens: list[Token], operand: list[Token], at: int, around: tuple[int,
         for place, token in enumerate(operand)
         if token.text not in ("(", ")", ".") and word_at(operand, place + 1) != "."
     )
-    return _Cast(at, tuple(names), divides, around)
+    return Cast(at, tuple(names), divides, around)
 
 
 def _start(tokens: list[Token], at: int, openers: dict[int, int]) -> int:

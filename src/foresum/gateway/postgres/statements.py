@@ -16,7 +16,16 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.gateway.postgres import catalog, inferring, numerics, templates, types, untyped, users
+from foresum.gateway.postgres import (
+    catalog,
+    inferring,
+    keys,
+    numerics,
+    templates,
+    types,
+    untyped,
+    users,
+)
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.shortening import shortened
@@ -82,8 +91,10 @@ class StatementRunner:
 
     async def describe(self, tokens: list[Token], arguments: list[Argument]) -> list[Heading]:
         params = await self._settled(tokens, arguments)
-        result = await self._route(tokens, params, self._describe_job)
-        return _with_numerics(result, await self._quotients(tokens, params)).headings
+        typed = await self._with_keys(tokens, params)
+        result = await self._route(typed, params, self._describe_job)
+        places = await self._numerics(tokens, params, typed != tokens)
+        return _with_numerics(result, places).headings
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
@@ -96,9 +107,10 @@ class StatementRunner:
             params = await self._settled(tokens, arguments)
             compile = partial(self._route, params=params, as_job=self._describe_job)
             short = await shortened(tokens, params, compile)
-            quotients = await self._quotients(tokens, params)
-            result = _with_numerics(await self._route(short, params, self._run_job), quotients)
-            return result if short == tokens else result._replace(names_vary=True)
+            typed = await self._with_keys(short, params)
+            places = await self._numerics(tokens, params, typed != short)
+            result = _with_numerics(await self._route(typed, params, self._run_job), places)
+            return result if typed == tokens else result._replace(names_vary=True)
 
     async def change(
         self, change: Change, tokens: list[Token], arguments: list[Argument], arrived: float
@@ -106,6 +118,8 @@ class StatementRunner:
         """Make or drop a view or a table. Gives its tag and its warnings."""
         async with self._within_timeout() as deadline:
             params = await self._settled(_query_in(tokens), arguments)
+            if change.tag == "CREATE TABLE":  # a view outlasts the types of its tables
+                tokens = await self._with_keys(tokens, params, _query_in)
             written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
@@ -118,18 +132,28 @@ class StatementRunner:
         compile = partial(self._route, as_job=self._describe_job)
         return await untyped.settled(tokens, arguments, compile)
 
-    async def _quotients(self, tokens: list[Token], params: list[Parameter]) -> Container[int]:
-        """The columns that must be called `numeric`, or SQLAlchemy would round them."""
-        if (probe := numerics.undivided(tokens)) == tokens:
+    async def _numerics(
+        self, tokens: list[Token], params: list[Parameter], has_keys: bool
+    ) -> Container[int]:
+        """The columns that must be called `numeric`: keys, and what SQLAlchemy would round."""
+
+        async def exact(probe: list[Token]) -> set[int]:
+            headings = (await self._route(probe, params, self._describe_job)).headings
+            return {place for place, h in enumerate(headings) if h.oid == types.NUMERIC.oid}
+
+        if (probe := numerics.undivided(tokens)) == tokens and not has_keys:
             return ()
         try:
-            headings = (await self._route(probe, params, self._describe_job)).headings
+            places = await exact(probe)
         except QueryError:  # any may be one
             return range(sys.maxsize)
-        return {place for place, h in enumerate(headings) if h.oid == types.NUMERIC.oid}
+        if probe != tokens and (plain := numerics.unaveraged(tokens)) != tokens:
+            with suppress(QueryError):  # a mean that is not divided stays a float
+                places |= await exact(numerics.undivided(plain)) - await exact(plain)
+        return places
 
-    async def _describe_job(self, request: Request) -> ResultSet:
-        outline = await _patiently(lambda: self._session.describe(request))
+    async def _describe_job(self, request: Request, is_probe: bool = False) -> ResultSet:
+        outline = await _patiently(lambda: self._session.describe(request, is_probe))
         bounded = outline.measures if request.stop_when_ready else []
         return ResultSet(_headings(outline.names, outline.types, bounded), _whole(outline.cells))
 
@@ -162,23 +186,28 @@ class StatementRunner:
             return result._replace(headings=[h._replace(modifier=-1) for h in result.headings])
         return result
 
+    async def _with_keys(
+        self,
+        tokens: list[Token],
+        params: list[Parameter],
+        query_in: Callable[[list[Token]], list[Token]] = list,
+    ) -> list[Token]:
+        as_job = partial(self._describe_job, is_probe=True)
+        return await keys.typed(tokens, lambda probe: self._route(query_in(probe), params, as_job))
+
     async def _with_user(
         self,
         tokens: list[Token],
         params: list[Parameter],
         query_in: Callable[[list[Token]], list[Token]] = list,
     ) -> list[Token]:
-        if not users.words_in(tokens, []):
-            return tokens
         front, caller = self._session.front, self._session.caller
-        tables = await _patiently(lambda: front.ask(ListColumns(caller)))
-        words = users.words_in(query_in(tokens), tables)
-        for word in sorted(words):
-            with suppress(QueryError):
-                probe = users.disguised(query_in(tokens), {word})
-                await self._describe_job(self._request(probe, params))
-                words.remove(word)
-        return users.with_user(tokens, words, caller.user)
+        return await users.with_user(
+            tokens,
+            caller.user,
+            lambda probe: self._describe_job(self._request(query_in(probe), params), True),
+            lambda: _patiently(lambda: front.ask(ListColumns(caller))),
+        )
 
     def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
         tokens = numerics.respelled(tokens, params)
@@ -192,8 +221,8 @@ class StatementRunner:
         sql = catalog.respell(templates.respelled(untyped.respelled(tokens)), params, caller.user)
         needs_tables = catalog.reads_catalog(tokens) or "to_regclass" in sql
         tables = await _patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
-        relations, zone = catalog.relations(sql, tables, settings), settings.get("timezone")
-        ask = Evaluate(caller, sql, zone, catalog.SETUP, relations)
+        relations = catalog.relations(sql, tables, settings, caller.user)
+        ask = Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
         return _small(await _patiently(lambda: front.ask(ask)))
 
     async def _outcome(

@@ -1,38 +1,106 @@
-"""`current_user` and its like, in a job. DuckDB would give its own name for them."""
+"""`user`, `current_user` and their like, in a job. DuckDB would give its own name for them.
 
-from collections.abc import Iterator, Set
+Each may also be a column, even of a view whose columns the caller cannot list. So the binder is
+asked: a struct's key must be a constant, and one that the struct lacks is named in the error.
+"""
+
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from foresum.gateway.postgres.catalog import CLAUSES, USERS
+from foresum.gateway.postgres.inferring import Compile
 from foresum.gateway.postgres.untyped import word_at
+from foresum.model.errors import NotFound, QueryError
 from foresum.model.lexing import Token, literal
 from foresum.model.service import TableColumns
 
+PROBE = "struct_extract(struct_pack(probe := 1), CAST({} AS VARCHAR))"
+IS_CALL = 'Could not find key "duckdb" in struct'
+IS_COLUMN = '"struct_extract" must be a constant'
+NO_VALUE = "Parser Error"
 
-def words_in(tokens: list[Token], tables: list[TableColumns]) -> set[str]:
-    """Those that it has, but for the names of its tables and their columns."""
-    words = {token.name for token in tokens if token.kind == "word"} & USERS
-    names = {token.name.lower() for token in tokens}
+
+async def with_user(
+    tokens: list[Token],
+    user: str,
+    compile: Compile,
+    list_tables: Callable[[], Awaitable[list[TableColumns]]],
+) -> list[Token]:
+    """Where the binder does not tell, `user` stays, as it is a common name. The others go, unless
+    they are seen to be a table's name."""
+
+    async def errors(query: list[Token], places: Iterable[int]) -> dict[int, str]:
+        return {at: await _error(_probing(query, at), compile) for at in places}
+
+    told = await errors(tokens, _places(tokens))
+    calls = {at for at, error in told.items() if IS_CALL in error}
+    if calls:  # one that is a group's key passes for a column, until that key is replaced
+        told |= await errors(_replaced(tokens, calls, user), told.keys() - calls)
+        calls = {at for at, error in told.items() if IS_CALL in error}
+    columns = {at for at, error in told.items() if IS_COLUMN in error}
+    names = {tokens[at].name for at in columns} - {tokens[at].name for at in calls}
+    unclear = {at for at in told.keys() - calls - columns if NO_VALUE not in told[at]}
+    if unclear := {at for at in unclear if tokens[at].name in USERS - names}:
+        unlisted = _unlisted(tokens, await list_tables())
+        calls |= {at for at in unclear if tokens[at].name in unlisted}
+    calls -= _hiding_an_alias(tokens, calls)
+    for word in {tokens[at].name for at in calls}:
+        if not await _error(_disguised(tokens, word), compile):
+            calls = {at for at in calls if tokens[at].name != word}
+    return _replaced(tokens, calls, user) if calls else tokens
+
+
+def _replaced(tokens: list[Token], places: set[int], user: str) -> list[Token]:
+    changed, items = list(tokens), set(_whole_items(tokens))
+    for at in places:
+        name = f" AS {tokens[at].name}" * (at in items)
+        changed[at] = tokens[at]._replace(text=f"CAST({literal(user)} AS VARCHAR){name}")
+    return changed
+
+
+def _hiding_an_alias(tokens: list[Token], calls: set[int]) -> set[int]:
+    """In HAVING and QUALIFY, DuckDB puts the call before an alias, and a job may not."""
+    places = {at for at, token in enumerate(tokens) if token.name.lower() == "user"}
+    late = [at for at in range(len(tokens)) if word_at(tokens, at) in ("having", "qualify")]
+    return {at for at in places if at > late[0]} if late and places - calls else set()
+
+
+def _probing(tokens: list[Token], at: int) -> list[Token]:
+    probe = tokens[at]._replace(text=PROBE.format(tokens[at].text))
+    return [*tokens[:at], probe, *tokens[at + 1 :]]
+
+
+def _places(tokens: list[Token]) -> Iterator[int]:
+    for at, token in enumerate(tokens):
+        if token.kind == "word" and (token.name == "user" or token.name in USERS):
+            is_qualifier = word_at(tokens, at + 1) == "." and word_at(tokens, at + 3) != "("
+            if word_at(tokens, at - 1) not in ("as", ".") and not is_qualifier:
+                yield at
+
+
+async def _error(probe: list[Token], compile: Compile) -> str:
+    """Its first line, as the others quote the query."""
+    try:
+        await compile(probe)
+    except (QueryError, NotFound) as error:
+        return str(error).partition("\n")[0]
+    return ""
+
+
+def _unlisted(tokens: list[Token], tables: list[TableColumns]) -> set[str]:
+    """Those that are not the name of one of its tables, or of their columns."""
+    words, names = set(USERS), {token.name.lower() for token in tokens}
     for table in tables:
         if table.name.lower() in names:
             words -= {name.lower() for name in (table.name, *table.columns)}
     return words
 
 
-def disguised(tokens: list[Token], words: Set[str]) -> list[Token]:
-    """This compiles just if the query itself gives each of them its meaning."""
+def _disguised(tokens: list[Token], word: str) -> list[Token]:
+    """This compiles just if the query itself gives the word its meaning."""
     return [
-        Token("word", f"_{token.name}", token.before) if token.name.lower() in words else token
+        Token("word", f"_{word}", token.before) if token.name.lower() == word else token
         for token in tokens
     ]
-
-
-def with_user(tokens: list[Token], words: Set[str], user: str) -> list[Token]:
-    changed, items = list(tokens), set(_whole_items(tokens))
-    for at, token in enumerate(tokens):
-        if word_at(tokens, at) in words and word_at(tokens, at - 1) not in ("as", "."):
-            name = f" AS {token.name}" * (at in items)
-            changed[at] = token._replace(text=f"CAST({literal(user)} AS VARCHAR){name}")
-    return changed
 
 
 def _whole_items(tokens: list[Token]) -> Iterator[int]:

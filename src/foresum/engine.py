@@ -253,12 +253,22 @@ class Engine:
         except duckdb.OutOfMemoryException as error:
             raise OutOfMemory(str(error)) from error
         except duckdb.Error as error:
+            if self._is_broken():
+                self._reconnect()
             if str(error).startswith(_DAMAGED_SPILL):
                 raise Unavailable("a file that a query has spilled fails its checksum") from error
             raise QueryError(str(error)) from error
         finally:
             for name, table in tables.items():
                 self._unregister(name, table)
+
+    def _is_broken(self) -> bool:
+        """DuckDB refuses all queries once one has met a bug of its own, as a bad file can cause."""
+        try:
+            self._db.execute("SELECT 1").fetchall()
+        except duckdb.Error as error:
+            return isinstance(error, duckdb.FatalException)
+        return False
 
     def _unregister(self, name: str, table: pa.Table) -> None:
         """An interrupt that came too late for the query must not leave its tables behind."""

@@ -1,3 +1,4 @@
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -271,6 +272,18 @@ def test_overload_is_no_refusal_of_a_write_that_another_coordinator_may_have(scr
         pytest.raises(foresum.Unavailable, match="may yet take effect"),
     ):
         db.submit("DROP TABLE t")
+
+
+@pytest.mark.parametrize("kind", ["Overloaded", "Refused"])
+def test_nor_is_a_submit_refused_that_another_coordinator_may_have(scripted, kind):
+    full = scripted(lambda _: (429, msgspec.json.encode(Failure(kind, "Try again in 0.0 s"))))
+    with connect(full) as db, pytest.raises(foresum.Refused):
+        db.submit("SELECT 1")
+    with connect(scripted(lambda _: NO_QUORUM), full) as db:
+        db._transport._turns = itertools.repeat(0)
+        with pytest.raises(foresum.Unavailable, match="may yet take effect") as doubt:
+            db.submit("SELECT 1")
+    assert full.calls[-1][0] in str(doubt.value)
 
 
 def test_submits_do_not_queue_behind_one_whose_thread_is_slow_to_start(monkeypatch):

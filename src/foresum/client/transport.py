@@ -33,7 +33,7 @@ import urllib3
 from foresum.client.race import race
 from foresum.client.shelter import sheltered
 from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, SINCE_HEADER, USER_HEADER, Failure
-from foresum.model.errors import Denied, Error, Fenced, Overloaded, Unavailable, rebuild
+from foresum.model.errors import Denied, Error, Fenced, Overloaded, Refused, Unavailable, rebuild
 from foresum.wire.tls import is_loopback
 
 K = TypeVar("K")
@@ -161,6 +161,7 @@ class Transport:
             body, headers["Content-Type"] = msgspec.json.encode(body), "application/json"
         silence, failing_since, refused_since = SILENCE * (RACED if is_urgent else 1), None, None
         began, refusals, is_in_doubt = time.monotonic(), 0, False
+        is_submit = method == "PUT" and path.startswith(route("jobs"))
         for number, following in self._rounds(near):
             allowed = min(silence, max(SILENCE, until - time.monotonic()))
             ask = partial(self._ask, number, method, path, body, headers, allowed)
@@ -179,11 +180,14 @@ class Transport:
             except Overloaded as error:
                 refusals, waited = refusals + 1, time.monotonic() + error.retry_after - began
                 if refusals > RETRIES or waited > min(self._timeout, RETRY_SECONDS, until - began):
-                    if is_in_doubt and SINCE_HEADER in headers:  # overload settles no write
-                        doubt = "an earlier attempt had no answer, and may yet take effect"
-                        raise Unavailable(f"{doubt}. Then: {error}") from error
+                    if is_in_doubt and (is_submit or SINCE_HEADER in headers):
+                        raise _doubt(path, error) from error
                     raise
                 time.sleep(error.retry_after)
+            except Refused as error:  # as by the limit on running jobs
+                if is_in_doubt and is_submit:
+                    raise _doubt(path, error) from error
+                raise
             except Unavailable as error:
                 is_in_doubt |= not isinstance(
                     error.__cause__, urllib3.exceptions.NewConnectionError
@@ -251,6 +255,12 @@ class Transport:
         if response.status >= 300:
             raise _failure(response)
         return None if response.status == 202 else response.data
+
+
+def _doubt(path: str, refusal: Refused) -> Unavailable:
+    """A refusal for want of room does not settle what became of an earlier attempt."""
+    earlier = f"an earlier attempt at {path} had no answer, and may yet take effect"
+    return Unavailable(f"{earlier}. Then: {refusal}")
 
 
 def _pool(host: str, port: int, tls: ssl.SSLContext | None) -> urllib3.HTTPConnectionPool:

@@ -21,7 +21,7 @@ from msgspec import DecodeError
 from msgspec.structs import replace
 
 from foresum.blobs import blob_id, owner_of
-from foresum.coordinator.backup import loading_order
+from foresum.coordinator.backup import loading_order, slimmed
 from foresum.ledger import WriteOff
 from foresum.ledger.base import MOST_RESTORED_MB
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
@@ -147,7 +147,10 @@ async def _load(config: Config, tar: tarfile.TarFile) -> Dumped:
         raise Error(f"the backup is damaged: it lacks {CHECKSUM}")
     records, attempt = loading_order(dumped), secrets.token_hex(8)
     for key, value in records.items():
-        if len(value) > MOST_RESTORED_MB << 20 and len(config.coordinators) > 1:
+        if len(value) <= MOST_RESTORED_MB << 20 or len(config.coordinators) == 1:
+            continue
+        records[key] = slimmed(key, value)
+        if len(records[key]) > MOST_RESTORED_MB << 20:
             raise Error(
                 f"the backup's record {key} takes {len(value):,} bytes, and several coordinators "
                 f"take {MOST_RESTORED_MB} MB. Restore it into one, delete that job or view, and "

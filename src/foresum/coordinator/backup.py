@@ -70,6 +70,18 @@ def loading_order(dumped: Dumped) -> dict[str, bytes]:
     return {key: records[key] for key in sorted(records, key=place)}
 
 
+def slimmed(key: str, value: bytes) -> bytes:
+    """Without the lists of columns that an earlier release let grow, and that it can do without.
+
+    A view's are found by compiling it. A job then counts as reading all that its user may.
+    """
+    if key.startswith(rules.JOB):
+        return encode(replace(decode(value, Job), reads={}))
+    if key.startswith(TABLES) and (entry := decode(value, Entry)).view:
+        return encode(replace(entry, view=replace(entry.view, columns={})))
+    return value
+
+
 class Backups:
     def __init__(self, store: JobStore, blobs: Blobs, retention: Retention) -> None:
         self._store, self._retention = store, retention

@@ -208,6 +208,36 @@ def test_another_table_and_its_jobs_keep_no_rollup_that_quotes_a_purged_job(
     db.purge("people")  # later tests count its jobs
 
 
+@pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting|bounds are void)")
+@pytest.mark.parametrize(
+    "rest", ["WHERE hash(email) % 3 = 1", "WHERE spend > (SELECT avg(spend) FROM events)"]
+)
+def test_a_job_that_waits_for_a_worker_holds_up_no_purge_of_another_table(lone, db, rest):
+    for number in range(4):
+        write(lone.nodes[1 + number % 2].folder / "chunks/events", number)
+    table = db.add_table("events", "workers:events").wait()
+    db.upload("teams", pa.table({"team": [f"team{n}" for n in range(12)]}))
+    doomed = f"SELECT team, sum(spend) FILTER (email <> '{PLANTED}') FROM events"
+    for _ in range(4):
+        db.submit(f"{doomed} JOIN teams USING (team) GROUP BY 1", reuse=False).result()
+    table.wait()
+    sql = f"SELECT team, sum(spend) AS spend FROM events {rest} GROUP BY 1"
+    lone.nodes[2].kill()
+    try:
+        eventually(lambda: len(db.pool().workers) == 1)
+        job = db.submit(sql)
+        eventually(lambda: "waiting for" in db.job(job.id).progress.message)
+        assert files_with(PLANTED, lone.nodes[0].folder)
+        db._transport.write("POST", "/v1/tables/teams/purge")
+        eventually(lambda: not db.last_purge("teams").working)
+        assert files_with(PLANTED, lone.nodes[0].folder) == []
+    finally:
+        lone.nodes[2].start()
+    files = f"'{lone.folder}/*/chunks/events/*.parquet'"
+    assert is_same(sql, job.result(120), duckdb.sql(sql.replace("events", files)).to_arrow_table())
+    assert not job.verify()
+
+
 def test_a_lone_coordinator_and_files_on_a_worker_that_is_down(lone, db, tmp_path):
     up, down = (node.folder / "chunks/people" for node in lone.nodes[1:])
     for number in range(4):

@@ -36,8 +36,8 @@ T = TypeVar("T")
 
 LONGEST_WAIT, MESSAGE_WAIT = 5.0, 0.5
 MOVED = (
-    "files have gone or Foresum was upgraded, so from here on it counts its table's new version, "
-    "and its earlier bounds are void"
+    "files have gone, or there was an upgrade or a purge, so from here on it counts its table's "
+    "new version, and its earlier bounds are void"
 )
 
 

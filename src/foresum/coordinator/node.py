@@ -135,7 +135,7 @@ class Coordinator:
         catalog = self.catalog
         beginning = Beginning(*shared[:2], catalog.refresher, frozenset(members), catalog.enrol)
         cleaning = Inspector(*shared), self.planners, self._sweep, self._scrub
-        unlearning = Unlearning(*shared[:2], catalog.traffic)
+        unlearning = Unlearning(*shared[:2], catalog.traffic, self.ownership)
         self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
         self._archive = Archive(config.audit, self.mirror, self.blobs)

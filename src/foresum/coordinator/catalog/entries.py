@@ -120,6 +120,11 @@ class Entries:
     async def store_synopsis(self, synopsis: Synopsis, table: Table, like: str | None) -> str:
         return await self._draft(synopsis, table, like, False)
 
+    async def write_out(self, draft: str) -> None:
+        """For one that no entry is to name. The commit that names it must expect the fence."""
+        await self._write_all(await self._with_parts({draft}))
+        self._drafts.pop(draft, None)
+
     async def store_carried(
         self, synopsis: Synopsis, before: Table, after: Table, like: str | None
     ) -> str:
@@ -183,7 +188,9 @@ class Entries:
         new = await self._with_parts(entry.blobs - named)
         with suppress(NotFound):  # the old entry is damaged, or has been replaced
             new -= await self._with_parts(named)
+        await self._write_all(new)
 
+    async def _write_all(self, new: set[str]) -> None:
         async def write(blob: str) -> None:
             await self.blobs.put(await self.blobs.get_or_draft(blob), owner_of(blob))
 

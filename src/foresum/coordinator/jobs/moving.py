@@ -3,6 +3,7 @@
 It is moved when it fails on such a file, or when its first snapshot is about to be committed and a
 loss is already known. A job of a pinned table is never moved for that. A job that an earlier
 edition took is moved too, even to the same version, so that it keeps nothing which that one found.
+So is one that waits, if a purge must remove a rollup that it pins.
 
 A job that has published keeps its snapshots, and the versions that they name. It then starts again,
 as its runs may hold chunks that have left the table. So each snapshot is wholly of one version.
@@ -101,6 +102,11 @@ class Moves:
         renewed = await self._repinning.renewed(job)
         left = [job.table, *(pin.table for pin in job.others.values())]
         await self._commit(renewed, left, epoch, fence)
+
+    async def to_synopses(self, repinned: Job, epoch: int, fence: int) -> bool:
+        """Of the same versions. `fence` is from before they were written."""
+        await self._commit(repinned, [pin.table for pin in repinned.pins], epoch, fence)
+        return True
 
     @asynccontextmanager
     async def _waiting(self, job: Job, epoch: int) -> AsyncIterator[None]:

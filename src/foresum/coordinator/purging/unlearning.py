@@ -17,12 +17,13 @@ from foresum.coordinator.catalog.traffic import Traffic
 from foresum.coordinator.catalog.upkeep import CLAIMS
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.doomed import purge_of
+from foresum.coordinator.jobs.ownership import Ownership, Tenure
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.clearing import AT_ONCE, MOST_BYTES
 from foresum.ledger import Change, View, revision_of
 from foresum.model.codec import encode
 from foresum.model.entry import FENCE, Entry
-from foresum.model.errors import NotFound, Unavailable
+from foresum.model.errors import Fenced, NotFound, Unavailable
 from foresum.model.job import Job
 from foresum.model.purge import PURGE_BEGUN, PURGES
 from foresum.model.rollup import Rollup
@@ -31,12 +32,16 @@ from foresum.model.table import Table
 from foresum.model.versions import is_root, pack
 from foresum.synopses.rollups.forgetting import quoting, without
 
+WAITING = "waiting for"
+"""In the message of a job, or of its stage, that can do nothing for now."""
+
 
 @dataclass
 class Unlearning:
     entries: Entries
     store: JobStore
     traffic: Traffic
+    ownership: Ownership
 
     async def run(self) -> list[str]:
         """Gives the running jobs that still use such a rollup. It is done once there are none."""
@@ -85,7 +90,27 @@ class Unlearning:
             pinned = [_pinning(job, copies) for job in some]
             while _rewrite(self.store.mirror.records, pinned, fence):
                 await self.store.settle(partial(_rewrite, jobs=pinned, fence=fence))
+        for id in running:
+            status, tenure = self.store.running.get(id), self.ownership.tenures.get(id)
+            if status and tenure and WAITING in status.progress.message:
+                await self._restart(tenure, found)
         return running
+
+    async def _restart(self, tenure: Tenure, found: dict[str, dict[str, Rollup]]) -> None:
+        """It may wait for ever, so its owner has it start again without those rollups."""
+        view, copies = self.store.mirror.records, {}
+        fence = revision_of(view, FENCE)
+        for pin in tenure.job.pins:
+            if (blob := pin.synopsis or "") in found:
+                synopsis = without(await self.entries.load(blob, Synopsis), found[blob].keys())
+                table = await self.entries.load(pin.table, Table)
+                copies[blob] = await self.entries.store_synopsis(synopsis, table, blob)
+                await self.entries.write_out(copies[blob])
+        is_due = copies and revision_of(view, FENCE) == fence and _are_cleared(view)
+        if is_due and (moves := self.ownership.moves) and not tenure.turn.locked():
+            move = partial(moves.to_synopses, _pinning(tenure.job, copies), tenure.epoch, fence)
+            with suppress(Fenced):
+                await self.ownership.move(tenure, move)
 
     async def _copy(self, blob: str, rollups: dict[str, Rollup]) -> str:
         versions, put = self.entries.versions, self.entries.blobs.put
@@ -106,6 +131,10 @@ def _pinning(job: Job, copies: dict[str, str]) -> Job:
     return replace(job, synopsis=copy(job.synopsis), others=others)
 
 
+def _are_cleared(view: View) -> bool:
+    return all(purge_of(view, key).is_cleared for key in view if key.startswith(PURGES))
+
+
 def _rewrite(view: View, jobs: list[Job], fence: int) -> Change | None:
     """Not while a purge deletes jobs, as these would then look like later ones."""
     put = dict[str, bytes]()
@@ -118,6 +147,6 @@ def _rewrite(view: View, jobs: list[Job], fence: int) -> Change | None:
         return None
     if revision_of(view, FENCE) != fence:
         raise Unavailable("a sweep came between other jobs' synopses and their commit")
-    if not all(purge_of(view, key).is_cleared for key in view if key.startswith(PURGES)):
+    if not _are_cleared(view):
         raise Unavailable("another purge is deleting its jobs")
     return Change({key: revision_of(view, key) for key in (*put, FENCE, PURGE_BEGUN)}, put)

@@ -3,12 +3,15 @@
 import re
 import shutil
 import time
+from contextlib import contextmanager
 
 import pytest
 
+import foresum
 from faults.decoding import files_with
+from faults.inject import paused
 from tests.purge import test_leftovers
-from tests.purge.test_leftovers import ERASED, purge, put, stop
+from tests.purge.test_leftovers import ERASED, is_over, purge, put, stop
 from tests.tables.disks import unmount
 from tests.waiting import eventually
 
@@ -34,10 +37,25 @@ class Swapped:
         source = f"workers:{self.name}"
         return self.db.add_table(self.name, source, samples=False, pinned=True, replace=True)
 
-    def correct(self, folder):
+    def correct(self, folder, emails=("kept",)):
         """Files' clocks are coarse, and this one must be dated after all that has happened."""
         now = time.time()
-        eventually(lambda: put(folder / "b.parquet", ["kept"]).stat().st_ctime > now)
+        eventually(lambda: put(folder / "b.parquet", emails).stat().st_ctime > now)
+
+    def link(self):
+        """From now on `folder` is where the link leads."""
+        self.folder.rename(disk := self.node.folder / f"{self.name}_disk")
+        self.folder.symlink_to(disk)
+        self.folder = disk
+
+    @contextmanager
+    def down(self):
+        stop(self.db, self.node)
+        try:
+            yield self.db
+        finally:
+            self.node.start()
+            eventually(lambda: len(self.db.pool().workers) == 2)
 
     def bring_back(self):
         shutil.rmtree(self.folder)
@@ -81,25 +99,81 @@ def test_a_corrected_folder_is_moved_in_after_the_purge(swapped):
     assert swapped.emails() == ["kept", "own"]
 
 
-@known_issue("a refresh takes a swapped folder that has files for a rewritten one")
-def test_a_folder_is_swapped_and_written_to_while_its_table_stays(swapped):
-    swapped.add()
+@pytest.mark.parametrize("then", ["stays", "replaced", "dropped", "added_again"])
+def test_a_folder_is_swapped_and_written_to_while_its_table_stays(swapped, then):
+    table = swapped.add()
     swapped.folder.rename(swapped.away)
     swapped.correct(swapped.folder)
+    if then == "replaced":
+        swapped.add()
+    elif then == "dropped":
+        table.refresh().drop()
+    elif then == "added_again":
+        table.drop()
+        swapped.add().drop()
     purge(swapped.db, swapped.name)
+    if then in ("stays", "replaced"):
+        table.drop()
+    assert swapped.emails() == ["kept", "own"]
     swapped.bring_back()
-    assert ERASED not in swapped.emails()
+    assert swapped.emails() == ["own"]
 
 
-@known_issue("a file from before the drop is taken for the old folder's return")
+def test_a_swapped_partition_is_noticed_by_a_table_that_follows_its_source(cluster, swapped):
+    put(swapped.folder / "day=1/b.parquet", [ERASED])
+    (swapped.folder / "b.parquet").unlink()
+    shutil.rmtree(cluster.nodes[1].folder / "chunks" / swapped.name)
+    put(swapped.folder / "day=2/a.parquet", ["own"])
+    table = swapped.db.add_table(swapped.name, f"workers:{swapped.name}", samples=False)
+    swapped.folder /= "day=1"
+    swapped.correct(swapped.other)
+    with paused(swapped.node.pids):
+        swapped.folder.rename(swapped.away)
+        swapped.other.rename(swapped.folder)
+    query = f"SELECT max(email) FROM {swapped.name}"
+    eventually(lambda: swapped.db.submit(query).result(120)[0][0].as_py() == "own")
+    purge(swapped.db, swapped.name)
+    table.drop()
+    assert swapped.emails() == ["kept", "own"]
+    swapped.bring_back()
+    assert swapped.emails() == ["own"]
+
+
+@pytest.mark.parametrize("then", ["undone", "narrowed"])
+def test_a_swap_bars_no_file_that_was_there_at_the_purge(swapped, then):
+    table = swapped.add()
+    swapped.folder.rename(swapped.away)
+    swapped.correct(swapped.folder)
+    table.refresh()
+    if then == "undone":
+        swapped.bring_back()
+    else:
+        swapped.db.add_table(swapped.name, f"workers:{swapped.name}/a*", replace=True)
+    purge(swapped.db, swapped.name)
+    table.drop()
+    assert swapped.emails() == ["kept", "own"] + [ERASED] * (then == "undone")
+
+
 @pytest.mark.parametrize("how", ["moved", "linked"])
 def test_a_folder_with_older_files_is_in_its_place(swapped, how):
     swapped.correct(swapped.other)
     if how == "linked":
-        swapped.folder.rename(disk := swapped.node.folder / f"{swapped.name}_disk")
-        swapped.folder.symlink_to(disk)
+        swapped.link()
     swapped.add().drop()
-    swapped.folder = swapped.folder.resolve()
+    swapped.folder.rename(swapped.away)
+    swapped.other.rename(swapped.folder)
+    purge(swapped.db, swapped.name)
+    assert swapped.emails() == ["kept", "own"]
+    swapped.bring_back()
+    assert swapped.emails() == ["own"]
+
+
+@known_issue("a bar is a time, so it cannot spare the older files and catch the newer")
+def test_a_folder_whose_files_are_older_than_the_erased_one_is_in_its_place(swapped):
+    swapped.folder.rename(swapped.other)
+    swapped.correct(swapped.other)
+    swapped.correct(swapped.folder, ["kept", ERASED])
+    swapped.add().drop()
     swapped.folder.rename(swapped.away)
     swapped.other.rename(swapped.folder)
     purge(swapped.db, swapped.name)
@@ -107,31 +181,91 @@ def test_a_folder_with_older_files_is_in_its_place(swapped, how):
     assert ERASED not in swapped.emails()
 
 
-@known_issue("a worker that is down is not asked about a dropped table's folders")
-def test_a_folder_goes_while_its_worker_is_down(swapped):
+@pytest.mark.parametrize("then", ["returns", "added", "purged_again"])
+def test_a_folder_goes_while_its_worker_is_down(swapped, then):
     swapped.add().drop()
-    stop(db := swapped.db, swapped.node)
-    try:
+    with swapped.down() as db:
         swapped.folder.rename(swapped.away)
         swapped.folder.mkdir()
-        purge(db, swapped.name)
-    finally:
-        swapped.node.start()
-        eventually(lambda: len(db.pool().workers) == 2)
-    swapped.add()
+        for _ in range(1 + (then == "purged_again")):
+            assert purge(db, swapped.name).absent == (swapped.node.name,)
+    table = swapped.add() if then == "added" else None
+    eventually(lambda: is_over(db, swapped.name))
+    table = table or swapped.add()
     swapped.bring_back()
-    assert ERASED not in swapped.emails()
+    with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
+        table.refresh()
+    assert swapped.emails() == ["own"]
 
 
-@known_issue("a drop records only 64 of a worker's folders")
-def test_one_of_many_folders_goes_after_the_drop(swapped):
-    for number in range(64):
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_an_absent_workers_folders_are_kept_only_until_it_is_asked(cluster, swapped, is_forgotten):
+    put(swapped.folder / (secret := f"w-folder{is_forgotten}") / "c.parquet", [ERASED])
+    swapped.correct(swapped.folder)
+    other = swapped.db.add_table("other", put(swapped.other / "a.parquet", ["kept"]))
+    swapped.add().drop()
+    with swapped.down() as db:
+        shutil.rmtree(swapped.folder / secret)
+        purge(db, swapped.name)
+        if is_forgotten:
+            other.refresh(forget_absent=True)
+            eventually(lambda: is_over(db, swapped.name))
+    eventually(lambda: is_over(db, swapped.name))
+    assert files_with(secret, cluster.nodes[0].folder) == []
+    assert swapped.emails() == ["kept"] * (not is_forgotten) + ["own"]
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "emptied",
+        "written",
+        pytest.param("moved", marks=known_issue("a drop records only 64 of a worker's folders")),
+    ],
+)
+def test_one_of_many_folders_goes_after_the_drop(swapped, how):
+    for number in range(66):
         put(swapped.folder / f"{number}/c.parquet", ["kept"])
     (last := swapped.folder / "last").mkdir()
     (swapped.folder / "b.parquet").rename(last / "b.parquet")
+    swapped.correct(swapped.other)
     swapped.add().drop()
     last.rename(swapped.away)
-    last.mkdir()
+    swapped.folder = last
+    swapped.other.rename(last) if how == "moved" else last.mkdir()
+    if how == "written":
+        swapped.correct(last)
     purge(swapped.db, swapped.name)
-    swapped.away.rename(last)
+    assert swapped.emails().count("kept") == 66 + (how != "emptied")
+    swapped.bring_back()
+    assert swapped.emails() == ["kept"] * 66 + ["own"]
+
+
+@pytest.mark.parametrize("how", ["broken", "bare", "forgotten"])
+def test_two_purges_while_a_linked_disk_is_away(swapped, how):
+    swapped.link()
+    table = swapped.add()
+    if how != "forgotten":
+        table.drop()
+    swapped.folder.rename(swapped.away)
+    if how != "broken":
+        swapped.folder.mkdir()
+    if how == "forgotten":
+        table.refresh(forget_absent=True)
+    for _ in range(2):
+        purge(swapped.db, swapped.name)
+    swapped.away.rename(swapped.folder)
+    assert swapped.emails() == ["own"]
+
+
+@known_issue("the first purge forgets the link's name, so the second cannot ask about it")
+def test_a_linked_disk_is_written_to_elsewhere_between_two_purges(swapped):
+    swapped.link()
+    swapped.add().drop()
+    swapped.folder.rename(swapped.away)
+    swapped.folder.mkdir()
+    purge(swapped.db, swapped.name)
+    swapped.correct(swapped.away, [ERASED])
+    purge(swapped.db, swapped.name)
+    swapped.bring_back()
     assert ERASED not in swapped.emails()

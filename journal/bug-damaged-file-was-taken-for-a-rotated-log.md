@@ -7,8 +7,8 @@ warning, where they should fail by the damaged file's name.
 
 **Cause.** The [rule for rotations](bug-rotated-log-counted-twice.md) went by the names alone, and dropped the old chunk.
 
-**Fix.** A file that is not compressed can be a log's copy only if it is at least as large as the chunk.
+**Fix.** To ask that the copy be as large as the chunk still let a larger or compressed file pass. So names and sizes no longer
+count. A worker looks whether a new file, once decompressed, begins with the chunk's bytes.
 
-**Open.** A larger or compressed one is still taken for a copy. Answers then say that they are stale, and name the damaged file.
-
-**Test.** `test_a_smaller_file_is_no_copy_though_it_is_named_like_one` in `tests/tables/test_rotation.py`.
+**Test.** `test_a_smaller_file_is_no_copy_though_it_is_named_like_one` and `test_a_larger_file_is_no_copy_if_it_begins_otherwise`
+in `tests/tables/test_rotation.py`.

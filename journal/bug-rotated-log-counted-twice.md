@@ -12,10 +12,8 @@ Only a version that had lost chunks was held back for an unreadable file.
 begins with it. If that lasts, the table is stale, and names the file.
 
 That stale version still had the rows twice. So a path that is left out now loses its old chunk if the version has those
-rows elsewhere: another path has its inode or, for text, its bytes. A copy that was compressed, or that has lines which
-the table never saw, proves nothing. It is presumed if the file is shorter, another one or begins otherwise, and either
-it has been seen to grow or a new chunk has its name and a number. A wrong guess leaves out rows that are no longer in
-the file, from an answer that names it. To drop every outlived chunk was rejected: jobs must fail by a damaged file's name.
+rows elsewhere: another path has its inode or, for text, [begins with its bytes](bug-log-copied-to-an-unlike-name-counted-twice.md).
+To drop every outlived chunk was rejected: jobs must fail by a damaged file's name.
 
 **Cost.** While a file is rewritten in place, the table's other changes wait for it, for up to 30 s.
 

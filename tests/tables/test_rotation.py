@@ -4,20 +4,23 @@ import gzip
 import os
 import shutil
 import time
-from itertools import count
+from itertools import count, product
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+import foresum
 from foresum.coordinator.catalog import surveying
 from foresum.coordinator.catalog.busy import BUSY_SECONDS, Busy
 from foresum.coordinator.catalog.looking import Looks
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.model.entry import Places
-from foresum.tables import SHARED, jsonl
+from foresum.model.errors import TableError
+from foresum.tables import SHARED, assembly, jsonl
 from foresum.tables.inspection import CLOCK_TICK, inspect
 from foresum.tables.listing import list_files
+from foresum.tables.rotation import FindStarts, find_starts
 from foresum.tables.watching import Seen
 from tests.tables.rig import add, ask
 from tests.tables.test_growing import SUM, append, begin, lines
@@ -61,8 +64,12 @@ def take(engine, tmp_path, monkeypatch):
         paths = busy.paths(table, looks.seen, at)
         return await refresher.take(entry, looks, [SHARED], may_wait, paths)
 
+    def answer(order):
+        is_search = isinstance(order, FindStarts)
+        return find_starts(order, Path()) if is_search else inspect(engine, order, Path())
+
     async def ask_each(_, orders, __):
-        return [inspect(engine, order, Path()) for order, *_ in orders]
+        return [answer(order) for order, *_ in orders]
 
     monkeypatch.setattr(surveying, "ask_each", ask_each)
     monkeypatch.setattr(surveying, "check_folders", AsyncMock(return_value={}))
@@ -78,6 +85,19 @@ def keep_busy(monkeypatch, log):
         return real(*facts)
 
     monkeypatch.setattr(jsonl, "examine", examine)
+
+
+def put_away(log, way, name):
+    """Its lines go to another file of the source, and it is left empty."""
+    (old := log.parent / name).parent.mkdir(exist_ok=True)
+    if way.startswith("gzip"):
+        old.with_name(f"{old.name}.gz").write_bytes(gzip.compress(log.read_bytes()))
+    else:
+        (os.rename if way == "rename" else shutil.copy)(log, old)
+    if way == "gzip and replace":
+        log.with_name(".new").touch()
+        log.with_name(".new").rename(log)
+    log.write_text("")
 
 
 async def test_old_rows_are_not_counted_under_both_names(engine, log, rotate, take):
@@ -116,7 +136,7 @@ async def test_compressed_rows_count_once_while_the_new_file_stays_unreadable(en
 async def test_a_damaged_file_keeps_its_chunk_though_another_arrives(engine, log, take):
     table = add(engine, log.parent)
     log.write_text(HALF_LINE)
-    begin(log.with_stem("other"), 5)
+    log.with_stem("other").write_text(lines("jsonl", range(1, 6)))
     assert (await take(table, may_wait=False)).table.summaries["rows"].to_pylist() == [3, 5]
 
 
@@ -125,6 +145,45 @@ async def test_a_smaller_file_is_no_copy_though_it_is_named_like_one(engine, log
     log.write_text(HALF_LINE)
     begin(log.with_stem("app-2"), 2)
     assert (await take(table, may_wait=False)).table.summaries["rows"].to_pylist() == [3, 2]
+
+
+@pytest.mark.parametrize("name", ["app-2.jsonl", "app-2.jsonl.gz"])
+@pytest.mark.parametrize("has_grown", [False, True])
+async def test_a_larger_file_is_no_copy_if_it_begins_otherwise(engine, log, take, name, has_grown):
+    table = add(engine, log.parent)
+    if has_grown:
+        append(log, lines("jsonl", [3]))
+        table = add(engine, log.parent, table)
+    log.write_text(HALF_LINE)
+    text = lines("jsonl", range(1, 10)).encode()
+    log.with_name(name).write_bytes(gzip.compress(text) if name.endswith(".gz") else text)
+    found = await take(table, may_wait=False)
+    assert found.table.summaries["rows"].to_pylist() == [3 + has_grown, 9]
+
+
+@pytest.mark.parametrize("way", ["copy", "gzip"])
+@pytest.mark.parametrize("rows", [3, 4], ids=["as it was", "grown unseen"])
+async def test_old_rows_count_once_under_an_unlike_name(engine, log, take, way, rows):
+    table = add(engine, log.parent)
+    append(log, lines("jsonl", range(3, rows)))
+    put_away(log, way, "old/monday.jsonl")
+    append(log, HALF_LINE)
+    found = await take(table, may_wait=False)
+    assert found.table.summaries["rows"].to_pylist() == [rows]
+    assert "app.jsonl" in found.problem
+
+
+@pytest.mark.filterwarnings("ignore:.*may differ from its files")
+def test_a_worker_finds_the_old_rows_in_an_archive(shared_cluster, log):
+    with foresum.connect(shared_cluster.url) as db:
+        table = db.add_table("archived_log", log.parent, samples=False, pinned=True)
+        append(log, lines("jsonl", [3]))
+        put_away(log, "gzip", "monday.jsonl")
+        append(log, HALF_LINE)
+        with pytest.raises(TableError, match=r"app\.jsonl"):
+            table.refresh()
+        assert db.submit("SELECT count(*) FROM archived_log").result(50)[0][0].as_py() == 4
+        table.drop()
 
 
 async def test_a_half_line_that_is_only_appended_holds_up_no_other_file(engine, log, take):
@@ -197,6 +256,85 @@ async def test_a_log_not_seen_to_grow_loses_no_rows_by_a_rotation_after_the_list
     begin(log, 3)
     assert (await take(table, after_listing=rotate_later)).table.chunks == table.chunks
     assert ask(engine, (await take(table)).table, SUM) == [(4 + rows, sum(range(3 + rows)))]
+
+
+UNTOLD = pytest.mark.xfail(strict=True, reason="so does a file grow while another arrives")
+
+
+@pytest.mark.parametrize(
+    ("way", "had", "rows"),
+    [
+        *product(["rename", "gzip and replace"], [1, None], [1, 9]),
+        *product(["copy", "gzip"], [1, None], [1]),
+        *product(["copy", "gzip"], [1], [9]),
+        pytest.param("copy", None, 9, marks=UNTOLD),
+    ],
+)
+async def test_a_rotation_to_any_name_after_the_listing_loses_no_rows(
+    engine, tmp_path, take, way, had, rows
+):
+    def rotate_later():
+        time.sleep(CLOCK_TICK)
+        put_away(log, way, "old/monday.csv")
+        append(log, "i,v\n" + lines("csv", range(3, 3 + rows)))
+
+    log = begin(tmp_path / "first.csv", 1).with_stem("app")
+    if had is not None:
+        begin(log, had)
+    table = add(engine, tmp_path)
+    begin(log, 3)
+    assert (await take(table, after_listing=rotate_later)).table.chunks == table.chunks
+    assert ask(engine, (await take(table)).table, SUM) == [(4 + rows, sum(range(3 + rows)))]
+
+
+def test_an_add_does_not_lack_a_log_that_is_rotated_after_its_listing(
+    engine, log, rotate, monkeypatch
+):
+    def inspect_later(*facts):
+        rotate(log, lines("jsonl", [3]))
+        return inspect(*facts)
+
+    monkeypatch.setattr(assembly, "inspect", inspect_later)
+    with pytest.raises(TableError, match=r"app\.jsonl.*rotated"):
+        add(engine, log.parent)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["appended to", "replaced"])
+async def test_a_file_is_taken_though_it_changes_as_another_arrives(engine, log, take, is_replaced):
+    def change():
+        begin(log.with_stem("other"), 9)
+        if is_replaced:
+            begin(log.with_name(".new.jsonl"), 2).rename(log)
+        else:
+            append(log, lines("jsonl", [1]))
+
+    table = add(engine, log.parent)
+    begin(log, 1)
+    found = await take(table, after_listing=change)
+    assert (ask(engine, found.table, SUM), found.problem) == ([(2, 1)], None)
+
+
+async def test_a_rotated_log_is_taken_beside_a_busy_namesake(engine, log, rotate, take):
+    def go_on():
+        time.sleep(CLOCK_TICK)
+        append(log, lines("jsonl", [101]))
+        append(errors, lines("jsonl", [6]))
+        begin(log.with_stem("other"), 9)
+
+    errors = begin(log.with_stem("app-error"), 5)
+    table = add(engine, log.parent)
+    rotate(log, lines("jsonl", [100]))
+    append(errors, lines("jsonl", [5]))
+    found = await take(table, after_listing=go_on)
+    assert (ask(engine, found.table, SUM), found.problem) == ([(3 + 7 + 2, 3 + 21 + 201)], None)
+
+
+@pytest.mark.xfail(strict=True, reason="a log is written in just the same way")
+async def test_a_file_that_is_slow_to_write_is_not_counted_in_part(engine, log, take, monkeypatch):
+    table = add(engine, log.parent)
+    keep_busy(monkeypatch, begin(log.with_stem("export"), 2))
+    await take(table)
+    assert (await take(table, at=BUSY_SECONDS)).table.chunks == table.chunks
 
 
 async def test_a_log_that_never_grew_is_taken_after_its_old_lines_are_moved_away(

@@ -41,7 +41,7 @@ from foresum.model.table import (
     Shape,
     Table,
 )
-from foresum.tables import ambiguity, partitions, rotation, summaries
+from foresum.tables import ambiguity, partitions, rotation, s3, summaries
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import declared_columns, uncovered, zoneless
@@ -100,7 +100,7 @@ class Survey:
         self._copies: dict[str, dict[str, _Copy]] = defaultdict(dict)
         self._problems: dict[str, str] = {}
         self._digests: dict[tuple[str, str, int], str] = {}
-        self._listed = set(listings)
+        self._listed = listings
         self.wanted: dict[str, list[Listed]] = defaultdict(list)
         """The copies to inspect, by holder."""
         self.left_out: list[str] = []
@@ -110,6 +110,8 @@ class Survey:
         self._rowless: set[str] = set()
         self._appended: set[str] = set()
         self._begun_anew: set[str] = set()
+        self.traced: set[str] = set()
+        """The paths whose old chunk a new file has been found to begin with."""
         self.put_off: set[str] = set()
         """Paths whose hashes will come too late. Their new copies are left out for now."""
         self.unsure: list[str] = []
@@ -168,11 +170,25 @@ class Survey:
         """Once the table is made: the paths left out whose old rows may now lie elsewhere."""
         return (self.uncounted & self._old.keys()) - self._appended
 
+    def to_trace(self, table: Table) -> tuple[dict[str, rotation.Start], list[Chunk]]:
+        """The chunks that the table kept though their files were begun anew, and its new ones,
+        which may be copies of those. If any are then `traced`, it is to be made again."""
+        paths = (self.outlived & self._begun_anew) - self._bare
+        if not (paths and self._previous) or self.format == "parquet" or s3.is_url(self._source):
+            return {}, []
+        sought = {c.path: (c.size, c.fingerprint) for c in table.chunks if c.path in paths}
+        return sought, [c for c in table.chunks if sought and c.id >= self._previous.next_id]
+
     def receive(self, holder: str, findings: Findings) -> None:
         self._rowless.update(path for path in findings.rowless if path not in self._old)
         self._appended.update(findings.appended)
         self._begun_anew.update(findings.begun_anew)
-        for path, problem in findings.problems.items():
+        rotated = {
+            path: f"cannot read {path}: it seems to have been rotated since it was listed"
+            for path, heirs in findings.heirs.items()
+            if heirs and rotation.has_newcomer(heirs, self._listed[holder], self.wanted[holder])
+        }
+        for path, problem in (findings.problems | rotated).items():
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:
             shape = self._shapes.setdefault(
@@ -184,9 +200,9 @@ class Survey:
                 copy = _Copy(
                     file.size, file.stamp, fingerprint, shape, row, file.logged, file.inode
                 )
-                self._copies[file.path][holder] = self._updated(
-                    holder, file.path, copy, group.shape
-                )
+                if file.path not in rotated:
+                    copy = self._updated(holder, file.path, copy, group.shape)
+                    self._copies[file.path][holder] = copy
                 self._counts[shape] += 1
 
     def _updated(self, holder: str, path: str, copy: _Copy, shape: Shape) -> _Copy:
@@ -300,7 +316,7 @@ class Survey:
         moved = {p for p in self.outlived if self._renamed.get(p, p) not in self.uncounted}
         if self.format != "parquet":
             untraced = [self._old[path] for path in self.outlived - self._renamed.keys()]
-            moved |= rotation.copied(untraced, fresh, self._begun_anew, self.format)
+            moved |= rotation.copied(untraced, fresh) | self.traced
         kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
         return self._lay_out(engine, kept, fresh, rows, next_id)
 

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from foresum.model.table import Chunk, Layout
 from foresum.tables import storage
+from foresum.tables.records import open_bytes
 
 ACTIVE_SECONDS = 3600.0
 """A file that has grown so lately may do so again while it is read."""
@@ -70,10 +71,10 @@ def as_listed(path: Path, chunk: Chunk) -> Iterator[str]:
 
 
 @contextmanager
-def start_of(path: Path, size: int) -> Iterator[Path]:
+def start_of(path: Path, size: int, compression: str = "none") -> Iterator[Path]:
     with tempfile.NamedTemporaryFile(prefix="foresum-") as copy:
-        with path.open("rb") as file:
-            while piece := file.read(min(PIECE_BYTES, size - file.tell())):
+        with open_bytes(path, compression) as file:
+            while piece := file.read(min(PIECE_BYTES, size - copy.tell())):
                 copy.write(piece)
         copy.flush()
         yield Path(copy.name)

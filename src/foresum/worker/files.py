@@ -34,6 +34,7 @@ from foresum.tables import (
     storage,
 )
 from foresum.tables.mounts import CheckFolders, check_folders
+from foresum.tables.rotation import FindStarts, find_starts
 from foresum.tables.watching import Look
 from foresum.wire import Handlers
 from foresum.worker.host import WorkerHost
@@ -67,12 +68,14 @@ def handlers(host: WorkerHost) -> Handlers:
                 return Findings([], {path: f"cannot read {path}: {error}" for path in order.paths})
         each = [await inspect_all(replace(order, paths=[path]), True) for path in order.paths]
         problems = {path: why for found in each for path, why in found.problems.items()}
-        return Findings([group for found in each for group in found.groups], problems)
+        heirs = {path: files for found in each for path, files in found.heirs.items()}
+        return Findings([group for found in each for group in found.groups], problems, heirs=heirs)
 
     return {
         Look: watches.look,
         Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
+        FindStarts: lambda _, order: run(order.files[0], _call, find_starts, order, host.data),
         HashWhole: lambda _, order: hash_now(order.path),
         ReadWhole: lambda _, order: run(order.chunks[0].path, _read_whole, host.source, order),
     }

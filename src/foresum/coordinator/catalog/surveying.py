@@ -48,6 +48,7 @@ from foresum.tables import (
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.listing import as_listed
 from foresum.tables.mounts import Folders
+from foresum.tables.rotation import FindStarts
 from foresum.tables.watching import Seen
 
 Listings = dict[str, list[Listed]]
@@ -272,7 +273,15 @@ async def _inspect(workers: Workers, found: Survey, is_hasty: bool = False) -> T
     ]
     for (holder, _), hashed in zip(doubted, await ask_each(workers, hashing, Hashed), strict=True):
         found.receive_hash(holder, hashed)
-    return await asyncio.to_thread(_assemble, found)
+    table = await asyncio.to_thread(_assemble, found)
+    sought, fresh = found.to_trace(table)
+    seconds = CALL_SECONDS + sum(size for size, _ in sought.values()) / SLOWEST_BYTES_S
+    tracing = [
+        (FindStarts([c.path for c in own], sought), h, seconds) for own, h in _by_holders(fresh)
+    ]
+    if tracing:
+        found.traced.update(*await ask_each(workers, tracing, list[str]))
+    return await asyncio.to_thread(_assemble, found) if found.traced else table
 
 
 async def _try_to_hash(workers: Workers, found: Survey, copies: list[tuple[str, Listed]]) -> None:

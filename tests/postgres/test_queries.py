@@ -36,6 +36,13 @@ def test_values_come_back_as_they_went(pg, binary, source):
     assert list(row[: len(values) + 1]) == [*values, str(UUID(int=7))]
 
 
+@pytest.mark.parametrize("zone", ["INTERVAL '+00:00' HOUR TO MINUTE", "'-00:00'", "0", "utc"])
+def test_a_zone_of_no_offset_is_utc(pg, zone):
+    pg.execute(f"SET TIME ZONE 'Asia/Tokyo'; SET TIME ZONE {zone}")
+    assert pg.execute("SELECT max(hour(TIMESTAMPTZ 'epoch')) FROM events").fetchone() == (0,)
+    assert pg.execute("SHOW timezone").fetchone() == ("UTC",)
+
+
 @pytest.mark.parametrize("binary", [False, True])
 def test_a_large_answer_with_nulls(pg, true_answer, binary):
     sql = """SELECT user_id, ts, nullif(country, 'US'), sum(price_micros),
@@ -96,6 +103,8 @@ def test_a_statement_is_described_without_running(pg, db):
         ("SET foresum.error = 7", errors.InvalidParameterValue),
         ("SET foresum.eror = 0.1", errors.UndefinedObject),
         ("SET TIME ZONE '../x'", errors.InvalidParameterValue),
+        ("SET TIME ZONE INTERVAL '+00:30' HOUR TO MINUTE", errors.InvalidParameterValue),
+        ("SET TIME ZONE 0.5", errors.InvalidParameterValue),
         ("SET DateStyle = German", errors.InvalidParameterValue),
         ("SELECT count(*) FROM events, pg_class", errors.UndefinedTable),
         ("SELECT * FROM pg_class, glob('*')", errors.FeatureNotSupported),

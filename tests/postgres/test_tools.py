@@ -80,11 +80,12 @@ def test_sqlalchemy_keeps_the_digits_of_a_quotient(shared_cluster, db, prepare_t
         of_means = connection.execute(sqlalchemy.select(mean / f.sum(t.n), f.avg(t.spend))).one()
         rows = [connection.execute(each).one() for each in (query, query.subquery().select())]
         span = sqlalchemy.text("INTERVAL 1 DAY / CAST(2 AS NUMERIC)")
-        assert connection.scalar(sqlalchemy.select(per_click, span)) == Decimal("0.004")
+        beside_span = connection.execute(sqlalchemy.select(per_click, f.avg(t.x), span)).one()
     engine.dispose()
     table.drop()
     assert rows == [(Decimal("0.004"), Decimal("0.0025"), 0.5, Decimal(repr(1 / 3)))] * 2
     assert type(rows[0][2]) is float
+    assert beside_span[:2] == (Decimal("0.004"), 0.5) and type(beside_span[1]) is float
     assert of_means == (Decimal("0.004"), 4) and type(of_means[1]) is float
 
 

@@ -65,6 +65,19 @@ def test_a_sure_total_is_refused_whatever_is_stated(engine, tmp_path, rows):
         table_of(engine, tmp_path, f"k,n\n{rows}", other, types={"k": "VARCHAR"})
 
 
+@pytest.mark.parametrize("total", ["9.832224", "9.832231", "9.83", "10", "9.655701"])
+def test_scores_that_cancel_have_a_total_only_within_their_own_rounding(engine, tmp_path, total):
+    dice = random.Random(1)
+    scores = [round(dice.gauss(0, 5), 6) for _ in range(600)]
+    scores.append(9.832224 - sum(scores))
+    text = "word,x\n" + "".join(f"w,{x:.6f}\n" for x in scores) + f"total,{total}\n"
+    if total == "9.655701":
+        assert len(contents(engine, table_of(engine, tmp_path, text))) == 602
+    else:
+        with pytest.raises(TableError, match="row of totals"):
+            table_of(engine, tmp_path, text)
+
+
 @pytest.mark.xfail(reason="its bytes are also those of a total", raises=TableError, strict=True)
 def test_a_firm_named_total_needs_no_option(engine, tmp_path):
     assert len(contents(engine, table_of(engine, tmp_path, "k,n\nAral,1\nEsso,2\nTotal,3\n"))) == 3

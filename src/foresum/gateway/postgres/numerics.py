@@ -59,14 +59,17 @@ def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
     return changed
 
 
-def undivided(tokens: list[Token]) -> list[Token]:
-    """With a sum for each `/ CAST(x AS NUMERIC)`, whose type is that of Postgres's quotient."""
+def undivided(tokens: list[Token], sign: str = "+") -> list[Token]:
+    """With a sum for each `/ CAST(x AS NUMERIC)`, whose type is that of Postgres's quotient.
+
+    So is a product's, which an interval allows too, but which may need too many digits.
+    """
     changed = list(tokens)
     for cast in _casts(tokens):
         before = cast.around[0]
         is_divisor = _is_slash(tokens, before) and word_at(tokens, before + 1) == "cast"
         if is_divisor and word_at(tokens, cast.at) in NAMES:
-            changed[before] = tokens[before]._replace(text="+")
+            changed[before] = tokens[before]._replace(text=sign)
     return changed
 
 

@@ -69,6 +69,8 @@ TRUTHS = dict.fromkeys(("on", "true", "yes", "1"), True) | dict.fromkeys(
 OPTIONS = "error", "confidence", "reuse", "seed", "headline", "simultaneous", "deadline", "max_cost"
 OURS = "foresum."
 DURATION = re.compile(r"([0-9]{1,9}) ?(ms|s|min|h|)")
+NO_OFFSET = re.compile(r"utc|(interval)?[+-]?00?(:00){0,2}(hour(tominute)?)?", re.I)
+"""As the words of a `SET` are joined."""
 SECONDS = {"": 1e-3, "ms": 1e-3, "s": 1.0, "min": 60.0, "h": 3600.0}
 MOST, LONGEST = 256, 1000
 
@@ -93,6 +95,8 @@ class SessionSettings:
         if value is None and name in FIXED:
             return
         value = self._first.get(name, "") if value is None else value
+        if name == "timezone" and NO_OFFSET.fullmatch(value):
+            value = "UTC"
         if name.startswith(OURS) and name not in self.values:
             raise SqlError("42704", f"there is no {name}, only {', '.join(OPTIONS)}")
         if len(self.values.keys() | {name}) > MOST or len(name) + len(value) > LONGEST:

@@ -143,13 +143,15 @@ class StatementRunner:
 
         if (probe := numerics.undivided(tokens)) == tokens and not has_keys:
             return ()
-        try:
-            places = await exact(probe)
-        except QueryError:  # any may be one
+        for sign in "+*":
+            with suppress(QueryError):
+                places = await exact(numerics.undivided(tokens, sign))
+                break
+        else:  # any may be one
             return range(sys.maxsize)
         if probe != tokens and (plain := numerics.unaveraged(tokens)) != tokens:
             with suppress(QueryError):  # a mean that is not divided stays a float
-                places |= await exact(numerics.undivided(plain)) - await exact(plain)
+                places |= await exact(numerics.undivided(plain, sign)) - await exact(plain)
         return places
 
     async def _describe_job(self, request: Request, is_probe: bool = False) -> ResultSet:

@@ -132,6 +132,8 @@ def test_a_rollup_answers_for_bad_copies_as_they_were_added_only_until_they_are_
 
     eventually(is_noticed)
     assert VICTIM in db.table("rolled").info.stale
+    skipping = db.submit("SELECT count(*) FROM rolled WHERE price_micros < -1", reuse=False)
+    assert any(VICTIM in reason for reason in skipping.wait_exact().stale)
 
 
 def test_a_query_that_exhausts_memory_fails_alone(

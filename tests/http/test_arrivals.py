@@ -92,11 +92,12 @@ async def test_the_prompt_for_its_body_does_not_hide_when_it_connected(monkeypat
     with socket.create_server(("127.0.0.1", 0)) as listener:
         connecting = time.monotonic()
         reader, writer = await asyncio.open_connection(*listener.getsockname())
+        connected = time.monotonic()
+        await asyncio.sleep(0.5)  # so that the head's time cannot pass for the connection's
         writer.write(
             b"PUT /v1/tables/t/rows HTTP/1.1\r\nHost: localhost\r\n"
             b"Expect: 100-continue\r\nContent-Length: 9\r\n\r\n"
         )
-        sent = time.monotonic()
         await asyncio.sleep(0.2)
         runner = web.AppRunner(server.application(config, "c", None, Mock()))
         await runner.setup()
@@ -105,7 +106,7 @@ async def test_the_prompt_for_its_body_does_not_hide_when_it_connected(monkeypat
         await reader.readline()
         writer.close()
         await runner.cleanup()
-    assert connecting - 0.05 < dates[0] < sent + 0.1
+    assert connecting - 0.05 < dates[0] < connected + 0.1
 
 
 async def test_postgres_messages_that_come_on_each_others_heels_share_a_date():

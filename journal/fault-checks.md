@@ -958,3 +958,24 @@ No run found a bug in the product. To see that they could, two runs on a lone co
 So a short run shows little, and `tests/purge` remains the check of the ledger's files. A run has only two or three purges, as each
 waits for jobs on a busy pool, for absent nodes and for the search. The restored backups of seeds 2803 and 2804 were early ones, with
 256 and 122 jobs. Those of 2801 and 2802 had 595 and 1,528 in all.
+
+## The tests that changed since a6e9d82
+
+A reviewer who wrote none of the changes read them at 146802e. No fault run was repeated for this.
+
+| Change | Verdict |
+| --- | --- |
+| `faults/check.py`: a cancelled job need not end exact | As strict without `--statements`, as only a job that the harness tried to cancel is excused. **With it, a hang can be missed.** The canceller picks an open job every 2 s or so, and a hung one stays open. So it is likely to be cancelled, and to pass, unless it hung in about the last minute of faults. Its snapshots are still checked. Look for hangs without that option. |
+| The rest of `check.py`, `auditing.py`, `cluster.py` and `changes.py` | Stricter. A node that exits fails the run, and a job may fail only after 1,000 lost files, not 10. |
+| `__main__.py`, `load.py`, `record.py` and `schedule.py` | As strict. The new clients are options, and the limits are the same. With 3 or 5 coordinators and 5 workers, 200 seeds dealt the same first 100 rounds as before. |
+| `sandbox.py`: one rule for all routes | It drops what it should, and one way only, in a trial. Between two victims of one `lose packets`, the chance of loss applied twice by accident, and now applies once. |
+| `inject.py`: libfaketime's workaround is off | The skew is the same. But a skewed node is no longer slow as well, and that accident helped to expose seed 9's bug above. Only `slow` slows a node now. |
+| `simulation/` | As strict. It follows the source, and every planted bug is still caught. |
+| `tests/durability/test_admission.py` | Its bounds are tighter. The test of long jobs has more of them, and so fewer short ones. Its old form passes too. |
+| `tests/durability/test_jobs.py`, `tests/faults/test_check.py` and `tests/ledger/rig.py` | They only gain cases. |
+| `tests/faults/test_damage.py`: a job fails once a bad copy is noticed | Rightly replaced, as the old test required the bug. It no longer saw a snapshot name the changed file. **Restored**, by a job that does not need that file. |
+| `tests/http/test_arrivals.py` (f910796) | **Was weaker**: it passed with `expect_handler` taken off the routes, which could date a held-up upload too late. **Restored**, and it now fails without that. |
+| A restored copy (a87008d) | As strict on the holders, and on any other reason for staleness. It no longer catches a slow first check after the pause on an unwatched disk, which has 120 s instead of about 2. No bound on that is free of races. |
+| `tests/stages/test_effects.py` (64f1a37) and `tests/tables/test_writes.py` (4db8761) | As strict, but for two writes within 100 ms, or a coordinator that hears late. `tests/tables/test_turns.py` forces the latter. |
+| Disks that go in one step (d203d73, ca6229a) | The same assertions. No worker now sees the folder missing for an instant, which they met only by chance. |
+| Ctrl-C (d203d73), the page's Run (cb730cb), a last line (54f61fa) and a refresh that takes effect once | As strict, or stricter. |

@@ -249,3 +249,21 @@ def test_a_parameter_spells_only_itself(places, sql):
     (desk, duck), params = places, [2] * (1 + ("$2" in sql))
     truth = duck.sql(sql, params=params).to_arrow_table()
     assert not difference(desk.answer(sql, params), truth, False)
+
+
+@pytest.mark.parametrize("table", ["events", "upload"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT k AS a, id AS b FROM {0} UNION ALL SELECT id, k FROM {0} ORDER BY k",
+        "SELECT k a, id b FROM {0} UNION SELECT 1, 2 UNION SELECT id, k FROM {0} ORDER BY k",
+        "SELECT k AS a, id FROM {0} UNION ALL BY NAME SELECT zip AS k FROM {0} ORDER BY k",
+        "SELECT id, e.k % 3 FROM {0} e UNION ALL SELECT k % 3, id FROM {0} ORDER BY k % 3",
+        "SELECT id AS k, e.k % 3 FROM {0} e UNION ALL SELECT 0, 0 ORDER BY k % 3",
+        "SELECT id AS k, k % 3 FROM {0} UNION ALL SELECT 0, 0 ORDER BY k % 3, k + 0",
+        "SELECT 0 AS a, 0 AS b UNION SELECT id, k FROM {0} UNION BY NAME SELECT 9 AS k ORDER BY k",
+    ],
+)
+def test_a_union_is_sorted_by_any_arms_name_before_any_arms_expression(places, table, sql):
+    (desk, duck), sql = places, f"{sql.format(table)} DESC, 1, 2 LIMIT 5"
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), True)

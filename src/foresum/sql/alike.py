@@ -23,7 +23,7 @@ def alike(select: Node, calls: list[Node], order: Callable[[Node], list[Node]]) 
     """
     calls = sorted(calls, key=lambda call: place(call) or 0)
     keys = [deepcopy(_rows_of(call, order(call))) for call in calls]
-    unqualify({"keys": keys}, select["from_table"])
+    _unqualify({"keys": keys}, select["from_table"])
     found: dict[object, list[Node]] = {}
     for call, key in zip(calls, keys, strict=True):
         is_alone = call["distinct"] or not _varies(value_of(call))
@@ -69,6 +69,15 @@ def sort_by(drafter: Drafter, call: Node, values: list[Node]) -> None:
         sorts_of(call).extend(sorts_of(drafter.value("list(1 ORDER BY _0)", deepcopy(value))))
 
 
+def is_same(select: Node, one: Node, other: Node) -> bool:
+    """Whether they are written alike, but for the names of this SELECT's tables."""
+    if one["type"] != other["type"]:
+        return False
+    pair = deepcopy([one, other])
+    _unqualify({"pair": pair}, select["from_table"])
+    return shape(pair[0]) == shape(pair[1])
+
+
 def _rows_of(call: Node, sorts: list[Node]) -> Node:
     ways = [
         [{"by": sort["expression"], "way": direction(sort)} for sort in each]
@@ -83,7 +92,7 @@ def _filter_of(call: Node) -> Node | None:
     return call.get("filter") or call.get("filter_expr")
 
 
-def unqualify(keys: Node, source: Node) -> None:
+def _unqualify(keys: Node, source: Node) -> None:
     """`t.x` is `x`, if that stands alone too, and so is not ambiguous."""
     tables = {table_key(each["alias"] or each.get("table_name", "")) for each in leaves(source)}
     paths = [node["column_names"] for node in walk(keys) if "column_names" in node]

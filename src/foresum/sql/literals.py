@@ -7,11 +7,10 @@ scalar subqueries, as their values will be written in their place.
 
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
-from copy import deepcopy
 from itertools import islice
 
 from foresum.model.errors import QueryError
-from foresum.sql.alike import unqualify
+from foresum.sql.alike import is_same
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, shape
 from foresum.sql.parse import Node, modifier, place, position, table_key, walk
 
@@ -120,16 +119,8 @@ def _uses(
     for node in due:
         if _is_literal(node) and spelling(node) in literals:
             yield node, literals.index(spelling(node))
-        elif not (is_aggregate(node) or any(_is_same(select, node, key) for key in keys)):
+        elif not (is_aggregate(node) or any(is_same(select, node, key) for key in keys)):
             parts = {
                 name: part for name, part in node.items() if name not in ("class", "type_expr")
             }
             due += outermost(parts, lambda part: "class" in part)
-
-
-def _is_same(select: Node, one: Node, other: Node) -> bool:
-    if one["type"] != other["type"]:
-        return False
-    pair = deepcopy([one, other])
-    unqualify({"pair": pair}, select["from_table"])
-    return shape(pair[0]) == shape(pair[1])

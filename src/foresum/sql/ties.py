@@ -6,16 +6,17 @@ DuckDB puts them in an order that changes with the LIMIT, so pages by OFFSET wou
 from collections.abc import Callable
 from contextlib import suppress
 from copy import deepcopy
-from functools import partial
 
 from foresum.engine import quote
 from foresum.model.errors import QueryError
+from foresum.sql.alike import is_same
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, leaves, outermost, shape
 from foresum.sql.parse import Node, aggregates, modifier, placed, position, table_key, walk
 from foresum.sql.unread import Names, name_of, unread_below
 from foresum.sql.windows import BY_PEERS
 
 _FRAMELESS = ("row_number", "ntile", "lag", "lead")
+_SIMPLE = ("COLUMN_REF", "CONSTANT", "STAR")
 
 
 def break_ties(drafter: Drafter, query: Node, unread: Names) -> None:
@@ -141,38 +142,69 @@ def _extend(drafter: Drafter, sorts: list[Node], values: list[Node]) -> None:
 
 
 def sort_by_position(drafter: Drafter, query: Node) -> None:
-    """A set operation may be sorted by an item of any arm, in words that no rewrite will keep."""
+    """A set operation may be sorted by an item of any arm, in words that no rewrite will keep.
+
+    But if one key is an expression that no arm shows, all of them are over the result's columns.
+    """
     for union in (node for node in walk(query) if node.get("type") == "SET_OPERATION_NODE"):
-        for sort in (modifier(union, "ORDER") or {"orders": []})["orders"]:
-            if (key := sort["expression"])["class"] != "STAR" and position(key) is None:
+        sorts = (modifier(union, "ORDER") or {"orders": []})["orders"]
+        keys = [sort["expression"] for sort in sorts]
+        is_outside = any(key["class"] not in _SIMPLE and not _shows(union, key) for key in keys)
+        for sort, key in zip(sorts, keys, strict=True):
+            if key["class"] != "STAR" and position(key) is None:
                 with drafter.open(), suppress(QueryError):  # it is correlated, or has a mistake
-                    at = _place_in(drafter, union, key, _as_written)
-                    if at is None and len(key.get("column_names", ())) == 2:
-                        at = _place_in(drafter, union, key, partial(_as_column, drafter))
+                    at = (_as_name if is_outside else _in_arms)(drafter, union, key)
                     sort["expression"] = key if at is None else drafter.value(str(at + 1))
 
 
-def _place_in(
-    drafter: Drafter, query: Node, key: Node, find: Callable[[Node, Node], int | None]
-) -> int | None:
-    def names(of: Node) -> list[str]:
-        """Only where they are needed, as a PIVOT's may not be known yet."""
-        return [table_key(each.name) for each in drafter.columns(of)]
-
-    path = list(map(table_key, key.get("column_names", ())))
-    if len(path) == 1 and path[0] in (own := names(query)):
-        return own.index(path[0])
+def _shows(query: Node, key: Node) -> bool:
     if query["type"] == "SELECT_NODE":
-        return find(query, key)
-    for arm in query["children"]:
+        return shape(key) in map(shape, query["select_list"])
+    return any(_shows(arm, key) for arm in query["children"])
+
+
+def _in_arms(drafter: Drafter, union: Node, key: Node) -> int | None:
+    finders = [_as_name, _as_written]
+    finders += [_as_column] * (len(key.get("column_names", ())) == 2)
+    places = (_place_in(drafter, union, key, find) for find in finders)
+    return next((at for at in places if at is not None), None)
+
+
+def _place_in(
+    drafter: Drafter, query: Node, key: Node, find: Callable[[Drafter, Node, Node], int | None]
+) -> int | None:
+    """DuckDB seeks a name from left to right, and an expression in the nearest arms first."""
+    if query["type"] == "SELECT_NODE":
+        return find(drafter, query, key)
+    for arm in sorted(
+        query["children"], key=lambda arm: find is not _as_name and "children" in arm
+    ):
         if (at := _place_in(drafter, arm, key, find)) is not None:
             is_by_name = query["setop_type"] == "UNION_BY_NAME"
-            return names(query).index(names(arm)[at]) if is_by_name else at
+            return _names(drafter, query).index(_names(drafter, arm)[at]) if is_by_name else at
     return None
 
 
-def _as_written(select: Node, key: Node) -> int | None:
-    return next((i for i, item in enumerate(placed(select)) if shape(item) == shape(key)), None)
+def _names(drafter: Drafter, query: Node) -> list[str]:
+    """Only where they are needed, as a PIVOT's may not be known yet."""
+    return [table_key(each.name) for each in drafter.columns(query)]
+
+
+def _as_name(drafter: Drafter, query: Node, key: Node) -> int | None:
+    """A name in any arm wins over an expression in an earlier one."""
+    path = list(map(table_key, key.get("column_names", ())))
+    names = _names(drafter, query) if len(path) == 1 else []
+    return names.index(path[0]) if names and path[0] in names else None
+
+
+def _as_written(drafter: Drafter, select: Node, key: Node) -> int | None:
+    """`t.x` and `x` are alike, if both mean something there."""
+    items = placed(select)
+    if shape(key) in (shapes := list(map(shape, items))):
+        return shapes.index(shape(key))
+    at = next((i for i, item in enumerate(items) if is_same(select, item, key)), None)
+    with_key = select | {"select_list": [*select["select_list"], key]}
+    return at if at is not None and drafter.binds(with_key) else None
 
 
 def _as_column(drafter: Drafter, select: Node, key: Node) -> int | None:

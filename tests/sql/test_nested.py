@@ -12,7 +12,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from foresum.model.errors import QueryError
+from foresum.model.job import Request
 from foresum.model.statements import read_statement
+from foresum.sql.staging import cut_up
 from tests.differential.nested import LARGE, fails_alike, write_tables
 from tests.differential.nesting import spelled
 from tests.sql.desk import Desk
@@ -267,3 +269,21 @@ def test_a_parameter_spells_only_itself(places, sql):
 def test_a_union_is_sorted_by_any_arms_name_before_any_arms_expression(places, table, sql):
     (desk, duck), sql = places, f"{sql.format(table)} DESC, 1, 2 LIMIT 5"
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), True)
+
+
+def test_the_parts_of_a_sum_of_floats_do_not_repeat_its_filter(places):
+    """DuckDB's memory grows with the square of their number."""
+    desk, duck = places
+    sums = ", ".join(f"sum(id / 4) FILTER (k = {k})" for k in range(6))
+    sql = f"SELECT zip, {sums} FROM upload GROUP BY zip"
+    script = cut_up(desk.engine, Request(sql), {}, desk.lookups, {}, 0.0)
+    assert script.rest.count("FILTER") <= 6
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
+def test_a_correlated_subquery_in_a_sum_of_floats_is_not_run_for_each_part(places):
+    desk, duck = places
+    sql = "SELECT sum(tiny * (SELECT avg(id) FROM upload b WHERE b.k = a.k)) FROM upload a"
+    script = cut_up(desk.engine, Request(sql), {}, desk.lookups, {}, 0.0)
+    assert script.rest.count("b.k = a.k") <= 2  # one is never evaluated
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False, least=0)

@@ -11,7 +11,16 @@ from copy import deepcopy
 from foresum.model.errors import QueryError
 from foresum.model.macros import IF_FLOAT, ROUNDED_OR_PLAIN, ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS
 from foresum.model.types import FLOATS
-from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed, slots
+from foresum.sql.drafting import (
+    Drafter,
+    become,
+    clauses,
+    is_aggregate,
+    is_subquery,
+    outermost,
+    renamed,
+    slots,
+)
 from foresum.sql.holistic import MEANS, SUMS
 from foresum.sql.parse import Node, walk
 
@@ -60,15 +69,17 @@ def _spell_out(drafter: Drafter, call: Node) -> None:
 
 
 def _exact(drafter: Drafter, plain: Node, term: Node) -> Node:
-    """DuckDB holds a sum's distinct values in any case."""
-    if plain["distinct"]:
+    """DuckDB holds a sum's distinct values in any case, and would run each copy of a subquery.
+
+    Its memory grows with the square of the number of FILTERs, so the parts have none.
+    """
+    value, only = plain["arguments"][0]["expression"], plain["filter"]
+    subqueries = (node["subquery"]["node"] for node in outermost(value, is_subquery))
+    if plain["distinct"] or not all(map(drafter.binds, subqueries)):
         values = renamed(deepcopy(plain), "list")
         return drafter.value(f"{ROUNDED_SUM}(_0, _1, _2)", deepcopy(plain), values, term)
-    value = plain["arguments"][0]["expression"]
-    sums = [
-        drafter.value(f"sum({part}(_0))", deepcopy(value)) | {"filter": deepcopy(plain["filter"])}
-        for part in SUM_PARTS
-    ]
+    template = "sum(CASE WHEN _1 THEN {}(_0) END)" if only else "sum({}(_0))"
+    sums = [drafter.value(template.format(part), *deepcopy([value, only])) for part in SUM_PARTS]
     parts = [deepcopy(plain), *sums, term]
     return drafter.value(f"{ROUNDED_PARTS}({', '.join(slots(parts))})", *parts)
 

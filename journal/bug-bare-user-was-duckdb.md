@@ -17,7 +17,7 @@ as refusals of a user who has grants on columns.
 
 **Cost.** One or two compiles for each place where such a word stands unquoted, a real column's too.
 
-**Not changed.** Other protocols give DuckDB's word. So does `user` after `HAVING` or `QUALIFY`, in a query that also has it as a
-name. DuckDB prefers the call to a column of an outer query, so that is now the caller, as in Postgres.
+**Not changed.** Other protocols, and `user` after `HAVING` or `QUALIFY` in a query that also has it as a name, were
+[left for later](bug-current-user-was-duckdb-by-other-protocols.md). DuckDB prefers the call to a column of an outer query, so that is now the caller, as in Postgres.
 
 **Test.** `tests/postgres/test_users.py`, and the last test of `tests/access/test_audit_of_refusals.py`.

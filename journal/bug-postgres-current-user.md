@@ -7,7 +7,7 @@
 **Cause:** Only queries that are no job had the word replaced.
 
 **Fix:** A job's is replaced too, unless the query gives that name or a table in it has such a column. A view is refused,
-as it would keep its maker's name for every reader. Other protocols still give what DuckDB does.
+as it would keep its maker's name for every reader. Other protocols [refuse it](bug-current-user-was-duckdb-by-other-protocols.md).
 
 **Test:** `test_a_query_of_a_table_knows_its_user`, in `tests/postgres/test_values.py`.
 

@@ -1,4 +1,4 @@
-"""A bare `user` is the caller, unless it is a column."""
+"""A bare `user` is the caller, unless it is a column. Other protocols refuse it."""
 
 import psycopg
 import pyarrow as pa
@@ -83,3 +83,79 @@ def test_a_view_cannot_ask_for_it(al):
 def test_a_mistake_beside_it_is_the_one_that_is_shown(al, db):
     with pytest.raises(foresum.QueryError, match=r"column .?nothing"):
         db.submit("SELECT n FROM pg_large WHERE owner = user AND nothing")
+
+
+@pytest.fixture
+def own(al, shared_cluster):
+    with foresum.connect(shared_cluster.url, user="own") as db:
+        yield db
+
+
+@pytest.mark.parametrize("word", ["user", "CURRENT_USER", "session_user", '"current_role"'])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT {}",
+        "SELECT count(*) FROM pg_small WHERE owner = {}",
+        "SELECT count(*) FROM pg_large WHERE owner = {}",
+        "SELECT sum(n) FROM pg_large WHERE n IN (SELECT n FROM pg_small WHERE owner = {})",
+        "SELECT * FROM (SELECT DISTINCT owner FROM pg_large) WHERE {}.upper() = upper(owner)",
+        "CREATE VIEW pg_mine AS SELECT n FROM pg_small WHERE owner = {}",
+    ],
+)
+def test_by_another_protocol_it_is_refused(own, sql, word):
+    with pytest.raises(foresum.QueryError, match="Asking for the caller"):
+        own.submit(sql.format(word)).result()
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT min(user) FROM pg_visits",
+        "SELECT user FROM pg_seen GROUP BY 1 HAVING user = 'x'",
+        "SELECT user FROM pg_visits JOIN pg_large USING (n) WHERE owner = 'al'",
+        "SELECT v.user FROM pg_visits v WHERE EXISTS (FROM pg_small WHERE v.user = 'x')",
+        "SELECT list_transform(['x'], lambda user: user)[1]",
+        "SELECT user FROM (SELECT unnest({'user': 'x'}))",
+    ],
+)
+def test_by_another_protocol_a_column_of_that_name_is_read(own, sql):
+    assert own.submit(sql).result()[0].to_pylist() == ["x"]
+
+
+@pytest.fixture
+def logins(own, tmp_path):
+    pq.write_table(pa.table({"user": ["al", "cy"]}), path := tmp_path / "logins.parquet")
+    yield (table := own.add_table("pg_logins", path, samples=False))
+    table.drop()
+
+
+def test_duckdbs_name_does_not_pass_for_an_outer_querys_column(own, logins):
+    sql = "SELECT count(*) FROM pg_logins l WHERE EXISTS (FROM pg_small WHERE owner = {})"
+    assert own.submit(sql.format("l.user")).result()[0].to_pylist() == [1]
+    with pytest.raises(foresum.QueryError, match="name its table"):
+        own.submit(sql.format("user")).result()
+
+
+def test_over_a_large_tables_rows_a_name_comes_before_the_call(own, logins):
+    sql = "SELECT min(x) FROM pg_logins, unnest([user]) AS u(x)"
+    assert own.submit(sql).result()[0].to_pylist() == ["al"]
+    sql = "SELECT owner AS user, count(*) FROM pg_large GROUP BY 1 HAVING user = 'al'"
+    assert own.submit(sql).result()[0].to_pylist() == ["al"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="these are not seen to be calls")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "PIVOT (SELECT n, role FROM pg_small WHERE n = 1) ON role USING max(current_user)",
+        "SELECT (SELECT user) FROM pg_logins",
+    ],
+)
+def test_duckdbs_name_is_never_given(own, logins, sql):
+    try:
+        rows = own.submit(sql).result().to_pylist()
+    except foresum.Error as refusal:
+        assert "Asking for the caller" in str(refusal)
+    else:
+        assert "duckdb" not in str(rows)

@@ -13,3 +13,4 @@ a larger size, and if it has room for the listed lines. The same script then had
 every listing and its reading. Each is just what a copy would be.
 
 **Test.** `test_a_rotated_log_is_taken_beside_a_busy_namesake` in `tests/tables/test_rotation.py`.
+`test_a_rotated_log_is_taken_while_larger_namesakes_arrive` shows what is left, and is expected to fail.

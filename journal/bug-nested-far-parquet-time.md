@@ -12,3 +12,4 @@ A table that has both already goes on taking other files. As at the top level, a
 which fails and names the file.
 
 **Test.** `test_a_nested_parquet_time_beyond_a_finer_type_is_refused` and the one after it, in `tests/tables/test_ambiguity.py`.
+`test_a_far_time_with_no_range_is_refused_or_read` shows a footer with no range, and is expected to fail.

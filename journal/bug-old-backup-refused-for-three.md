@@ -15,3 +15,4 @@ user may, as a new one with so long a list does.
 **What stays.** A record that is still over 9 MB, by its SQL or its user's granted columns, is refused for three, as nothing in it can be spared.
 
 **Test.** `test_an_earlier_releases_long_lists_of_columns_are_restored_into_three`, in `tests/durability/test_large_records.py`.
+`test_a_view_whose_text_outgrows_a_record_is_restored_into_three` shows what stays, and is expected to fail.

@@ -18,3 +18,4 @@ The same holds for what a client lost before an upload arrived, such as the time
 
 **Tests.** `tests/tables/test_old_rows.py`, `test_it_reads_an_upload_as_a_new_job_would`, and the last of
 `tests/samples/test_pack_ids.py`.
+`test_a_made_tables_rows_that_lack_their_types` shows what cannot be mended, and is expected to fail.

@@ -353,3 +353,9 @@ def test_the_keys_of_an_index_of_several_levels_are_kept(db):
 def test_an_index_keeps_its_name_beside_two_levels_of_columns(db):
     frame = TWICE.groupby("k").agg({"x": ["sum", "max"]})
     assert answer(db, frame, "SELECT k FROM t ORDER BY k")[0].to_pylist() == [1, 3]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an INTERVAL has microseconds")
+def test_durations_that_differ_by_nanoseconds_stay_apart(db):
+    frame = {"x": pa.array([1001, 1002], pa.duration("ns"))}
+    assert answer(db, frame, "SELECT count(DISTINCT x) FROM t")[0].to_pylist() == [2]

@@ -2,6 +2,7 @@
 
 import io
 import tarfile
+from unittest.mock import AsyncMock, Mock
 
 import pyarrow as pa
 import pytest
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 import foresum
 from foresum.cluster import operate
 from foresum.ledger.base import MOST_RESTORED_MB
-from foresum.model.backup import Dumped
+from foresum.model.backup import Dumped, LoadRecords
 from foresum.model.codec import decode, encode
 from foresum.model.entry import Entry, View, key_of
 from foresum.model.errors import Refused
@@ -92,3 +93,14 @@ def test_the_largest_record_that_is_restored_outlasts_a_restart(tmp_path):
         foresum.connect(cluster.url) as db,
     ):
         assert db.submit("FROM v").result().to_pylist() == [{"x": 1}]
+
+
+@pytest.mark.xfail(raises=foresum.Error, strict=True, reason="etcd cannot hold so large a record")
+def test_a_view_whose_text_outgrows_a_record_is_restored_into_three(tmp_path, monkeypatch):
+    most, cluster = MOST_RESTORED_MB << 20, Mock(call=AsyncMock())
+    monkeypatch.setattr(operate, "AnyCoordinator", lambda _: cluster)
+    path = backup_of_a_view(tmp_path / "backup.tar", 1, padding=most)
+    operate.restore(Mock(coordinators=range(3)), path)
+    sent = [each.args[0] for each in cluster.call.call_args_list]
+    (records,) = (ask.records for ask in sent if isinstance(ask, LoadRecords))
+    assert len(records[key_of("v")]) <= most

@@ -123,3 +123,12 @@ async def test_a_follower_leaves_an_outdated_table_to_its_upgrade(engine, tmp_pa
     follower.learn(Entry(name="t", table="new", surveys=1))
     await until(lambda: follower._round.called)
     following.cancel()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its bytes are those of text")
+async def test_a_made_tables_rows_that_lack_their_types(engine, tmp_path):
+    async with catalog_in(tmp_path) as (catalog, _):
+        old = await stored(catalog._entries, engine.query("SELECT md5('')::UUID AS x"))
+        new = await catalog.following.for_job(old, is_joined=True)
+        rows = table_from_bytes(await catalog._entries.blobs.get(new.lookup))
+    assert engine.query("SELECT typeof(x) FROM t", t=rows)[0].to_pylist() == ["UUID"]

@@ -403,3 +403,16 @@ async def test_a_version_is_made_though_rotations_come_faster_than_all_files_are
     monkeypatch.setattr(jsonl, "examine", examine)
     found = await take(table)
     assert (len(found.table.chunks), found.problem) == (8, None)
+
+
+@pytest.mark.xfail(raises=Unsettled, strict=True, reason="each new file may be the log's copy")
+async def test_a_rotated_log_is_taken_while_larger_namesakes_arrive(engine, log, rotate, take):
+    def go_on():
+        time.sleep(CLOCK_TICK)
+        append(log, lines("jsonl", [next(numbers)]))
+        append(log.with_stem(f"app-{next(numbers)}"), lines("jsonl", range(1000, 1020)))
+
+    table, numbers = add(engine, log.parent), count(101)
+    rotate(log, lines("jsonl", [100]))
+    found = await take(table, after_listing=go_on)
+    assert ask(engine, found.table, f"{SUM} WHERE i <= 100") == [(4, 103)]

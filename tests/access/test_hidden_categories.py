@@ -45,6 +45,7 @@ def test_a_table_that_is_made_keeps_its_grants_and_only_its_own_categories(users
     ann.submit("CREATE TABLE made AS SELECT n, a FROM t").result(120)
     ann.grant("made", "bob")
     ann.submit("CREATE OR REPLACE TABLE made AS SELECT n, b FROM t").result(120)
+    ann.submit("CREATE OR REPLACE TABLE made AS SELECT b, 'a show' AS c FROM t").result(120)
     assert "secret" not in str(bob.submit("FROM made").result(120))
 
 

@@ -320,3 +320,14 @@ def test_a_query_of_several_uploads_near_the_cap():
         for name in "abc":
             upload(db, name, names, names)
         assert ask(db, "SELECT count(*) FROM a JOIN b USING (id) JOIN c USING (id)") == [95_000]
+
+
+def test_an_earlier_releases_slice_is_renewed_to_what_the_same_upload_would_store():
+    rows, old = (
+        pa.table({"a": range(100), "s": list(map(str, range(100)))})[:7],
+        pa.BufferOutputStream(),
+    )
+    with pa.ipc.new_stream(old, rows.schema) as writer:
+        writer.write_table(rows)
+    assert renewed(old.getvalue().to_pybytes()) == table_to_bytes(rows)
+    assert renewed(table_to_bytes(rows)) is None

@@ -198,6 +198,16 @@ def test_a_folder_goes_while_its_worker_is_down(swapped, then):
     assert swapped.emails() == ["own"]
 
 
+@pytest.mark.parametrize("kind", ["VIEW", "TABLE"])
+def test_the_name_is_no_table_of_files_when_the_worker_returns(swapped, kind):
+    swapped.add().drop()
+    with swapped.down() as db:
+        assert purge(db, swapped.name).absent == (swapped.node.name,)
+        db.submit(f"CREATE {kind} {swapped.name} AS SELECT 7 AS v").result(120)
+    eventually(lambda: is_over(db, swapped.name))
+    assert db.submit(f"FROM {swapped.name}").result(120).to_pylist() == [{"v": 7}]
+
+
 @pytest.mark.parametrize("is_forgotten", [False, True])
 def test_an_absent_workers_folders_are_kept_only_until_it_is_asked(cluster, swapped, is_forgotten):
     put(swapped.folder / (secret := f"w-folder{is_forgotten}") / "c.parquet", [ERASED])

@@ -504,3 +504,15 @@ WITH p AS (PIVOT (SELECT k, zip, price FROM events) ON zip IN (1, 2) USING sum(p
 -- an item that is named as a column of a PIVOT, before a star in an arm
 WITH p AS (PIVOT (SELECT k, zip, price FROM upload) ON zip IN (1, 2) USING sum(price))
 SELECT 1, * FROM p WHERE "1" > 0 UNION ALL SELECT 2, * FROM p;
+
+-- GROUPING of no arguments is of every key
+SELECT GROUPING() AS g, k, zip, count(*) FROM events GROUP BY ROLLUP (k, zip);
+
+-- GROUPING of no arguments, in the order in which the keys first come
+SELECT GROUPING_ID() AS g, k, zip, count(*) FROM u GROUP BY GROUPING SETS ((zip), (k, zip), (k));
+
+-- GROUPING of no arguments, beside a constant key and a repeated one
+SELECT GROUPING() AS g, k, count(*) FROM events GROUP BY CUBE (zip, k, zip), 1 + 1;
+
+-- GROUPING of no arguments leaves out the subtotals
+SELECT sum(n) FROM (SELECT count(*) AS n FROM events GROUP BY CUBE (k, zip) HAVING GROUPING() = 0);

@@ -107,6 +107,8 @@ def test_bounds_hold_wherever_the_stages_bounds_do(sql):
         "SELECT k, m FROM (SELECT k, m, unnest(range(m::INTEGER)) FROM a)",
         "SELECT m, s.* FROM (SELECT m, {'x': m} AS s FROM a)",
         "SELECT unnest({'x': k, 'y': 0}), m FROM a",
+        'SELECT k, (SELECT "a ""b""") FROM a AS z(k, "a ""b""")',
+        "SELECT k, ({'x': m}).x FROM a",
     ],
 )
 def test_there_are_none_where_an_estimate_decides_the_rows(sql):

@@ -20,6 +20,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping
 from difflib import get_close_matches
 from functools import lru_cache
+from itertools import chain
 from typing import Literal
 
 from msgspec.structs import replace
@@ -33,6 +34,7 @@ from foresum.model.entry import TABLES, Entry, closed_key, grants_key, key_of
 from foresum.model.entry import View as StoredView
 from foresum.model.errors import Denied, NotFound
 from foresum.model.job import ColumnsByTable, Job
+from foresum.model.lexing import statements
 from foresum.model.service import JobAction
 from foresum.sql.parse import GIVEN_SCHEMAS, table_key
 
@@ -156,7 +158,9 @@ class Access:
         Why one is stale is told by the job, and is no part of its rows. Nor are its loans,
         unless it may spell out a type.
         """
-        loans = job.loans if SPELLS_TYPES.search(job.request.sql) else ()
+        tokens = chain(*statements(job.request.sql)) if job.loans else ()
+        words = " ".join(token.text for token in tokens if token.kind != "string")
+        loans = job.loans if SPELLS_TYPES.search(words) else ()
         sources = seen_in(replace(job, makes=None, stale=(), loans=loans))
         return [seen for seen in sources if self._in_force(seen.table, seen.guard).private]
 

@@ -70,9 +70,9 @@ class Cut:
         call = call.map(lambda arg: arg if arg in self.keys else behind_alias(arg))
         if any(arg not in self.keys for arg in call.args):
             raise Misnamed("Each argument of GROUPING must be in GROUP BY.", call.at)
-        masks = []
+        masks, keys = [], [self.keys[arg] for arg in call.args] or sorted(set().union(*self.sets))
         for present in self.sets:
-            bits = "".join("0" if self.keys[arg] in present else "1" for arg in call.args)
+            bits = "".join("0" if key in present else "1" for key in keys)
             masks.append(Expr("literal", str(int(bits or "0", 2))))
         if len(masks) == 1:
             return cast(masks[0], "BIGINT")

@@ -56,7 +56,7 @@ def renewed(data: bytes | memoryview) -> memoryview | None:
             rows = rows.set_column(place, alone.field(0), alone[0])
     with suppress(pa.ArrowException):
         rows = categories.noted(rows, may_refuse=False)
-    return None if rows.schema.equals(old.schema, check_metadata=True) else table_to_bytes(rows)
+    return None if bytes(new := table_to_bytes(rows)) == bytes(data) else new
 
 
 def _is_foreign(kind: pa.DataType) -> bool:

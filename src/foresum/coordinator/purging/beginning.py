@@ -76,10 +76,10 @@ class Beginning:
         if (unasked := await self._ask_again(purge, forgotten)) is None:
             return set()
         old, _ = await self.entries.read(name)
-        if old and old.lineage == purge.successor and has_returned:
+        if old and old.source and old.lineage == purge.successor and has_returned:
             await self.refresher.refresh(name)
         old, revision = await self.entries.read(name)
-        if old and old.lineage == purge.successor:
+        if old and old.source and old.lineage == purge.successor:
             table, places = await self._taken(old)
             if purge.unseen <= table.everything:
                 emptyhanded = forgotten - table.holders

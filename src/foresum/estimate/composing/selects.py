@@ -211,7 +211,7 @@ class BoundedSelect:
         formulas = list(map(self._formula, x.args))
         if not any(formulas):
             return None
-        if (x.kind, x.text) == ("call", "unnest"):
+        if x.kind == "field" or (x.kind, x.text) == ("call", "unnest"):
             raise Unbounded
         args = (f or self._constant(arg) for f, arg in zip(formulas, x.args, strict=True))
         return replace(x, args=tuple(args))
@@ -247,7 +247,7 @@ class BoundedSelect:
         return {*own, *self._aliases, *(leaf.alias for leaf in self._leaves)} - {""}
 
     def _is_named_in(self, sql: str) -> bool:
-        return any(name in sql.lower() for name in self._estimates())
+        return any(quote(name)[1:-1] in sql.lower() for name in self._estimates())
 
     def _require_certain(self, deciding: list[Node]) -> None:
         aliases = {leaf.alias for leaf in self._leaves}

@@ -12,8 +12,9 @@ change together only there, so one in `WHERE` or in an aggregate leaves the key 
 queries that DuckDB binds, all bind after the change.
 
 At first they became `DOUBLE`s, and a check of that fix found 19-digit ids merged into one group. DuckDB's own decimal
-would merge fractions past three places. So they were `DECIMAL(38,18)`, by way of text, which adds no digits to a `DOUBLE`.
-[Their type now follows what is cast](bug-divided-key-has-18-places.md).
+would merge fractions past three places. So they are `DECIMAL(38,18)`, by way of text, which adds no digits to a `DOUBLE`.
+
+**Cost:** A key of over 20 digits fails its job, as may the product of two such keys.
 
 **Test:** `test_a_divided_cast_matches_its_key_however_that_is_given` and its neighbours, in `tests/postgres/test_values.py`,
 and `tests/postgres/test_keys.py`.

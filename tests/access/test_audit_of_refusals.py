@@ -88,7 +88,7 @@ def test_a_token_that_expires_ends_its_stream_and_is_recorded_in_its_session(sec
 
 
 def test_a_sound_query_over_postgres_is_not_recorded_as_refused(secured, name):
-    """The gateway learns what `user` and a divided key are from queries that do not compile."""
+    """The gateway learns what `user` is from queries that do not compile."""
     secured.root.upload(name, pa.table({"user": ["x"], "k": [3], "secret": [7]}))
     secured.root.grant(name, name, without=["secret"])
     with secured.pg(secured.token(name)) as pg:
@@ -98,3 +98,21 @@ def test_a_sound_query_over_postgres_is_not_recorded_as_refused(secured, name):
         with pytest.raises(psycopg.Error):
             pg.execute(f"SELECT user, secret FROM {name}")
     assert denials(secured, name, "tables") == [([name],)]
+
+
+def test_a_refused_statement_over_postgres_is_recorded_as_itself(secured, name):
+    secured.root.upload(name, pa.table({"user": ["x"], "n": [1]}))
+    statements = [
+        f"SELECT user, sum(n) FROM {name} GROUP BY user",
+        f"SELECT current_user, n FROM {name}",
+        f"CREATE TABLE {name}_copy AS SELECT user FROM {name}",
+        f"SELECT n::numeric, n::numeric / n FROM {name} GROUP BY ALL",
+        f"SELECT n / CAST(n AS NUMERIC) FROM {name}",
+    ]
+    with secured.pg(secured.token(name)) as pg:
+        for sql in statements:
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                pg.execute(sql)
+    actions, texts = zip(*denials(secured, name, "action", "sql"), strict=True)
+    assert actions == ("query",) * 5
+    assert texts[:3] == tuple(statements[:3]) and all(" / " in text for text in texts[3:])

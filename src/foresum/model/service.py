@@ -89,7 +89,7 @@ class Submit(UsersAsk[JobInfo], frozen=True):
 class DescribeQuery(UsersAsk[Outline], frozen=True):
     request: Request
     is_probe: bool = False
-    """Whether the gateway wrote it to fail, and shows the caller nothing of how it did."""
+    """Whether the gateway wrote it. If it is refused, the caller's own statement is sent next."""
 
 
 class Evaluate(UsersAsk[pa.Table], frozen=True):

@@ -94,10 +94,12 @@ class Door:
         if not self.is_open:
             raise Unavailable(f"{self._name} is starting")
         visit = Visit(link, time.monotonic(), partial(self._require_welcome, ask))
+        is_probe = isinstance(ask, DescribeQuery) and ask.is_probe
         try:
             return await self._serve(answer, ask, visit)
         except Denied as error:
-            await self._record_refusal(ask, str(error))
+            if not is_probe:
+                await self._record_refusal(ask, str(error))
             raise
         except Refused as error:
             why = (
@@ -108,9 +110,7 @@ class Door:
             await self._recorder.record(records.of_turned_away(ask, why))
             raise
         except QueryError:
-            is_own = isinstance(ask, Submit) or (
-                isinstance(ask, DescribeQuery) and not ask.is_probe
-            )
+            is_own = isinstance(ask, Submit | DescribeQuery) and not is_probe
             if is_own and self._access.has_limits(ask.caller):
                 await self._record_refusal(ask, "it is not valid with the columns that are granted")
             raise

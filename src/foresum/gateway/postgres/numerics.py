@@ -2,7 +2,7 @@
 
 Drivers write such a cast by themselves, on a value and on a divisor. A value's is widened to hold
 it. One beside a division is to `DOUBLE`, which the division would make of it anyway, unless
-it is also a group's key, which must keep its digits: see `keys`.
+it is also a group's key, which must keep its digits.
 So it is with a bare `FLOAT`, which has double precision in Postgres and single in DuckDB.
 """
 
@@ -25,7 +25,7 @@ MEANS = {"avg", "mean", "stddev", "stddev_samp", "stddev_pop", "variance", "var_
 NUMBER = re.compile(r"-?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?", re.I | re.A)
 
 
-class Cast(NamedTuple):
+class _Cast(NamedTuple):
     at: int
     """The place of its type."""
     operand: tuple[str, ...]
@@ -43,8 +43,9 @@ class LongFraction(NamedTuple):
 
 def respelled(tokens: list[Token], params: Sequence[Parameter]) -> list[Token]:
     changed, casts = list(tokens), list(_casts(tokens))
-    doubled = {cast.at for cast in casts if cast.divides and _is_bare(tokens, cast.at)}
-    keys = {cast.at for alike in divided_keys(tokens) for cast in alike} if doubled else set()
+    bare = [cast for cast in casts if _is_bare(tokens, cast.at)]
+    doubled = {cast.at for cast in bare if cast.divides}
+    keys = _matching(tokens, bare) if doubled else set()
     for cast in casts:
         is_float = word_at(tokens, cast.at) == "float" and word_at(tokens, cast.at + 1) != "("
         if cast.at in keys:  # by way of text, or a DOUBLE would gain digits
@@ -96,25 +97,24 @@ def long_fractions(tokens: list[Token], params: Sequence[Parameter]) -> list[Lon
     return found
 
 
-def divided_keys(tokens: list[Token]) -> Iterator[list[Cast]]:
+def _matching(tokens: list[Token], bare: list[_Cast]) -> set[int]:
     """A key's casts change together, where they would otherwise no longer match."""
-    bare = [cast for cast in _casts(tokens) if _is_bare(tokens, cast.at)]
-    if not any(cast.divides for cast in bare):
-        return
     roles = grouping.roles(tokens)
-    alike = defaultdict[tuple[int, tuple[str, ...]], list[Cast]](list)
+    alike = defaultdict[tuple[int, tuple[str, ...]], list[_Cast]](list)
     for cast in bare:
         if role := roles.get(cast.at):
             alike[role.select, cast.operand].append(cast)
+    found = set[int]()
     for casts in alike.values():
         uses = {(roles[cast.at].is_key, cast.divides) for cast in casts}
         if any(
             (True, divides) in uses and (False, not divides) in uses for divides in (True, False)
         ):
-            yield casts
+            found.update(cast.at for cast in casts)
+    return found
 
 
-def _casts(tokens: list[Token]) -> Iterator[Cast]:
+def _casts(tokens: list[Token]) -> Iterator[_Cast]:
     opened: list[int] = []
     openers: dict[int, int] = {}
     for at, token in enumerate(tokens):
@@ -131,7 +131,7 @@ def _casts(tokens: list[Token]) -> Iterator[Cast]:
             yield _cast(tokens, tokens[start:at], at + 1, (start - 3, at + 3))
 
 
-def _cast(tokens: list[Token], operand: list[Token], at: int, around: tuple[int, int]) -> Cast:
+def _cast(tokens: list[Token], operand: list[Token], at: int, around: tuple[int, int]) -> _Cast:
     is_last = word_at(tokens, around[1]) != "::"
     divides = is_last and any(_is_slash(tokens, place) for place in around)
     names = (  # `t.k` matches `k`
@@ -139,7 +139,7 @@ def _cast(tokens: list[Token], operand: list[Token], at: int, around: tuple[int,
         for place, token in enumerate(operand)
         if token.text not in ("(", ")", ".") and word_at(operand, place + 1) != "."
     )
-    return Cast(at, tuple(names), divides, around)
+    return _Cast(at, tuple(names), divides, around)
 
 
 def _start(tokens: list[Token], at: int, openers: dict[int, int]) -> int:

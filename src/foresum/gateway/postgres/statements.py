@@ -16,22 +16,13 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.gateway.postgres import (
-    catalog,
-    inferring,
-    keys,
-    numerics,
-    templates,
-    types,
-    untyped,
-    users,
-)
+from foresum.gateway.postgres import catalog, inferring, numerics, templates, types, untyped, users
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.shortening import shortened
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.queries import QuerySession
-from foresum.model.errors import Error, JobStopped, QueryError, Unavailable
+from foresum.model.errors import Denied, Error, JobStopped, QueryError, Unavailable
 from foresum.model.job import Request
 from foresum.model.lexing import Token, spell, statements
 from foresum.model.parameters import Parameter
@@ -91,10 +82,8 @@ class StatementRunner:
 
     async def describe(self, tokens: list[Token], arguments: list[Argument]) -> list[Heading]:
         params = await self._settled(tokens, arguments)
-        typed = await self._with_keys(tokens, params)
-        result = await self._route(typed, params, self._describe_job)
-        places = await self._numerics(tokens, params, typed != tokens)
-        return _with_numerics(result, places).headings
+        result = await self._route(tokens, params, self._describe_job)
+        return _with_numerics(result, await self._quotients(tokens, params)).headings
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
@@ -107,10 +96,9 @@ class StatementRunner:
             params = await self._settled(tokens, arguments)
             compile = partial(self._route, params=params, as_job=self._describe_job)
             short = await shortened(tokens, params, compile)
-            typed = await self._with_keys(short, params)
-            places = await self._numerics(tokens, params, typed != short)
-            result = _with_numerics(await self._route(typed, params, self._run_job), places)
-            return result if typed == tokens else result._replace(names_vary=True)
+            quotients = await self._quotients(tokens, params)
+            result = _with_numerics(await self._route(short, params, self._run_job), quotients)
+            return result if short == tokens else result._replace(names_vary=True)
 
     async def change(
         self, change: Change, tokens: list[Token], arguments: list[Argument], arrived: float
@@ -118,8 +106,6 @@ class StatementRunner:
         """Make or drop a view or a table. Gives its tag and its warnings."""
         async with self._within_timeout() as deadline:
             params = await self._settled(_query_in(tokens), arguments)
-            if change.tag == "CREATE TABLE":  # a view outlasts the types of its tables
-                tokens = await self._with_keys(tokens, params, _query_in)
             written, tokens = tokens, await self._with_user(tokens, params, _query_in)
         if tokens != written and change.tag == "CREATE VIEW":
             raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
@@ -132,25 +118,24 @@ class StatementRunner:
         compile = partial(self._route, as_job=self._describe_job)
         return await untyped.settled(tokens, arguments, compile)
 
-    async def _numerics(
-        self, tokens: list[Token], params: list[Parameter], has_keys: bool
-    ) -> Container[int]:
-        """The columns that must be called `numeric`: keys, and what SQLAlchemy would round."""
+    async def _quotients(self, tokens: list[Token], params: list[Parameter]) -> Container[int]:
+        """The columns that must be called `numeric`, or SQLAlchemy would round them."""
 
         async def exact(probe: list[Token]) -> set[int]:
-            headings = (await self._route(probe, params, self._describe_job)).headings
+            as_job = partial(self._describe_job, is_probe=True)
+            headings = (await self._route(probe, params, as_job)).headings
             return {place for place, h in enumerate(headings) if h.oid == types.NUMERIC.oid}
 
-        if (probe := numerics.undivided(tokens)) == tokens and not has_keys:
+        if numerics.undivided(tokens) == tokens:
             return ()
         for sign in "+*":
-            with suppress(QueryError):
+            with suppress(QueryError, Denied):
                 places = await exact(numerics.undivided(tokens, sign))
                 break
         else:  # any may be one
             return range(sys.maxsize)
-        if probe != tokens and (plain := numerics.unaveraged(tokens)) != tokens:
-            with suppress(QueryError):  # a mean that is not divided stays a float
+        if (plain := numerics.unaveraged(tokens)) != tokens:
+            with suppress(QueryError, Denied):  # a mean that is not divided stays a float
                 places |= await exact(numerics.undivided(plain, sign)) - await exact(plain)
         return places
 
@@ -188,15 +173,6 @@ class StatementRunner:
             return result._replace(headings=[h._replace(modifier=-1) for h in result.headings])
         return result
 
-    async def _with_keys(
-        self,
-        tokens: list[Token],
-        params: list[Parameter],
-        query_in: Callable[[list[Token]], list[Token]] = list,
-    ) -> list[Token]:
-        as_job = partial(self._describe_job, is_probe=True)
-        return await keys.typed(tokens, lambda probe: self._route(query_in(probe), params, as_job))
-
     async def _with_user(
         self,
         tokens: list[Token],
@@ -204,12 +180,15 @@ class StatementRunner:
         query_in: Callable[[list[Token]], list[Token]] = list,
     ) -> list[Token]:
         front, caller = self._session.front, self._session.caller
-        return await users.with_user(
-            tokens,
-            caller.user,
-            lambda probe: self._describe_job(self._request(query_in(probe), params), True),
-            lambda: _patiently(lambda: front.ask(ListColumns(caller))),
-        )
+        try:
+            return await users.with_user(
+                tokens,
+                caller.user,
+                lambda probe: self._describe_job(self._request(query_in(probe), params), True),
+                lambda: _patiently(lambda: front.ask(ListColumns(caller))),
+            )
+        except Denied:  # the statement itself is to be refused, and recorded
+            return tokens
 
     def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
         tokens = numerics.respelled(tokens, params)

@@ -4,8 +4,10 @@ Each may also be a column, even of a view whose columns the caller cannot list. 
 asked: a struct's key must be a constant, and one that the struct lacks is named in the error.
 """
 
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
+from foresum.gateway.postgres import grouping
 from foresum.gateway.postgres.catalog import CLAUSES, USERS
 from foresum.gateway.postgres.inferring import Compile
 from foresum.gateway.postgres.untyped import word_at
@@ -17,6 +19,8 @@ PROBE = "struct_extract(struct_pack(probe := 1), CAST({} AS VARCHAR))"
 IS_CALL = 'Could not find key "duckdb" in struct'
 IS_COLUMN = '"struct_extract" must be a constant'
 NO_VALUE = "Parser Error"
+MOST_PLACES = 8
+"""Of one word, as each costs a compile of the whole query."""
 
 
 async def with_user(
@@ -26,22 +30,28 @@ async def with_user(
     list_tables: Callable[[], Awaitable[list[TableColumns]]],
 ) -> list[Token]:
     """Where the binder does not tell, `user` stays, as it is a common name. The others go, unless
-    they are seen to be a table's name."""
+    they are seen to be a table's name. The planner refuses a call that stays."""
 
     async def errors(query: list[Token], places: Iterable[int]) -> dict[int, str]:
         return {at: await _error(_probing(query, at), compile) for at in places}
 
-    told = await errors(tokens, _places(tokens))
+    places = list(_places(tokens))
+    if {tokens[at].name for at in places} == {"user"} and not await _error(tokens, compile):
+        return tokens
+    told = await errors(tokens, _asked(tokens, places))
     calls = {at for at, error in told.items() if IS_CALL in error}
     if calls:  # one that is a group's key passes for a column, until that key is replaced
         told |= await errors(_replaced(tokens, calls, user), told.keys() - calls)
         calls = {at for at, error in told.items() if IS_CALL in error}
     columns = {at for at, error in told.items() if IS_COLUMN in error}
     names = {tokens[at].name for at in columns} - {tokens[at].name for at in calls}
-    unclear = {at for at in told.keys() - calls - columns if NO_VALUE not in told[at]}
-    if unclear := {at for at in unclear if tokens[at].name in USERS - names}:
-        unlisted = _unlisted(tokens, await list_tables())
-        calls |= {at for at in unclear if tokens[at].name in unlisted}
+    unclear = {at for at in {*places} - calls - columns if NO_VALUE not in told.get(at, "")}
+    unclear = {at for at in unclear if tokens[at].name in USERS - names}
+    if calls or unclear:
+        listed = _listed(tokens, await list_tables())
+        calls |= {at for at in unclear if tokens[at].name not in listed}
+        taken = set[str]().union(*listed.values())  # DuckDB calls before it reads an outer query's
+        calls = {at for at in calls if tokens[at].name not in taken}
     calls -= _hiding_an_alias(tokens, calls)
     for word in {tokens[at].name for at in calls}:
         if not await _error(_disguised(tokens, word), compile):
@@ -60,6 +70,10 @@ def _replaced(tokens: list[Token], places: set[int], user: str) -> list[Token]:
 def _hiding_an_alias(tokens: list[Token], calls: set[int]) -> set[int]:
     """In HAVING and QUALIFY, DuckDB puts the call before an alias, and a job may not."""
     places = {at for at, token in enumerate(tokens) if token.name.lower() == "user"}
+    strings = (
+        at for at, t in enumerate(tokens) if t.kind == "string" and t.value.lower() == "user"
+    )
+    places |= {at for at in strings if word_at(tokens, at - 1) != "="}  # as in `AS 'user'`
     late = [at for at in range(len(tokens)) if word_at(tokens, at) in ("having", "qualify")]
     return {at for at in places if at > late[0]} if late and places - calls else set()
 
@@ -77,6 +91,19 @@ def _places(tokens: list[Token]) -> Iterator[int]:
                 yield at
 
 
+def _asked(tokens: list[Token], places: list[int]) -> Iterator[int]:
+    """Of a word with too many, one that cannot match a group's key. For `user`, none."""
+    words = defaultdict[str, list[int]](list)
+    for at in places:
+        words[tokens[at].name].append(at)
+    for word, alike in words.items():
+        if len(alike) <= MOST_PLACES:
+            yield from alike
+        elif word != "user":
+            roles = grouping.roles(tokens)
+            yield next((at for at in alike if at not in roles or roles[at].is_key), alike[0])
+
+
 async def _error(probe: list[Token], compile: Compile) -> str:
     """Its first line, as the others quote the query."""
     try:
@@ -86,13 +113,11 @@ async def _error(probe: list[Token], compile: Compile) -> str:
     return ""
 
 
-def _unlisted(tokens: list[Token], tables: list[TableColumns]) -> set[str]:
-    """Those that are not the name of one of its tables, or of their columns."""
-    words, names = set(USERS), {token.name.lower() for token in tokens}
-    for table in tables:
-        if table.name.lower() in names:
-            words -= {name.lower() for name in (table.name, *table.columns)}
-    return words
+def _listed(tokens: list[Token], tables: list[TableColumns]) -> dict[str, set[str]]:
+    """The columns of each table that it may name."""
+    names = {token.name.lower() for token in tokens}
+    named = (table for table in tables if table.name.lower() in names)
+    return {table.name.lower(): {name.lower() for name in table.columns} for table in named}
 
 
 def _disguised(tokens: list[Token], word: str) -> list[Token]:

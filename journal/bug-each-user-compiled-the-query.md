@@ -1,0 +1,16 @@
+# Each mention of a column `user` compiled the whole query
+
+**Found by** an independent test of the latest fixes.
+
+**How it showed.** Over Postgres, a query that named a real column `user` 200 times took 91 s, where 0.3.0 took 1.4 s. An outer
+query's column `user` in a subquery was silently the caller, and so was an alias given as `AS 'user'`, in `HAVING`.
+
+**Cause.** Each place was probed, with no limit, and DuckDB's preference for the call was followed.
+
+**Fix.** The planner refuses the call, so a query whose only such word is `user` is left alone if it compiles. That is one probe.
+Otherwise up to eight places of each word are probed. Past that, `user` is left alone, and one place stands for all of another
+word's. A word that is a column of a table which the query names and the caller may list is never replaced.
+
+**What is left.** An outer query's column `user` of a view that the caller may not list is still the caller, as in Postgres.
+
+**Test.** `tests/postgres/test_user_columns.py`.

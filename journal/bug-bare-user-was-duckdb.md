@@ -15,9 +15,9 @@ compiled as a struct's key, and is replaced only if the binder's error says that
 "no column user" came first, so DuckDB's error is now given there. These probes are marked, or the audit log would show them
 as refusals of a user who has grants on columns.
 
-**Cost.** One or two compiles for each place where such a word stands unquoted, a real column's too.
+**Cost.** One or two compiles for each place where such a word stands unquoted, [up to a limit](bug-each-user-compiled-the-query.md).
 
 **Not changed.** Other protocols, and `user` after `HAVING` or `QUALIFY` in a query that also has it as a name, were
-[left for later](bug-current-user-was-duckdb-by-other-protocols.md). DuckDB prefers the call to a column of an outer query, so that is now the caller, as in Postgres.
+[left for later](bug-current-user-was-duckdb-by-other-protocols.md).
 
-**Test.** `tests/postgres/test_users.py`, and the last test of `tests/access/test_audit_of_refusals.py`.
+**Test.** `tests/postgres/test_users.py`, and `test_a_sound_query_over_postgres_is_not_recorded_as_refused` in `tests/access/test_audit_of_refusals.py`.

@@ -11,6 +11,7 @@ query's column `user` in a subquery was silently the caller, and so was an alias
 Otherwise up to eight places of each word are probed. Past that, `user` is left alone, and one place stands for all of another
 word's. A word that is a column of a table which the query names and the caller may list is never replaced.
 
-**What is left.** An outer query's column `user` of a view that the caller may not list is still the caller, as in Postgres.
+**What is left.** An outer query's column `user` of a view that the caller may not list is still the caller, as in Postgres. So is
+such a view's own `current_role`, or its like, if the word is in over eight places and the one that is probed is the call.
 
 **Test.** `tests/postgres/test_user_columns.py`.

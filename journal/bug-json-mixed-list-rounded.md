@@ -9,5 +9,6 @@ file was refused, with the remedy.
 items is `JSON` either way.
 
 **Fix.** A row that has both a mixed list and what looks like such a number is parsed in Python, which tells where the number is.
+An independent check found that this refused `nan` and trailing commas, which DuckDB takes. Those are now taken out first.
 
 **Test.** `test_a_long_fraction_in_a_list_of_mixed_items_is_not_rounded` in `tests/tables/test_copies.py`.

@@ -271,3 +271,11 @@ def test_a_long_fraction_in_a_list_of_mixed_items_is_not_rounded(engine, tmp_pat
     row = f'{{"x":{value % 1.5},"text":"[{LONG}]","n":{LONG}}}\n'
     table = table_of(engine, tmp_path, row, suffix="jsonl", types={"n": "DOUBLE"})
     assert ask(engine, table, "SELECT len(x), text FROM t") == [(2, f"[{LONG}]")]
+
+
+@pytest.mark.parametrize("end", [',"z":nan}', ',"z":-inf}', ',"z":[Infinity,]}', ',"z":"nan,]", }'])
+def test_a_mixed_list_is_judged_in_any_row_that_duckdb_reads(engine, tmp_path, end):
+    table = table_of(engine, tmp_path, f'{{"x":["a",1],"y":"[{LONG}]"{end}\n', suffix="jsonl")
+    assert ask(engine, table, "SELECT y FROM t") == [(f"[{LONG}]",)]
+    with pytest.raises(TableError, match=r"\bx has"):
+        table_of(engine, tmp_path, f'{{"x":["a",{LONG}]{end}\n', suffix="jsonl")

@@ -66,6 +66,8 @@ TOO_LONG = {
     "JSON": f"{LONG_FRACTION}|{PAST_DOUBLE}|{TOO_SMALL}",
 }
 ROUNDED = re.compile(f"-?(?:{TOO_LONG['JSON']})")
+LENIENT = re.compile(r'(?i)("(?:[^"\\]|\\.)*")|(nan|inf(?:inity)?)|,(?=\s*[]}])')
+"""A string, or what only DuckDB takes for JSON: a word for a number, and a trailing comma."""
 TAKES_OBJECT = re.compile(rf"(?s)VARCHAR|JSON|{UNTYPED}|(STRUCT|MAP)\(.*\)")
 FRACTIONAL = re.compile("DOUBLE|JSON")
 _MARKED = r"""regexp_replace(json::VARCHAR, '("(?:[^"\\]|\\.)*")|\{\}', '\1' || chr(1), 'g')"""
@@ -219,9 +221,9 @@ def _structures(
     ):
         *structures, mixed = batch.columns
         for text in mixed.drop_null().to_pylist():  # a list of mixed items shows no change
-            fractions.update(
-                _rounded(loads(text, parse_float=ROUNDED.fullmatch, parse_int=str), ())
-            )
+            strict = LENIENT.sub(lambda found: found[1] or "0" * bool(found[2]), text)
+            values = loads(strict, parse_float=ROUNDED.fullmatch, parse_int=str)
+            fractions.update(_rounded(values, ()))
         for i, column in enumerate(structures):
             for text in column.unique().drop_null().to_pylist():
                 row = json.decode(text)

@@ -15,3 +15,4 @@ word's. A word that is a column of a table which the query names and the caller 
 such a view's own `current_role`, or its like, if the word is in over eight places and the one that is probed is the call.
 
 **Test.** `tests/postgres/test_user_columns.py`.
+`test_an_unlisted_column_of_an_outer_view_comes_first`, in `tests/postgres/test_users.py`, shows what is left, and is expected to fail.

@@ -159,3 +159,12 @@ def test_duckdbs_name_is_never_given(own, logins, sql):
         assert "Asking for the caller" in str(refusal)
     else:
         assert "duckdb" not in str(rows)
+
+
+CALLED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="DuckDB prefers the call")
+
+
+@pytest.mark.parametrize("column", ["s.user", pytest.param("user", marks=CALLED)])
+def test_an_unlisted_column_of_an_outer_view_comes_first(al, column):
+    sql = "SELECT count(*) FROM pg_seen s WHERE EXISTS (SELECT 1 FROM pg_small WHERE {} = 'x')"
+    assert al.execute(sql.format(column)).fetchall() == [(1,)]

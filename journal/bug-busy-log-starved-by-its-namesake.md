@@ -4,13 +4,12 @@
 
 **How it showed.** With `app.csv` and `app-error.csv` busy, in a folder that gains ten files a second, a rotated `app.csv` was not taken in 80 s. Answers said that they were stale.
 
-**Cause.** Any newer file that began with the stem was taken for a rotated copy, if the folder had changed. Without it, a rotation lost rows from fresh answers.
+**Cause.** `rotation.came_after` takes any newer file that begins with the stem for a rotated copy. Without it, a rotation lost rows from fresh answers.
 
-**Fix.** The worker only names the files that may be copies. One counts if the listing lacks it, or has it with another inode or
-a larger size, and if it has room for the listed lines. The same script then had the new lines within 3 s of the rotation.
+**Tried, and undone.** The worker only named the files that might be copies. One counted if the listing lacked it, or had it with
+another inode or a larger size, and if it had room for the listed lines. The same script then had the new lines within 3 s. This
+was part of [the guard for unlike names](bug-rotation-to-an-unlike-name-lost-rows.md), and went with it. It never helped while a larger or
+compressed `app-17.csv` arrived between every listing and its reading: each is just what a copy would be.
 
-**What is left.** A rotated log still waits while a new file such as `app-17.csv`, larger than it or compressed, arrives between
-every listing and its reading. Each is just what a copy would be.
-
-**Test.** `test_a_rotated_log_is_taken_beside_a_busy_namesake` in `tests/tables/test_rotation.py`.
-`test_a_rotated_log_is_taken_while_larger_namesakes_arrive` shows what is left, and is expected to fail.
+**Test.** `test_a_rotated_log_is_taken_beside_a_busy_namesake` and `test_a_rotated_log_is_taken_while_larger_namesakes_arrive` in
+`tests/tables/test_rotation.py`, which are expected to fail.

@@ -12,7 +12,7 @@ Only a version that had lost chunks was held back for an unreadable file.
 begins with it. If that lasts, the table is stale, and names the file.
 
 That stale version still had the rows twice. So a path that is left out now loses its old chunk if the version has those
-rows elsewhere: another path has its inode or, for text, [begins with its bytes](bug-log-copied-to-an-unlike-name-counted-twice.md).
+rows elsewhere: another file [begins with its bytes](bug-log-copied-to-an-unlike-name-counted-twice.md).
 To drop every outlived chunk was rejected: jobs must fail by a damaged file's name.
 
 **Cost.** While a file is rewritten in place, the table's other changes wait for it, for up to 30 s.

@@ -13,6 +13,6 @@ not have been seen to grow yet, and a truncated file may have its size again.
 listing, and does not begin with the table's rows, is left for the next listing if its folder has changed too, and has a newer
 file whose name begins with its stem. A log's copy is also checked to end with a line, and to begin with the chunk.
 
-That sign missed [other names and folders](bug-rotation-to-an-unlike-name-lost-rows.md), and has been replaced.
+**Open.** That sign misses [other names and folders](bug-rotation-to-an-unlike-name-lost-rows.md), and an add does not look for it.
 
 **Test.** `test_a_log_not_seen_to_grow_loses_no_rows_by_a_rotation_after_the_listing` in `tests/tables/test_rotation.py`.

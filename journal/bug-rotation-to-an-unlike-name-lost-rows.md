@@ -1,15 +1,16 @@
-# A rotation to an unlike name, just after the listing, left rows out
+# A rotation to an unlike name, just after the listing, leaves rows out
 
 **Found by** a reading of [the fix before it](bug-rotation-after-the-listing-lost-rows.md).
 
 **How it showed.** In a test that rotates `app.csv` to `old/monday.csv` between the listing and the reading, a fresh version had the
 new lines and not the old. So had an add, whatever the name. 75 s of such rotations on a real cluster did not hit the gap.
 
-**Cause.** Unless the file was a known log, the only sign of a rotation was a newer file with its stem, in its folder. An add did
-not look for it.
+**Cause.** Unless the file is a known log, the only sign of a rotation is a newer file with its stem, in its folder. An add does
+not look for it. Nor does a refresh if the folder's own entries have not changed, as when the lines go to a file that was there:
+else any busy namesake would starve a new log. The next listing brings the rows: at once in a followed table, and at the next refresh in a pinned one.
 
-**Fix.** If a text file was not read as it was listed, and does not begin with the table's rows, the worker lists the source again,
-once for the batch. It names the newer files that have room for the listed lines, and show one of these signs:
+**Tried, and undone.** If a text file was not read as it was listed, and did not begin with the table's rows, the worker listed the
+source again. It named the newer files that had room for the listed lines, and showed one of these signs:
 
 | The file | The other |
 | --- | --- |
@@ -17,18 +18,14 @@ once for the batch. It names the newer files that have room for the listed lines
 | Is shorter, with the same inode | Any |
 | Any | Is named after it, or begins with the rows that the table has of it |
 
-If the survey's listing lacks one of those, the file is left for the next listing, and an add is refused. To refuse every file with
-another inode was rejected: one that is often replaced would never be taken.
+If the survey's listing lacked one of those, the file was left for the next listing, and an add was refused. That closed all cases
+but one. But [ordinary exporters give every one of those signs](bug-replaced-files-were-taken-for-a-rotation.md), far more often
+than a rotation hits the gap.
 
-**Cost.** That listing. A log that is only appended to never needs it, once the table has some of its rows. A replaced
-file waits for the next listing if a larger new file has reused its inode. With both three times a second, on ext4, the table lagged
-by up to 5 s, as it did before, in one run of 45 s each.
+**Why it is open.** Only the log's bytes as they were listed could prove a copy, and a listing reads none. The table's rows prove it
+only for a log that it has rows of, and the search for them took the square of the number of changed files. To refuse every file
+with another inode would never take one that is often replaced.
 
-**Open.** A log is copied to an unlike name and truncated, and outgrows its listed size, all between the listing and the reading,
-while the table has none of its lines. The listing and the files are then just those of a log that grew while another file arrived.
-To wait in that case would starve each new log in a folder that keeps gaining files. Only the log's bytes from before the listing
-could tell, and a listing reads none. The next listing brings the rows.
-
-**Test.** In `tests/tables/test_rotation.py`: `test_a_rotation_to_any_name_after_the_listing_loses_no_rows`, whose last case is
-expected to fail, `test_an_add_does_not_lack_a_log_that_is_rotated_after_its_listing` and
-`test_a_file_is_taken_though_it_changes_as_another_arrives`.
+**Test.** `test_a_rotation_to_any_name_after_the_listing_loses_no_rows` and
+`test_an_add_does_not_lack_a_log_that_is_rotated_after_its_listing` in `tests/tables/test_rotation.py`, which are expected to fail.
+So is one case of `test_a_rotation_into_a_file_that_has_been_read_loses_no_lines` in `tests/tables/test_exporters.py`.

@@ -100,7 +100,7 @@ class Survey:
         self._copies: dict[str, dict[str, _Copy]] = defaultdict(dict)
         self._problems: dict[str, str] = {}
         self._digests: dict[tuple[str, str, int], str] = {}
-        self._listed = listings
+        self._listed = set(listings)
         self.wanted: dict[str, list[Listed]] = defaultdict(list)
         """The copies to inspect, by holder."""
         self.left_out: list[str] = []
@@ -183,12 +183,7 @@ class Survey:
         self._rowless.update(path for path in findings.rowless if path not in self._old)
         self._appended.update(findings.appended)
         self._begun_anew.update(findings.begun_anew)
-        rotated = {
-            path: f"cannot read {path}: it seems to have been rotated since it was listed"
-            for path, heirs in findings.heirs.items()
-            if heirs and rotation.has_newcomer(heirs, self._listed[holder], self.wanted[holder])
-        }
-        for path, problem in (findings.problems | rotated).items():
+        for path, problem in findings.problems.items():
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:
             shape = self._shapes.setdefault(
@@ -200,9 +195,9 @@ class Survey:
                 copy = _Copy(
                     file.size, file.stamp, fingerprint, shape, row, file.logged, file.inode
                 )
-                if file.path not in rotated:
-                    copy = self._updated(holder, file.path, copy, group.shape)
-                    self._copies[file.path][holder] = copy
+                self._copies[file.path][holder] = self._updated(
+                    holder, file.path, copy, group.shape
+                )
                 self._counts[shape] += 1
 
     def _updated(self, holder: str, path: str, copy: _Copy, shape: Shape) -> _Copy:
@@ -313,10 +308,9 @@ class Survey:
                 next_id += 1
         if self.left_out and not (kept or fresh):
             raise TableError(self.left_out[0])
-        moved = {p for p in self.outlived if self._renamed.get(p, p) not in self.uncounted}
-        if self.format != "parquet":
-            untraced = [self._old[path] for path in self.outlived - self._renamed.keys()]
-            moved |= rotation.copied(untraced, fresh) | self.traced
+        movable = self.outlived & self._renamed if self.format == "parquet" else self.outlived
+        moved = rotation.copied([self._old[path] for path in movable], fresh) | self.traced
+        moved |= self.outlived & self._renamed & self._bare
         kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
         return self._lay_out(engine, kept, fresh, rows, next_id)
 

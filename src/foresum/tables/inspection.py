@@ -41,16 +41,18 @@ from foresum.tables.dialect import verify_archive
 from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import check_fields, given_keys
-from foresum.tables.listing import Listed, kind_of, list_files, of_status
+from foresum.tables.listing import Listed, kind_of, of_status
 from foresum.tables.partitions import partition_keys
 from foresum.tables.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.relation import ROW_NUMBER, hides, reader
-from foresum.tables.rotation import heirs, is_begun_anew
+from foresum.tables.rotation import came_after
 from foresum.tables.schema import stated_types
 
 CLOCK_TICK, S3_TICK = 0.02, 1.2
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
 UNFINISHED = "it is still being written"
+OVERTAKEN = "it has changed since it was listed"
+"""Said of a file that may have been rotated meanwhile. Another listing would tell."""
 
 Held = tuple[Path, Listed, str]
 """A local path for a file, its description and its fingerprint."""
@@ -117,8 +119,6 @@ class Findings(Struct, frozen=True):
     """Those that still begin with the table's chunk."""
     begun_anew: list[str] = []
     """And those that are longer than it, but do not."""
-    heirs: dict[str, list[Listed]] = {}
-    """Of files that were read, but not as they were listed: where their old lines may have gone."""
 
 
 def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
@@ -128,8 +128,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     problems: dict[str, str] = {}
     stated = stated_types(engine, order.reader.types)
     old_fields = OldFields(engine, [folder / p for p in order.paths if not s3.is_url(p)])
-    read_as: dict[str, Listed | None] = {}
-    for path, held in _each_held(order, folder, read_as):
+    for path, held in _each_held(order, folder):
         try:
             form, compression = kind_of(path, order.reader.format)
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
@@ -159,7 +158,6 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                 file = replace(file, logged=order.logged[path])
                 keys = given_keys(order.declared, order.logged[path], shape.columns)
             shape = replace(shape, partitions=keys, quirks=shape.quirks or ())
-            read_as.setdefault(path, file)
             found.setdefault(shape, []).append((file, fingerprint, row))
     groups = []
     for shape, results in found.items():
@@ -176,17 +174,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                 appended.append(path)
             elif (folder / path).stat().st_size > order.earlier[path][0]:
                 begun_anew.append(path)
-    read = [file for path, file in read_as.items() if file and path not in problems]
-    return Findings(groups, problems, rowless, appended, begun_anew, _heirs(order, folder, read))
-
-
-def _heirs(order: Inspect, folder: Path, read: list[Listed]) -> dict[str, list[Listed]]:
-    changed = [file for file in read if not order.listed.get(file.path, file).is_like(file)]
-    if not changed or s3.is_url(order.source):
-        return {}
-    files = list_files(order.source, folder)
-    had = {path: start for path, start in order.earlier.items() if path not in order.bare}
-    return {f.path: heirs(order.listed[f.path], f, had.get(f.path), files, folder) for f in changed}
+    return Findings(groups, problems, rowless, appended, begun_anew)
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:
@@ -194,9 +182,7 @@ def hash_whole(path: str, folder: Path) -> Hashed:
         return Hashed(file, digest)
 
 
-def _each_held(
-    order: Inspect, folder: Path, read_as: dict[str, Listed | None]
-) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
+def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
     """Objects in S3 are all fetched at once."""
 
     def is_plain(path: str) -> bool:
@@ -205,7 +191,7 @@ def _each_held(
 
     def hold(path: str) -> AbstractContextManager[Held]:
         if is_plain(path) and (path in order.earlier or order.is_unasked):
-            return _held_as_it_grows(path, folder, order, read_as)
+            return _held_as_it_grows(path, folder, order)
         is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
         return _held_still(path, folder, is_parquet=is_parquet)
 
@@ -248,26 +234,22 @@ def _held_still(
 
 
 @contextmanager
-def _held_as_it_grows(
-    path: str, folder: Path, order: Inspect, read_as: dict[str, Listed | None]
-) -> Iterator[Held]:
+def _held_as_it_grows(path: str, folder: Path, order: Inspect) -> Iterator[Held]:
     """If lines have only been added, a copy of the whole ones, so that more may come meanwhile.
 
-    So too if a log has been begun anew. But not if that was after the listing, which then lacks the
-    file that has its old lines. `read_as` is told how the file was once it had been read, or None
-    if it begins with the table's rows, and so has not been rotated.
+    So too if a log has been begun anew. No file is taken that was rotated after the listing, which
+    then lacks the file that has its old lines.
     """
 
     def is_rotated(now: Listed) -> bool:
         has_old_rows, listed = is_appended and path not in order.bare, order.listed.get(path)
-        read_as[path] = None if has_old_rows else now
-        return bool(listed and not has_old_rows and is_log and is_begun_anew(listed, now))
+        return bool(listed and not has_old_rows and came_after(listed, now, local, is_log))
 
     size, fingerprint = order.earlier.get(path, (0, ""))
     local, file = folder / path, _describe(path, folder)
     is_appended, is_log = growing.is_appended(local, size, fingerprint), path in order.logs
-    is_new_log = order.is_unasked and is_log and file.size != size
-    end = growing.lines_end(local, file.size) if is_appended or is_new_log else 0
+    is_begun_anew = order.is_unasked and is_log and file.size != size
+    end = growing.lines_end(local, file.size) if is_appended or is_begun_anew else 0
     if end > (size if is_appended else 0) and (
         end == file.size or (order.is_unasked and unfinished.may_have_writer(local))
     ):
@@ -277,16 +259,17 @@ def _held_as_it_grows(
             is_start = storage.matches(local, whole, end) and growing.lines_end(copy, end) == end
             is_start = is_start and (not is_appended or storage.matches(copy, fingerprint, size))
             now = _describe(path, folder)
-            if not is_start or now.inode != file.inode or is_rotated(now):
+            if not is_start or now.inode != file.inode:
                 raise ValueError(UNFINISHED)
+            if is_rotated(now):
+                raise ValueError(OVERTAKEN)
             yield copy, replace(file, size=end), whole
     else:
         has_grown = is_appended or fingerprint.endswith(storage.GROWN)
-        with _held_still(path, folder, whole=has_grown) as (_, still, found):
-            is_appended = is_appended and still == file
-            if is_rotated(still):
-                raise ValueError(UNFINISHED)
-            yield local, still, found + storage.GROWN * has_grown
+        with _held_still(path, folder, whole=has_grown) as (_, file, found):
+            if is_rotated(file):
+                raise ValueError(OVERTAKEN)
+            yield local, file, found + storage.GROWN * has_grown
 
 
 @contextmanager

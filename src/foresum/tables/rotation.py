@@ -1,15 +1,12 @@
-"""Signs that a file's rows have gone to another path, as when a log is rotated.
+"""Signs that a chunk's rows have gone to another path, as when a log is rotated.
 
-If that happens between a listing and the file's reading, the listing lacks the old lines. A
-worker names the files that may now have them, its `heirs`, and the survey sees if it listed those.
-
-If the file is then unreadable, its old chunk must not count beside the copy. A rename is known by
-its inode, and a copy by its first bytes.
+A name or an inode, which is soon reused, is only a reason to wait for the next listing. A chunk is
+given up only for a file that begins with its bytes.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 
 import pyarrow as pa
 from msgspec import Struct
@@ -32,50 +29,32 @@ class FindStarts(Struct, frozen=True):
 
 def is_begun_anew(was: Listed, now: Listed) -> bool:
     """Whether it is shorter, or is another file."""
-    return now.size < was.size or _is_other(was, now)
+    return now.size < was.size or bool(was.inode and now.inode and was.inode != now.inode)
 
 
-def heirs(
-    listed: Listed, now: Listed, had: Start | None, files: Iterable[Listed], folder: Path
-) -> list[Listed]:
-    """Those of the source's files that may have the lines that a changed one had when `listed`.
+def came_after(listed: Listed, now: Listed, path: Path, is_log: bool) -> bool:
+    """Whether the file at that local path may have been rotated since it was listed.
 
-    A file that is only replaced or appended to must not wait for others to stop arriving. So unless
-    it has been truncated, an heir needs a sign: its inode, its name, or the rows that it `had`.
+    One that is no log may just have been replaced, and a truncated one may have its size again.
+    Then only a newer file that is named after it tells.
     """
-    own, is_replaced = PurePosixPath(listed.path), _is_other(listed, now)
-
-    def has_sign(file: Listed) -> bool:
-        name = PurePosixPath(file.path).name
-        if is_replaced and (file.inode == listed.inode or _compression(file.path)):
-            return True
-        if (now.size < listed.size and not is_replaced) or (
-            name != own.name and name.startswith(own.stem)
-        ):
-            return True
-        return bool(had and had[0] <= listed.size and _begins(folder / file.path, [had]))
-
-    newer = (f for f in files if f.stamp >= listed.stamp and f.path != listed.path)
-    return [f for f in newer if (f.size >= listed.size or _compression(f.path)) and has_sign(f)]
+    if is_log and is_begun_anew(listed, now):
+        return True
+    if now.stamp == listed.stamp or path.parent.stat().st_ctime_ns <= listed.stamp:
+        return False
+    for other in path.parent.iterdir():
+        if other != path and other.name.startswith(path.stem):
+            with suppress(FileNotFoundError):
+                if other.stat().st_ctime_ns > listed.stamp:
+                    return True
+    return False
 
 
-def has_newcomer(files: list[Listed], listing: list[Listed], changed: list[Listed]) -> bool:
-    """Whether the listing lacks one of these. One that it had as `changed` may have grown since."""
-    listed, busy = ({file.path: file for file in each} for each in (listing, changed))
-
-    def is_listed(file: Listed) -> bool:
-        if file.path in busy:
-            return not is_begun_anew(busy[file.path], file)
-        return file.path in listed and listed[file.path].is_like(file)
-
-    return not all(map(is_listed, files))
-
-
-def renamed(chunks: Mapping[str, Chunk], changed: Mapping[str, list[Listed]]) -> dict[str, str]:
-    """Of the paths that now have another file: where their chunk's own has gone."""
+def renamed(chunks: Mapping[str, Chunk], changed: Mapping[str, list[Listed]]) -> set[str]:
+    """The paths that now have another file, while their chunk's inode is at another path."""
     places = {(h, file.inode): file.path for h, files in changed.items() for file in files}
     return {
-        path: places[holder, inode]
+        path
         for path in {file.path for files in changed.values() for file in files} & chunks.keys()
         for holder, _, inode in chunks[path].copies
         if inode and places.get((holder, inode), path) != path
@@ -99,24 +78,16 @@ def _begins(path: Path, starts: Collection[Start]) -> list[Start]:
 
     def within(text: Path) -> list[Start]:
         whole = text.stat().st_size
-        return [
-            (size, fingerprint)
-            for size, fingerprint in starts
+        found = {
+            (size, storage.fingerprint(text, is_grown, size) + storage.GROWN * is_grown)
+            for size, is_grown in {(size, each.endswith(storage.GROWN)) for size, each in starts}
             if size == whole or (size < whole and growing.lines_end(text, size) == size)
-            if storage.matches(text, fingerprint, size)
-        ]
+        }
+        return [start for start in starts if start in found]
 
     with suppress(OSError, pa.ArrowException):
-        if compression := _compression(path.name):
+        if compression := COMPRESSIONS.get(path.suffix.lower()):
             with growing.start_of(path, max(starts)[0], compression) as text:
                 return within(text)
         return within(path)
     return []
-
-
-def _is_other(was: Listed, now: Listed) -> bool:
-    return bool(was.inode and now.inode and was.inode != now.inode)
-
-
-def _compression(path: str) -> str | None:
-    return COMPRESSIONS.get(PurePosixPath(path.lower()).suffix)

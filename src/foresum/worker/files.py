@@ -68,8 +68,7 @@ def handlers(host: WorkerHost) -> Handlers:
                 return Findings([], {path: f"cannot read {path}: {error}" for path in order.paths})
         each = [await inspect_all(replace(order, paths=[path]), True) for path in order.paths]
         problems = {path: why for found in each for path, why in found.problems.items()}
-        heirs = {path: files for found in each for path, files in found.heirs.items()}
-        return Findings([group for found in each for group in found.groups], problems, heirs=heirs)
+        return Findings([group for found in each for group in found.groups], problems)
 
     return {
         Look: watches.look,

@@ -29,8 +29,10 @@ from foresum.model.purge import Purge, purge_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import misreading, proving, s3
+from foresum.tables.inspection import OVERTAKEN
 
 MOST_WARNINGS = 10
+MOST_LISTINGS = 4
 TURN_SECONDS = 1.0
 EAGER_BYTES, EAGER_OBJECTS = 64 << 10, 8
 OF_A_VERSION = (
@@ -190,8 +192,19 @@ class Refresher:
         return replace(entry, places=places, refresh_problem=found.problem)
 
     async def _resurvey(self, entry: Entry, forget_absent: bool) -> Surveyed:
+        """It lists again if a file may have been rotated, and then reads only what is left."""
+        table, places = await self.table(entry), await self.places(entry)
+        for _ in range(MOST_LISTINGS):
+            found = await self._resurvey_once(entry, table, places, forget_absent)
+            if not any(OVERTAKEN in why for why in found.left_out):
+                break
+            table, places = found.table, found.places
+        return found
+
+    async def _resurvey_once(
+        self, entry: Entry, before: Table, places: Places, forget_absent: bool
+    ) -> Surveyed:
         source, workers, looker = entry.source, self._workers, self.looker
-        before, places = await self.table(entry), await self.places(entry)
         awaited = surveying.expected(source, before, places) if forget_absent else ()
         await surveying.await_workers(workers, awaited)
         looks = await looker.look_thoroughly(source, places)

@@ -150,9 +150,10 @@ def refuse_far_times(
 ) -> None:
     """Refuse times that nanoseconds do not reach, where the ranges of `before` show them."""
     fine = {c.name.lower(): c.type for c in after if c.type in IN_MICROSECONDS}
+    known = set(summaries.column_names)
     for i, column in enumerate(before):
         kind = fine.get(column.name.lower(), column.type)
-        ends = [end for end in (f"min{i}", f"max{i}") if end in summaries.column_names]
+        ends = [end for end in (f"min{i}", f"max{i}") if end in known]
         for end in ends if kind != column.type and is_moment(column.type) else ():
             far = f"SELECT {is_far(end)} FROM summaries"
             flags = engine.query(far, summaries=summaries.select([end]))[0].to_pylist()

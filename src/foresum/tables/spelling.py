@@ -37,6 +37,8 @@ WINTER_ZONES = {"PST": "Etc/GMT+8", "WET": "UTC", "[CM]ET": "Etc/GMT-1", "EET": 
 """Names of standard times, which DuckDB takes for regions. In summer they could mean either."""
 SURE_DIGITS = 15
 """A DOUBLE keeps any number of this many digits."""
+CHOSEN_AT_ONCE = 32
+"""Columns in one query. The time that DuckDB takes to plan it grows with their square."""
 
 
 class Spelling(NamedTuple):
@@ -220,6 +222,10 @@ def choose(
     lists = [
         f"[{', '.join(fits(field, spelling) for spelling in spellings[:-1])}]::BOOLEAN[] AS c{i}"
         for i, (field, spellings) in enumerate(zip(fields, options, strict=True))
+        if len(spellings) > 1
     ]
-    (found,) = engine.query(f"SELECT count(*), {', '.join(lists)} FROM {rows}").to_pylist()
-    return [spellings[[*found[f"c{i}"], True].index(True)] for i, spellings in enumerate(options)]
+    found: dict[str, list[bool]] = {}
+    for start in range(0, len(lists), CHOSEN_AT_ONCE):
+        items = ", ".join(lists[start : start + CHOSEN_AT_ONCE])
+        found |= engine.query(f"SELECT count(*), {items} FROM {rows}").to_pylist()[0]
+    return [each[[*found.get(f"c{i}", ()), True].index(True)] for i, each in enumerate(options)]

@@ -21,6 +21,9 @@ from foresum.tables.schema import UNTYPED, is_ordered
 from foresum.tables.spelling import DECIMAL_POINT, TEXT, Spelling, choose, fits, parsed
 
 PROPOSING_ROWS, STREAMED_ROWS = 2048, 8192
+SUMMARISED_AT_ONCE = 200
+"""Columns in one reading. The time that DuckDB takes to plan it grows with their square."""
+_OF_ANY_TEXT = ("spans_lines", "has_total")
 DECIMAL_DIGITS = 38
 PLAIN_TOTAL = r"(?i)\W*((grand |sub-?)?totals?|sum)\W*"
 """No product is named so, as one may be `X Total`."""
@@ -121,8 +124,19 @@ class TextFile:
             yield from batch[0].to_pylist()
 
     def _summarise(self, chosen: list[Spelling], options: list[list[Spelling]]) -> Summary:
+        summary: Summary = {}
+        for start in range(0, len(chosen), SUMMARISED_AT_ONCE):
+            some = range(len(chosen))[start : start + SUMMARISED_AT_ONCE]
+            part = self._summarise_some(some, chosen, options)
+            summary |= part | {flag: True for flag in _OF_ANY_TEXT if summary.get(flag)}
+        return summary
+
+    def _summarise_some(
+        self, some: range, chosen: list[Spelling], options: list[list[Spelling]]
+    ) -> Summary:
         outputs = ['count(*) AS "rows"']
-        for i, (field, one) in enumerate(zip(self.fields, chosen, strict=True)):
+        for i in some:
+            field, one = self.fields[i], chosen[i]
             value = parsed(field, one)
             outputs += [f"{fits(field, one)} AS fits{i}", f"count(*) - count({value}) AS nulls{i}"]
             if one.type == UNTYPED:
@@ -138,7 +152,7 @@ class TextFile:
                 value = f"nullif({value}, 'nan')"
             if is_ordered(one.type):
                 outputs += [f"min({value}) AS min{i}", f"max({value}) AS max{i}"]
-        texts = [field for field, one in zip(self.fields, chosen, strict=True) if one == TEXT]
+        texts = [self.fields[i] for i in some if chosen[i] == TEXT]
         if self._is_csv and texts:
             has_break = " OR ".join(f"contains({f}, chr({c}))" for f in texts for c in (10, 13))
             outputs.append(f"bool_or({has_break}) AS spans_lines")

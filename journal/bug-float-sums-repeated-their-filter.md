@@ -7,6 +7,6 @@
 **Cause:** An exact sum of floats is six sums of parts, and each had a copy of the `FILTER`. DuckDB's memory grows with the square of
 the number of filtered aggregates.
 
-**Fix:** The parts take the condition in a `CASE`. Several hundred filtered aggregates that a query has itself can still fail so.
+**Fix:** The parts take the condition in a `CASE`.
 
 **Test:** `test_the_parts_of_a_sum_of_floats_do_not_repeat_its_filter`, in `tests/sql/test_nested.py`.

@@ -14,6 +14,7 @@ import pytest
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.statements import read_statement
+from foresum.sql import table_names
 from foresum.sql.staging import cut_up
 from tests.differential.nested import LARGE, fails_alike, write_tables
 from tests.differential.nesting import spelled
@@ -287,3 +288,55 @@ def test_a_correlated_subquery_in_a_sum_of_floats_is_not_run_for_each_part(place
     script = cut_up(desk.engine, Request(sql), {}, desk.lookups, {}, 0.0)
     assert script.rest.count("b.k = a.k") <= 2  # one is never evaluated
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False, least=0)
+
+
+@pytest.mark.parametrize("table", ["upload", "(SELECT k, id, zip FROM events GROUP BY ALL)"])
+def test_a_pivot_of_many_columns_keeps_each_measure(places, table):
+    desk, duck = places
+    measures = "sum(id), count(*), avg(id / 4), min(id::TEXT), count(zip), max(zip)"
+    values = ", ".join(map(str, range(1, 16)))
+    rows = f"(SELECT k, id, zip, id % 14 AS day FROM {table})"
+    sql = f"FROM {rows} PIVOT ({measures} FOR day IN ({values}) GROUP BY k)"
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
+@pytest.mark.parametrize(
+    "measure",
+    [
+        *("sum(id)", "count(*)", "max(zip)"),
+        pytest.param("first(id)", marks=pytest.mark.xfail(reason="it does not skip nulls")),
+    ],
+)
+def test_a_pivot_of_a_lookup_has_no_filter_for_each_value(places, measure):
+    """DuckDB's memory grows with the square of their number, and 365 pass a worker's ceiling."""
+    desk, _ = places
+    sql = f"FROM upload PIVOT ({measure} FOR id IN {tuple(range(100))} GROUP BY k)"
+    assert "FILTER" not in cut_up(desk.engine, Request(sql), {}, desk.lookups, {}, 0.0).rest
+
+
+@pytest.mark.parametrize(
+    "items",
+    [
+        "k, zip AS k0, (SELECT count(*) FROM tiers t WHERE t.k = k0)",
+        "zip AS x, k AS k0, (SELECT count(*) FROM tiers t WHERE t.k >= k0 AND x > 3)",
+        "zip AS k1, k AS k0, (SELECT count(*) FROM tiers t WHERE t.k >= k0 AND k1 > 3)",
+        "zip, k, count(*) AS a0, (SELECT count(*) FROM upload WHERE id < a0)",
+    ],
+)
+def test_a_subquery_uses_an_alias_that_is_one_of_our_own_names(places, items):
+    (desk, duck), sql = places, f"SELECT {items} FROM events GROUP BY zip, k"
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
+def test_an_array_of_a_subquery_is_refused_by_its_own_name():
+    with pytest.raises(QueryError, match=r"^ARRAY\(SELECT \.\.\.\) is not supported. Write"):
+        table_names("SELECT ARRAY(SELECT k FROM tiers ORDER BY k)")
+    with pytest.raises(QueryError, match=r"^A column by #"):
+        table_names("SELECT #1 FROM tiers")
+
+
+@pytest.mark.xfail(raises=QueryError, strict=True, reason="the outer star is not spelled out")
+def test_a_lateral_subquery_has_the_star_of_a_large_table(places):
+    desk, duck = places
+    sql = "SELECT count(*), sum(x.k) FROM events t, LATERAL (SELECT t.*) x"
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)

@@ -50,6 +50,8 @@ def check(query: Node, also: Set[str] = frozenset()) -> None:
 
 def _check_listed(kind: str, listed: set[str], node: Node) -> None:
     if kind not in listed:
+        if kind == "POSITIONAL_REFERENCE" and not node["query_location_length"]:  # the parser's own
+            raise unsupported("ARRAY(SELECT ...)", hint="Write (SELECT list(x) FROM ...).")
         raise unsupported(_SPELLINGS.get(kind, kind), place(node))
 
 

@@ -9,6 +9,7 @@ from copy import deepcopy
 
 from foresum.sql.alike import sort_by, sorts_of
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed
+from foresum.sql.filters import spare_filters
 from foresum.sql.lists import is_over_sorted, order_lists
 from foresum.sql.parse import Node, is_table, walk
 from foresum.sql.picks import settle_picks
@@ -52,6 +53,7 @@ def settle_finished(drafter: Drafter, query: Node) -> None:
             break_ties(drafter, each, unread.get(id(each), frozenset()))
             if each["type"] == "SELECT_NODE":
                 make_exact(drafter, each)
+                spare_filters(drafter, each)
 
 
 def _selects(query: Node) -> list[Node]:

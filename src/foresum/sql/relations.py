@@ -160,12 +160,12 @@ def _given(sql: str, paths: list[Path], values: dict[Path, Expr]) -> Expr:
     items, members = [], defaultdict(list)
     for path in paths:
         members[path[0]].append(path)
-    for name, own in members.items():
+    for own in members.values():
         fields = ", ".join(f"{verbatim(quote(path[-1]))} := {{}}" for path in own)
-        items.append(
-            f"{f'struct_pack({fields})' if own[0][1:] else '{}'} AS {verbatim(quote(name))}"
-        )
-    scope = f"(SELECT {', '.join(items) or 1}) AS _outer"
+        items.append(f"struct_pack({fields})" if own[0][1:] else "{}")
+    # As aliases in the select list, the names could hide those that the values use, such as `k0`.
+    names = f"({verbatim(', '.join(map(quote, members)))})" if members else ""
+    scope = f"(SELECT {', '.join(items) or 1}) AS _outer{names}"
     args = tuple(values[path] for own in members.values() for path in own)
     return Expr("form", f"(SELECT _inner.* FROM {scope}, ({verbatim(sql)}) AS _inner)", args)
 

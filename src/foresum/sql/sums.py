@@ -34,7 +34,7 @@ def make_exact(drafter: Drafter, select: Node) -> None:
     for call in list(outermost(clauses(select), is_aggregate)):
         if call["function_name"].lower() in _WEIGHTED:
             _spell_out(drafter, call)
-    for call in list(outermost(clauses(select), lambda n: is_aggregate(n) or _is_rounded(n))):
+    for call in list(outermost(clauses(select), lambda n: is_aggregate(n) or is_rounded(n))):
         name = call["function_name"].lower()
         args = [argument["expression"] for argument in call["arguments"]]
         if name == ROUNDED_SUM and len(args) == 3 and _is_listed(*args[:2]):
@@ -96,12 +96,12 @@ def roughly(query: Node, results: set[str]) -> Node:
     for select in walk(query):
         tables = walk(select.get("from_table", {}))
         if any(table.get("table_name") in results for table in tables):
-            for call in list(outermost(clauses(select), _is_rounded)):
+            for call in list(outermost(clauses(select), is_rounded)):
                 become(call, call["arguments"][0]["expression"] | {"alias": call["alias"]})
     return query
 
 
-def _is_rounded(node: Node) -> bool:
+def is_rounded(node: Node) -> bool:
     return node.get("function_name") in (ROUNDED_SUM, ROUNDED_PARTS, ROUNDED_OR_PLAIN)
 
 

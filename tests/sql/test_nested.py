@@ -15,6 +15,7 @@ from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.statements import read_statement
 from foresum.sql import table_names
+from foresum.sql.drafting import Drafter
 from foresum.sql.staging import cut_up
 from tests.differential.nested import LARGE, fails_alike, write_tables
 from tests.differential.nesting import spelled
@@ -340,3 +341,15 @@ def test_a_lateral_subquery_has_the_star_of_a_large_table(places):
     desk, duck = places
     sql = "SELECT count(*), sum(x.k) FROM events t, LATERAL (SELECT t.*) x"
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
+def test_the_sums_of_a_wide_pivot_over_a_padded_join_are_typed_together(places, monkeypatch):
+    """Each binding is of the whole FROM, which has a column for each of them."""
+    (desk, duck), bound, columns = places, [], Drafter.columns
+    monkeypatch.setattr(Drafter, "columns", lambda d, query: bound.append(1) or columns(d, query))
+    rows, counts = "(SELECT k, zip, id FROM tiers LEFT JOIN events USING (k))", []
+    for values in (1, 2), tuple(range(20)):
+        sql = f"FROM {rows} PIVOT (sum(id) FOR zip IN {values} GROUP BY k)"
+        assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+        counts.append(len(bound) - sum(counts))
+    assert counts[1] < counts[0] + 18

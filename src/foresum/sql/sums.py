@@ -34,14 +34,17 @@ def make_exact(drafter: Drafter, select: Node) -> None:
     for call in list(outermost(clauses(select), is_aggregate)):
         if call["function_name"].lower() in _WEIGHTED:
             _spell_out(drafter, call)
-    for call in list(outermost(clauses(select), lambda n: is_aggregate(n) or is_rounded(n))):
+    calls = list(outermost(clauses(select), lambda n: is_aggregate(n) or is_rounded(n)))
+    source = select["from_table"]
+    types = _types_of_columns(drafter, calls, source)
+    for call in calls:
         name = call["function_name"].lower()
         args = [argument["expression"] for argument in call["arguments"]]
         if name == ROUNDED_SUM and len(args) == 3 and _is_listed(*args[:2]):
             exact = _exact(drafter, args[0], args[2])
         elif name not in (*SUMS, *MEANS) or len(args) != 1:
             continue
-        elif (kind := _type_of(drafter, args[0], select["from_table"])) in FLOATS:
+        elif (kind := types.get(id(args[0])) or _type_of(drafter, args[0], source)) in FLOATS:
             exact = _rounded_once(drafter, call)
         elif kind is None:
             floats = drafter.value(f"f({IF_FLOAT}(_0))", deepcopy(args[0]))["arguments"]
@@ -103,6 +106,21 @@ def roughly(query: Node, results: set[str]) -> Node:
 
 def is_rounded(node: Node) -> bool:
     return node.get("function_name") in (ROUNDED_SUM, ROUNDED_PARTS, ROUNDED_OR_PLAIN)
+
+
+def _types_of_columns(drafter: Drafter, calls: list[Node], source: Node) -> dict[int, str]:
+    """By the id of each bare column that is summed, from one binding. Nothing, if that fails."""
+    sums = (call for call in calls if call["function_name"].lower() in (*SUMS, *MEANS))
+    args = (argument["expression"] for call in sums for argument in call["arguments"])
+    bare = [arg for arg in args if arg["class"] == "COLUMN_REF"]
+    if len(bare) < 2:
+        return {}
+    items = ", ".join(f'{slot} AS "#{i}"' for i, slot in enumerate(slots(bare, 1)))
+    try:
+        columns = drafter.columns(drafter.query(f"SELECT {items} FROM _0", source, *bare))
+    except QueryError:
+        return {}
+    return {id(arg): column.type for arg, column in zip(bare, columns, strict=True)}
 
 
 def _type_of(drafter: Drafter, value: Node, source: Node) -> str | None:

@@ -8,5 +8,6 @@
 one value, so one row in some hundreds comes that near.
 
 **Fix.** If the sum is smaller than the largest value, each is allowed only the rounding of its own digits, and the sum 0.1% more.
+An independent check found that zeros which pad a rounded value let a true total through, so they do not count.
 
 **Test.** `test_scores_that_cancel_have_a_total_only_within_their_own_rounding` in `tests/tables/test_doubtful_rows.py`.

@@ -516,3 +516,21 @@ SELECT GROUPING() AS g, k, count(*) FROM events GROUP BY CUBE (zip, k, zip), 1 +
 
 -- GROUPING of no arguments leaves out the subtotals
 SELECT sum(n) FROM (SELECT count(*) AS n FROM events GROUP BY CUBE (k, zip) HAVING GROUPING() = 0);
+
+-- a mean of floats that has a subquery of the same groups
+WITH c AS (SELECT k, sum(price::DOUBLE) AS s FROM events GROUP BY k)
+  SELECT avg(abs(s - (SELECT avg(s) FROM c))) FROM c;
+
+-- a sum of floats that has a subquery of the same groups in its filter
+WITH c AS (SELECT k, count(*) AS n FROM events GROUP BY k)
+  SELECT sum(pow(n / (SELECT sum(n) FROM c), 2)) FILTER (n >= (SELECT min(n) FROM c)) FROM c;
+
+-- a sum of a lookup's floats that has a subquery of a large table
+SELECT sum(price::DOUBLE * (SELECT count(*) FROM events)) FROM upload;
+
+-- a sum of a lookup's floats that has a subquery of a large table's keys
+SELECT sum(price::DOUBLE) FILTER (k IN (SELECT k FROM events GROUP BY k)) FROM upload;
+
+-- picks and lists that have a subquery of the same groups
+WITH c AS (SELECT k, count(*) AS n FROM events GROUP BY k)
+  SELECT list(n + (SELECT max(n) FROM c) ORDER BY k), arg_max(n * (SELECT min(n) FROM c), n) FROM c;

@@ -78,6 +78,12 @@ def test_scores_that_cancel_have_a_total_only_within_their_own_rounding(engine, 
             table_of(engine, tmp_path, text)
 
 
+def test_zeros_that_pad_rounded_values_excuse_no_total(engine, tmp_path):
+    rows = "".join(f"d,{x:.4f}\n" for x in (41.2, -37.86, 12.11, -20.01, 8.49, -1.31))
+    with pytest.raises(TableError, match="row of totals"):
+        table_of(engine, tmp_path, f"desk,pnl\n{rows}Total,2.6400\n")
+
+
 @pytest.mark.xfail(reason="its bytes are also those of a total", raises=TableError, strict=True)
 def test_a_firm_named_total_needs_no_option(engine, tmp_path):
     assert len(contents(engine, table_of(engine, tmp_path, "k,n\nAral,1\nEsso,2\nTotal,3\n"))) == 3

@@ -18,6 +18,9 @@ from foresum.sql.parse import Node, aggregates, is_table, modifier, parse, place
 from foresum.sql.read import sort_key
 from foresum.sql.scalars import keep_steady
 
+_STAND_IN = "stands for the groups"
+"""Marks the empty query that holds their place meanwhile, as rewrites may copy it."""
+
 
 def enclose(drafter: Drafter, query: Node, table: str, flattener: Flattener) -> tuple[Block, str]:
     """The aggregation, and the whole query as SQL over its groups."""
@@ -36,13 +39,15 @@ def enclose(drafter: Drafter, query: Node, table: str, flattener: Flattener) -> 
         raise unsupported(twice, place(core["from_table"]), hint) from None
     with drafter.open():
         block.require_named(columns := drafter.columns(core))
-        become(core, drafter.query(no_rows(columns)))
+        become(core, drafter.query(no_rows(columns)) | {_STAND_IN: True})
         for node in walk(query):
             if is_table(node, table):
                 raise unsupported(twice, place(node), hint)
         keep_steady(drafter, query)
         settle_finished(drafter, query)
-    become(core, parse(drafter.engine, over_groups(block, columns, "_all_groups")))
+    groups = parse(drafter.engine, over_groups(block, columns, "_all_groups"))
+    for stand_in in [node for node in walk(query) if _STAND_IN in node]:
+        become(stand_in, groups)
     return block, drafter.sql(query)
 
 

@@ -72,13 +72,13 @@ def _labels(file: TextFile, texts: dict[str, str], label: str) -> list[tuple[str
 
 
 def _values(file: TextFile, shape: Shape) -> Iterator[tuple[str, str, str]]:
-    """Each numeric column's name, its value, and how many digits that has after the point."""
+    """Each numeric column's name, its value, and that one's digits after the point."""
     for column, field in zip(shape.columns, file.fields, strict=True):
         if is_numeric(column.type):
             spelt = spelling.recall(shape.dialect, column.name, "DOUBLE")
             value = f"nullif({spelling.parsed(field, spelt)}::DOUBLE, 'nan')"
             digits = rf"regexp_extract({spelling.plain(field, spelt)}, '\.(\d*)', 1)"
-            yield column.name, value, f"length({digits})"
+            yield column.name, value, digits
 
 
 def _are_small(file: TextFile, shape: Shape, texts: list[str]) -> bool:
@@ -105,12 +105,13 @@ def _summed(file: TextFile, shape: Shape, texts: list[str], label: str) -> tuple
     labels = f"count_if({labelled})"
     verdicts = {}
     for name, value, digits in _values(file, shape):
-        rest, places = f"sum({value}) FILTER (NOT {labelled})", f"max({digits})"
+        rest, places = f"sum({value}) FILTER (NOT {labelled})", f"max(length({digits}))"
         own, parts = (f"count(*) FILTER ({value} != 0 AND {n} {labelled})" for n in ("", "NOT"))
         exact = f"1e-9 * abs({rest})"
         # Values that cancel have a sum which any of them may be near, so each digit counts.
         cancel = f"min({value}) < 0 AND abs({rest}) < max(abs({value})) FILTER (NOT {labelled})"
-        written = f"if({cancel}, sum(0.5 / 10 ** {digits}) + {CANCELLED} * abs({rest}), NULL)"
+        halves = f"sum(0.5 / 10 ** length(rtrim({digits}, '0')))"
+        written = f"if({cancel}, {halves} + {CANCELLED} * abs({rest}), NULL)"
         rounding = f"least(count(*) / 2 / 10 ** least({places}, 2), {written}) + {exact}"
         is_placed = f"{places} > 0 OR {labels} > 1 OR last({labelled}) OR bool_or({is_plain})"
         room = f"if({is_placed}, least({TOTAL_ERROR} * abs({rest}), {rounding}), {exact})"

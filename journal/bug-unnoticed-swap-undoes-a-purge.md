@@ -1,32 +1,21 @@
-# Erased rows returned with a folder that a purge did not know to be away (in part open)
+# Erased rows return with a folder that a purge did not know to be away (open)
 
-**Found by** reading the fixes for disks that return.
+**Found by** reading the fixes for disks that return. The tests show each case.
 
-**It showed** when the old folder was put back after the purge, and its rows were counted. The purge had made no bar.
+**It shows** when the old folder is put back after the purge, and its rows are counted. The purge makes no bar in these cases.
 
-| Case | Cause | Fix |
+| Case | Cause | What was tried, in 28cacd1 |
 | --- | --- | --- |
-| The folder was swapped and written to while its table stayed | That passed for a rewritten folder. | A survey notes each folder that has another identity and has lost files. |
-| A corrected folder from before the drop was in its place, also behind a link | An old file passed for the old folder's return. | The identity decides, and not the files' age. |
-| The table was dropped, and the worker was down or did not answer | It was never asked. | Its folders stay in the record, and it stays on the purge's list. When it returns it is asked, the bars go to any table that was added meanwhile, and the coordinators clean their disks again. |
-| The folder was not among the 64 that a drop records | It was not asked about. | If the record is full, the purge lists the source. Any other folder with no file from before the drop counts as swapped. |
+| The folder is swapped and written to while its table stays, with no refresh between | That looks like any rewritten folder. | A survey noted each folder that had another identity and had lost files. Its bar ended at the oldest file seen in the new one. |
+| A folder with files from before the drop is in its place, also behind a link | An old file is taken for the old folder's return. | The same bar, by the folder's identity and not by its files' age. It missed a folder with a file older than the erased one. |
+| The table was dropped, and the worker is down | It cannot be asked. | Its folders' names outlasted the purge, and it was asked when it returned. |
+| The table was dropped, and the folder is not among the 64 that are recorded | It is not asked about. | The purge listed the source, and barred any other folder with no file from before the drop. It missed one with older files. |
 
-A swap's bar ends at the oldest file that is seen in the new folder, then or later. A correction is newer than what it corrects, so
-the bar catches the old files and none that the purge saw. No record has a new field.
+These closed most of the leaks, but each [left out good files](bug-wider-bars-left-out-good-files.md) after ordinary use, so all were
+undone. A bar is a folder and a time, and cannot tell an erased file that returns from a corrected one that was staged before the purge.
+That needs a stored list of the files that were erased, which is a new format.
 
-**Cost.** A table has a note for each uppermost folder that was swapped, and a purge turns each into a bar of about 35 bytes. A folder
-whose files are older than all that were there, and which is moved in after the purge, must be touched. A purge keeps a dropped table's
-folder names for a worker until that returns or is forgotten.
-
-## What stays open
-
-| Case | Why the stored evidence does not do |
-| --- | --- |
-| The folder in its place has a file that is older than the erased one | A bar is a folder and a time. One that caught the erased file would also leave out the files that are there, from any later table. After a drop nothing tells this case from that of a corrected folder, so the purge cannot refuse just this one. It needs a stored list of the files that a bar spares. |
-| A folder that the drop had no room for is swapped for one with files from before the drop | Its old identity is stored nowhere, and its files are as old as those of any untouched folder. To bar all such folders would leave a bar for each partition. It needs the whole list in a blob, which is a new format. |
-| A name has 4,096 bars and notes already | Bars are never lifted and lie in one record of the ledger, so further swaps are not noted. |
-
-A folder that is moved away with nothing in its place is a deletion, as it always was.
-
-**Tests.** `tests/purge/test_swapping.py`. The first two open cases are expected to fail there, and the third in
-`tests/tables/test_mount_notes.py`.
+**Tests,** expected to fail, in `tests/purge/test_swapping.py`: `test_a_folder_is_swapped_and_written_to_while_its_table_stays`,
+`test_a_swapped_partition_is_noticed_by_a_table_that_follows_its_source`, `test_a_folder_with_older_files_is_in_its_place`,
+`test_a_folder_whose_files_are_older_than_the_erased_one_is_in_its_place`, `test_a_folder_goes_while_its_worker_is_down` and
+`test_one_of_many_folders_goes_after_the_drop`.

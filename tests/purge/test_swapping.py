@@ -7,7 +7,6 @@ from contextlib import contextmanager
 
 import pytest
 
-import foresum
 from faults.decoding import files_with
 from faults.inject import paused
 from tests.purge import test_leftovers
@@ -99,6 +98,7 @@ def test_a_corrected_folder_is_moved_in_after_the_purge(swapped):
     assert swapped.emails() == ["kept", "own"]
 
 
+@known_issue("a swapped folder that has files passes for a rewritten one")
 @pytest.mark.parametrize("then", ["stays", "replaced", "dropped", "added_again"])
 def test_a_folder_is_swapped_and_written_to_while_its_table_stays(swapped, then):
     table = swapped.add()
@@ -119,6 +119,7 @@ def test_a_folder_is_swapped_and_written_to_while_its_table_stays(swapped, then)
     assert swapped.emails() == ["own"]
 
 
+@known_issue("a swapped folder that has files passes for a rewritten one")
 def test_a_swapped_partition_is_noticed_by_a_table_that_follows_its_source(cluster, swapped):
     put(swapped.folder / "day=1/b.parquet", [ERASED])
     (swapped.folder / "b.parquet").unlink()
@@ -154,6 +155,7 @@ def test_a_swap_bars_no_file_that_was_there_at_the_purge(swapped, then):
     assert swapped.emails() == ["kept", "own"] + [ERASED] * (then == "undone")
 
 
+@known_issue("a file from before the drop is taken for the old folder's return")
 @pytest.mark.parametrize("how", ["moved", "linked"])
 def test_a_folder_with_older_files_is_in_its_place(swapped, how):
     swapped.correct(swapped.other)
@@ -181,21 +183,17 @@ def test_a_folder_whose_files_are_older_than_the_erased_one_is_in_its_place(swap
     assert ERASED not in swapped.emails()
 
 
-@pytest.mark.parametrize("then", ["returns", "added", "purged_again"])
-def test_a_folder_goes_while_its_worker_is_down(swapped, then):
+@known_issue("a worker that is down is not asked about a dropped table's folders")
+def test_a_folder_goes_while_its_worker_is_down(swapped):
     swapped.add().drop()
     with swapped.down() as db:
         swapped.folder.rename(swapped.away)
         swapped.folder.mkdir()
-        for _ in range(1 + (then == "purged_again")):
-            assert purge(db, swapped.name).absent == (swapped.node.name,)
-    table = swapped.add() if then == "added" else None
+        purge(db, swapped.name)
     eventually(lambda: is_over(db, swapped.name))
-    table = table or swapped.add()
+    swapped.add()
     swapped.bring_back()
-    with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
-        table.refresh()
-    assert swapped.emails() == ["own"]
+    assert ERASED not in swapped.emails()
 
 
 @pytest.mark.parametrize("kind", ["VIEW", "TABLE"])
@@ -209,7 +207,7 @@ def test_the_name_is_no_table_of_files_when_the_worker_returns(swapped, kind):
 
 
 @pytest.mark.parametrize("is_forgotten", [False, True])
-def test_an_absent_workers_folders_are_kept_only_until_it_is_asked(cluster, swapped, is_forgotten):
+def test_a_purge_keeps_no_name_of_an_absent_workers_folder(cluster, swapped, is_forgotten):
     put(swapped.folder / (secret := f"w-folder{is_forgotten}") / "c.parquet", [ERASED])
     swapped.correct(swapped.folder)
     other = swapped.db.add_table("other", put(swapped.other / "a.parquet", ["kept"]))
@@ -225,14 +223,8 @@ def test_an_absent_workers_folders_are_kept_only_until_it_is_asked(cluster, swap
     assert swapped.emails() == ["kept"] * (not is_forgotten) + ["own"]
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        "emptied",
-        "written",
-        pytest.param("moved", marks=known_issue("a drop records only 64 of a worker's folders")),
-    ],
-)
+@known_issue("a drop records only 64 of a worker's folders")
+@pytest.mark.parametrize("how", ["emptied", "written", "moved"])
 def test_one_of_many_folders_goes_after_the_drop(swapped, how):
     for number in range(66):
         put(swapped.folder / f"{number}/c.parquet", ["kept"])
@@ -251,7 +243,14 @@ def test_one_of_many_folders_goes_after_the_drop(swapped, how):
     assert swapped.emails() == ["kept"] * 66 + ["own"]
 
 
-@pytest.mark.parametrize("how", ["broken", "bare", "forgotten"])
+@pytest.mark.parametrize(
+    "how",
+    [
+        pytest.param("broken", marks=known_issue("a broken link passes for a deletion")),
+        "bare",
+        "forgotten",
+    ],
+)
 def test_two_purges_while_a_linked_disk_is_away(swapped, how):
     swapped.link()
     table = swapped.add()
@@ -279,3 +278,68 @@ def test_a_linked_disk_is_written_to_elsewhere_between_two_purges(swapped):
     purge(swapped.db, swapped.name)
     swapped.bring_back()
     assert ERASED not in swapped.emails()
+
+
+@pytest.mark.parametrize("then", ["purged", "widened", "down"])
+def test_a_folder_beside_the_source_is_written_anew_with_their_parent(cluster, swapped, then):
+    db, name, parent = swapped.db, swapped.name, swapped.folder
+
+    def write_anew():
+        parent.rename(swapped.away)
+        for year in "2026", "2027":
+            swapped.correct(parent / year, [year])
+
+    put(parent / "2027/a.parquet", [ERASED])
+    put(cluster.nodes[1].folder / f"chunks/{name}/2027/c.parquet", ["own"])
+    table = db.add_table(name, f"workers:{name}/2027", samples=False, pinned=True)
+    if then == "down":
+        table.drop()
+        with swapped.down():
+            write_anew()
+            purge(db, name)
+        eventually(lambda: is_over(db, name))
+    else:
+        write_anew()
+        table.refresh()
+        if then == "widened":
+            swapped.add()
+        purge(db, name)
+        if then == "widened":
+            table.drop()
+    assert swapped.emails() == ["2026", "2027", "own", "own"]
+
+
+def test_a_staged_folder_takes_the_place_of_one_of_many_partitions(swapped):
+    for day in range(66):
+        put((last := swapped.folder / f"day={day:02}") / "c.parquet", ["kept"])
+    (swapped.folder / "b.parquet").rename(last / "c.parquet")
+    swapped.correct(swapped.other)
+    swapped.add().drop()
+    (last / "c.parquet").unlink()
+    purge(swapped.db, swapped.name)
+    swapped.other.rename(last)
+    assert swapped.emails() == ["kept"] * 66 + ["own"]
+
+
+def test_a_broken_link_is_pointed_at_a_staged_folder_after_the_purge(swapped):
+    link = swapped.folder
+    swapped.link()
+    swapped.correct(swapped.other)
+    swapped.add().drop()
+    shutil.rmtree(swapped.folder)
+    purge(swapped.db, swapped.name)
+    link.unlink()
+    link.symlink_to(swapped.other)
+    assert swapped.emails() == ["kept", "own"]
+
+
+def test_a_staged_folder_is_moved_in_when_its_worker_has_returned(swapped):
+    swapped.correct(swapped.other)
+    swapped.add().drop()
+    with swapped.down() as db:
+        swapped.folder.rename(swapped.away)
+        swapped.folder.mkdir()
+        purge(db, swapped.name)
+    eventually(lambda: is_over(db, swapped.name))
+    swapped.other.rename(swapped.folder)
+    assert swapped.emails() == ["kept", "own"]

@@ -8,10 +8,10 @@ import psutil
 import pytest
 
 from foresum.coordinator.catalog.barring import Past, at_first, key_for, on_lost
-from foresum.coordinator.catalog.mounting import MOST_SWAPS, about, not_back, still_unmounted
+from foresum.coordinator.catalog.mounting import about, not_back, still_unmounted
 from foresum.model.entry import Places
 from foresum.tables import Listed
-from foresum.tables.mounts import CheckFolders, Folders, check_folders
+from foresum.tables.mounts import CheckFolders, check_folders
 
 
 def test_a_mount_point_that_is_written_to_at_once_is_lost_until_it_is_mounted(
@@ -109,27 +109,6 @@ def test_a_file_under_a_bare_mount_point_ends_a_bar_only_if_it_came_after_the_dr
     seen = {"w": [Listed("t/hidden", 1, 2 * 10**9), Listed("t/new", 1, 6 * 10**9)]}
     assert on_lost(lost, seen, began=9.0) == {key_for("w", "t/"): 9.0}
     assert on_lost(lost, seen, began=9.0, ended=4.0) == {key_for("w", "t/"): pytest.approx(6.0)}
-
-
-def notes_of_a_swap(held, now, barred=()):
-    reply = Folders({}, {}, swapped=["t", "t/a", "t/b"])
-    seen = SimpleNamespace(files=now, gone=[], is_whole=True)
-    return still_unmounted(Places(barred=dict(barred)), {"w": reply}, {"w": held}, {"w": seen})
-
-
-def test_only_the_swaps_that_cover_a_lost_file_are_noted():
-    held = [Listed("t/a/x", 1, 10), Listed("t/b/x", 1, 20)]
-    assert notes_of_a_swap(held, held) == {}
-    assert notes_of_a_swap(held, [Listed("t/a/x", 1, 30), Listed("t/b/x", 1, 40)]) == {
-        "w": {"t/.": 29}
-    }
-    assert notes_of_a_swap(held, [held[0], Listed("t/b/x", 1, 40)]) == {"w": {"t/b/.": 39}}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bars must fit one record")
-def test_a_swap_is_noted_however_many_bars_there_are():
-    barred = {key_for("w", f"{n}/"): 1.0 for n in range(MOST_SWAPS)}
-    assert notes_of_a_swap([Listed("t/a/x", 1, 10)], [Listed("t/a/x", 1, 30)], barred)
 
 
 @pytest.mark.xfail(

@@ -52,8 +52,7 @@ class Places(Struct, frozen=True):
     """The holders that were given up as gone for good, and have listed no file since."""
     unmounted: dict[str, dict[str, int]] = {}
     """By worker, the folders and trees (`a/`) lost with a disk, and the newest stamp in each.
-    A tree that was a real mount point is also there as `a//`. One that was swapped for a tree with
-    files is there as `a/.`, with a stamp from just before the oldest of those."""
+    A tree that was a real mount point is also there as `a//`."""
     barred: dict[str, float] = {}
     """By forgotten holder or lost folder, the Unix time of a purge. Older files may be erased."""
 

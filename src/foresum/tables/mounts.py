@@ -3,8 +3,8 @@
 Both leave an empty folder. But a mount point is not the folder that was mounted on it, so each
 folder's identity is noted while it has files. Files count as deleted unless the nearest folder that
 is left of their path holds no file and is not the one that was noted, or a folder that was a mount
-point has gone altogether or is one no longer, or a link to one is broken. An empty folder in the
-place of a `key=value` one that was no mount point is a partition that has been cleared.
+point has gone altogether or is one no longer. An empty folder in the place of a `key=value` one
+that was no mount point is a partition that has been cleared.
 """
 
 import fcntl
@@ -51,7 +51,7 @@ class Folders(Struct, frozen=True):
     bared: list[str] = []
     """Those that were mount points, and are without their disks. They may show hidden files."""
     swapped: list[str] = []
-    """The noted folders in whose place another now lies, with files."""
+    """The emptied folders in whose place another now lies, with files."""
 
 
 def check_folders(order: CheckFolders, base: Path) -> Folders:
@@ -71,15 +71,19 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
         is_plain = folder + MOUNTED not in order.noted and not _is(Path.is_symlink, base / folder)
         return is_plain and "=" in Path(folder).name and is_same(str(Path(folder).parent))
 
+    swapped = []
     for folder in order.emptied:
         chain = with_parents([folder])
         nearest = next((above for above in chain if _is(Path.is_dir, base / above)), chain[-1])
-        if mounts := [each for each in chain if is_lost(each) or _is(_is_broken, base / each)]:
+        if mounts := [each for each in chain if is_lost(each)]:
             unmounted[folder] = mounts[-1]
         elif folder in order.witnesses and _is(Path.is_file, base / order.witnesses[folder]):
             unmounted[folder] = folder  # it was away only while it was listed
-        elif not (is_same(nearest) or is_cleared(nearest) or _has_files(base / nearest)):
-            unmounted[folder] = nearest
+        elif not (is_same(nearest) or is_cleared(nearest)):
+            if not _has_files(base / nearest):
+                unmounted[folder] = nearest
+            elif nearest == folder:
+                swapped.append(folder)
     holding, kept = with_parents(order.holding), with_parents(unmounted)
     identities = {folder: _identity(base / folder) for folder in holding}
     mounted = list(filter(is_mounted, holding))
@@ -93,9 +97,6 @@ def check_folders(order: CheckFolders, base: Path) -> Folders:
     bared = list(filter(is_lost, with_parents([*order.holding, *order.emptied])))
     mounted += [f for f in order.sought if is_mounted(f) and _has_files(base / f)]
     filled = [f for f in order.bare if _has_files(base / f)]
-    others = {f for f in with_parents(order.emptied) if f in order.noted and not is_same(f)}
-    others = {f for f in changed | others if set(bared).isdisjoint(with_parents([f]))}
-    swapped = sorted(f for f in others if _has_files(base / f))
     return Folders(identities, unmounted, filled, mounted, bared, swapped)
 
 
@@ -117,10 +118,6 @@ def _is(kind: Callable[[Path], bool], path: Path) -> bool:
     with suppress(PermissionError):
         return kind(path)
     return False
-
-
-def _is_broken(link: Path) -> bool:
-    return link.is_symlink() and not link.exists()
 
 
 def _only(noted: Mapping[str, int], folders: list[str]) -> dict[str, int]:

@@ -2,8 +2,7 @@
 
 The rule: a file may count unless it is old enough to have been hidden from a purge, and lies where
 that purge could not look. That is a worker which was forgotten, or a folder in which some table of
-that name had files, and whose disk was missing then, or that had been swapped for another.
-`mounting` and `former` find those folders.
+that name had files, and whose disk was missing then. `mounting` and `former` find those folders.
 
 A bar is never lifted, as the disk that has the old files may be mounted at any later time. It
 holds only for files from before the purge, so touching one has it counted. Nor does it hold for
@@ -24,14 +23,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from foresum.coordinator.catalog.looking import Differences, copy_of
-from foresum.coordinator.catalog.mounting import (
-    SWAPPED,
-    Lost,
-    folder_of,
-    scopes_of,
-    stamps_by_scope,
-    tree_of,
-)
+from foresum.coordinator.catalog.mounting import Lost, folder_of, scopes_of, stamps_by_scope
 from foresum.model.entry import Places
 from foresum.model.purge import Purge
 from foresum.model.table import Table
@@ -70,26 +62,19 @@ def on_lost(
     They were written after the disk went, so each bar ends at the first. Under a bare mount point
     they may have lain hidden instead, unless they were written since the table `ended`.
     """
-    bars, swaps = {}, {}
+    bars = {}
     for holder, scopes in lost.items():
         stamps = stamps_by_scope(seen.get(holder, ()))
-        for scope in (scope for scope in scopes if scope.endswith(SWAPPED)):
-            first = min([scopes[scope], *stamps.get(tree := tree_of(scope), ())])
-            swaps[key_for(holder, tree)] = min(began, first / 1e9 - ROUNDING)
-        for scope in (scope for scope in scopes if not scope.endswith((MOUNTED, SWAPPED))):
+        for scope in (scope for scope in scopes if not scope.endswith(MOUNTED)):
             is_bare = any(above + MOUNTED in scopes for above in with_parents([scope]))
             last = max(scopes[scope], ended * 1e9 if is_bare else 0)
             since = (stamp / 1e9 - ROUNDING for stamp in stamps.get(scope, ()) if stamp > last)
             bars[key_for(holder, scope)] = min([began, *since])
-    return joined(bars, swaps)
+    return bars
 
 
 def joined(*all_bars: Mapping[str, float]) -> dict[str, float]:
     return {key: max(bars.get(key, 0.0) for bars in all_bars) for key in chain(*all_bars)}
-
-
-def only_on(holders: Set[str], barred: Mapping[str, float]) -> dict[str, float]:
-    return {key: at for key, at in barred.items() if key.partition(WITHIN)[0] in holders}
 
 
 def wholly(barred: Iterable[str]) -> set[str]:

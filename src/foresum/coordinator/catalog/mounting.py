@@ -2,7 +2,7 @@
 
 import asyncio
 import posixpath
-from collections.abc import Collection, Iterable, Mapping, Sized
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
@@ -18,10 +18,6 @@ from foresum.tables.watching import Seen
 WITNESS_SECONDS = 2.0
 Lost = dict[str, dict[str, int]]
 """As `Places.unmounted`."""
-SWAPPED = "/."
-"""After a folder's path in `Lost`, it says that one with files has taken its place."""
-MOST_SWAPS = 4096
-"""Each leaves a bar in the ledger for good, so those of earlier purges count too."""
 
 
 async def refuse_unmounted(looker: Looker, source: str, looks: Looks) -> None:
@@ -133,44 +129,7 @@ def still_unmounted(
         reply = folders.get(holder, Folders({}, {}))
         lost = _newest_lost(reply, held.get(holder, [])) | places.unmounted.get(holder, {})
         left[holder] = not_back(lost, seen[holder].files if holder in seen else [], reply.mounted)
-        if reply.swapped and holder in seen:
-            left[holder] |= _swaps_with_losses(reply.swapped, held.get(holder, []), seen[holder])
-    return bounded(left, places.barred)
-
-
-def swaps(folders: Collection[str], files: Iterable[Listed]) -> dict[str, int]:
-    """The notes of those folders that hold some of these files, which came in others' place.
-
-    Nothing tells whether the old folder was deleted or put aside. Its note covers only what is
-    older than all of these files, so that it can bar none of them.
-    """
-    stamps = stamps_by_scope(files if folders else ())
-    return {f + SWAPPED: min(stamps[f"{f}/"]) - 1 for f in folders if f"{f}/" in stamps}
-
-
-def _swaps_with_losses(folders: list[str], held: list[Listed], seen: Seen) -> dict[str, int]:
-    """Only those that cover a file of the table which no note on a folder above them does."""
-    told = {*seen.gone, *(file.path for file in seen.files)}
-    unchanged = [] if seen.is_whole else [file for file in held if file.path not in told]
-    found, stamps = swaps(folders, [*seen.files, *unchanged]), stamps_by_scope(held)
-
-    def is_needed(scope: str) -> bool:
-        covered = max((found.get(f + SWAPPED, 0) for f in with_parents([scope])[1:]), default=0)
-        return any(covered < stamp <= found[scope] for stamp in stamps.get(tree_of(scope), ()))
-
-    return {scope: stamp for scope, stamp in found.items() if is_needed(scope)}
-
-
-def tree_of(swap: str) -> str:
-    return swap.removesuffix(SWAPPED) + "/"
-
-
-def bounded(lost: Lost, barred: Sized) -> Lost:
-    """Without the deepest swaps, if there are too many."""
-    ranks = sorted((s.count("/"), h, s) for h in lost for s in lost[h] if s.endswith(SWAPPED))
-    excess = {(holder, scope) for _, holder, scope in ranks[max(0, MOST_SWAPS - len(barred)) :]}
-    kept = {h: {s: stamp for s, stamp in lost[h].items() if (h, s) not in excess} for h in lost}
-    return {holder: scopes for holder, scopes in kept.items() if scopes}
+    return {holder: lost for holder, lost in left.items() if lost}
 
 
 def not_back(
@@ -179,8 +138,7 @@ def not_back(
     """A folder is back once it shows a file that is no newer than those which were lost.
 
     But a bare mount point may show older files, which its disk hid. So all under it stays lost
-    until it is mounted, or shows the very newest of the lost files. The note of a swap stays, but
-    never covers a file that is there.
+    until it is mounted, or shows the very newest of the lost files.
     """
     stamps = stamps_by_scope(files if lost else ())
     bare = {m for m in _marked(lost) if lost[m + MOUNTED] not in stamps.get(f"{m}/", ())}
@@ -192,11 +150,7 @@ def not_back(
             return True
         return back.isdisjoint(above) and all(s > lost[scope] for s in stamps.get(scope, ()))
 
-    return {scope: stamp for scope, stamp in lost.items() if is_away(scope)} | {
-        scope: min(stamp, min(stamps.get(tree_of(scope), [stamp + 1])) - 1)
-        for scope, stamp in lost.items()
-        if scope.endswith(SWAPPED)
-    }
+    return {scope: stamp for scope, stamp in lost.items() if is_away(scope)}
 
 
 def after_purge(lost: Lost) -> Lost:

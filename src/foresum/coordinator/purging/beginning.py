@@ -25,17 +25,17 @@ from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.workers import NAMES
-from foresum.ledger import Change, revision_of
+from foresum.ledger import Change
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.entry import FENCE, Entry, Places
-from foresum.model.errors import NotFound, TableError, Unavailable
+from foresum.model.errors import NotFound, TableError
 from foresum.model.job import EDITION, Job
 from foresum.model.lexing import statements
-from foresum.model.purge import PURGE_BEGUN, PURGE_CLEARED, Purge, Removed, purge_key, unmounted_key
+from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.synopses.census import kind_of
-from foresum.tables import ON_WORKERS, ambiguity
+from foresum.tables import ambiguity
 
 
 @dataclass
@@ -73,8 +73,6 @@ class Beginning:
         has been dropped or replaced, their files cannot be compared, so the jobs that pin it go.
         """
         name, key = purge.table, purge_key(purge.table)
-        if (unasked := await self._ask_again(purge, forgotten)) is None:
-            return set()
         old, _ = await self.entries.read(name)
         if old and old.source and old.lineage == purge.successor and has_returned:
             await self.refresher.refresh(name)
@@ -83,12 +81,12 @@ class Beginning:
             table, places = await self._taken(old)
             if purge.unseen <= table.everything:
                 emptyhanded = forgotten - table.holders
-                return purge.unlisted - unasked - (_absent(old, table, places) - emptyhanded)
+                return purge.unlisted - (_absent(old, table, places) - emptyhanded)
             new, again, _ = await self._prepare(name, purge.user, old, await self.jobs_on(name))
         elif purge.unseen:
-            new, again = None, replace(await self._of_successor(purge, forgotten), unlisted=unasked)
+            new, again = None, await self._of_successor(purge, forgotten)
         else:
-            return purge.unlisted - unasked
+            return purge.unlisted
         view = self.store.mirror.records
         if purge_of(view, key).revision == purge.revision:
             again = replace(again, removed=purge.removed)
@@ -98,42 +96,6 @@ class Beginning:
             else:
                 await self.entries.write(new, revision, *change)
         return set()
-
-    async def _ask_again(self, purge: Purge, forgotten: Set[str]) -> frozenset[str] | None:
-        """About former tables' folders. Gives who is still absent, or None if it has more to do.
-
-        The record loses the names of folders, so every coordinator must clean its disk again.
-        """
-        view, looker = self.store.mirror.records, self.refresher.looker
-        key = purge_key(purge.table)
-        expect = {each: revision_of(view, each) for each in (key, unmounted_key(purge.table))}
-        if purge_of(view, key) != purge:
-            return None
-        awaited = replace(purge, workers=purge.unlisted - forgotten)
-        bars, left, unasked = await former.at_purge(awaited, looker, view)
-        barred = barring.joined(purge.barred, barring.only_on(purge.unlisted, bars))
-        if barred != purge.barred or former.lets_go(view, purge.table, left):
-            source = purge.source if barred == purge.barred else ON_WORKERS
-            again = replace(purge, barred=barred, source=source, coordinators=self.coordinators)
-            put = _records(replace(again, revision=0)) | left | {PURGE_CLEARED: b""}
-            await self.entries.ledger.commit(expect, put)
-            return None
-        if silent := unasked & looker.workers.live.keys():
-            raise Unavailable(f"{in_brief(silent)} does not say which of its folders are there")
-        return unasked if await self._pass_on_bars(purge) else None
-
-    async def _pass_on_bars(self, purge: Purge) -> bool:
-        """To a table that was added before they were known. False if it changed meanwhile."""
-        old, revision = await self.entries.read(purge.table)
-        if not (old and old.source):
-            return True
-        places = await self.refresher.places(old)
-        barred = barring.joined(places.barred, barring.left_by(purge, old.source))
-        if barred == places.barred:
-            return True
-        blob = await self.entries.store(replace(places, barred=barred))
-        new = replace(old, places=blob, surveys=old.surveys + 1)
-        return await self.entries.write(new, revision)
 
     async def jobs_on(self, *tables: str) -> list[Job]:
         """With those that may be, as the version that would name their table is lost for good."""
@@ -159,9 +121,7 @@ class Beginning:
         view = self.store.mirror.records
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
         forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
-        purge = replace(purge, barred=last.barred if last else {})
-        bars, left, unasked = await former.at_purge(purge, self.refresher.looker, view)
-        purge = replace(purge, unlisted=unasked)
+        bars, left = await former.at_purge(purge, self.refresher.looker, view)
         purge = barring.begun(purge, last, old.source if old else "", forgotten, bars)
         if old and old.source:
             return *await self._afresh(old, purge), left
@@ -205,8 +165,7 @@ class Beginning:
         table = replace(table, layout=replace(table.layout, notes=tuple(notes.items())))
         blank = replace(old, lineage=secrets.token_hex(8), table=None, delay=None, drift=(0, ""))
         blank = replace(blank, built=0, reviewed=None, settled_until=0.0)
-        unlisted = purge.unlisted | absent
-        purge = replace(purge, workers=purge.workers | absent, unlisted=unlisted, unseen=unseen)
+        purge = replace(purge, workers=purge.workers | absent, unlisted=absent, unseen=unseen)
         new = await self.refresher.with_table(blank, table)
         return new, replace(purge, successor=new.lineage)
 

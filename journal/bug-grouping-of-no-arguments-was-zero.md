@@ -8,4 +8,7 @@
 
 **Fix.** It takes all the keys, in the order in which they first come.
 
+An independent check found the bits in another order over views and uploads. DuckDB writes a `ROLLUP` out as grouping sets, in
+which the keys may first come in another order. So the keys are now written in as arguments (`tests/sql/test_grouping.py`).
+
 **Test.** The four cases of `GROUPING` in `tests/sql/nested.sql`.

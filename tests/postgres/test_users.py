@@ -168,3 +168,13 @@ CALLED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="DuckDB pr
 def test_an_unlisted_column_of_an_outer_view_comes_first(al, column):
     sql = "SELECT count(*) FROM pg_seen s WHERE EXISTS (SELECT 1 FROM pg_small WHERE {} = 'x')"
     assert al.execute(sql.format(column)).fetchall() == [(1,)]
+
+
+def test_user_is_not_the_caller_where_it_may_be_a_hidden_column(shared_cluster, db):
+    table = db.upload("pg_partly", {"user": ["al", "bo"], "n": [1, 2]}, private=True)
+    db.grant("pg_partly", "al", without=["user"])
+    with psycopg.connect(shared_cluster.postgres_url, user="al", autocommit=True) as al:
+        with pytest.raises(psycopg.Error, match="user"):
+            al.execute("SELECT sum(n) FROM pg_partly WHERE user = 'al'")
+        assert al.execute("SELECT current_user, max(n) FROM pg_partly").fetchone() == ("al", 2)
+    table.drop()

@@ -207,6 +207,8 @@ class TableColumns(Struct, frozen=True):
     """With DuckDB's types."""
     view: str = ""
     """A view's query."""
+    is_partial: bool = False
+    """Whether the caller has been granted it only in part."""
 
 
 class ListColumns(UsersAsk[list[TableColumns]], frozen=True):

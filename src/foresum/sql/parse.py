@@ -20,6 +20,7 @@ Node = dict[str, Any]
 
 GIVEN_SCHEMAS = ("information_schema", "system")
 _ASCII_LOWER = str.maketrans(ascii_uppercase, ascii_lowercase)
+_GROUPING = "GROUPING_FUNCTION"
 OTHER_STATEMENTS = (
     "The exceptions are CREATE VIEW, CREATE TABLE AS, DROP, DESCRIBE and SHOW TABLES. "
     "To see a plan, use `foresum explain`, and to write a file, `foresum query --output`."
@@ -44,7 +45,36 @@ def parse(engine: Engine, sql: str) -> Node:
 
 def unparse(engine: Engine, query: Node) -> str:
     tree = msgspec.json.encode({"error": False, "statements": [{"node": query}]})
+    if _GROUPING.encode() in tree:
+        for node in walk(copy := msgspec.json.decode(tree)):
+            _list_keys(engine, node)
+        tree = msgspec.json.encode(copy)
     return engine.text(f"json_deserialize_sql({literal(tree.decode())})")
+
+
+def _list_keys(engine: Engine, select: Node) -> None:
+    """In each `GROUPING()`, as the keys may first come in another order once sets are spelt out."""
+    if len(select.get("group_sets", ())) < 2:
+        return
+    items = select["select_list"]
+    keys = [_behind_position(key, items) for key in select["group_expressions"]]
+    name_items(engine, [item for item in items if any(_bare_groupings(item))])
+    for call in list(_bare_groupings(select)):
+        call["children"] = [key | {"alias": ""} for key in keys]
+
+
+def _behind_position(key: Node, items: list[Node]) -> Node:
+    value = key.get("literal", {})
+    is_position = value.get("kind") == "INTEGER" and 0 < int(value["text"]) <= len(items)
+    return items[int(value["text"]) - 1] if is_position else key
+
+
+def _bare_groupings(node: Node) -> Iterator[Node]:
+    if node.get("type") == _GROUPING and not node["children"]:
+        yield node
+    for child in children(node):
+        if "cte_map" not in child:
+            yield from _bare_groupings(child)
 
 
 def keep_names(engine: Engine, query: Node, will_change: Callable[[Node], bool]) -> bool:

@@ -105,7 +105,8 @@ class Columns:
             if entry.is_lookup and entry.lookup:
                 types = await self._sql_types(entry.lookup)
                 columns = {name: types[name] for name in columns}
-            listed.append(TableColumns(entry.name, entry.rows, entry.size, columns, view))
+            partly = self._access.columns(caller, entry) is not None
+            listed.append(TableColumns(entry.name, entry.rows, entry.size, columns, view, partly))
         return listed
 
     async def hidden(self, caller: Caller, entry: Entry) -> set[str]:

@@ -114,10 +114,13 @@ async def _error(probe: list[Token], compile: Compile) -> str:
 
 
 def _listed(tokens: list[Token], tables: list[TableColumns]) -> dict[str, set[str]]:
-    """The columns of each table that it may name."""
+    """The columns of each table that it may name. One that is hidden may be `user`."""
     names = {token.name.lower() for token in tokens}
     named = (table for table in tables if table.name.lower() in names)
-    return {table.name.lower(): {name.lower() for name in table.columns} for table in named}
+    return {
+        table.name.lower(): {*map(str.lower, table.columns), *["user"] * table.is_partial}
+        for table in named
+    }
 
 
 def _disguised(tokens: list[Token], word: str) -> list[Token]:

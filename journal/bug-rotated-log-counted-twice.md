@@ -19,3 +19,6 @@ To drop every outlived chunk was rejected: jobs must fail by a damaged file's na
 
 **Test.** `test_old_rows_are_not_counted_under_both_names`, `test_old_rows_count_once_while_the_new_file_stays_unreadable`
 and `test_compressed_rows_count_once_while_the_new_file_stays_unreadable`
+
+An independent check found that the first bytes missed a gzip log that gains members, and a log whose line ends come before
+its rows. Both are now traced (`test_a_log_that_ends_in_no_line_end_is_traced`).

@@ -18,7 +18,7 @@ from foresum.coordinator.catalog.looking import Looks
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.model.entry import Places
 from foresum.model.errors import TableError
-from foresum.tables import SHARED, assembly, jsonl
+from foresum.tables import SHARED, assembly, jsonl, storage
 from foresum.tables.inspection import CLOCK_TICK, inspect
 from foresum.tables.listing import list_files
 from foresum.tables.rotation import FindStarts, find_starts
@@ -172,6 +172,23 @@ async def test_old_rows_count_once_under_an_unlike_name(engine, log, take, way, 
     found = await take(table, may_wait=False)
     assert found.table.summaries["rows"].to_pylist() == [rows]
     assert "app.jsonl" in found.problem
+
+
+@pytest.mark.parametrize(
+    ("name", "old", "more", "is_found"),
+    [
+        ("app.csv.gz", gzip.compress(b"i\n1\n"), gzip.compress(b"2\n"), True),
+        ("app.csv", b"i\n1", b"\n2", True),
+        ("app.csv", b"i\r\n1", b"\r\n2", True),
+        ("app.csv", b"i\n1", b"2\n", False),
+    ],
+    ids=["an archive", "a line end before each row", "and a return", "another value"],
+)
+def test_a_log_that_ends_in_no_line_end_is_traced(tmp_path, name, old, more, is_found):
+    (log := tmp_path / name).write_bytes(old)
+    start = len(old), storage.fingerprint(log)
+    (tmp_path / f"old-{name}").write_bytes(old + more)
+    assert find_starts(FindStarts([f"old-{name}"], {name: start}), tmp_path) == [name] * is_found
 
 
 @pytest.mark.filterwarnings("ignore:.*may differ from its files")

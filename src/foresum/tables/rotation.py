@@ -74,20 +74,26 @@ def find_starts(order: FindStarts, folder: Path) -> list[str]:
 
 
 def _begins(path: Path, starts: Collection[Start]) -> list[Start]:
-    """Those that its text begins with. None if it has gone, or is being written in an archive."""
+    """Those that it or its text begins with. None if it has gone, or is a half-written archive."""
 
-    def within(text: Path) -> list[Start]:
+    def within(text: Path, is_archive: bool = False) -> list[Start]:
         whole = text.stat().st_size
         found = {
             (size, storage.fingerprint(text, is_grown, size) + storage.GROWN * is_grown)
             for size, is_grown in {(size, each.endswith(storage.GROWN)) for size, each in starts}
-            if size == whole or (size < whole and growing.lines_end(text, size) == size)
+            if size == whole or (size < whole and (is_archive or _is_between_lines(text, size)))
         }
         return [start for start in starts if start in found]
 
     with suppress(OSError, pa.ArrowException):
         if compression := COMPRESSIONS.get(path.suffix.lower()):
             with growing.start_of(path, max(starts)[0], compression) as text:
-                return within(text)
+                return within(text) + within(path, is_archive=True)
         return within(path)
     return []
+
+
+def _is_between_lines(text: Path, at: int) -> bool:
+    with text.open("rb") as file:
+        file.seek(at)
+        return file.read(1) in b"\r\n" or growing.lines_end(text, at) == at

@@ -66,7 +66,7 @@ def sorts_of(call: Node) -> list[Node]:
 
 def sort_by(drafter: Drafter, call: Node, values: list[Node]) -> None:
     for value in filter(_varies, values):
-        sorts_of(call).extend(sorts_of(drafter.value("list(1 ORDER BY _0)", deepcopy(value))))
+        sorts_of(call).extend(sorts_of(drafter.value("list(1 ORDER BY _0)", drafter.copy(value))))
 
 
 def is_same(select: Node, one: Node, other: Node) -> bool:

@@ -8,7 +8,15 @@ are rewritten to ask for just that. A second pass over a rewritten SELECT keeps 
 from copy import deepcopy
 
 from foresum.sql.alike import sort_by, sorts_of
-from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, outermost, renamed
+from foresum.sql.drafting import (
+    Drafter,
+    become,
+    clauses,
+    is_aggregate,
+    is_subquery,
+    outermost,
+    renamed,
+)
 from foresum.sql.filters import spare_filters
 from foresum.sql.lists import is_over_sorted, order_lists
 from foresum.sql.parse import Node, is_table, walk
@@ -48,7 +56,7 @@ def settle_calls(drafter: Drafter, query: Node) -> None:
 def settle_finished(drafter: Drafter, query: Node) -> None:
     """What only holds for a query that reads no large table, or no longer does."""
     unread = unread_columns(drafter, query)
-    for each in {id(node): node for node in walk(query) if "cte_map" in node}.values():
+    for each in _queries(query):
         if not drafter.reads_large(each):
             break_ties(drafter, each, unread.get(id(each), frozenset()))
             if each["type"] == "SELECT_NODE":
@@ -56,8 +64,15 @@ def settle_finished(drafter: Drafter, query: Node) -> None:
                 spare_filters(drafter, each)
 
 
+def _queries(query: Node) -> list[Node]:
+    """Those in expressions come first, from the inside out, as a rewrite may copy them."""
+    nodes = list(walk(query))
+    nested = [node for subquery in filter(is_subquery, nodes) for node in walk(subquery)]
+    return list({id(n): n for n in [*reversed(nested), *nodes] if "cte_map" in n}.values())
+
+
 def _selects(query: Node) -> list[Node]:
-    return list({id(n): n for n in walk(query) if n.get("type") == "SELECT_NODE"}.values())
+    return [each for each in _queries(query) if each["type"] == "SELECT_NODE"]
 
 
 def _own_nodes(select: Node) -> list[Node]:

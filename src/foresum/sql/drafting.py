@@ -8,6 +8,7 @@ import re
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
+from copy import deepcopy
 
 import msgspec
 import pyarrow as pa
@@ -113,6 +114,16 @@ class Drafter:
         table: Node = self.query(f"FROM {template}", *parts)["from_table"]
         return table
 
+    def copy(self, value: Node) -> Node:
+        """It shares the FROM subqueries whose ties are yet to be broken, as a CTE's uses do."""
+        tables = (n for n in walk(value) if n.get("type") == "SUBQUERY" and not is_subquery(n))
+        kept: dict[int, Node] = {}
+        for query in (table["subquery"]["node"] for table in tables):
+            if may_tie(query) and self.reads_large(query) and not self.rows_of(query):
+                with self.open():
+                    kept |= {id(query): query} if self.binds(query) else {}
+        return deepcopy(value, kept)
+
     def large(self, node: Node) -> str | None:
         """The large table that this node names, if it does."""
         return self._large.get(table_key(node["table_name"])) if is_table(node) else None
@@ -169,6 +180,12 @@ def is_sorted(query: Node) -> bool:
     if query["type"] != "SELECT_NODE":
         return bool(query["setop_all"]) and any(map(is_sorted, query["children"]))
     return not makes_groups(query) and any(map(is_sorted, subqueries_in(query["from_table"])))
+
+
+def may_tie(query: Node) -> bool:
+    """Whether it has an ORDER BY or a window of its own."""
+    windows = outermost(clauses(query), lambda node: node.get("class") == "WINDOW")
+    return bool(modifier(query, "ORDER")) or any(windows)
 
 
 def leaves(source: Node) -> list[Node]:

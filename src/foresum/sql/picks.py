@@ -3,7 +3,6 @@
 Those that see the same rows in the same order take one row: the least by all their values.
 """
 
-from copy import deepcopy
 from functools import partial
 
 from foresum.sql.alike import alike, sort_by, sorts_of, tie_keys, values_of
@@ -48,6 +47,6 @@ def _as_first(drafter: Drafter, call: Node) -> Node:
     way = "DESC" if EXTREMES[name] == "max" else "ASC"
     needed = ["_2 IS NOT NULL", *["_3 IS NOT NULL"] * (not name.endswith("_null"))]
     only = " AND ".join(["_4"] * bool(call["filter"]) + needed)
-    parts = map(deepcopy, (x, by, by, x, call["filter"]))
+    parts = [drafter.copy(part) for part in (x, by, by, x, call["filter"]) if part]
     key = "coalesce(_1)" if by["class"] == "CONSTANT" else "_1"  # DuckDB sorts by no literal
     return drafter.value(f"first(_0 ORDER BY {key} {way}) FILTER ({only})", *parts)

@@ -43,6 +43,7 @@ from foresum.sql.latest import seek_extreme
 from foresum.sql.mistake import Mistake, pointing_into, unsupported
 from foresum.sql.parse import Node, children, modifier, place, table_key, walk
 from foresum.sql.regroup import by_arm, has_totals, lift_totals
+from foresum.sql.reused import Reused
 from foresum.sql.scalars import keep_steady
 from foresum.sql.sums import roughly
 from foresum.sql.untangle import untangle
@@ -124,6 +125,7 @@ class _Cutter:
         self._last: Node = {}
         """The node that gave way to the last stage."""
         self._whole: Node = {}
+        self._reused = Reused(drafter, {}, [])
         self._prefix = RESULT_PREFIX
         taken = [*drafter.layouts, *drafter.lookups]
         while any(table_key(name).startswith(self._prefix) for name in taken):
@@ -144,6 +146,7 @@ class _Cutter:
         self._name_in_full(query)
         untangle(query)
         self._shared = list(_shared(query))
+        self._reused = Reused(drafter, query, self._shared)
         for node in walk(query):
             for correlated in node["cte_map"]["map"] if "cte_map" in node else ():
                 self._query(correlated["value"]["query_node"])
@@ -185,6 +188,9 @@ class _Cutter:
 
     def _values(self, query: Node) -> pivot.Values | None:
         self.drafter.columns(query)  # which raises for a mistake in it
+        rows = query["from_table"]  # the cells read these too, so a top N in them is made once
+        self._shared = [n for n in walk(rows) if "cte_map" in n and modifier(n, "LIMIT")]
+        self._reused = Reused(self.drafter, self._whole, [rows])
         self._query(query)
         return None if self._awaited(query) else self.drafter.run(query)[0].to_pylist()
 
@@ -335,6 +341,7 @@ class _Cutter:
         items = (f"CAST(v{i} AS {c.type}) AS {quote(c.name)}" for i, c in enumerate(stage.columns))
         become(query, drafter.query(f"SELECT {', '.join(items)} FROM {quote(stage.name)}"))
         keep_steady(drafter, self._whole)
+        self._reused.break_ties()
 
     def _stages_in(self, node: Node) -> set[str]:
         return self.drafter.lookups_of(node).keys() & {s.name for s in self._stages.values()}

@@ -74,11 +74,15 @@ def _spell_out(drafter: Drafter, call: Node) -> None:
 def _exact(drafter: Drafter, plain: Node, term: Node) -> Node:
     """DuckDB holds a sum's distinct values in any case, and would run each copy of a subquery.
 
-    Its memory grows with the square of the number of FILTERs, so the parts have none.
+    Its memory grows with the square of the number of FILTERs, so the parts have none. But only a
+    FILTER asks that each of a `COLUMNS(...)` pass.
     """
     value, only = plain["arguments"][0]["expression"], plain["filter"]
-    subqueries = (node["subquery"]["node"] for node in outermost(value, is_subquery))
-    if plain["distinct"] or not all(map(drafter.binds, subqueries)):
+    found = outermost({"value": value, "only": only}, is_subquery)
+    subqueries = (node["subquery"]["node"] for node in found)
+    has_star = only and any(outermost(only, lambda node: node.get("class") == "STAR"))
+    is_nested = any(map(is_rounded, walk(plain)))  # the copies would multiply
+    if plain["distinct"] or has_star or is_nested or not all(map(drafter.binds, subqueries)):
         values = renamed(deepcopy(plain), "list")
         return drafter.value(f"{ROUNDED_SUM}(_0, _1, _2)", deepcopy(plain), values, term)
     template = "sum(CASE WHEN _1 THEN {}(_0) END)" if only else "sum({}(_0))"

@@ -58,9 +58,29 @@ def _list_keys(engine: Engine, select: Node) -> None:
         return
     items = select["select_list"]
     keys = [_behind_position(key, items) for key in select["group_expressions"]]
+    if not any(_bare_groupings(select)):
+        return
+    if not _are_listable(engine, select, keys):  # a set of them all keeps their order, if first
+        select["group_sets"].sort(key=lambda members: len(members) < len(keys))
+        return
     name_items(engine, [item for item in items if any(_bare_groupings(item))])
     for call in list(_bare_groupings(select)):
         call["children"] = [key | {"alias": ""} for key in keys]
+
+
+def _are_listable(engine: Engine, select: Node, keys: list[Node]) -> bool:
+    """A star hides which item a position means, and no argument can name a key's second coming."""
+    if all(key is own for key, own in zip(keys, select["group_expressions"], strict=True)):
+        return True
+    if any(map(_has_star, select["select_list"])) or any(_bare_groupings({"keys": keys})):
+        return False
+    texts = {table_key(_text_of(engine, key | {"alias": ""})) for key in keys}
+    return len(texts) == len(keys)
+
+
+def _text_of(engine: Engine, item: Node) -> str:
+    text = unparse(engine, parse(engine, "SELECT 1") | {"select_list": [item]})
+    return text.removeprefix("SELECT ")
 
 
 def _behind_position(key: Node, items: list[Node]) -> Node:
@@ -85,9 +105,8 @@ def keep_names(engine: Engine, query: Node, will_change: Callable[[Node], bool])
 
 def name_items(engine: Engine, items: list[Node]) -> bool:
     unnamed = [i for i in items if not (i["alias"] or "column_names" in i or _has_star(i))]
-    texts = [unparse(engine, parse(engine, "SELECT 1") | {"select_list": [i]}) for i in unnamed]
-    for item, text in zip(unnamed, texts, strict=True):
-        item["alias"] = text.removeprefix("SELECT ")
+    for item, text in zip(unnamed, [_text_of(engine, i) for i in unnamed], strict=True):
+        item["alias"] = text
     return bool(unnamed)
 
 

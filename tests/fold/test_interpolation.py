@@ -2,6 +2,7 @@
 
 import pytest
 
+from foresum.fold import rollup
 from tests.fold.rig import Rig
 
 ROWS = """
@@ -36,3 +37,15 @@ def test_every_digit_matches(rig, value):
     shares = () if "to_months" in value else (0.95, 0.37)
     calls = [f"median({value})", *(f"quantile_cont({value}, {share})" for share in shares)]
     rig.check(f"SELECT g, {', '.join(f'{call}::TEXT' for call in calls)} FROM events GROUP BY 1")
+
+
+def test_quantiles_are_found_with_no_filter(rig, monkeypatch):
+    """DuckDB's memory grows with the square of their number, and a PIVOT may have hundreds."""
+    made, neighbours = [], rollup._neighbours_sql
+    monkeypatch.setattr(
+        rollup, "_neighbours_sql", lambda *a: made.append(neighbours(*a)) or made[-1]
+    )
+    calls = "median(h % 9) FILTER (h % 2 = 0), quantile_disc(h::TEXT, 0.3) FILTER (h % 2 = 1)"
+    rig.check(f"SELECT g, {calls} FROM events GROUP BY 1")
+    assert made
+    assert "FILTER" not in str(made)

@@ -173,12 +173,12 @@ def _neighbours_sql(aggregate: Aggregate, value: str, j: int) -> tuple[str, str,
     """The values on each side of a quantile, from each value's count, and how far between it is."""
 
     def at(rank: str) -> str:
-        found = from_state(f"min({value}) FILTER (WHERE upto{j} > {rank})", aggregate.type)
+        found = from_state(f"min(CASE WHEN upto{j} > {rank} THEN {value} END)", aggregate.type)
         return to_state(found, aggregate.type)
 
     if aggregate.function == "quantile_disc":
         low = at(f"greatest(ceil(total{j} * '{aggregate.quantile}'::DECIMAL(19, 18)), 1) - 1")
         return low, low, "0::DOUBLE"
     rank = f"((total{j} - 1) * '{aggregate.quantile}'::DOUBLE)"
-    part = f"coalesce(max({rank} - floor({rank})) FILTER (WHERE total{j} > 0), 0)"
+    part = f"coalesce(max(CASE WHEN total{j} > 0 THEN {rank} - floor({rank}) END), 0)"
     return at(f"floor({rank})"), at(f"ceil({rank})"), part

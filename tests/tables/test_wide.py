@@ -47,3 +47,21 @@ def test_a_late_value_types_its_own_column_again(engine, tmp_path, in_pairs):
 def test_a_total_is_found_by_a_label_in_any_column(engine, tmp_path, in_pairs, last):
     with pytest.raises(TableError, match="a row of totals"):
         table_of(engine, tmp_path, f"a,n,b,c\nx,10,x,x\ny,13,y,y\nw,7,w,w\n{last}\n")
+
+
+def test_a_name_like_a_total_costs_no_filter_for_each_column(engine, tmp_path, monkeypatch):
+    """DuckDB's memory grows with the square of their number."""
+    asked, query = [], Engine.query
+    monkeypatch.setattr(Engine, "query", lambda e, q, **t: asked.append(q) or query(e, q, **t))
+    lines = [["shop", *(f"d{j}" for j in range(40))]]
+    for i, shop in enumerate(["Aldi", "Total Wine", "Costco", "Target"]):
+        lines.append([shop, *(str(i + j + 1) for j in range(40))])
+    table = table_of(engine, tmp_path, "".join(",".join(line) + "\n" for line in lines))
+    assert len(contents(engine, table)) == 4
+    assert max(sql.count("FILTER") for sql in asked if "max(" in sql and " AS fits" not in sql) < 9
+
+
+def test_a_total_is_found_in_one_column_of_many(engine, tmp_path, in_pairs):
+    rows = "x,1,5,2,10\ny,2,6,3,13\nw,4,7,5,7\nTotal,2.3,6,3.3,30\n"
+    with pytest.raises(TableError, match="a row of totals, so e would"):
+        table_of(engine, tmp_path, f"a,b,c,d,e\n{rows}")

@@ -119,6 +119,10 @@ class TextFile:
         rows = f"(FROM {self._rows} LIMIT {limit})" if limit else self._rows
         return int(self._engine.query(f"SELECT {sql} FROM {rows}")[0][0].as_py())
 
+    def aggregates(self, items: list[str]) -> list[Any]:
+        row = self._engine.query(f"SELECT {', '.join(items)} FROM {self._rows}")
+        return [column[0].as_py() for column in row.columns]
+
     def texts(self, sql: str) -> Iterator[str]:
         for batch in self._engine.stream(f"SELECT {sql} FROM {self._rows}", STREAMED_ROWS):
             yield from batch[0].to_pylist()

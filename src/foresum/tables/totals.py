@@ -88,10 +88,29 @@ def _are_small(file: TextFile, shape: Shape, texts: list[str]) -> bool:
     """
     labelled, verdicts = f"(({is_total(texts)}) IS true)", []
     for _, value, _ in _values(file, shape):
-        own, rest = (f"max({value}) FILTER ({n} {labelled})" for n in ("", "NOT"))
+        own, rest = (f"max(CASE WHEN {n} {labelled} THEN {value} END)" for n in ("", "NOT"))
         is_small = f"min({value}) >= 0 AND {own} > 0 AND {own} < {rest}"
         verdicts.append(f"if(min({value}) < max({value}), ({is_small}) IS true, NULL)")
-    return bool(verdicts and file.aggregate(f"least({', '.join(verdicts)}) IS true"))
+    step = spelling.CHOSEN_AT_ONCE
+    some = (", ".join(verdicts[start : start + step]) for start in range(0, len(verdicts), step))
+    return {file.aggregates([f"least({each})"])[0] for each in some} - {None} == {True}
+
+
+def _far_from_sums(file: TextFile, values: list[tuple[str, str, str]], labelled: str) -> list[str]:
+    """The columns that plainly say no. A whole verdict takes too long to plan for each of many."""
+    far: list[str] = []
+    for start in range(0, len(values), spelling.CHOSEN_AT_ONCE):
+        some = values[start : start + spelling.CHOSEN_AT_ONCE]
+        items: list[str] = []
+        for _, value, _ in some:
+            own, rest = (f"CASE WHEN {n} {labelled} THEN {value} END" for n in ("", "NOT"))
+            items.append(f"[max({own}), sum({own}), sum({rest})] AS c{len(items)}")
+        found = file.aggregates(items)
+        for (name, _, _), (most, total, others) in zip(some, found, strict=True):
+            if most and others is not None:
+                sums, room = (most, total, total / 2, total / 3), 2 * TOTAL_ERROR * abs(others)
+                far += [name] * all(abs(each - others) > room for each in sums)
+    return far
 
 
 def _summed(file: TextFile, shape: Shape, texts: list[str], label: str) -> tuple[str, Match] | None:
@@ -103,8 +122,9 @@ def _summed(file: TextFile, shape: Shape, texts: list[str], label: str) -> tuple
     """
     labelled, is_plain = f"(({is_total(texts, label)}) IS true)", is_total(texts, PLAIN_TOTAL)
     labels = f"count_if({labelled})"
-    verdicts = {}
-    for name, value, digits in _values(file, shape):
+    values = list(_values(file, shape))
+    verdicts = dict.fromkeys(_far_from_sums(file, values, labelled), int(Match.NO))
+    for name, value, digits in (each for each in values if each[0] not in verdicts):
         rest, places = f"sum({value}) FILTER (NOT {labelled})", f"max(length({digits}))"
         own, parts = (f"count(*) FILTER ({value} != 0 AND {n} {labelled})" for n in ("", "NOT"))
         exact = f"1e-9 * abs({rest})"

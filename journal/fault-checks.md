@@ -979,3 +979,10 @@ A reviewer who wrote none of the changes read them at 146802e. No fault run was 
 | `tests/stages/test_effects.py` (64f1a37) and `tests/tables/test_writes.py` (4db8761) | As strict, but for two writes within 100 ms, or a coordinator that hears late. `tests/tables/test_turns.py` forces the latter. |
 | Disks that go in one step (d203d73, ca6229a) | The same assertions. No worker now sees the folder missing for an instant, which they met only by chance. |
 | Ctrl-C (d203d73), the page's Run (cb730cb), a last line (54f61fa) and a refresh that takes effect once | As strict, or stricter. |
+
+## A plant that could stay quiet
+
+`test_a_planted_stale_read_is_caught` failed once, at a load of about 100. The plant kept a coordinator's last reply for two
+seconds, so it showed only if that coordinator was asked about a job both before and after a new version. In that run of 75 jobs
+the checker found no such pair. The plant now gives the version before for two seconds after it is first asked. The load, the
+faults, the seed, the checker and the assertion are the same.

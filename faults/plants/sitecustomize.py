@@ -26,17 +26,16 @@ def double_count():
 
 
 def stale_read():
-    """Asked for the newest snapshot, a coordinator trusts what it knew up to two seconds ago."""
+    """Asked for the newest snapshot, a coordinator gives the one before for two seconds."""
     from foresum.coordinator.jobs.service import Jobs
 
     snapshot, known = Jobs.snapshot, {}
 
     async def from_memory(self, id, version=None):
-        if version is not None:
-            return await snapshot(self, id, version)
-        if id not in known or known[id][0] < time.monotonic() - 2:
-            known[id] = time.monotonic(), await snapshot(self, id)
-        return known[id][1]
+        if version is None and (newest := (await self.status(id)).progress.version) > 1:
+            is_new = time.monotonic() < known.setdefault((id, newest), time.monotonic()) + 2
+            version = newest - is_new
+        return await snapshot(self, id, version)
 
     Jobs.snapshot = from_memory
 

@@ -174,6 +174,17 @@ async def test_old_rows_count_once_under_an_unlike_name(engine, log, take, way, 
     assert "app.jsonl" in found.problem
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no file begins with its bytes")
+async def test_old_rows_count_once_at_the_end_of_an_archive(engine, log, take):
+    archive = log.with_name("all.jsonl")
+    archive.write_text(lines("jsonl", [7, 8]))
+    table = add(engine, log.parent)
+    append(archive, log.read_text())
+    log.write_text(HALF_LINE)
+    found = await take(table, may_wait=False)
+    assert found.table.summaries["rows"].to_pylist() == [5]
+
+
 @pytest.mark.parametrize(
     ("name", "old", "more", "is_found"),
     [

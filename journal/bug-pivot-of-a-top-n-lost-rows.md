@@ -10,6 +10,7 @@ a stage, and one broke the ties by keys and the other by values.
 **Fix:** The ties in the rows of a PIVOT are broken before its values are sought, and a `LIMIT` in them is run once. **Still
 open** for a top N by a window directly over the groups of one large table, with a measure such as `first`. To run that once, all
 those groups would have to fit in a lookup. Add the key to the `ORDER BY` of the window, or list the values.
+To break the window's ties in place was tried, and a plan cannot hold the whole row as a sort key.
 
 **Test:** `test_a_top_has_the_same_rows_where_a_pivot_finds_its_values`, in `tests/sql/test_copies.py`. Its case of `row_number`
 is expected to fail.

@@ -534,3 +534,11 @@ SELECT sum(price::DOUBLE) FILTER (k IN (SELECT k FROM events GROUP BY k)) FROM u
 -- picks and lists that have a subquery of the same groups
 WITH c AS (SELECT k, count(*) AS n FROM events GROUP BY k)
   SELECT list(n + (SELECT max(n) FROM c) ORDER BY k), arg_max(n * (SELECT min(n) FROM c), n) FROM c;
+
+-- groups are filtered above a window that nothing reads, and aggregated again
+WITH c AS (SELECT id, max(price) AS hi FROM events GROUP BY id)
+  SELECT max(hi) FROM (SELECT hi FROM (SELECT *, lag(hi) OVER (ORDER BY id) AS r FROM c) WHERE id < 9);
+
+-- groups are filtered above a window that nothing reads, and made distinct
+WITH c AS (SELECT id, max(price) AS hi FROM events GROUP BY id)
+  SELECT DISTINCT hi FROM (SELECT hi FROM (SELECT *, rank() OVER (ORDER BY hi) AS r FROM c) WHERE id < 9);

@@ -85,10 +85,13 @@ def _flat(flattener: Flattener, query: Node) -> Block | None:
         return None
     if unnest.calls_in(block.above()):
         return None
+    return None if _lacks_window(block) else block.with_lookup_keys()
+
+
+def _lacks_window(block: Block) -> bool:
+    """DuckDB allows no QUALIFY without one."""
     shown = [*(b.value for b in block.columns), *block.qualify]
-    if block.qualify and not any(v.find("window") for v in shown):
-        return None
-    return block.with_lookup_keys()
+    return bool(block.qualify) and not any(v.find("window") for v in shown)
 
 
 def _stacked(
@@ -106,7 +109,7 @@ def _stacked(
             early = [*block.filter, *block.cut.keys]
             early += [x for each in block.cut.primitives for x in (each.argument, each.filter)]
             texts = [*block.above(), *(early if steps else block.cut.keys)]
-            if any(x.find("subquery") or "COLLATE" in x.sql for x in texts):
+            if _lacks_window(block) or any(x.find("subquery") or "COLLATE" in x.sql for x in texts):
                 return None
             if steps and any(each.formula for each in block.cut.primitives):
                 return None  # `list` and its like see the groups in their order

@@ -13,3 +13,6 @@ compressed `app-17.csv` arrived between every listing and its reading: each is j
 
 **Test.** `test_a_rotated_log_is_taken_beside_a_busy_namesake` and `test_a_rotated_log_is_taken_while_larger_namesakes_arrive` in
 `tests/tables/test_rotation.py`, which are expected to fail.
+
+An independent check found that no namesake is needed: a plain file that is replaced four times a second while others arrive is not
+taken either. With 12 busy logs beside it, jobs failed after about 30 s, and none of 14 refreshes succeeded. That was not traced.

@@ -22,3 +22,8 @@ and `test_compressed_rows_count_once_while_the_new_file_stays_unreadable`
 
 An independent check found that the first bytes missed a gzip log that gains members, and a log whose line ends come before
 its rows. Both are now traced (`test_a_log_that_ends_in_no_line_end_is_traced`).
+
+**Open.** It also found two cases that the first bytes miss and the guess by names and sizes had caught: old lines that are appended
+to another file, and S3, where no worker is asked. While the new log cannot be read, the table keeps both chunks, and its jobs
+fail. The guess is not brought back, as it left sound files out of answers.
+`test_old_rows_count_once_at_the_end_of_an_archive` is expected to fail.

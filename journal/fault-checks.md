@@ -986,3 +986,8 @@ A reviewer who wrote none of the changes read them at 146802e. No fault run was 
 seconds, so it showed only if that coordinator was asked about a job both before and after a new version. In that run of 75 jobs
 the checker found no such pair. The plant now gives the version before for two seconds after it is first asked. The load, the
 faults, the seed, the checker and the assertion are the same.
+
+A reviewer who did not write the change checked that record with separate code: none of its 446 replies about a newest version was
+older than one that a client already had, so the checker missed nothing. The test asks as much of the checker as before, and passed
+8 of 8 runs, with 57 to 119 findings in the six that were counted. But the bug is easier to meet, so the test no longer shows that
+the load asks one coordinator both just before and just after a new version, as it must to expose a short-lived cache.

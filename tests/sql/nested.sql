@@ -542,3 +542,7 @@ WITH c AS (SELECT id, max(price) AS hi FROM events GROUP BY id)
 -- groups are filtered above a window that nothing reads, and made distinct
 WITH c AS (SELECT id, max(price) AS hi FROM events GROUP BY id)
   SELECT DISTINCT hi FROM (SELECT hi FROM (SELECT *, rank() OVER (ORDER BY hi) AS r FROM c) WHERE id < 9);
+
+-- a window's ties beneath a correlated subquery go by the keys
+SELECT id, before FROM (SELECT id, lag(id) OVER (ORDER BY count(*)«¦, id») AS before, sum(big) AS s
+  FROM events GROUP BY id) AS g WHERE NOT EXISTS (FROM upload WHERE upload.k = g.id + 1);

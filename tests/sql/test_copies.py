@@ -132,3 +132,10 @@ def test_the_copies_of_nested_means_do_not_multiply(places):
     script = cut_up(desk.engine, Request(sql), {}, desk.lookups, {}, 0.0)
     assert script.rest.count("FROM upload") < 20
     assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="such a name is taken to be read")
+def test_a_pick_that_nothing_reads_has_no_say_whatever_it_is_called(places):
+    picks = "last(-id ORDER BY zip) AS {}, last(id ORDER BY zip) AS b"
+    sql = f"SELECT sum(b) FROM (SELECT {picks} FROM events GROUP BY k)"
+    assert row_of(places, sql.format("k")) == row_of(places, sql.format("idle"))

@@ -52,12 +52,20 @@ def compile_query(
         untangle(query)
         flattener = Flattener(table, layout, Lookups(engine, lookups, layout))
         drafter = Drafter(engine, {table: layout}, lookups)
+
+        def untie(block: Block) -> Block:
+            def type_of(x: Expr) -> str:
+                return types_over(engine, below(engine, block, table, layout, lookups), [x])[0]
+
+            settled = settle(block, type_of) if block.has_windows else None
+            return settled[0] if settled else block
+
         with drafter.judging(query):
             block, outer, steps = _flat(flattener, query), None, None
             if block is None and (stacked := _stacked(engine, query, table, layout, lookups)):
                 (block, steps), outer = stacked, ""
             if block is None:
-                block, outer = enclose(drafter, query, table, flattener)
+                block, outer = enclose(drafter, query, table, flattener, untie)
         columns = output_columns(engine, sql, table, layout, lookups)
         if outer is None:
             block.require_named(columns)

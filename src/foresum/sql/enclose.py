@@ -4,6 +4,8 @@ Its one aggregation of the table is found and planned. In the tree, that SELECT 
 one over `_all_groups`, and DuckDB prints the rest as it was written.
 """
 
+from collections.abc import Callable
+
 from foresum.engine import quote
 from foresum.model.plan import Order
 from foresum.model.table import Column
@@ -22,8 +24,10 @@ _STAND_IN = "stands for the groups"
 """Marks the empty query that holds their place meanwhile, as rewrites may copy it."""
 
 
-def enclose(drafter: Drafter, query: Node, table: str, flattener: Flattener) -> tuple[Block, str]:
-    """The aggregation, and the whole query as SQL over its groups."""
+def enclose(
+    drafter: Drafter, query: Node, table: str, flattener: Flattener, untie: Callable[[Block], Block]
+) -> tuple[Block, str]:
+    """The aggregation, and the whole query as SQL over its groups. `untie` is for its windows."""
     cores = {id(n): n for n in walk(query) if _reads_rows(n, table) and _makes_groups(n)}
     if not cores:
         hint = "Aggregate its rows, as with count(*) or GROUP BY, before any UNION or subquery."
@@ -45,7 +49,7 @@ def enclose(drafter: Drafter, query: Node, table: str, flattener: Flattener) -> 
                 raise unsupported(twice, place(node), hint)
         keep_steady(drafter, query)
         settle_finished(drafter, query)
-    groups = parse(drafter.engine, over_groups(block, columns, "_all_groups"))
+    groups = parse(drafter.engine, over_groups(untie(block), columns, "_all_groups"))
     for stand_in in [node for node in walk(query) if _STAND_IN in node]:
         become(stand_in, groups)
     return block, drafter.sql(query)

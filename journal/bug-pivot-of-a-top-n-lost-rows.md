@@ -14,3 +14,7 @@ To break the window's ties in place was tried, and a plan cannot hold the whole 
 
 **Test:** `test_a_top_has_the_same_rows_where_a_pivot_finds_its_values`, in `tests/sql/test_copies.py`. Its case of `row_number`
 is expected to fail.
+
+An independent check found that such a `PIVOT` then ran columns that nothing reads, so that a bad cast in one failed the job. Over lookups
+a `PIVOT` with a `GROUP BY` now reads only what it names. Over groups this is open, as the `LIMIT` is a whole stage
+(`test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read`). A `SELECT *` top N of an upload that is used twice fails so too, and was not traced.

@@ -11,3 +11,6 @@ of the query.
 only when that CTE is cut up was tried, and misses one whose source was taken out through another use.
 
 **Test:** `test_a_top_has_the_same_rows_in_a_later_stage`, in `tests/sql/test_copies.py`.
+
+An independent check found that picks which named a top N by `row_number` made all its groups a stage's result. The copies now share
+the outermost subquery that holds the ties (`test_picks_that_name_a_numbered_top_keep_only_its_rows`).

@@ -140,6 +140,7 @@ sources, wrappers and modifiers, and asks DuckDB which columns each part offers.
 | b548e22, on a cluster, seed 3 | 150 | 0 | Nothing |
 | 6756a44, from seed 710000 | 6,000 | 47 | Three differences, both of whose causes were ours: bug-constant-key-was-never-null.md and bug-repeated-name-under-an-alias.md |
 | fa9d02f, from seed 720000 | 11,250 | Not counted | Nothing |
+| dd598ad, from seed 1000000 | 30,000 | 217 | Three differences, each in which of several tied rows was taken: bug-window-ties-beneath-a-correlated-subquery.md, and bug-unread-pick-has-a-say-in-ties.md, which is open |
 
 A query takes about 0.24 s of CPU. Nearly each refusal was of a window under `DISTINCT`, or of a `UHUGEINT` that Arrow cannot hold. Earlier runs found that a sort by a
 constant broke no ties, that `HAVING` reads the clock before an alias, and that the exact sum of floats gave null for NaN.

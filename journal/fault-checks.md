@@ -991,3 +991,6 @@ A reviewer who did not write the change checked that record with separate code: 
 older than one that a client already had, so the checker missed nothing. The test asks as much of the checker as before, and passed
 8 of 8 runs, with 57 to 119 findings in the six that were counted. But the bug is easier to meet, so the test no longer shows that
 the load asks one coordinator both just before and just after a new version, as it must to expose a short-lived cache.
+
+That reviewer also counted the other plants' findings. `departed_rows` rested on two, from one job, as most wrong totals equalled
+an earlier edition's. Its rows are now read twice, which gave 14 findings in 7 jobs. `blind` rests on four, and is unchanged.

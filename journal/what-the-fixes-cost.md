@@ -1,9 +1,9 @@
 # What the fixes cost
 
 Release 0.3.0 is all fixes, and each was kept whatever it cost. This compares it with 0.2.0 (a6e9d82), as it stood at
-520d5ea. The fixes that came after that commit are not timed here.
+520d5ea. Only the drill-downs were [timed again later](#the-drill-downs-again).
 
-The usual drill-down takes as long as it did. Eight filtered picks side by side take four times as long. A sum of floats
+The usual drill-down then took as long as it did, and now takes about 7% longer. Eight filtered picks side by side take four times as long. A sum of floats
 over a union takes 14% longer, a small query with `WITH` 6 ms longer, and drill-downs with a distinct count about 14% longer to
 be exact. Adding a CSV file takes two to four times as long.
 
@@ -79,6 +79,18 @@ No fix was timed alone here, so the causes are only likely ones. Each of n picks
 [checked as it is written and read](bug-damaged-state-gives-wrong-count.md), and `WITH` takes
 [one more call](bug-job-does-not-list-all-its-tables.md).
 
+## The drill-downs again
+
+By the same method and on such a machine, with no other queries. Each commit took turns with 0.2.0. In every run all answers matched,
+and 214 of 221 bounds held. No later fix was timed alone, so the cause of the difference is not known.
+
+| Figure | 0.2.0 | 794c86b | Ratio | 0.2.0 | dd598ad | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| To ready, geometric mean | 56.9, 60.4, 54.7 | 65.6, 57.5, 59.7 | 1.05 | 57.3, 55.5, 54.0 | 59.4, 63.5, 57.7 | **1.07** |
+| To exact | 60.1, 63.8, 58.0 | 69.7, 61.2, 63.6 | 1.06 | 60.6, 58.7, 57.0 | 63.1, 67.7, 61.5 | **1.08** |
+| To ready, p95 | | | | 167, 151, 176 | 173, 476, 188 | 1.13 |
+| 7 distinct jobs, to exact | 326, 343, 335 | 412, 353, 362 | **1.08** | 339, 321, 318 | 380, 454, 358 | **1.18** |
+
 ## Measured with each fix
 
 These were taken as the fixes were made. *Quiet* is a median of three alternating runs, on a machine like the one above.
@@ -121,6 +133,10 @@ These were taken as the fixes were made. *Quiet* is a median of three alternatin
 - A job of several uploads, or a `CREATE TABLE AS`, reads each lookup's blob once on each coordinator, and copies a narrower one once.
 - Once there has been a purge, a sweep follows each start of one of several coordinators, and a scrub too if the purge is unfinished.
 - Each job on an old table with a small Parquet file that cannot be read first has a worker look for it.
+- A query with a bare `user` is bound once more, and over Postgres compiled once more.
+- A text file of over 200 columns is read once for each 200 as it is inspected. A refresh lists up to three more times during a rotation.
+- A sum of floats over a lookup or groups holds 8 bytes a row if it has another such sum or a correlated subquery within it.
+- A `LIMIT` beneath a `PIVOT` with no list of values is a stage of its own, so its rows must fit in `limits.lookup_mb`.
 
 ## Availability
 

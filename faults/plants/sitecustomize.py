@@ -76,12 +76,17 @@ def late_write():
 
 
 def departed_rows():
-    """The rows of a file that a refresh has removed stay in a rollup's pack, and are read."""
+    """The rows of a file that a refresh has removed stay in a rollup's pack, and are read twice."""
     from foresum.synopses import lifecycle
     from foresum.synopses.rollups import reading
 
     lifecycle.compact = lambda executor, packs, *_: packs
-    reading._rows_of = lambda rows, chunks: rows
+
+    def with_departed(rows, chunks):
+        gone = rows.filter(~reading.np.isin(rows["_chunk"].to_numpy(), chunks.to_array()))
+        return reading.pa.concat_tables([rows, gone]).combine_chunks()
+
+    reading._rows_of = with_departed
 
 
 def blind():

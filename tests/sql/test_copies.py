@@ -2,8 +2,10 @@
 
 import pytest
 
+from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.statements import read_statement
+from foresum.planner import scripts
 from foresum.sql.staging import cut_up
 from tests.differential.nested import LARGE, write_tables
 from tests.sql.desk import Desk
@@ -139,3 +141,35 @@ def test_a_pick_that_nothing_reads_has_no_say_whatever_it_is_called(places):
     picks = "last(-id ORDER BY zip) AS {}, last(id ORDER BY zip) AS b"
     sql = f"SELECT sum(b) FROM (SELECT {picks} FROM events GROUP BY k)"
     assert row_of(places, sql.format("k")) == row_of(places, sql.format("idle"))
+
+
+def test_picks_that_name_a_numbered_top_keep_only_its_rows(places, monkeypatch):
+    def result_of(engine, stage, cells, real=scripts.result_of):
+        sizes.append(len(cells))
+        return real(engine, stage, cells)
+
+    (desk, duck), sizes = places, []
+    monkeypatch.setattr(scripts, "result_of", result_of)
+    numbered = "SELECT id, row_number() OVER (ORDER BY count(*), id) AS r FROM events GROUP BY id"
+    sql = f"""WITH top AS (SELECT id FROM ({numbered}) WHERE r <= 7)
+        SELECT arg_max(id, id) FILTER ({IN_TOP}) AS a, arg_max(k, id) FILTER ({IN_TOP}) AS b
+        FROM events"""
+    assert not difference(desk.answer(sql), duck.sql(sql).to_arrow_table(), False)
+    assert max(sizes) == 7
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "upload WHERE id > (SELECT avg(id) FROM events)",
+        pytest.param(
+            "(SELECT k, zip, max(id) AS id FROM events GROUP BY ALL)",
+            marks=pytest.mark.xfail(raises=QueryError, strict=True, reason="it is a whole stage"),
+        ),
+    ],
+)
+def test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read(places, rows):
+    top = f"SELECT id, k, zip, ('x' || id)::{{}} AS idle FROM {rows} ORDER BY id LIMIT 9"
+    sql = f"WITH top AS ({top}) FROM (PIVOT top ON k USING max(id) GROUP BY zip)"
+    found, plain = (read_statement(sql.format(kind)).query for kind in ("INT", "TEXT"))
+    assert not difference(places[0].answer(found), places[0].answer(plain), False)

@@ -115,11 +115,11 @@ class Drafter:
         return table
 
     def copy(self, value: Node) -> Node:
-        """It shares the FROM subqueries whose ties are yet to be broken, as a CTE's uses do."""
-        tables = (n for n in walk(value) if n.get("type") == "SUBQUERY" and not is_subquery(n))
+        """It shares the subqueries that hold ties yet to be broken, as a CTE's uses do."""
         kept: dict[int, Node] = {}
-        for query in (table["subquery"]["node"] for table in tables):
-            if may_tie(query) and self.reads_large(query) and not self.rows_of(query):
+        for query in (n["subquery"]["node"] for n in walk(value) if n.get("type") == "SUBQUERY"):
+            tying = (n for n in walk(query) if "cte_map" in n and may_tie(n))
+            if any(map(self.reads_large, tying)) and not self.rows_of(query):
                 with self.open():
                     kept |= {id(query): query} if self.binds(query) else {}
         return deepcopy(value, kept)

@@ -32,13 +32,22 @@ def unread_columns(drafter: Drafter, query: Node) -> dict[int, Names]:
         for arm in node.get("children", ()):
             visit(arm, Names())
         if "from_table" in node:
-            below = unread_below(node, names)
-            inner = {id(leaf["subquery"]["node"]): leaf for leaf in _subqueries(node)}
+            reader = _as_select(node) if node["from_table"].get("groups") else node
+            below = unread_below(reader, names if reader is node else Names())
+            inner = {id(leaf["subquery"]["node"]): leaf for leaf in _subqueries(reader)}
             for each in outermost(node["from_table"], lambda part: "cte_map" in part):
                 visit(each, _within(inner[id(each)], below) if id(each) in inner else Names())
 
     visit(query, Names())
     return found
+
+
+def _as_select(host: Node) -> Node:
+    """A PIVOT that has a GROUP BY reads only what it names."""
+    pivot = host["from_table"]
+    keys = [{"column_names": [name]} for name in pivot["groups"]]
+    named = {"keys": keys, "on": pivot["pivots"], "using": pivot["aggregates"]}
+    return host | {"select_list": [], "from_table": pivot["source"], "where_clause": named}
 
 
 def unread_below(select: Node, unread: Names) -> Names:

@@ -10,3 +10,6 @@ query had a correlated subquery.
 **Fix.** It adds them, as the other paths do.
 
 **Test.** The case "a window's ties beneath a correlated subquery go by the keys" in `tests/sql/nested.sql`.
+
+An independent check found that this failed a window's sum of a subquery, whose type could not be found. Such a sum is now left as it
+was (the cases of running sums in that file).

@@ -33,8 +33,8 @@ earlier test was right, and all three are back, beside what had been added:
 | All eight sources | 10 | 5 | No | Yes |
 | Faults | | 5 | No | No |
 
-`faults.sources` fails on any breach. In the suite, a stale answer in the second phase has a test of its own, which is
-expected to fail now and then while that bug is open.
+`faults.sources` fails on any breach. In the suite, a stale answer in the second phase has a test of its own, which was
+expected to fail now and then until that bug was fixed.
 
 No form of the test has held tables that gain five files a second to be fresh beside the six others. That passed 5 runs
 of 5 with any core, and failed 2 of 2 on two shared cores, before the fix. It may fail there still: late in

@@ -15,7 +15,7 @@ import pyarrow as pa
 
 from foresum import client
 from foresum.client.connection import Params
-from foresum.client.converting import converting
+from foresum.client.converting import converting, for_python
 from foresum.model import errors
 from foresum.model.errors import Error
 
@@ -182,7 +182,7 @@ def _tuples(page: pa.Table) -> Iterator[Row]:
     columns = []
     for name, column in zip(page.column_names, page.columns, strict=True):
         with converting(name, column, "Python"):
-            columns.append(column.to_pylist())
+            columns.append(for_python(column))
     return zip(*columns, strict=True)
 
 

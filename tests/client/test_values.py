@@ -200,6 +200,18 @@ def test_the_end_of_a_day_is_refused_for_polars_by_name(db, value):
     assert len(db.query(f"SELECT {value.format('23:59:59.999999')} AS odd").to_polars()) == 1
 
 
+@pytest.mark.parametrize("shape", ["{}", "[{}]", "{{'t': [{}, NULL]}}"])
+@pytest.mark.parametrize(
+    "value", ["'24:00'::TIME", "'24:00'::TIME_NS", "'01:02:03.000000004'::TIME_NS"]
+)
+def test_a_time_that_a_cursor_would_change_is_refused_by_name(shared_cluster, shape, value):
+    with dbapi.connect(shared_cluster.url) as own:
+        with pytest.raises(dbapi.DataError, match="odd"):
+            own.cursor().execute(f"SELECT {shape.format(value)} AS odd").fetchall()
+        last = shape.format("'23:59:59.999999'::TIME_NS")
+        assert "time(23, 59, 59, 999999)" in repr(own.cursor().execute(f"SELECT {last}").fetchall())
+
+
 def test_months_are_refused_for_polars_by_name(db):
     with pytest.raises(foresum.Error, match="odd"):
         db.query("SELECT INTERVAL 1 MONTH AS odd FROM events LIMIT 1").to_polars()

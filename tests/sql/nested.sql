@@ -546,3 +546,9 @@ WITH c AS (SELECT id, max(price) AS hi FROM events GROUP BY id)
 -- a window's ties beneath a correlated subquery go by the keys
 SELECT id, before FROM (SELECT id, lag(id) OVER (ORDER BY count(*)«¦, id») AS before, sum(big) AS s
   FROM events GROUP BY id) AS g WHERE NOT EXISTS (FROM upload WHERE upload.k = g.id + 1);
+
+-- a running sum of shares of another table's count
+SELECT k, sum(count(*) / (SELECT count(*) FROM upload)) OVER (ORDER BY k) > 0.51 FROM events GROUP BY k;
+
+-- a running sum that has a subquery of another large table
+SELECT k, sum(count(*) * (SELECT count(*) FROM archive)) OVER (ORDER BY k) FROM events GROUP BY k;

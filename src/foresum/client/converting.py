@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -35,6 +36,23 @@ def for_polars(name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
             raise ValueError("it has an interval with months")
         micros = [v and v.days * 86_400 * 10**6 + v.nanoseconds // 1000 for v in values]
         return pa.chunked_array([micros], pa.duration("us"))
+
+
+def for_python(column: pa.ChunkedArray) -> list[Any]:
+    """Arrow would make midnight of 24:00, and cut a time's nanoseconds."""
+    if any(map(_has_end_of_day, column.chunks)):
+        raise ValueError("it has the time 24:00")
+    if any(map(_has_nanoseconds, column.chunks)):
+        raise ValueError("it has a time with nanoseconds")
+    return list(column.to_pylist())
+
+
+def _has_nanoseconds(array: pa.Array) -> bool:
+    if pa.types.is_nested(array.type):
+        return any(map(_has_nanoseconds, parts_of(array)))
+    if array.type != pa.time64("ns"):
+        return False
+    return bool(pc.max(pc.nanosecond(array)).as_py())
 
 
 def _has_end_of_day(array: pa.Array) -> bool:

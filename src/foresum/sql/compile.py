@@ -55,6 +55,8 @@ def compile_query(
 
         def untie(block: Block) -> Block:
             def type_of(x: Expr) -> str:
+                if x.find("subquery"):  # it may name a lookup, so it is taken to be inexact
+                    return "DOUBLE"
                 return types_over(engine, below(engine, block, table, layout, lookups), [x])[0]
 
             settled = settle(block, type_of) if block.has_windows else None

@@ -173,3 +173,19 @@ def test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read(places, rows):
     sql = f"WITH top AS ({top}) FROM (PIVOT top ON k USING max(id) GROUP BY zip)"
     found, plain = (read_statement(sql.format(kind)).query for kind in ("INT", "TEXT"))
     assert not difference(places[0].answer(found), places[0].answer(plain), False)
+
+
+@pytest.mark.parametrize("rows", ["upload", "(FROM upload ORDER BY id DESC)"])
+@pytest.mark.parametrize("part", ["", "PARTITION BY zip"])
+def test_ties_in_a_qualify_go_by_the_rows_values(places, rows, part):
+    desk, duck = places
+    sql = f"SELECT id FROM {rows} QUALIFY row_number() OVER ({part} ORDER BY k{{}}) <= 4"
+    truth = duck.sql(sql.format(", id")).to_arrow_table()
+    assert not difference(desk.answer(sql.format("")), truth, False)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="such a column cannot be named")
+def test_ties_in_a_qualify_over_a_join_that_repeats_a_name(places):
+    rows = "(SELECT id, k FROM upload ORDER BY id DESC) AS a, (SELECT 1 AS k) AS b"
+    sql = f"SELECT id FROM {rows} QUALIFY row_number() OVER (ORDER BY b.k) = 1"
+    assert row_of(places, sql) == [900]

@@ -53,7 +53,9 @@ def _in_windows(drafter: Drafter, select: Node, unread: Names) -> None:
         if aggregates(select):
             _extend(drafter, _last_sorts(window), _keys(drafter, select))
         elif not any(outermost(window, lambda node: node.get("class") == "STAR")):
-            _extend(drafter, _last_sorts(window), [_whole_row(drafter, select, unread)])
+            is_qualify = any(window is node for node in walk(select["qualify"] or {}))
+            row = (_named_row if is_qualify else _whole_row)(drafter, select, unread)
+            _extend(drafter, _last_sorts(window), [row])
         if not drafter.binds(select):  # it is correlated, or has no FROM
             become(window, before)
 
@@ -82,6 +84,17 @@ def _whole_row(drafter: Drafter, select: Node, unread: Names) -> Node:
             left_out = list(map(quote, sorted(names & {table_key(c.name) for c in columns})))
     but = f" EXCLUDE ({', '.join(left_out)})" * bool(left_out)
     return drafter.value(f"row(*COLUMNS(*{but}))")
+
+
+def _named_row(drafter: Drafter, select: Node, unread: Names) -> Node:
+    """DuckDB takes no star in a QUALIFY."""
+    try:
+        columns = drafter.columns(drafter.query("FROM _0", select["from_table"]))
+    except QueryError:  # it is correlated
+        return _whole_row(drafter, select, unread)
+    left_out = unread_below(select, unread)
+    names = [quote(column.name) for column in columns if table_key(column.name) not in left_out]
+    return drafter.value(f"row({', '.join(names)})")
 
 
 def _tells_peers_apart(window: Node) -> bool:

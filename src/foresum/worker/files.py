@@ -34,7 +34,6 @@ from foresum.tables import (
     storage,
 )
 from foresum.tables.mounts import CheckFolders, check_folders
-from foresum.tables.rotation import FindStarts, find_starts
 from foresum.tables.watching import Look
 from foresum.wire import Handlers
 from foresum.worker.host import WorkerHost
@@ -74,7 +73,6 @@ def handlers(host: WorkerHost) -> Handlers:
         Look: watches.look,
         Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
-        FindStarts: lambda _, order: run(order.files[0], _call, find_starts, order, host.data),
         HashWhole: lambda _, order: hash_now(order.path),
         ReadWhole: lambda _, order: run(order.chunks[0].path, _read_whole, host.source, order),
     }

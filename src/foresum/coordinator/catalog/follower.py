@@ -20,13 +20,11 @@ from math import inf
 
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog.busy import Busy
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.looking import (
     LOOK_SECONDS,
     Looker,
     Looks,
-    copy_of,
     differences,
     has_overtaken,
 )
@@ -36,7 +34,7 @@ from foresum.model.entry import Entry, Places
 from foresum.model.errors import Error, HasDeletes, NotFound, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.system import wait_for
-from foresum.tables import ON_WORKERS, SHARED, storage
+from foresum.tables import ON_WORKERS, SHARED
 from foresum.wire import Link
 
 LEAST_GAP, LONGEST_GAP, IDLE_GAP = 2.0, 10.0, 300.0
@@ -85,7 +83,6 @@ class Follower:
         self._as_of: dict[str, float] = {}
         self._unfinished: dict[str, float] = {}
         """The files that are left out while they are written, and since when each has counted."""
-        self._busy = Busy()
         self._asked: dict[str, tuple[float, Link | None]] = {}
         self._stirred: set[str] = set()
         self._unsettled_since = inf
@@ -101,6 +98,11 @@ class Follower:
     def has_checked(self, holders: Collection[str], since: float) -> bool:
         """Whether these holders' changes before that time have all been seen, whoever is away."""
         return all(self._as_of.get(h, -inf) >= since and h not in self.doubts for h in holders)
+
+    @property
+    def awaited(self) -> str:
+        """Names the files that are left out until they are finished."""
+        return "" if self.entry.refresh_problem else in_brief(self._unfinished)
 
     def is_unfinished(self, path: str) -> bool:
         return path in self._unfinished
@@ -121,6 +123,8 @@ class Follower:
             self.doubts, self.unchecked, self.relearnt = {}, "", time.monotonic()
         if entry.surveys > self.entry.surveys:
             self.deletes, self.drifted = "", set()
+            if self._unfinished and not self._is_running:  # another survey may have taken them
+                self.stir(self._looker.holders(entry.source))
         if entry.surveys >= self.entry.surveys:
             self.entry = entry
 
@@ -229,22 +233,17 @@ class Follower:
 
     async def _note_unfinished(self, looks: Looks) -> None:
         """A new Parquet file can have had a footer, and so rows, only since it was last written.
-        Any other may have had rows since its holder was last looked at. A log that was taken
-        after it was listed has all the whole lines that it had then."""
+        Any other may have had rows since its holder was last looked at."""
         entry, before = self.entry, self._unfinished
         places, self._unfinished = await self._refresher.places(entry), {}
         for holder, paths in places.pending.items():
             table, seen = await self._refresher.table(entry), looks.seen.get(holder)
             ages = {f.path: seen.clock - f.stamp / 1e9 for f in seen.files} if seen else {}
-            stamps = {f.path: f.stamp for f in seen.files} if seen else {}
             for path in set(paths).difference(places.proving):
                 since = self._as_of.get(holder, -inf)
                 if table.layout.format == "parquet" and path in ages and path not in table.by_path:
                     since = max(since, self.began - max(ages[path], 0.0))
-                since, held = before.get(path, since), copy_of(table, holder, path)
-                is_log = held and table.by_path[path].fingerprint.endswith(storage.GROWN)
-                if held and is_log and held.stamp >= stamps.get(path, inf):
-                    since = max(since, looks.as_of[holder])
+                since = before.get(path, since)
                 self._unfinished[path] = min(since, self._unfinished.get(path, inf))
 
     async def _reckon(self, present: Collection[str], looks: Looks) -> None:
@@ -348,7 +347,7 @@ class Follower:
             return looks
         listed = places.listed or table.holders
         may_wait = self.began < self._unsettled_since + UNSETTLED_SECONDS
-        busy = await asyncio.to_thread(self._busy.paths, table, looks.seen, self.began)
+        busy = {p for p, at in self._unfinished.items() if self.began > at + UNSETTLED_SECONDS}
         try:
             taken = await self._refresher.take(entry, looks, listed, may_wait, busy)
         except Unsettled:

@@ -28,7 +28,7 @@ from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
 from foresum.model.table import Chunk
 from foresum.system import Background
-from foresum.tables import ON_WORKERS, SHARED, s3, storage
+from foresum.tables import ON_WORKERS, SHARED, s3
 from foresum.tables.watching import Stirred
 
 FRESH_SECONDS = 30.0
@@ -97,6 +97,9 @@ class Following:
             why = follower.unchecked or "listing them takes too long"
             problem = problem or f"they have not been checked for {FRESH_SECONDS:.0f} s: {why}"
         checked = time.time() - (now - follower.checked) if follower.checked > -inf else None
+        if follower.awaited:
+            waiting = f"the table waits for {follower.awaited}, which is still being written"
+            entry = replace(entry, warnings=(*entry.warnings, waiting))
         return replace(entry, refresh_problem=problem or None, checked=checked)
 
     async def for_job(self, entry: Entry, is_joined: bool) -> Entry:
@@ -254,17 +257,8 @@ class Following:
                     raise
         raise Unavailable(f"cannot join to {tried.name} yet: its files go as they are read")
 
-    async def _have_grown(self, paths: list[str], before: Entry, after: Entry) -> bool:
-        """Whether each is appended to, and has been taken anew. It may never hold still."""
-        if not paths:
-            return True
-        old, new = [(await self._refresher.table(entry)).by_path for entry in (before, after)]
-        taken = (chunk for chunk in map(new.get, paths) if chunk and chunk != old.get(chunk.path))
-        return sum(chunk.fingerprint.endswith(storage.GROWN) for chunk in taken) == len(paths)
-
     async def _verify_lookup(self, follower: Follower) -> None:
         """Every holder is looked at. A join never uses the old rows of a rewritten one."""
-        first = follower.entry
         for is_last in (False, False, True):
             entry = follower.entry
             holders = list(self._looker.holders(entry.source))
@@ -273,7 +267,7 @@ class Following:
                 break
             follower.stir(holders)
             await follower.await_round(time.monotonic(), ROUND_SECONDS)
-            if entry.pinned or await self._have_grown(found.changed, first, follower.entry):
+            if entry.pinned:
                 return
         if found and found.changed:
             why = self.describe(entry).refresh_problem

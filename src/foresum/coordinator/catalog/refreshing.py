@@ -97,7 +97,7 @@ class Refresher:
         A file that cannot be read while it is being written is no reason to call the table stale.
         But no version is fresh that has lost rows which may lie in such a file, or whose listing
         may be torn. If it `may_wait` for a better one, it raises `Unsettled`. The `busy` paths
-        are taken as far as their whole lines go.
+        have been waited for long enough.
         """
         if looks.is_torn and may_wait:
             raise Unsettled("its files are being moved")
@@ -180,7 +180,8 @@ class Refresher:
 
     async def first_version(self, blank: Entry, past: Past) -> Entry:
         found = await surveying.survey(self.looker, blank.name, blank.source, blank.reader, past)
-        return await self._uncommitted(blank, found)
+        entry = await self._uncommitted(blank, found)
+        return await self.caught_up(entry) if _is_overtaken(found) else entry
 
     async def caught_up(self, entry: Entry) -> Entry:
         """A first version that is not yet committed, with the changes since it was made."""
@@ -192,11 +193,11 @@ class Refresher:
         return replace(entry, places=places, refresh_problem=found.problem)
 
     async def _resurvey(self, entry: Entry, forget_absent: bool) -> Surveyed:
-        """It lists again if a file may have been rotated, and then reads only what is left."""
+        """It lists again if a file changed after its listing, and then reads only what is left."""
         table, places = await self.table(entry), await self.places(entry)
         for _ in range(MOST_LISTINGS):
             found = await self._resurvey_once(entry, table, places, forget_absent)
-            if not any(OVERTAKEN in why for why in found.left_out):
+            if not _is_overtaken(found):
                 break
             table, places = found.table, found.places
         return found
@@ -282,6 +283,10 @@ class Refresher:
 
     async def _load_places(self, blob: str) -> Places:
         return await self._entries.load(blob, Places)
+
+
+def _is_overtaken(found: Surveyed) -> bool:
+    return any(OVERTAKEN in why for why in found.left_out)
 
 
 def _is_same(before: Table, after: Table) -> bool:

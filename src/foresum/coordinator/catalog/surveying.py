@@ -48,7 +48,6 @@ from foresum.tables import (
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.listing import as_listed
 from foresum.tables.mounts import Folders
-from foresum.tables.rotation import FindStarts
 from foresum.tables.watching import Seen
 
 Listings = dict[str, list[Listed]]
@@ -100,7 +99,7 @@ async def survey(
     places = Places(sorted(seen), forgotten=forgotten, barred=dict(past.barred))
     places = replace(places, unmounted=still_unmounted(past.places, replaced, held, seen))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
-    return Surveyed(table, places, _told(erased), _doubts(seen))
+    return Surveyed(table, places, _told(erased) + found.left_out, _doubts(seen))
 
 
 async def resurvey(
@@ -179,6 +178,7 @@ async def resurvey(
     places = replace(places, listed=sorted({*seen, *listed}), proving=sorted(found.put_off))
     places = await asyncio.to_thread(_placed, places, table, seen, folders)
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
+    is_settling = is_settling and found.uncounted.isdisjoint(busy)
     lost, gained = basis.everything - after.everything, after.everything - basis.everything
     is_partial = bool((found.uncounted and lost) or (found.outlived and gained))
     problems = left_out + found.left_out, unsure + found.unsure
@@ -255,8 +255,7 @@ async def _inspect(workers: Workers, found: Survey, is_hasty: bool = False) -> T
         sharers = max(1, len(_only(holder) or workers.live))
         for batch in _batches(files, math.ceil(len(files) / sharers), is_text):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_text else 0
-            order = replace(found.order(batch), is_unasked=is_hasty)
-            orders.append((order, _only(holder), CALL_SECONDS + reading))
+            orders.append((found.order(batch), _only(holder), CALL_SECONDS + reading))
     findings = await ask_each(workers, orders, Findings)
 
     def receive() -> list[tuple[str, Listed]]:
@@ -273,15 +272,7 @@ async def _inspect(workers: Workers, found: Survey, is_hasty: bool = False) -> T
     ]
     for (holder, _), hashed in zip(doubted, await ask_each(workers, hashing, Hashed), strict=True):
         found.receive_hash(holder, hashed)
-    table = await asyncio.to_thread(_assemble, found)
-    sought, fresh = found.to_trace(table)
-    seconds = CALL_SECONDS + sum(size for size, _ in sought.values()) / SLOWEST_BYTES_S
-    tracing = [
-        (FindStarts([c.path for c in own], sought), h, seconds) for own, h in _by_holders(fresh)
-    ]
-    if tracing:
-        found.traced.update(*await ask_each(workers, tracing, list[str]))
-    return await asyncio.to_thread(_assemble, found) if found.traced else table
+    return await asyncio.to_thread(_assemble, found)
 
 
 async def _try_to_hash(workers: Workers, found: Survey, copies: list[tuple[str, Listed]]) -> None:

@@ -20,7 +20,8 @@ from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
 from foresum.model.synopsis import Synopsis
 from foresum.model.tuning import PlannerTuning, Tuning, WorkerTuning
-from foresum.planner import pack_tasks, placement
+from foresum.planner import pack_tasks
+from foresum.scheduler import placement
 from foresum.synopses.samples.holders import spread
 from foresum.worker import timeshare
 from foresum.worker.kinds.rollups import RollupKind

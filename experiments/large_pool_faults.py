@@ -31,9 +31,9 @@ WORKERS, JOBS, CROWD = 80, 32, 400
 TRACER = """
 import os
 from foresum.estimate.estimator import Estimator
-from foresum.planner.dispatch import Dispatcher
+from foresum.scheduler.dispatch import Dispatcher
 from foresum.planner.gathering import Gathering
-from foresum.planner.pool import Pool
+from foresum.scheduler.pool import Pool
 
 def trace(owner, name, describe):
     real = getattr(owner, name)

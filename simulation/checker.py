@@ -15,6 +15,7 @@ from foresum.model.job import Job, Progress
 from foresum.model.snapshot import Manifest
 from foresum.model.tasks import Failed, Gathered, Released, Report, Scanned
 from foresum.planner import Planner
+from foresum.planner.job import AggregateJob
 from foresum.planner.stage import RunningStage
 from simulation.workload import Workload
 from simulation.world import World, require
@@ -49,17 +50,17 @@ class Checker:
         """After every event that can change a planner's jobs."""
         tasks = Counter[object]()
         for job in planner.jobs.values():
-            for key, stage in job.stages.items():
-                tasks.update(stage.dispatcher.open.values())
-                if not stage.life.is_in("stopping", "over"):
-                    _inspect_stage(stage, key)
+            tasks.update(job.dispatcher.open.values())
+            if isinstance(job, AggregateJob) and not job.life.is_in("stopping", "over"):
+                _inspect_stage(job.output, job.inputs.key)
         for machine in (*planner.pool.machines.values(), *planner.pool.groups.values()):
             require(machine.tasks == tasks.pop(machine, 0), "{} has a wrong task count", machine)
         require(not tasks, "tasks are awaited from workers that have left")
 
     def reported(self, planner: Planner, report: Report | GroupReport) -> None:
         for outcome in report.outcomes:
-            job = planner.jobs.get(outcome.job)
+            found = planner.jobs.get(outcome.job)
+            job = found if isinstance(found, AggregateJob) else None
             if isinstance(report, GroupReport):
                 is_handed = isinstance(outcome, Released) and outcome.late is not None
                 self._world.note(

@@ -12,13 +12,13 @@ from typing import NamedTuple
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.finishing import Finishing
 from foresum.planner.gathering import Gathering
 from foresum.planner.pack_tasks import Piece
 from foresum.planner.publisher import Publisher
 from foresum.planner.reduction import Reduction
 from foresum.planner.scans import Scans
+from foresum.scheduler.dispatch import Dispatcher
 from foresum.worker.tasks import Tasks
 from simulation.patching import patched
 

@@ -25,7 +25,7 @@ from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Forget, Report, Scanned
 from foresum.model.tuning import PlannerTuning
-from foresum.planner.pool import Pool
+from foresum.scheduler.pool import Pool
 from foresum.wire import Link, dial, listen
 from foresum.wire.tls import node_context
 from simulation.real import CHUNKS, files

@@ -12,8 +12,8 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 from msgspec.structs import replace
 
 from foresum.planner.allotment import Allotment
-from foresum.planner.pool import Machine
 from foresum.planner.stragglers import Stragglers
+from foresum.scheduler.pool import Machine
 from foresum.worker import node
 
 MEAN_CPU = 0.4

@@ -6,7 +6,7 @@ import pytest
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tuning import StateTuning
 from foresum.planner.apportioning import Load, level_shares
-from foresum.planner.pool import Machine
+from foresum.scheduler.pool import Machine
 
 LOAD, TASK_BYTES = Load(10**7, 10**8, 100), 10**9
 

@@ -6,7 +6,7 @@ from foresum.model.job import Request
 from foresum.model.machine import CLASSES, STANDARD_POOL
 from foresum.model.synopsis import Synopsis
 from foresum.model.tasks import Read, RollupRead
-from foresum.planner.dispatch import Dispatcher
+from foresum.scheduler.dispatch import Dispatcher
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
 from simulation.meter import Lenient

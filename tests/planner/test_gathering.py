@@ -7,8 +7,8 @@ from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.tasks import Gather, Held, Reduce
 from foresum.model.tuning import PlannerTuning, StateTuning, Tuning
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.gathering import groups_of, holders_of
+from foresum.scheduler.dispatch import Dispatcher
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Counting, Query
 from simulation.workers import Machine

@@ -6,8 +6,8 @@ from foresum.model.machine import CLASSES, Hello
 from foresum.model.tasks import Report
 from foresum.model.tuning import PlannerTuning
 from foresum.planner.affinity import Affinity
-from foresum.planner.placement import assign
-from foresum.planner.pool import Pool
+from foresum.scheduler.placement import assign
+from foresum.scheduler.pool import Pool
 from simulation.cluster import table_of
 from simulation.scale import Setting
 

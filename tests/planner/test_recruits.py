@@ -3,8 +3,8 @@
 from foresum.model.codec import ChunkSet
 from foresum.model.machine import UNTHROTTLED, Hello
 from foresum.model.synopsis import Pack
-from foresum.planner.pool import Machine
-from foresum.planner.recruits import KEPT_SECONDS, Recruits
+from foresum.scheduler.pool import Machine
+from foresum.scheduler.recruits import KEPT_SECONDS, Recruits
 
 PACK = Pack("hot", "rollup", 0, ChunkSet([1]), 400_000, 3_000_000, ("w0", "w1"))
 

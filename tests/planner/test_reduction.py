@@ -11,8 +11,8 @@ from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.plan import Listing
 from foresum.model.tasks import Failed, Gather, Reduce, Scan
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.reduction import Reduction
+from foresum.scheduler.dispatch import Dispatcher
 from foresum.worker.work import Result
 from simulation.cluster import Cluster, table_of
 from simulation.counting import Counting, Query

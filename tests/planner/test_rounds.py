@@ -8,11 +8,11 @@ from foresum.model.synopsis import Pack
 from foresum.model.tasks import Failed, Read
 from foresum.model.tuning import Tuning
 from foresum.planner.computations import Progress
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.merging import Merges
 from foresum.planner.pack_tasks import PackTasks
-from foresum.planner.pool import Pool
 from foresum.planner.rounds import EstimationRounds
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.pool import Pool
 
 
 def test_a_lost_pack_is_regained_once_and_only_when_an_absent_holder_returns():

@@ -14,8 +14,8 @@ import numpy.typing as npt
 from cachetools import LRUCache
 
 from foresum.model.table import OPENING_BYTES, Table
-from foresum.planner.placement import assign
-from foresum.planner.pool import Machine
+from foresum.scheduler.placement import assign
+from foresum.scheduler.pool import Machine
 
 Hashes = npt.NDArray[np.uint32]
 Floats = npt.NDArray[np.float64]

@@ -15,8 +15,8 @@ from foresum.model.machine import MachineClass
 from foresum.model.tasks import Probe
 from foresum.model.tuning import PlannerTuning
 from foresum.planner.budget import Budget
-from foresum.planner.pool import Machine
 from foresum.planner.scans import Scans
+from foresum.scheduler.pool import Machine
 
 CHECKS = 20
 """About how often in a sweep each worker reports, and the classes are chosen again."""

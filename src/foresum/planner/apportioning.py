@@ -15,8 +15,8 @@ from typing import NamedTuple
 
 from foresum.model.costs import FETCH_BYTE_SECONDS, FETCH_SECONDS, STATE_ROW_CPU
 from foresum.model.tuning import StateTuning
-from foresum.planner.placement import assign
-from foresum.planner.pool import Machine
+from foresum.scheduler.placement import assign
+from foresum.scheduler.pool import Machine
 
 
 class Share(NamedTuple):

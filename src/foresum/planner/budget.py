@@ -16,6 +16,9 @@ class Budget:
         """What is left."""
         return self.most - self.spent
 
+    def overdraft(self) -> str:
+        return f"it reached its max_cost of {self.most:g}" if self.money < 0 else ""
+
     def seconds(self, now: float) -> float:
         """Those that are left."""
         return self._born + self.deadline - now

@@ -12,9 +12,9 @@ import pyarrow as pa
 from foresum.model.snapshot import Run
 from foresum.model.tasks import ALL_ROWS, Held, Measure, Measured
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.merging import Merges, Partial, Tree
 from foresum.planner.pack_tasks import PackTasks, items_of, part_of
+from foresum.scheduler.dispatch import Dispatcher
 
 Then = Callable[[Measure, pa.Table | None], None]
 

@@ -8,11 +8,11 @@ from foresum.model.plan import Plan
 from foresum.model.tuning import Tuning
 from foresum.planner.affinity import Affinity
 from foresum.planner.compute import Compute
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.inputs import Source
 from foresum.planner.lifecycle import Lifecycle
 from foresum.planner.outlet import Outlet
-from foresum.planner.pool import Pool
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.pool import Pool
 
 
 @dataclass(frozen=True)

@@ -31,12 +31,12 @@ from foresum.model.tasks import (
     Scan,
     Scanned,
 )
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.merging import Merges, Partial, Tree
 from foresum.planner.pack_tasks import PackTask, PackTasks, items_of, part_of
-from foresum.planner.pool import Machine
 from foresum.planner.scans import Reporting, Scans
 from foresum.planner.stragglers import Stragglers
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.pool import Machine
 
 
 @dataclass

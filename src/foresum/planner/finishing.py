@@ -15,9 +15,9 @@ from foresum.planner.accumulator import Accumulator
 from foresum.planner.blame import Blame
 from foresum.planner.context import Context
 from foresum.planner.gathering import Gathering, Sketches
-from foresum.planner.pool import Machine
 from foresum.planner.reduction import Reduction
 from foresum.planner.scans import Scans
+from foresum.scheduler.pool import Machine
 
 
 class Finishing:

@@ -30,9 +30,9 @@ from foresum.model.costs import FETCH_BYTE_SECONDS, STATE_ROW_CPU
 from foresum.model.plan import Plan
 from foresum.model.tasks import Failed, Gather, Gathered, Held
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.dispatch import Dispatcher
-from foresum.planner.placement import assign
-from foresum.planner.pool import Machine
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.placement import assign
+from foresum.scheduler.pool import Machine
 
 Sketches = dict[str, pa.Table]
 

@@ -20,8 +20,8 @@ from random import Random
 from foresum.model.groups import GroupReport, Roster
 from foresum.model.machine import Hello, MachineClass
 from foresum.model.tuning import GroupTuning
-from foresum.planner.outlet import WorkerOutlet
-from foresum.planner.pool import Group, Machine, Pool
+from foresum.scheduler.dispatch import WorkerOutlet
+from foresum.scheduler.pool import Group, Machine, Pool
 
 
 @dataclass(eq=False)

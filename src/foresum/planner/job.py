@@ -1,61 +1,148 @@
-"""One job, under one epoch: it publishes what its stages find, and keeps the budget.
+"""One job, under one epoch: it publishes what its work finds, and keeps the budget.
 
-A stage aggregates one table by one plan. The last gives the job's answer, and its estimates become
-the job's snapshots. The job decides when to stop short: at its deadline or cost, or once it is
-ready if it was asked to.
+A job decides when to stop short: at its deadline or cost, or once it is ready if it was asked to.
+An `AggregateJob` aggregates one table by one plan, and its estimates become snapshots. A
+`HostedJob` runs any other `Execution`, and its one snapshot is the exact one.
 """
 
+from abc import ABC, abstractmethod
+from collections.abc import Callable
 from math import inf
 from typing import Literal
 
+from msgspec.structs import replace
+
 from foresum.estimate import Estimate
 from foresum.model.codec import ChunkSet
-from foresum.model.control import Conclude
+from foresum.model.control import Conclude, Loss
 from foresum.model.snapshot import Answer, Manifest, Run
-from foresum.model.tasks import Outcome
+from foresum.model.tasks import Brief, Outcome
 from foresum.planner.budget import Budget
 from foresum.planner.computations import Prepared
 from foresum.planner.compute import Compute
 from foresum.planner.context import Shared
 from foresum.planner.inputs import Inputs
 from foresum.planner.lifecycle import Lifecycle
-from foresum.planner.pool import Machine
 from foresum.planner.publisher import Publisher
 from foresum.planner.stage import RunningStage
+from foresum.scheduler import Dispatcher, Execution, Host
+from foresum.scheduler.pacing import Pace
+from foresum.scheduler.pool import Machine
 
 
-class RunningJob:
-    def __init__(self, shared: Shared, inputs: Inputs, prepared: Prepared) -> None:
-        job, last, plan = inputs.job, inputs.last, prepared.plan
+class RunningJob(ABC):
+    life: Lifecycle
+    dispatcher: Dispatcher
+
+    def __init__(self, shared: Shared, inputs: Inputs, time_zone: str) -> None:
+        job, last = inputs.job, inputs.last
         self.inputs, self._shared, self._tuning = inputs, shared, shared.tuning.planner
-        self.compute = Compute(inputs, plan.time_zone, shared.outlet, shared.clock)
+        self.compute = Compute(inputs, time_zone, shared.outlet, shared.clock)
         self.publisher = Publisher(shared.outlet, inputs.epoch, last, self._tuning)
         self.budget = Budget(job.request, shared.clock() - inputs.age, last.cost if last else 0.0)
-        self._demand = prepared.paths.demand
-        self._stop_by, self._excuse = inf, ""
         self.wake = 0.0
         """When `step` next has something to do. Never, once the job is over."""
         self.stepped = shared.clock()
+
+    @abstractmethod
+    def step(self) -> None: ...
+
+    @abstractmethod
+    def lose(self, machine: Machine) -> None: ...
+
+    def hear(self, machine: Machine, outcome: Outcome) -> None:
+        self.wake = 0.0
+        self.budget.spent += machine.cost_of(outcome)
+        self.dispatcher.hear(machine, outcome, self._shared.clock())
+
+    def on_message(self, message: str) -> None:
+        self._shared.outlet.to_coordinator(
+            Conclude(self.inputs.job.id, self.inputs.epoch, "running", message)
+        )
+
+    def end(
+        self, state: Literal["stopped", "failed"], message: str, loss: Loss | None = None
+    ) -> None:
+        self.release(f"{state}: {message}")
+        self.publisher.end(Conclude(self.inputs.job.id, self.inputs.epoch, state, message, loss))
+
+    def release(self, why: str) -> None:
+        self._dismiss("over", why)
+        self.wake = inf
+        self.compute.dismiss()
+
+    def _dismiss(self, state: Literal["stopping", "over"], why: str) -> None:
+        self.life.move(state, why)
+        self.dispatcher.dismiss()
+
+
+class HostedJob(RunningJob):
+    """Also the `Host` of its execution."""
+
+    def __init__(
+        self, shared: Shared, inputs: Inputs, brief: Brief | None, make: Callable[[Host], Execution]
+    ) -> None:
+        super().__init__(shared, inputs, inputs.job.request.time_zone)
+        self.life, self.call = Lifecycle(shared.clock, inputs.age, "sweeping"), self.compute.call
+        self.dispatcher = Dispatcher(
+            inputs.key, brief, shared.pool, shared.outlet, shared.tuning, note=self.life.note
+        )
+        self._checking = Pace(shared, self._tuning.checking_part)
+        self._said, self._next_message = "", shared.clock() + self._tuning.progress_gap
+        self.execution = make(self)
+
+    def lose(self, machine: Machine) -> None:
+        self.wake = 0.0
+        self.dispatcher.lose(machine, self._shared.clock())
+        self.execution.lose(machine, self._shared.clock())
+
+    def finish(self, manifest: Manifest) -> None:
+        manifest = replace(manifest, cost=self.budget.spent, elapsed=self.life.age)
+        self.publisher.offer(manifest, urgent=True)
+        self.release("the answer is exact")
+
+    def step(self) -> None:
+        now = self.stepped = self._shared.clock()
+        tuning, is_spending = self._tuning, not self.compute.open
+        if why := self.budget.lateness(now) or (is_spending and self.budget.overdraft()):
+            self.end("stopped", ": ".join(filter(None, (why, self.execution.progress()))))
+            return
+        if now >= self._checking.next:
+            with self._checking.spending():
+                self.dispatcher.check(now)
+            gap = min(tuning.check_gap * self.life.age, tuning.longest_check_gap)
+            self._checking.keep_within(max(gap, tuning.least_check_gap), tuning.longest_pause)
+        wake = self.execution.step(now)
+        if self.life.is_in("over"):
+            return
+        self.wake = min(wake, self._checking.next)
+        if now >= self._next_message:
+            crowding = max(1.0, self._shared.crowd() / tuning.crowd)
+            self._next_message = now + tuning.progress_gap * crowding
+            if (message := self.execution.progress()) != self._said:
+                self._said = message
+                self.on_message(message)
+
+
+class AggregateJob(RunningJob):
+    def __init__(self, shared: Shared, inputs: Inputs, prepared: Prepared) -> None:
+        super().__init__(shared, inputs, prepared.plan.time_zone)
+        self._demand = prepared.paths.demand
+        self._stop_by, self._excuse = inf, ""
         self.output = RunningStage(shared, self, inputs.key, inputs, prepared)
         """The stage that gives the answer."""
-        self.stages = {inputs.key: self.output}
-        """By the name that workers know each by."""
-
-    @property
-    def life(self) -> Lifecycle:
-        return self.output.life
+        self.life, self.dispatcher = self.output.life, self.output.dispatcher
 
     # Events
 
     def hear(self, machine: Machine, outcome: Outcome) -> None:
         self.wake = 0.0
         self.budget.spent += machine.cost_of(outcome)
-        self.stages[outcome.job].hear(machine, outcome)
+        self.output.hear(machine, outcome)
 
     def lose(self, machine: Machine) -> None:
         self.wake = 0.0
-        for stage in self.stages.values():
-            stage.lose(machine)
+        self.output.lose(machine)
 
     def on_estimate(self, estimate: Estimate, scanned: ChunkSet, run: Run | None) -> None:
         is_small = run and run.state.nbytes <= self._tuning.resume_bytes
@@ -66,11 +153,6 @@ class RunningJob:
     def on_answer(self, answer: Answer) -> None:
         self.publisher.offer(self._manifest(answer, self.output.wanted, None), urgent=True)
         self.release("the answer is exact")
-
-    def on_message(self, message: str) -> None:
-        self._shared.outlet.to_coordinator(
-            Conclude(self.inputs.job.id, self.inputs.epoch, "running", message)
-        )
 
     @property
     def laid(self) -> ChunkSet:
@@ -83,29 +165,14 @@ class RunningJob:
     def step(self) -> None:
         now = self.stepped = self._shared.clock()
         if not self.life.is_in("stopping"):
-            for stage in self.stages.values():
-                stage.take_stock()
+            self.output.take_stock()
             self._heed_limits(now)
         if self.life.is_in("stopping"):
             self.wake = self._stop_by
             if not self.output.wind_down(now) or now >= self._stop_by:
                 self.end("stopped", self._excuse)
         elif not self.life.is_in("over"):
-            self.wake = min([stage.step(now) for stage in self.stages.values()])
-
-    def end(self, state: Literal["stopped", "failed"], message: str) -> None:
-        self.release(f"{state}: {message}")
-        self.publisher.end(Conclude(self.inputs.job.id, self.inputs.epoch, state, message))
-
-    def release(self, why: str) -> None:
-        self._dismiss("over", why)
-        self.wake = inf
-        self.compute.dismiss()
-
-    def _dismiss(self, state: Literal["stopping", "over"], why: str) -> None:
-        for stage in self.stages.values():
-            stage.life.move(state, why)
-            stage.dispatcher.dismiss()
+            self.wake = self.output.step(now)
 
     def _heed_limits(self, now: float) -> None:
         stage = self.output

@@ -18,9 +18,9 @@ from pyroaring import BitMap
 from foresum.model import costs
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Failed, Held, Measure, Merge, Merged, Outcome
-from foresum.planner.dispatch import Dispatcher
-from foresum.planner.placement import assign
-from foresum.planner.pool import Machine
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.placement import assign
+from foresum.scheduler.pool import Machine
 
 LEAST_BATCH, MOST_BATCH = 4, 64
 

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from foresum.model.control import Conclude, Publish
-from foresum.model.groups import Delegation, Roster
-from foresum.model.tasks import Order
+from foresum.scheduler.dispatch import WorkerOrder as WorkerOrder
+from foresum.scheduler.dispatch import WorkerOutlet
 
 
 @dataclass(eq=False)
@@ -24,15 +24,6 @@ class Computation:
     """The large immutable objects within `args`, which other jobs have too."""
     is_urgent: bool = True
     """Whether the job needs it to be ready."""
-
-
-WorkerOrder = Order | Roster | Delegation
-
-
-class WorkerOutlet(Protocol):
-    """No method may call back into the planner."""
-
-    def to_worker(self, name: str, message: WorkerOrder) -> None: ...
 
 
 class SnapshotOutlet(Protocol):

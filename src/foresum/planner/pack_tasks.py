@@ -33,9 +33,9 @@ from foresum.model.tasks import (
     RolledUp,
     RollupRead,
 )
-from foresum.planner.dispatch import Dispatcher
-from foresum.planner.placement import Placement, assign
-from foresum.planner.pool import Group, Machine
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.placement import Placement, assign
+from foresum.scheduler.pool import Group, Machine
 
 PackTask = Read | RollupRead | Probe
 T = TypeVar("T", bound=PackTask)

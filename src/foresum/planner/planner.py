@@ -14,22 +14,23 @@ from math import inf
 from cachetools import TTLCache
 
 from foresum.model.config import Limits
-from foresum.model.control import Conclude, Loss, Story
+from foresum.model.control import Loss, Story
 from foresum.model.errors import ChunkError, Error, NotFound
 from foresum.model.groups import GroupReport
 from foresum.model.machine import Hello
-from foresum.model.tasks import Outcome, Report
+from foresum.model.tasks import Brief, Outcome, Report
 from foresum.model.tuning import Tuning
 from foresum.planner.affinity import Affinity
 from foresum.planner.computations import Prepared, Quick
 from foresum.planner.context import Shared
 from foresum.planner.groups import Groups
 from foresum.planner.inputs import Inputs
-from foresum.planner.job import RunningJob
+from foresum.planner.job import AggregateJob, HostedJob, RunningJob
 from foresum.planner.outlet import Computation, Outlet
-from foresum.planner.pool import Machine, Pool
 from foresum.planner.story import Record
 from foresum.planner.sweep import quick_bulk
+from foresum.scheduler import Execution, Host
+from foresum.scheduler.pool import Machine, Pool
 
 ENDED_KEPT = 128
 PASSED_SECONDS = 60.0
@@ -66,7 +67,12 @@ class Planner:
     def start(self, inputs: Inputs, prepared: Prepared) -> None:
         """`prepared` is what `prepare` gave for the job, in an executor."""
         if inputs.key not in self.jobs:
-            self.jobs[inputs.key] = RunningJob(self._shared, inputs, prepared)
+            self.jobs[inputs.key] = AggregateJob(self._shared, inputs, prepared)
+
+    def host(self, inputs: Inputs, brief: Brief | None, make: Callable[[Host], Execution]) -> None:
+        """Start a job that brings its own task sets. Each worker gets `brief` with its first."""
+        if inputs.key not in self.jobs:
+            self.jobs[inputs.key] = HostedJob(self._shared, inputs, brief, make)
 
     def stop(self, job: str, epoch: int) -> None:
         """Drop a job that was cancelled or fenced."""
@@ -171,19 +177,16 @@ class Planner:
             yield
         except Error as error:
             cause, _, _ = str(error).partition("\n\nLINE ")  # the SQL that DuckDB quotes is ours
-            if isinstance(error, ChunkError) and error.chunk is not None:
-                _end_on_loss(job, cause, error.chunk)
+            is_scan = isinstance(
+                job, AggregateJob
+            )  # another job's chunk may be of any of its tables
+            if is_scan and isinstance(error, ChunkError) and error.chunk is not None:
+                job.end("failed", cause, Loss(job.inputs.job.table, error.chunk))
             else:
                 job.end("failed", cause)
         except Exception as error:
             log.exception("the job failed", extra={"job": job.inputs.job.id})
             job.end("failed", f"internal error: {error!r}")
-
-
-def _end_on_loss(job: RunningJob, cause: str, chunk: int) -> None:
-    inputs, loss = job.inputs, Loss(job.inputs.job.table, chunk)
-    job.release(f"failed: {cause}")
-    job.publisher.end(Conclude(inputs.job.id, inputs.epoch, "failed", cause, loss))
 
 
 def _is_working(job: RunningJob) -> bool:

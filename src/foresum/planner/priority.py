@@ -11,8 +11,8 @@ from math import inf
 from foresum.estimate import Ranking
 from foresum.planner.allotment import Allotment
 from foresum.planner.context import Context
-from foresum.planner.pool import usual_users
 from foresum.planner.scans import Reporting, Scans
+from foresum.scheduler.pool import usual_users
 
 REPORT_EVERY = 0.02
 

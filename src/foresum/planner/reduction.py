@@ -27,10 +27,10 @@ from foresum.model.errors import Error
 from foresum.model.plan import Plan
 from foresum.model.tasks import Failed, Held, Reduce, Reduced
 from foresum.planner.apportioning import Load, equal_shares, level_shares
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.gathering import Gathering, holders_of
-from foresum.planner.placement import assign
-from foresum.planner.pool import Machine
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.placement import assign
+from foresum.scheduler.pool import Machine
 
 _DOING = {"total": "counting values", "finish": "merging groups", "answer": "sorting groups"}
 _DOING["window"] = "evaluating windows"

@@ -20,9 +20,9 @@ from pyroaring import AbstractBitMap, BitMap
 from foresum.model.costs import SHARE_READ, machine_seconds
 from foresum.model.table import BYTE_SECONDS, Chunk, bulk
 from foresum.model.tasks import Lane
-from foresum.planner.dispatch import Dispatcher
-from foresum.planner.placement import Placement, assign
-from foresum.planner.pool import Group, Machine
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.placement import Placement, assign
+from foresum.scheduler.pool import Group, Machine
 
 MEASURED = 4
 """The reports after which a job's pace is taken as known."""

@@ -23,9 +23,9 @@ from foresum.model.errors import ChunkError
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk
 from foresum.model.tasks import Failed, Held, Lane, Released, Scan, Scanned
-from foresum.planner.dispatch import Dispatcher
-from foresum.planner.pool import Group, Machine
 from foresum.planner.scan_placer import ScanPlacer
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.pool import Group, Machine
 
 BEGUN_SHARE = 0.75
 """Of a batch that is found to have begun, about so much is taken to be left."""

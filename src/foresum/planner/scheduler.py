@@ -22,11 +22,10 @@ from foresum.model.table import Chunk
 from foresum.model.tasks import Assign, Brief, Outcome, Recall, Released, Report, Scan, Urgency
 from foresum.model.tuning import Tuning
 from foresum.planner.delegated import DelegatedRead, DelegatedScan, Site
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.merging import Merges
-from foresum.planner.outlet import WorkerOutlet
-from foresum.planner.pacing import Pace
-from foresum.planner.pool import Machine, Pool
+from foresum.scheduler.dispatch import Dispatcher, WorkerOutlet
+from foresum.scheduler.pacing import Pace
+from foresum.scheduler.pool import Machine, Pool
 
 SURPRISE, LEAST_SURPRISE = 0.25, 0.02
 """A member's load is reported if it is off by this share of its wait, and so many seconds more."""

@@ -25,15 +25,12 @@ from foresum.planner.budget import Budget
 from foresum.planner.computations import Prepared, is_quick
 from foresum.planner.compute import Compute
 from foresum.planner.context import Context, Shared
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.finishing import Finishing
 from foresum.planner.inputs import Inputs
 from foresum.planner.lifecycle import Lifecycle, State
 from foresum.planner.listing import Waves
 from foresum.planner.merging import Merges
-from foresum.planner.pacing import Pace
 from foresum.planner.pack_tasks import PackTasks
-from foresum.planner.pool import Machine
 from foresum.planner.priority import PriorityScan
 from foresum.planner.publisher import Publisher
 from foresum.planner.rollups import RollupReads
@@ -42,6 +39,9 @@ from foresum.planner.scans import Scans
 from foresum.planner.status import Status
 from foresum.planner.stragglers import Stragglers
 from foresum.planner.sweep import Sweep, quick_bulk, usual_urgent_wait
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.pacing import Pace
+from foresum.scheduler.pool import Machine
 from foresum.synopses.access import chunks_to_scan
 
 QUEUES = 3

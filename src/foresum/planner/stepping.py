@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Mapping
 from math import inf
 
-from foresum.planner.pool import Pool
+from foresum.scheduler.pool import Pool
 from foresum.wire import Link
 
 PULSE = 0.1

@@ -9,7 +9,7 @@ from pyroaring import AbstractBitMap, BitMap
 
 from foresum.estimate import Ranking
 from foresum.model.control import Event, Story, access_column
-from foresum.planner.job import RunningJob
+from foresum.planner.job import AggregateJob, RunningJob
 
 
 @dataclass(frozen=True)
@@ -30,6 +30,9 @@ class Record:
 
     @classmethod
     def of(cls, job: RunningJob) -> "Record":
+        if not isinstance(job, AggregateJob):
+            none, ids, submitted = BitMap(), np.empty(0, np.uint32), job.inputs.job.submitted
+            return cls(ids, None, [], {}, none, none, none, none, job.life.events(), submitted)
         stage = job.output
         grants = stage.scans.grants.values()
         return cls(

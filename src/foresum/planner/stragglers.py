@@ -19,8 +19,8 @@ from math import ceil, inf
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.tasks import Lane
-from foresum.planner.pool import NEARLY_IDLE, Group, Machine
 from foresum.planner.scans import Reporting, Scans
+from foresum.scheduler.pool import NEARLY_IDLE, Group, Machine
 
 SHORTLIST = 64
 """A check weighs at most so many grants to steal from, and machines to take a duplicate."""

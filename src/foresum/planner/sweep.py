@@ -18,10 +18,10 @@ from foresum.model.tuning import PlannerTuning
 from foresum.planner.allotment import Allotment
 from foresum.planner.computations import Quick
 from foresum.planner.context import Context
-from foresum.planner.pool import NEARLY_IDLE, Machine
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Reporting, Scans
+from foresum.scheduler.pool import NEARLY_IDLE, Machine
 
 BUSY_SHARE = 0.4
 RACING_MOVES = 2

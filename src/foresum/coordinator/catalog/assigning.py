@@ -40,12 +40,12 @@ from foresum.model.tasks import (
     Scanned,
 )
 from foresum.model.tuning import Tuning
-from foresum.planner.dispatch import Dispatcher
 from foresum.planner.outlet import Outlet
-from foresum.planner.placement import Placement
-from foresum.planner.pool import NEARLY_IDLE, Machine, Pool
 from foresum.planner.scans import Reporting, Scans
 from foresum.planner.stragglers import Stragglers
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.placement import Placement
+from foresum.scheduler.pool import NEARLY_IDLE, Machine, Pool
 from foresum.system import wait_for
 
 TICK = 0.1

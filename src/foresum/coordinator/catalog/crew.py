@@ -26,7 +26,7 @@ from foresum.coordinator.workers import Worker, Workers
 from foresum.model.errors import Unavailable
 from foresum.model.synopsis import Choice
 from foresum.model.table import Chunk
-from foresum.planner.bars import Bars
+from foresum.scheduler.bars import Bars
 from foresum.synopses.bundles import Bundler
 from foresum.synopses.samples import calls
 from foresum.synopses.samples.executor import spread_few

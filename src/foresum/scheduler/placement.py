@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import Generic, TypeVar
 
-from foresum.planner.pool import Machine
+from foresum.scheduler.pool import Machine
 
 T = TypeVar("T")
 
@@ -20,6 +20,12 @@ class Placement(Generic[T]):
     """By machine, in seconds from now."""
     stranded: list[T] = field(default_factory=list)
     """What none of the machines may take."""
+
+    def extend(self, later: "Placement[T]") -> None:
+        for name, items in later.assignments.items():
+            self.assignments[name] += items
+        self.finish |= later.finish
+        self.stranded += later.stranded
 
 
 def assign(

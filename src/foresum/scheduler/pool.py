@@ -18,7 +18,7 @@ from foresum.model.groups import KNOWN_TABLES, MemberLoad
 from foresum.model.machine import Hello
 from foresum.model.tasks import Outcome, Report
 from foresum.model.tuning import PlannerTuning
-from foresum.planner.recruits import Recruits
+from foresum.scheduler.recruits import Recruits
 
 Queue = Literal["early", "urgent", "sweep"]
 """What a task waits behind: small urgent work, all urgent work, or everything."""

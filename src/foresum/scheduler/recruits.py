@@ -18,7 +18,7 @@ from foresum.model import costs
 from foresum.model.synopsis import Pack
 
 if TYPE_CHECKING:
-    from foresum.planner.pool import Machine
+    from foresum.scheduler.pool import Machine
 
 DECODED_ROW_CPU = 1e-7
 GAIN = 2.0

@@ -1,20 +1,47 @@
-"""A stage's one way to the workers: who is there, task numbers, briefs and urgency."""
+"""A job's one way to the workers and back: who is there, task numbers, briefs and urgency."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import count
-from typing import TypeVar, cast
+from typing import Protocol, TypeVar, cast
 
-from foresum.model.groups import Delegation
+from foresum.model.groups import Delegation, Roster
 from foresum.model.table import BlockPath
-from foresum.model.tasks import Assign, Brief, Forget, Lane, Order, Recall, Task, Urgency
+from foresum.model.tasks import (
+    Assign,
+    Brief,
+    Failed,
+    Forget,
+    Lane,
+    Order,
+    Outcome,
+    Recall,
+    Task,
+    Urgency,
+)
 from foresum.model.tuning import Tuning
-from foresum.planner.bars import Bars
-from foresum.planner.outlet import WorkerOutlet
-from foresum.planner.pool import Group, Machine, Pool, Queue
-from foresum.planner.speculation import Speculation
+from foresum.scheduler.blame import Blame
+from foresum.scheduler.pool import Group, Machine, Pool, Queue
+from foresum.scheduler.speculation import Speculation
 
 T = TypeVar("T")
+WorkerOrder = Order | Roster | Delegation
+
+
+class WorkerOutlet(Protocol):
+    """No method may call back into the planner."""
+
+    def to_worker(self, name: str, message: WorkerOrder) -> None: ...
+
+
+class Owner(Protocol):
+    """A task set, as its dispatcher sees it."""
+
+    def hear(self, outcome: Outcome, now: float) -> None: ...
+
+    def lose(self, machine: Machine, now: float) -> None: ...
+
+    def check(self, now: float) -> None: ...
 
 
 class Dispatcher:
@@ -26,9 +53,13 @@ class Dispatcher:
         outlet: WorkerOutlet,
         tuning: Tuning,
         table: str = "",
+        note: Callable[[str], None] = lambda _: None,
     ) -> None:
-        """Work that is no query's has no `brief`. `table` names the version that is scanned."""
-        self.pool, self.tuning = pool, tuning
+        """Work that is no query's has no `brief`. `table` names the version that is scanned.
+
+        `note` takes a line for the job's log.
+        """
+        self.pool, self.tuning, self.note = pool, tuning, note
         self.partitions, self.user = (brief.partitions, brief.user) if brief else (1, "")
         self._key, self._brief, self._outlet = key, brief, outlet
         self.speculation = Speculation(tuning.planner, self.user)
@@ -40,7 +71,9 @@ class Dispatcher:
         """As in `Urgency`. Every task carries both."""
         self.open: dict[int, Machine] = {}
         """The machine of each task that is still awaited."""
-        self.bars = Bars()
+        self.owners: dict[int, Owner] = {}
+        self.blame = Blame(tuning, note)
+        self.bars = self.blame.bars
 
     @property
     def machines(self) -> dict[str, Machine]:
@@ -59,6 +92,24 @@ class Dispatcher:
         wait = machine.wait(queue := self.queue(lane), now)
         is_passing = queue == "urgent" and self.need
         return min(wait, (1 + machine.users) * self.need) if is_passing else wait
+
+    def hear(self, machine: Machine, outcome: Outcome, now: float) -> None:
+        """The outcome of a task that is no longer awaited is dropped."""
+        if isinstance(outcome, Failed):
+            self.note(f"a task failed on {machine.name} ({outcome.kind}): {outcome.message}")
+        if owner := self.owners.get(outcome.number):
+            owner.hear(outcome, now)
+
+    def lose(self, machine: Machine, now: float) -> None:
+        self.blame.lose(machine.name, now)
+        owners = (owner for number, owner in self.owners.items() if self.open[number] is machine)
+        for owner in dict.fromkeys(owners):
+            owner.lose(machine, now)
+
+    def check(self, now: float) -> None:
+        """Have every task set look for attempts that are silent or late."""
+        for owner in dict.fromkeys(self.owners.values()):
+            owner.check(now)
 
     def bundle(self, shares: dict[str, T]) -> tuple[dict[str, T], dict[Group, dict[str, T]]]:
         """Of some workers' shares of a task: those to send straight to them, and those by group.
@@ -81,6 +132,7 @@ class Dispatcher:
         order = self._assign(machine, lane, task, peers)
         self._outlet.to_worker(machine.name, order)
         machine.take_task(now, self.pool.silence)
+        self.blame.began = min(self.blame.began, now)
         return order.number
 
     def delegate(
@@ -112,6 +164,7 @@ class Dispatcher:
 
     def close(self, number: int) -> None:
         self.open.pop(number).tasks -= 1
+        self.owners.pop(number, None)
 
     def abandon(self, number: int, chunks: int = 0) -> None:
         """Stop waiting for a task, and save the worker what it has not begun."""

@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from foresum.ledger.comparing import Comparer
 from foresum.ledger.etcd import EtcdLedger, etcd_url
-from foresum.ledger.process import Ending, former_url, is_open_port, run_etcd
+from foresum.ledger.process import Blame, Ending, former_url, is_open_port, run_etcd
 from foresum.ledger.scrubbing import scrub
 from foresum.ledger.sealing import Damaged
 from foresum.ledger.standing import AskStanding, Standing, WriteOff, starters
@@ -69,7 +69,7 @@ class EtcdMember:
         self._written_off: set[str] = set()
         self._asked_after: int | None = None
         self._vouching, self._old_url = Vouching(me.name, self._supervisors), ""
-        self._standing = self._look()
+        self._standing, self._blame = self._look(), Blame(folder)
         self.ledger, self._own = (EtcdLedger(me.etcd_client, self._tls) for _ in range(2))
         self.ledger.doubt = UNVETTED
         self._comparer = Comparer(self._own, self._ledgers.values(), self.ledger)
@@ -316,7 +316,7 @@ class EtcdMember:
             async with asyncio.TaskGroup() as group:
                 steps = beside, self._follow_alarms, self._await_damage
                 tasks = [group.create_task(step()) for step in steps]
-                ending = await run_etcd(
+                said = await run_etcd(
                     self._config,
                     self._me,
                     self._data,
@@ -324,6 +324,7 @@ class EtcdMember:
                     old_url=self._old_url,
                     cluster=self._standing.cluster,
                 )
+                ending = self._blame.judge(said)
                 for task in tasks:
                     task.cancel()
         except* Damaged as errors:

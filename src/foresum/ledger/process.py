@@ -2,7 +2,8 @@
 
 When etcd gives up, its log is replaced only if etcd itself blames what is on the disk. Any other
 refusal, such as an older program, a bad flag, a port in use or a full disk, would meet an empty
-log too, and the one that it has may be the best of all.
+log too, and the one that it has may be the best of all. A full disk can make etcd fail in the words
+of damage, so `Blame` believes those words only when they are repeated on a disk that has room.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import logging
 import mmap
 import os
 import re
+import shutil
 import socket
 from collections import deque
 from contextlib import suppress
@@ -39,7 +41,7 @@ TUNING = {
 }
 DAMAGE = re.compile(
     r"is out of range \[|raft log corrupted|state\.commit \d+ is out of range"  # an old log
-    r"|\bwal(pb)?: |failed to (read|open|repair) WAL|unexpected EOF|proto: "
+    r"|\bwal(pb)?: |failed to (read|open) WAL|unexpected EOF|proto: "
     r"|\bsnap: |failed to recover v3 backend|database file \(.*\) of the backend is missing"
     r"|invalid database|checksum error|file size too small|bbolt[^\s/]*[./].*\.go:\d+"
     r"|has already been bootstrapped"
@@ -50,9 +52,25 @@ NOT_DAMAGE = re.compile(
     r"downgrade|flag provided|invalid value|address already in use|no space left|quota exceeded"
     r"|permission denied|read-only file system|too many open files|already locked"
     r"|out of memory|cannot allocate memory|resource temporarily unavailable"
+    r"|failed to repair WAL"  # etcd could not copy the file, as it does before it cuts a torn tail
 )
+ROOM_BYTES = 64 << 20
+"""A disk with less counts as full. This is the size of one file of etcd's log."""
 Ending = Literal["killed", "refused", "damaged"]
 log = logging.getLogger(__name__)
+
+
+class Blame:
+    """Decides, from how each run of etcd ends, whether the member's files are to be given up."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._times = folder, 0
+
+    def judge(self, ending: Ending) -> Ending:
+        """Damage counts as a refusal until two runs in a row have ended so, with room to spare."""
+        is_blamed = ending == "damaged" and shutil.disk_usage(self._folder).free >= ROOM_BYTES
+        self._times = self._times + 1 if is_blamed else 0
+        return "refused" if ending == "damaged" and self._times < 2 else ending
 
 
 async def run_etcd(

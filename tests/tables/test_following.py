@@ -196,8 +196,10 @@ def test_a_vanished_disk_or_worker_is_no_deletion(cluster, db, name):
     cluster.nodes[2].start()
     eventually(lambda: answer(db, sql) == (1, ""))
     cluster.nodes[2].kill()
-    eventually(lambda: f"{cluster.nodes[2].name} cannot be reached" in answer(db, sql)[1])
-    assert db.table(name).info.chunks == 2 and db.table(name).info.stale
+    killed = time.time()
+    eventually(lambda: db.table(name).info.checked > killed)
+    info = db.table(name).info
+    assert (info.chunks, info.stale, info.absent) == (2, "", (cluster.nodes[2].name,))
     cluster.nodes[2].start()
     eventually(lambda: answer(db, sql) == (1, ""))
 

@@ -137,7 +137,7 @@ def test_a_worker_is_listed_when_it_joins_or_returns():
         late.kill()
         eventually(lambda: len(db.pool().workers) == 1)
         write(late.folder / "chunks/logs/c.parquet", {"x": [4]})
-        assert late.name in table.refresh().info.stale
+        assert (table.refresh().info.absent, table.info.stale) == ((late.name,), "")
         late.start()
         cluster.wait()
         assert answer(db, "SELECT sum(x) FROM t") == (7, "")

@@ -261,12 +261,13 @@ def test_a_join_finds_a_new_file_on_any_worker(cluster, db, name, tmp_path):
     assert answer(db, sql) == (2, "")
 
 
-def test_a_worker_that_held_no_file_is_missed_too(cluster, db, name):
+def test_a_worker_that_held_no_file_is_named_too(cluster, db, name):
     put(cluster.nodes[1].folder / "chunks" / name / "a.parquet", x=[1])
     table = db.add_table(name, f"workers:{name}", samples=False)
     kill(db, cluster.nodes[2])
-    assert cluster.nodes[2].name in table.refresh().info.stale
-    assert not table.refresh(forget_absent=True).info.stale
+    assert (table.refresh().info.absent, table.info.stale) == ((cluster.nodes[2].name,), "")
+    table.refresh(forget_absent=True)
+    eventually(lambda: not db.table(name).info.absent)
 
 
 def test_a_file_that_was_left_out_is_not_forgotten_with_its_worker(cluster, db, name):

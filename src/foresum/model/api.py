@@ -136,6 +136,8 @@ class TableInfo(Struct, frozen=True):
     """The users who have been granted any of it."""
     grants: tuple[Grant, ...] = ()
     """Only its owner and operators are told of these two."""
+    absent: tuple[str, ...] = ()
+    """The workers that are away. Files that reached their disks since they left are not known."""
 
 
 class Sharing(Struct, frozen=True):

@@ -127,6 +127,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     checked: float | None = None
     """The Unix time before which every change to its files is in it. A coordinator adds this as it
     reads the entry, and it is never stored."""
+    absent: tuple[str, ...] = ()
+    """The workers whose own disks count, and are not connected. It is added as `checked` is."""
     view: View | None = None
     """A view has no rows of its own."""
     is_retyped: bool = False

@@ -64,6 +64,8 @@ class Follower:
         """Every change before this time is in `entry`, or else in its problem."""
         self.unchecked = ""
         """What keeps `checked` from being later."""
+        self._listed: list[str] = []
+        """The workers whose own disks have been listed for the table."""
         self.is_failing = False
         """Whether the last round met a fault that may pass."""
         self.doubts: dict[str, str] = {}
@@ -95,6 +97,10 @@ class Follower:
         """Whether files may be lost that the table still has."""
         return self.tried < self.loss_round
 
+    @property
+    def absent(self) -> tuple[str, ...]:
+        return tuple(name for name in self._listed if name not in self._looker.workers.live)
+
     def has_checked(self, holders: Collection[str], since: float) -> bool:
         """Whether these holders' changes before that time have all been seen, whoever is away."""
         return all(self._as_of.get(h, -inf) >= since and h not in self.doubts for h in holders)
@@ -118,7 +124,7 @@ class Follower:
         is_noted = entry.refresh_problem not in (None, self.entry.refresh_problem)
         if is_noted and entry.survey == self.entry.survey:  # a refresh has failed
             self.stir(self._looker.holders(entry.source), is_loss=True)
-        if entry.surveys > self.entry.surveys and (self.doubts or self.unchecked):
+        if entry.surveys > self.entry.surveys and (self.doubts or self.unchecked or self.absent):
             self.stir(list(self.doubts))
             self.doubts, self.unchecked, self.relearnt = {}, "", time.monotonic()
         if entry.surveys > self.entry.surveys:
@@ -247,15 +253,17 @@ class Follower:
                 self._unfinished[path] = min(since, self._unfinished.get(path, inf))
 
     async def _reckon(self, present: Collection[str], looks: Looks) -> None:
-        """The table is as well checked as its least checked holder."""
-        times = {h: self._as_of.get(h, -inf) for h in {*present, *await self._holders()}}
-        self.checked = min([*times.values(), *self._unfinished.values()], default=-inf)
-        self.doubts = {holder: why for holder, why in self.doubts.items() if holder in times}
-        if absent := times.keys() - set(present):
-            self.unchecked = (
-                f"{in_brief(absent)} cannot be reached (if it is gone for good, "
-                "refresh with forget_absent)"
-            )
+        """The table is as well checked as its least checked holder that is connected.
+
+        An absent one has reported all that it will. In a large pool, one is always absent.
+        """
+        known = {*present, *await self._holders()}
+        times = [self._as_of.get(holder, -inf) for holder in present or known]
+        self.checked = min([*times, *self._unfinished.values()], default=-inf)
+        self._listed = sorted(known - {SHARED})
+        self.doubts = {holder: why for holder, why in self.doubts.items() if holder in known}
+        if not present:
+            self.unchecked = "no worker is connected"
         elif self._unfinished and not (looks.failed or self.entry.refresh_problem):
             self.unchecked = f"{in_brief(self._unfinished)} is still being written"
         else:

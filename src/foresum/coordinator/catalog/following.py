@@ -100,7 +100,8 @@ class Following:
         if follower.awaited:
             waiting = f"the table waits for {follower.awaited}, which is still being written"
             entry = replace(entry, warnings=(*entry.warnings, waiting))
-        return replace(entry, refresh_problem=problem or None, checked=checked)
+        entry = replace(entry, checked=checked, absent=follower.absent)
+        return replace(entry, refresh_problem=problem or None)
 
     async def for_job(self, entry: Entry, is_joined: bool) -> Entry:
         """The entry to pin. It may be a newer one."""

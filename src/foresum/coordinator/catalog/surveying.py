@@ -120,9 +120,9 @@ async def resurvey(
     """
     seen = looks.seen
     absent = expected(source, previous, places) - {*seen, *listed}
-    unsure = [f"its last refresh could not list {in_brief(absent)}"] if absent else []
-    unsure += [
+    unsure = [
         f"{in_brief(untaken)} on {holder} could not be taken"
+        + (" (if it is gone for good, refresh with forget_absent)" * (holder not in workers.live))
         for holder, pending in places.pending.items()
         if holder not in seen and (untaken := set(pending).difference(places.proving))
     ]

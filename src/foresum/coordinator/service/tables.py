@@ -131,4 +131,5 @@ class TableAnswers:
             view=entry.view.sql if entry.view and self._access.may_know(caller, entry) else None,
             readers=tuple(sorted(grant.user for grant in grants if grant.user)),
             grants=tuple(grants),
+            absent=entry.absent,
         )

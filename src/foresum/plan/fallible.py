@@ -1,0 +1,40 @@
+"""Which expressions can raise an error on some row, as a cast of text or an overflow does."""
+
+from foresum.model.macros import WHOLE_MICROS
+from foresum.model.types import FLOATS, is_moment
+from foresum.plan.expressions import Expr, columns_in
+
+_FUNCTIONS = f"""
+    ~~ !~~ ~~* !~~* ~~~ ^@ contains starts_with ends_with prefix suffix lower upper trim ltrim rtrim
+    length len strlen isnan isinf isfinite year quarter month week day hour minute dayofweek isodow
+    dayofmonth dayofyear {WHOLE_MICROS}
+"""
+_TOTAL = {
+    *("column", "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", "IS NOT DISTINCT FROM"),
+    *("IN", "NOT IN", "AND", "OR", "NOT", "IS NULL", "IS NOT NULL", "COALESCE", "CASE"),
+    *("try_cast", "struct_extract", *_FUNCTIONS.split()),
+}
+_TOTAL_IN_ONE = {"date_trunc", "regexp_matches", "regexp_full_match"}
+"""Whether these fail turns only on a unit or a pattern."""
+_WIDENING = ["BOOLEAN", "TINYINT", "SMALLINT", "INTEGER", "BIGINT", "HUGEINT"]
+
+
+def may_fail(x: Expr) -> bool:
+    """False only if the expression is built of the forms that are listed here."""
+    if x.name in ("constant", "TRY"):
+        return False
+    if x.name == "cast":
+        is_total = _is_total_cast(x.args[0].type, x.type)
+    elif x.name in _TOTAL_IN_ONE:
+        is_total = not columns_in([x.args[x.name != "date_trunc"]])
+    else:
+        is_total = x.name in _TOTAL
+    return not is_total or any(map(may_fail, x.args))
+
+
+def _is_total_cast(source: str, target: str) -> bool:
+    if target == "VARCHAR" or (is_moment(source) and is_moment(target)):
+        return True
+    if (signed := source.removeprefix("U")) in _WIDENING:
+        return target in FLOATS or target in _WIDENING[_WIDENING.index(signed) + 1 :]
+    return target == "DOUBLE" and source.startswith(("FLOAT", "DECIMAL"))

@@ -1,0 +1,191 @@
+"""Print a tree as SQL that plain DuckDB runs."""
+
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from foresum.engine import quote
+from foresum.plan.expressions import Call, Expr, SortKey, compared, listed
+from foresum.plan.fallible import may_fail
+from foresum.plan.tree import (
+    EQUALITIES,
+    NULL_SAFE,
+    Aggregate,
+    Filter,
+    Join,
+    Limit,
+    Project,
+    Received,
+    Rel,
+    Scan,
+    SetOperation,
+    Shared,
+    Sort,
+    Tree,
+    Unnest,
+    Values,
+    Window,
+)
+
+_TWO_ROWS = "More than one row returned by a subquery used as an expression"
+
+
+def tree_sql(tree: Tree) -> str:
+    """The whole query, over its tables by their own names."""
+    ctes = ", ".join(f"_cte{n} AS MATERIALIZED ({to_sql(rel)})" for n, rel in tree.ctes.items())
+    return f"WITH {ctes} {to_sql(tree.root)}" if ctes else to_sql(tree.root)
+
+
+def to_sql(rel: Rel, relation_of: Callable[[str], str] = quote) -> str:
+    """`relation_of` gives the SQL that names a table. A relation of no columns gets a dummy."""
+    return _Printer(relation_of).select(rel).sql
+
+
+class _Select(NamedTuple):
+    items: dict[Expr, str]
+    tail: str
+    """The text from FROM on."""
+
+    @property
+    def sql(self) -> str:
+        named = (sql if sql == c.sql else f"{sql} AS {c.sql}" for c, sql in self.items.items())
+        return f"SELECT {', '.join(named) or 'true AS _row'} {self.tail}"
+
+
+class _Printer:
+    def __init__(self, relation_of: Callable[[str], str]) -> None:
+        self._relation_of = relation_of
+
+    def select(self, rel: Rel) -> _Select:
+        if isinstance(rel, Project):
+            return self._project(rel)
+        below = [f"({self.select(each).sql})" for each in rel.inputs]
+        same = {c: c.sql for c in rel.columns}
+        match rel:
+            case Scan():
+                items = {c: quote(name) for c, name in rel.names.items()}
+                items |= {rel.position: "row_number() OVER ()"} if rel.position else {}
+                return _Select(items, f"FROM {self._relation_of(rel.table)}")
+            case Values():
+                return _values(rel)
+            case Shared():
+                return _Select({c: x.sql for c, x in rel.names.items()}, f"FROM _cte{rel.cte}")
+            case Received():
+                return _Select(_typed(rel.outputs), f"FROM {rel.relation}")
+            case Filter():
+                return _Select(same, f"FROM {below[0]} WHERE {_guarded(rel.conditions)}")
+            case Unnest():
+                return _unnest(rel, same, below[0])
+            case Window():
+                items = {c: _over(rel, call) for c, call in rel.calls.items()}
+                return _Select(same | items, f"FROM {below[0]}")
+            case Aggregate():
+                return _aggregate(rel, same, below[0])
+            case Sort():
+                return _Select(same, f"FROM {below[0]}{_order_by(rel.order)}")
+            case Limit():
+                clause = "" if rel.count is None else f" LIMIT {rel.count}"
+                clause += f" OFFSET {rel.offset}" if rel.offset else ""
+                return _Select(same, f"FROM {below[0]}{_order_by(rel.order)}{clause}")
+            case SetOperation():
+                arms = (
+                    _Select({c: x.sql for c, x in zip(same, arm, strict=True)}, f"FROM {rows}").sql
+                    for arm, rows in zip(rel.arms, below, strict=True)
+                )
+                return _Select(same, f"FROM ({f' {rel.operator} '.join(arms)})")
+            case Join():
+                return _join(rel, *below)
+        raise TypeError(rel)
+
+    def _project(self, rel: Project) -> _Select:
+        """It shares its input's SELECT where it can, since each level costs a task time."""
+        (source,) = rel.inputs
+        inner = self.select(source)
+        if all(x.is_column for x in rel.reads) and not isinstance(source, Unnest):
+            return _Select({c: inner.items[x] for c, x in rel.items.items()}, inner.tail)
+        is_bare = all(c.sql == sql for c, sql in inner.items.items())
+        is_open = is_bare and not isinstance(source, Project | Aggregate | Limit)
+        tail = inner.tail if is_open else f"FROM ({inner.sql})"
+        return _Select({c: x.sql for c, x in rel.items.items()}, tail)
+
+
+def _typed(columns: list[Expr]) -> dict[Expr, str]:
+    return {c: "NULL" if c.type == '"NULL"' else f"CAST({c.sql} AS {c.type})" for c in columns}
+
+
+def _values(rel: Values) -> _Select:
+    rows = [listed(row) or "0" for row in rel.rows]
+    nulls = ", ".join("NULL" for _ in rel.outputs) or "0"
+    text = ", ".join(f"({row})" for row in rows or [nulls])
+    tail = f"FROM (VALUES {text}) AS _values({listed(rel.outputs) or '_row'})"
+    return _Select(_typed(rel.outputs), tail if rows else f"{tail} WHERE false")
+
+
+def _unnest(rel: Unnest, same: dict[Expr, str], below: str) -> _Select:
+    items = {c: f"unnest({x.sql})" for c, x in rel.lists.items()}
+    if rel.position:
+        lengths = ", ".join(f"len({x.sql})" for x in rel.lists.values())
+        items[rel.position] = f"unnest(generate_series(1, greatest({lengths})))"
+    return _Select(same | items, f"FROM {below}")
+
+
+def _aggregate(rel: Aggregate, same: dict[Expr, str], below: str) -> _Select:
+    items = same | {c: call.sql for c, call in rel.calls.items()}
+    items |= {c: f"GROUPING({listed(keys)})" for c, keys in rel.groupings.items()}
+    by = listed(rel.keys) or "()"
+    if rel.sets:
+        by = f"GROUPING SETS ({', '.join(f'({listed(keys)})' for keys in rel.sets)})"
+    return _Select(items, f"FROM {below} GROUP BY {by}")
+
+
+def _order_by(order: Iterable[SortKey]) -> str:
+    return f" ORDER BY {listed(order)}" if order else ""
+
+
+def _over(window: Window, call: Call) -> str:
+    assert call.frame
+    by = f"PARTITION BY {listed(window.partition)}" if window.partition else ""
+    return f"{call.sql} OVER ({by}{_order_by(window.order)} {call.frame.sql})"
+
+
+def _all(conditions: Iterable[str]) -> str:
+    return " AND ".join(conditions) or "true"
+
+
+def _guarded(conditions: list[Expr]) -> str:
+    """A condition raises no error for a row that another excludes.
+
+    DuckDB would try them in whichever order it has found to be fastest.
+    """
+    risky = [x.sql for x in conditions if may_fail(x)]
+    if not risky or len(conditions) == 1:
+        return _all(x.sql for x in conditions)
+    safe = [x.sql for x in conditions if x.sql not in risky]
+    can_try = not any(part.name == "error" for x in conditions for part in x.walk())
+    tries = [f"coalesce(TRY({x} IS TRUE), true)" for x in risky if risky[1:] and can_try]
+    return _all([*safe, f"CASE WHEN {_all(safe + tries)} THEN {_all(risky)} END"])
+
+
+def _join(join: Join, left: str, right: str) -> _Select:
+    items = {c: c.sql for c in join.columns}
+    on = _all(x.sql for x in (*(compared(*pair) for pair in join.pairs), *join.rest))
+    operators = {pair.operator for pair in join.pairs}
+    if join.mark:
+        if not join.rest and operators <= {NULL_SAFE}:
+            mark = f"EXISTS (FROM {right} WHERE {on})"
+        elif not join.rest and len(join.pairs) == 1:
+            ((a, operator, b),) = join.pairs
+            mark = f"({a.sql} {operator} ANY (SELECT {b.sql} FROM {right}))"
+        else:
+            cases = f"WHEN bool_or({on}) THEN true WHEN bool_or(({on}) IS NULL) THEN NULL"
+            mark = f"(SELECT CASE {cases} ELSE false END FROM {right})"
+        return _Select(items | {join.mark: mark}, f"FROM {left}")
+    if join.kind != "SINGLE":
+        kind = "ASOF " * join.is_asof + join.kind
+        return _Select(items, f"FROM {left} {kind} JOIN {right} ON {on}")
+    if join.rest or operators.difference(EQUALITIES):
+        fetched = {c: f"(SELECT {c.sql} FROM {right} WHERE {on})" for c in join.inputs[1].columns}
+        return _Select(items | fetched, f"FROM {left}")
+    by = f"PARTITION BY {listed(pair.right for pair in join.pairs)}" if join.pairs else ""
+    counted = f"(SELECT *, count(*) OVER ({by}) AS _matches FROM {right})"
+    check = f"if(_matches > 1, error('{_TWO_ROWS}'), true)"
+    return _Select(items, f"FROM {left} LEFT JOIN {counted} ON {on} WHERE {check}")

@@ -103,6 +103,22 @@ def die_with(parent: int) -> None:
         os._exit(1)
 
 
+class _NoPandas:
+    @staticmethod
+    def find_spec(name: str, path: object = None, target: object = None) -> None:
+        if name == "pandas":
+            raise ModuleNotFoundError("a node does without pandas", name=name)
+
+
+def forgo_pandas() -> None:
+    """Make this process, and its forks, run as if pandas were not installed.
+
+    No node uses it. But Arrow and DuckDB load it if they can, which costs each process 25 MB.
+    """
+    if _NoPandas not in sys.meta_path:
+        sys.meta_path.insert(0, _NoPandas)
+
+
 def python_environment() -> dict[str, str]:
     """For a child that runs Python. It finds this package, and nothing in the working folder."""
     given = os.environ.get("PYTHONPATH", "").split(os.pathsep)

@@ -6,13 +6,13 @@ from pathlib import Path
 
 from foresum.model.config import Config
 from foresum.model.machine import MachineClass
-from foresum.system import log_as_json
+from foresum.system import forgo_pandas, log_as_json
 
 
 def run_coordinator(config: Config, name: str, folder: Path) -> None:
+    _prepare(name)
     from foresum.coordinator.node import serve_coordinator
 
-    _prepare(name)
     serve_coordinator(config, name, folder)
 
 
@@ -25,9 +25,9 @@ def run_worker(
     data: Path | None = None,
     is_default_name: bool = False,
 ) -> None:
+    _prepare(name)
     from foresum.worker.node import serve_worker
 
-    _prepare(name)
     serve_worker(config, name, folder, machine, listen, data, is_default_name)
 
 
@@ -37,4 +37,5 @@ def _prepare(name: str) -> None:
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     wanted = 65536 if hard == resource.RLIM_INFINITY else hard
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, wanted), hard))
+    forgo_pandas()
     log_as_json(name)

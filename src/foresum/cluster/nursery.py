@@ -22,20 +22,20 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-import pyarrow as pa
 
 from foresum import native
 from foresum.cluster.launch import run_coordinator, run_worker
 from foresum.cluster.processes import LOG, Launch, Session, kill
 from foresum.model.errors import Error
+from foresum.system import forgo_pandas
 
 
 def main() -> None:
     parent = os.getppid()
+    forgo_pandas()
     for module in ("engine", "coordinator.node", "worker.node"):  # the engine configures DuckDB
         import_module(f"foresum.{module}")
     native.is_ready()
-    pa.array([])  # this loads pandas, if it is there, which each node would otherwise do for itself
     gc.freeze()  # or each node's collector would write to, and so copy, the shared pages
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps the nodes
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())

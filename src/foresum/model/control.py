@@ -59,6 +59,8 @@ class Start(Struct, frozen=True):
     """If it is not 0, a job that would scan is refused as `Overloaded`, for so many seconds."""
     kept: Keep | None = None
     """If the job may take runs from an earlier one, and is to keep its own."""
+    spent: float = 0.0
+    """By its earlier owners."""
 
 
 class Compile(Struct, frozen=True):
@@ -135,6 +137,14 @@ class Conclude(Struct, frozen=True):
     message: str
     loss: Loss | None = None
     """What it failed on, if that was a file. It may then move instead."""
+
+
+class Bill(Struct, frozen=True):
+    """Record all that a job has spent in one epoch, even if that epoch or the job is over."""
+
+    job: str
+    epoch: int
+    cost: float
 
 
 class Describe(Struct, frozen=True):

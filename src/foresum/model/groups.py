@@ -71,3 +71,5 @@ class GroupReport(Struct, frozen=True):
     group: int
     outcomes: list[GroupOutcome]
     load: GroupLoad
+    spent: dict[str, float] = {}
+    """As in a `Report`, for all its members."""

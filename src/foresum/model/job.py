@@ -172,6 +172,8 @@ class Progress(Struct, frozen=True):
     """How often it has been adopted since its last snapshot."""
     format: int = 1
     cost: float | None = None
-    """As of its last snapshot."""
+    """All that it is known to have spent."""
     served_by: tuple[str, ...] = ()
     """What its snapshots were made from: kinds of synopsis, `files`, or `reuse`."""
+    bills: tuple[tuple[int, float], ...] = ()
+    """Each epoch, with its part of `cost`. Epoch 0 has what an earlier release recorded."""

@@ -44,6 +44,8 @@ class Inputs:
     lookups: dict[str, pa.Table]
     age: float
     """The seconds since it was submitted."""
+    spent: float = 0.0
+    """By earlier owners, if that is more than `last` says."""
 
     @property
     def key(self) -> str:

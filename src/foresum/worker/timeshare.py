@@ -11,6 +11,7 @@ A slice computes at the host's full speed. It then owes what it would have taken
 worker's class, and its result is held back until it has had the machine for that long.
 """
 
+from collections import defaultdict
 from math import inf
 
 from foresum.model.costs import machine_seconds
@@ -51,6 +52,8 @@ class Timeshare:
         self.slices: dict[Slice, None] = {}
         """All that have begun, and are neither settled nor aborted."""
         self._current: Slice | None = None
+        self._spent: dict[int, dict[str, float]] = defaultdict(dict)
+        """By link and job, the price of the time that has not been reported."""
         self._is_passing_exact_work = self._is_floors_turn = False
         self._floor, self._floor_owed = tuning.floor, 0.0
         self._floor_due = tuning.floor * tuning.floor_delay
@@ -65,6 +68,7 @@ class Timeshare:
         )
         if (current := self._current) is not None:
             current.paid += seconds
+            self._meter(current, seconds)
             self._end_if_hung(current)
             if current.paid >= current.look_at - ROUNDING:
                 current.look_at = current.paid + self._tuning.quantum
@@ -202,8 +206,13 @@ class Timeshare:
         if ended.result is None:
             self._out.append(Abort(ended))
         seconds = max(ended.paid, ended.owed) if self.is_paid(ended) else ended.paid
+        self._meter(ended, seconds - ended.paid)
         self._charge(ended, seconds)
         return seconds
+
+    def read_meter(self, origin: int) -> dict[str, float]:
+        """What each job of a link has cost since the last reading, whatever came of its tasks."""
+        return self._spent.pop(origin, {})
 
     def wake_at(self) -> float:
         wake_at = min((each.abort_at for each in self.slices), default=inf)
@@ -222,6 +231,12 @@ class Timeshare:
 
     def _computing(self) -> list[Slice]:
         return [each for each in self.slices if each.result is None]
+
+    def _meter(self, each: Slice, seconds: float) -> None:
+        for work in each.works if seconds else ():
+            if work.state != "over":
+                spent, cost = self._spent[work.job.origin], seconds * self._machine.price / 3600
+                spent[work.job.name] = spent.get(work.job.name, 0.0) + cost / len(each.works)
 
     def _charge(self, each: Slice, total: float) -> None:
         part, each.charged = (total - each.charged) / len(each.turns), total

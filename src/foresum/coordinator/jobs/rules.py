@@ -106,10 +106,12 @@ def publish(
     now: float,
     source: str | None = None,
     inline: bytes = b"",
+    carried: float = 0.0,
 ) -> Change | None:
     """The manifest's `blob` must be on a majority already, unless it is `inline`.
 
     A copy of another job's snapshot shares its pages, so its key, `source`, must still stand.
+    So much of the manifest's cost was `carried` over from earlier epochs.
     """
     job, version = manifest.job, manifest.version
     if (done := stored(view, job, version)) and done.manifest == blob:
@@ -121,14 +123,13 @@ def publish(
         view,
         job,
         replace(
-            progress,
+            _billed(progress, epoch, manifest.cost - carried),
             version=version,
             first_ready=progress.first_ready or (version if manifest.answer.ready else None),
             state="exact" if manifest.exact else "running",
             message="" if manifest.exact else progress.message,
             ended=now if manifest.exact else None,
             restarts=0,
-            cost=manifest.cost,
             served_by=tuple(sorted(_sources(manifest).union(progress.served_by))),
         ),
     )
@@ -156,6 +157,14 @@ def conclude(
     held = _held(view, job, epoch)
     change = _swap(view, job, replace(held, state=state, message=message, ended=ended))
     return change if state == "running" else change._replace(delete=_intent(view, job))
+
+
+def bill(view: View, job: str, epoch: int, cost: float) -> Change | None:
+    """Money is spent whoever owns the job by now, so a bill is never fenced."""
+    progress = progress_of(view, job)
+    if progress is None or cost <= dict(progress.bills).get(epoch, 0.0):
+        return None
+    return _swap(view, job, _billed(progress, epoch, cost))
 
 
 def adopt(view: View, job: str, from_epoch: int, owner: str, epoch: int) -> Change | None:
@@ -202,6 +211,12 @@ def forget(view: View, key: str, up_to: int) -> Change | None:
 
 def raise_fence(view: View, past: int) -> Change | None:
     return Change({FENCE: past}, {FENCE: b""}) if revision_of(view, FENCE) == past else None
+
+
+def _billed(progress: Progress, epoch: int, cost: float) -> Progress:
+    bills = dict(progress.bills) or ({0: progress.cost} if progress.cost else {})
+    bills[epoch] = max(cost, bills.get(epoch, 0.0))
+    return replace(progress, cost=sum(bills.values()), bills=tuple(bills.items()))
 
 
 def _sources(manifest: Manifest) -> set[str]:

@@ -126,7 +126,6 @@ class Catalog:
 
         async def step() -> None:
             nonlocal entry, surveyed_after, bars, took, place
-            attempt.outlast_refreshes()
             if place is None and (kept := self._fenced.pop(place := attempt.place, None)):
                 entry, surveyed_after, bars, took = kept
             old, revision = await self._entries.read(name)

@@ -266,6 +266,7 @@ class Coordinator:
             control.Attach: lambda link, attach: self.planners.attach(link, attach.number),
             control.Publish: lambda _, order: self.ownership.publish(order),
             control.Conclude: lambda _, order: self.ownership.conclude(order),
+            control.Bill: lambda _, bill: self.ownership.bill(bill),
             control.Describe: lambda _, question: self._stories.ask_planners(question),
             control.GetBlob: bulk(lambda _, wanted: self.blobs.get(wanted.id)),
             GetLookup: bulk(lambda _, wanted: self._spreading.locate(wanted)),

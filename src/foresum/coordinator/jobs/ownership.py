@@ -10,7 +10,7 @@ import logging
 import random
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
@@ -30,7 +30,7 @@ from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
-from foresum.model.control import Conclude, Keep, Publish, Start, Stop
+from foresum.model.control import Bill, Conclude, Keep, Publish, Start, Stop
 from foresum.model.errors import (
     ChunkError,
     Error,
@@ -67,6 +67,8 @@ class Tenure:
     planner: Planner | None = None
     began: float = field(default_factory=time.monotonic)
     kept: Keep | None = None
+    carried: float = 0.0
+    """What the job was known to have spent when the tenure began."""
     is_recorded: bool = False
     """Whether the ledger has been seen to hold this epoch."""
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -176,7 +178,8 @@ class Ownership:
             blob, inline = await self._persist(tenure, lambda: self._manifests.put(manifest))
 
             def rule(view: View) -> Change | None:
-                return rules.publish(view, order.epoch, manifest, blob, time.time(), source, inline)
+                facts = blob, time.time(), source, inline, tenure.carried
+                return rules.publish(view, order.epoch, manifest, *facts)
 
             if manifest.exact and job.makes and self.changes:
                 await self._make_table(tenure, rule, partial(self.changes.keep, job, manifest))
@@ -202,6 +205,13 @@ class Ownership:
                 except Exception:  # its planner will not say so again
                     self._drop(tenure)
                     raise
+
+    async def bill(self, bill: Bill) -> None:
+        """A bill that cannot be committed is dropped, as the next one includes it."""
+        tenure = self.tenures.get(bill.job)
+        async with tenure.turn if tenure else nullcontext():
+            with suppress(Unavailable):
+                await self._store.settle(lambda v: rules.bill(v, bill.job, bill.epoch, bill.cost))
 
     async def move(self, tenure: Tenure, moving: Callable[[], Awaitable[bool]]) -> None:
         async with tenure.turn:
@@ -272,6 +282,7 @@ class Ownership:
         id = tenure.job.id
         try:
             last, progress = None, self._store.status(id).progress
+            tenure.carried = progress.cost or 0.0
             if progress.restarts > MOST_RESTARTS:
                 raise Error(f"it lost its planner {MOST_RESTARTS} times without a new snapshot")
             if self.moves and tenure.job.edition != EDITION:
@@ -310,9 +321,8 @@ class Ownership:
         planner.jobs.add(tenure.job.id)
         async with planner.turn_to_start(tenure.job.user):
             self._require(tenure)
-            reply = planner.link.begin_call(
-                Start(tenure.job, tenure.epoch, last, retry_after, tenure.kept), ColumnsByTable
-            )
+            order = Start(tenure.job, tenure.epoch, last, retry_after, tenure.kept, tenure.carried)
+            reply = planner.link.begin_call(order, ColumnsByTable)
             ends: list[asyncio.Future[Any]] = [reply, tenure.dropped]
             await asyncio.wait(ends, timeout=LONGEST_TURN, return_when=asyncio.FIRST_COMPLETED)
         if not reply.done():

@@ -79,6 +79,8 @@ class MeteredPlanner(PlannerNode):
         self.spent: dict[str, float] = defaultdict(float)
         self.by_second: dict[int, float] = defaultdict(float)
         self.messages = Counter[str]()
+        self.steps: list[float] = []
+        """The CPU time of each stretch of planning, for which all other jobs waited."""
         super().__init__(network, *where, load=load, checker=checker)  # type: ignore[misc]
 
     def time(self) -> float:
@@ -115,6 +117,7 @@ class MeteredPlanner(PlannerNode):
             self._spend("heartbeats", max(seconds, self._links))
             return
         planning = seconds if self._has_outcomes else self._planning
+        self.steps += [seconds] if self._has_outcomes else []
         self._spend("planning", planning)
         self._spend("heartbeats", seconds - planning)
         self._spend("messages" if self.planner.jobs or planning else "heartbeats", self._links)
@@ -126,6 +129,7 @@ class MeteredPlanner(PlannerNode):
         for owner, name in (
             (self.planner, "start"),
             (self.planner, "computed"),
+            (self.planner, "leave"),
             (stepper, "_step"),
         ):
             setattr(owner, name, partial(self._timed, getattr(owner, name)))
@@ -134,7 +138,8 @@ class MeteredPlanner(PlannerNode):
         began, had_jobs = time.thread_time(), bool(self.planner.jobs)
         result = act(*details)
         if had_jobs or self.planner.jobs:
-            self._planning += time.thread_time() - began
+            self.steps.append(time.thread_time() - began)
+            self._planning += self.steps[-1]
         return result
 
     def _spend(self, what: str, seconds: float) -> None:

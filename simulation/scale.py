@@ -134,6 +134,8 @@ def _costs(planners: list[MeteredPlanner], jobs: int, seconds: float) -> Iterato
     beats = spent.pop("heartbeats") / len(planners) / seconds
     each = ", ".join(f"{what} {1000 * cost / jobs:.0f} ms" for what, cost in spent.items())
     yield f"heartbeats take {beats:.0%} of a core; each job takes: {each}"
+    steps = 1000 * np.array([step for planner in planners for step in planner.steps])
+    yield f"longest step: {steps.max():.1f} ms; over 10 ms: {sum(steps > 10)} of {len(steps):,}"
     messages = sum((planner.messages for planner in planners), Counter[str]())
     del messages["Roster"], messages["Attach"]
     yield f"{messages.total() / jobs:,.0f} messages for each job: " + ", ".join(

@@ -403,3 +403,5 @@ class Report(Struct, frozen=True):
     """The part of both that a job which is not ready should expect to wait for."""
     users: int = 0
     """How many have work queued."""
+    spent: dict[str, float] = {}
+    """By job, the price of the machine time that this link's tasks took since the last report."""

@@ -79,10 +79,6 @@ CHORE_CPU = 0.1
 """A guess. It keeps building out of the executor that is for short tasks."""
 log = logging.getLogger(__name__)
 
-# Arrow imports pandas, if it is installed, for its first array. Done now, that delays no query,
-# and workers forked from one parent share the memory.
-pa.array([0])
-
 
 def serve_worker(
     config: Config,

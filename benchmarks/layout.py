@@ -23,7 +23,6 @@ from msgspec.structs import replace
 from foresum import fold, native
 from foresum.bench.drilldowns import Drilldowns
 from foresum.engine import Engine
-from foresum.fold.blocks import run_id
 from foresum.model.job import Request
 from foresum.model.tasks import Brief, Gather, Held, Scan
 from foresum.model.tuning import RollupTuning
@@ -139,8 +138,8 @@ class Bench:
 
 def read_back(shuffle, held):
     """A run that was too large to stay in memory."""
-    spill = fold.Spill(shuffle.spill.root, shuffle.spill.job, EVERYTHING)
-    (path,) = (each for each in spill.folder.iterdir() if run_id(each) == held.id)
+    spill = fold.Spill(shuffle.spill.root, shuffle.spill.owner, EVERYTHING)
+    path = spill.path(held.id)
     whole, file = Gather([held], 0, 1, EVERYTHING), fold.Extent(str(path))
     run = dataclasses.replace(shuffle, spill=spill).gather(whole, [file])
     shutil.rmtree(spill.folder)

@@ -5,6 +5,7 @@
 FOLDER has a few reference chunks. Moving is serving and spooling, without the network.
 """
 
+import shutil
 import sys
 import tempfile
 import time
@@ -18,12 +19,14 @@ from foresum import fold, native
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.model.job import Request
+from foresum.model.pieces import Fetch, RunRows, job_lease
 from foresum.model.tasks import Gather, Reduce
 from foresum.model.tuning import StateTuning
+from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
 from foresum.sql import compile_query
 from foresum.tables import survey_here
-from foresum.worker.held import FetchRuns, HeldRuns
+from foresum.worker.held import HeldRuns, extents_of
 
 TOP = "GROUP BY 1 ORDER BY 2 DESC LIMIT 10"
 QUERIES = {
@@ -53,13 +56,14 @@ def timed(seconds: Counter, name: str):
     seconds[name] += time.process_time() - began
 
 
-def measure(engine: Engine, table, sql: str, store: HeldRuns) -> tuple[Counter, int]:
+def measure(engine: Engine, table, sql: str, store: PieceStore) -> tuple[Counter, int]:
     plan = compile_query(engine, Request(sql), "events", table.layout, {}, 0.0)
-    spill, count = fold.Spill.within(store.folder, "job", MEMORY_MB), TUNING.least_partitions
+    spill, count = fold.Spill.within(store.root("job"), "job", MEMORY_MB), TUNING.least_partitions
     shuffle, seconds = fold.Shuffle(engine, plan, spill, count, "w"), Counter()
+    files = HeldRuns(store)
 
     def own(runs):
-        return store.extents(FetchRuns("job", [run.id for run in runs], fold.Extent("")))[0]
+        return list(extents_of(spill, [run.id for run in runs], RunRows()).values())
 
     with timed(seconds, "scan"):
         starts, source = range(0, len(table.chunks), STEP_CHUNKS), ChunkSource(Path())
@@ -77,10 +81,10 @@ def measure(engine: Engine, table, sql: str, store: HeldRuns) -> tuple[Counter, 
         for first in range(0, count, span):
             with timed(seconds, "move"):
                 wanted, spool = fold.Extent("", first, first + span), spill.create()
-                request = FetchRuns("job", [run.id for run in held], wanted)
+                request = Fetch(job_lease("job"), [r.id for r in held], RunRows(first, wanted.end))
                 while request is not None:
-                    reply = store.fetch(request)
-                    spill.append(spool, reply.blocks)
+                    reply = files.read(request, request.select)
+                    spill.append(spool, reply.data)
                     request = reply.rest
             with timed(seconds, stage):
                 step = fold.step_at(stages, place)
@@ -90,7 +94,7 @@ def measure(engine: Engine, table, sql: str, store: HeldRuns) -> tuple[Counter, 
         if all(part.digest is not None for part in parts):
             break
         held = [part.held for part in parts]
-    store.discard("job")
+    shutil.rmtree(spill.folder)
     return seconds, size
 
 
@@ -104,7 +108,7 @@ if __name__ == "__main__":
     rows = engine.query(f"SELECT count(*) FROM '{sys.argv[1]}/*.parquet'")[0][0].as_py()
     with tempfile.TemporaryDirectory() as folder:
         for name in sys.argv[2:] or QUERIES:
-            seconds, size = measure(engine, table, QUERIES[name], HeldRuns(Path(folder)))
+            seconds, size = measure(engine, table, QUERIES[name], PieceStore(Path(folder)))
             stages = "  ".join(f"{stage} {1e9 * s / rows:.0f}" for stage, s in seconds.items())
             total = 1e9 * seconds.total() / rows
             print(f"{name:11}{total:5.0f} ns {size / rows:5.1f} bytes   {stages}", flush=True)

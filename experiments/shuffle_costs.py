@@ -14,14 +14,18 @@ from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
+from msgspec.structs import astuple
+
 from foresum import fold, native
 from foresum.engine import Engine
 from foresum.model.job import Request
+from foresum.model.pieces import Fetch, RunRows, job_lease
 from foresum.model.tasks import Reduce, Reduced
+from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
 from foresum.sql import compile_query
 from foresum.tables import survey_here
-from foresum.worker.held import FetchRuns, HeldRuns
+from foresum.worker.held import HeldRuns
 
 HOLDERS, PARTITIONS, TASKS = 16, 256, 32
 REACH, TOP = "count(DISTINCT user_id)", "GROUP BY ALL ORDER BY n DESC, 1, 2 LIMIT 25"
@@ -45,11 +49,11 @@ def charged(costs, name):
 def fetched(files, spill, runs, wanted, costs):
     path = spill.create()
     for run in runs:
-        request = FetchRuns(spill.job, [run.id], wanted)
+        request = Fetch(job_lease(spill.owner), [run.id], RunRows(*astuple(wanted)[1:]))
         while request:
             with charged(costs, "serve"):
-                reply = files.fetch(request)
-            spill.append(path, reply.blocks)
+                reply = files.read(request, request.select)
+            spill.append(path, reply.data)
             request = reply.rest
     costs["bytes"] += path.stat().st_size
     return [fold.Extent(str(path))]
@@ -57,7 +61,11 @@ def fetched(files, spill, runs, wanted, costs):
 
 def measure(engine, table, sql, folder):
     plan = compile_query(engine, Request(sql), "events", table.layout, {}, 0.0)
-    files, spill, costs = HeldRuns(folder / "held"), fold.Spill(folder / "held", "job"), Counter()
+    files, spill, costs = (
+        HeldRuns(PieceStore(folder)),
+        fold.Spill(folder / "held", "job"),
+        Counter(),
+    )
     shuffle, source = fold.Shuffle(engine, plan, spill, PARTITIONS, "w"), ChunkSource(folder)
     with charged(costs, "cut"):
         runs = [shuffle.scan(table.layout, [c], {}, source, -1) for c in table.chunks[:HOLDERS]]

@@ -15,8 +15,9 @@ from typing import Any
 
 from foresum.coordinator.jobs import ownership
 from foresum.coordinator.planners import process, supervisor
+from foresum.pieces import retrying
 from foresum.wire import link
-from foresum.worker import node, retrying
+from foresum.worker import node, pieces
 from simulation import network, planners, workers
 from simulation.patching import patched
 from simulation.world import Node, Violation, this_node
@@ -64,7 +65,8 @@ def installed() -> Iterator[None]:
         patched(process, uuid4=lambda: SimpleNamespace(hex=str(next(this_node().world.numbers)))),
         patched(node, files=no_calls, building=no_calls, PackStore=_nothing),
         patched(node, Memory=lambda *_: SimpleNamespace(run=asyncio.Event().wait)),
-        patched(node, HeldRuns=workers.HeldRuns, Runner=workers.Runner),
+        patched(node, Runner=workers.Runner),
+        patched(pieces, PieceServer=workers.PieceServer),
         patched(node, Transfers=workers.Transfers),
     ):
         try:

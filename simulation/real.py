@@ -21,7 +21,6 @@ from foresum.bench.adlog import AdLog
 from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine
 from foresum.estimate.combining import combine
-from foresum.fold.blocks import find_run
 from foresum.model.codec import ChunkSet, table_from_bytes
 from foresum.model.job import Request
 from foresum.model.plan import Plan
@@ -141,7 +140,7 @@ class Real:
     def _keep(self, run: Held) -> Held:
         """Under an id that depends only on the schedule."""
         id = f"run-{len(self._paths)}"
-        self._paths[id] = str(find_run(self._spill.folder, run.id))
+        self._paths[id] = str(self._spill.path(run.id))
         return replace(run, id=id)
 
     def _extents(self, task: Gather | Reduce) -> list[fold.Extent]:

@@ -8,9 +8,13 @@ from pathlib import Path
 from typing import Any, cast
 
 from foresum import fold
+from foresum.model import pieces
+from foresum.model.codec import encode
 from foresum.model.config import Config
 from foresum.model.errors import ChunkError, Unavailable
+from foresum.model.labels import RunLabel
 from foresum.model.machine import MachineClass
+from foresum.model.pieces import Fetch, Lease, Piece, PiecesMissing, RunRows, job_lease
 from foresum.model.snapshot import Page, Run
 from foresum.model.tasks import (
     Gather,
@@ -23,11 +27,9 @@ from foresum.model.tasks import (
     Scan,
     weight,
 )
-from foresum.wire import Link
+from foresum.pieces.fetching import Wanted
 from foresum.worker import costs, node
-from foresum.worker.held import FetchRuns
-from foresum.worker.retrying import insist
-from foresum.worker.transfers import FETCH_TIMEOUT, FETCH_TRIES
+from foresum.worker.transfers import caller_of
 from foresum.worker.work import (
     Abort,
     Inputs,
@@ -40,7 +42,6 @@ from foresum.worker.work import (
     Store,
     Work,
 )
-from foresum.worker.yielding import RightOfWay
 from simulation.network import Network, Process
 from simulation.workload import Workload
 from simulation.world import this_node
@@ -68,6 +69,7 @@ class Worker(Process):
         self.machine, self.load = machine, load
         self.held: dict[str, str] = {}
         """The job of each run that it has."""
+        self.labels: dict[str, RunLabel] = {}
         self.within(self._boot, config)
 
     @property
@@ -88,30 +90,44 @@ class Worker(Process):
         self.create_task(self.process.run(f"{self.host.address}:0"))
 
 
-class HeldRuns:
-    def __init__(self, _: Path) -> None:
-        self._held: dict[str, str] = this_node().held
-
-    def __len__(self) -> int:
-        return len(self._held)
-
-    def discard(self, job: str) -> None:
-        for id in [id for id, owner in self._held.items() if owner == job]:
-            del self._held[id]
+class Fetched(pieces.Fetched, frozen=True):
+    absent_bytes: int = 0
 
 
-@dataclass
-class Fetched:
-    missing: list[str]
-    absent_bytes: int
+class PieceServer:
+    def __init__(self, _: object) -> None:
+        self._node = cast(Worker, this_node())
+        self.readers: dict[type, object] = {}
+        self.openers: dict[str, object] = {}
+
+    async def serve(self, request: Fetch) -> Fetched:
+        """The `end` of a request's selection says how large its reply is."""
+        missing = [id for id in request.ids if id not in self._node.held]
+        return Fetched([], missing=missing, absent_bytes=cast(RunRows, request.select).end)
+
+    async def pieces_of(self, lease: Lease) -> list[Piece]:
+        return [Piece(id, 0, 0, encode(self._node.labels[id])) for id in self._ids(lease)]
+
+    async def remove(self, _: Lease, ids: list[str]) -> None:
+        for id in ids:
+            self._node.held.pop(id, None)
+
+    def release(self, lease: Lease) -> None:
+        for id in self._ids(lease):
+            del self._node.held[id], self._node.labels[id]
+
+    def has_jobs(self) -> bool:
+        return bool(self._node.held)
+
+    def _ids(self, lease: Lease) -> list[str]:
+        return [id for id, job in self._node.held.items() if job_lease(job) == lease]
 
 
 class Transfers:
     """Runs are fetched over real links, as so many bytes. Packs and pages are only looked for."""
 
-    def __init__(self, host: node.Worker, _: HeldRuns) -> None:
+    def __init__(self, host: node.Worker) -> None:
         self._host, self._node, self._world = host, cast(Worker, this_node()), this_node().world
-        self.right_of_way = RightOfWay()
 
     async def prepare(self, work: Work) -> Inputs:
         task, lacking, unreached = work.task, [], []
@@ -139,9 +155,6 @@ class Transfers:
         pages = order.partition.pages
         return [Page(path.read_bytes().hex(), rows) for path, rows in pages]  # named by content
 
-    def serve(self, _: Link | None, request: FetchRuns) -> Fetched:
-        return Fetched([id for id in request.ids if id not in self._node.held], request.skip)
-
     def _can_have(self, work: Work, pack: Any) -> bool:
         me, world = self._node.name, self._world
         keepers = [name for name in pack.holders if name in work.peers and world.answers(me, name)]
@@ -150,21 +163,22 @@ class Transfers:
     async def _fetch(
         self, work: Work, task: Gather | Reduce, holder: str, held: list[Held]
     ) -> list[str] | None:
-        """A request's `skip` says how large its reply is."""
+        """The ids of the runs that the holder lacks, or None if it cannot be reached."""
 
-        async def ask() -> Fetched:
-            link = await self._host.peer(work.peers[holder])
-            return await link.call_while_alive(request, Fetched, FETCH_TIMEOUT)
+        async def ignore(_: pieces.Fetched) -> None:
+            """The rows are absent."""
 
+        if holder == self._node.name:
+            return [run.id for run in held if run.id not in self._node.held]
         part = min(task.span / work.job.brief.partitions, 1.0)
         size = int(part * ROW_BYTES * sum(run.rows for run in held))
-        request = FetchRuns(work.job.name, [run.id for run in held], fold.Extent(""), size)
-        if holder == self._node.name:
-            return self.serve(None, request).missing
-        if holder not in work.peers:
-            return None
-        reply = await insist(ask, "fetch", FETCH_TRIES, FETCH_TIMEOUT)
-        return reply.missing if reply else None
+        wanted = [Wanted(run.id, [holder], size // len(held)) for run in held]
+        fetcher, lease = self._host.pieces.fetcher, job_lease(work.job.name)
+        try:
+            await fetcher.fetch(caller_of(work), lease, wanted, RunRows(0, size), ignore)
+        except PiecesMissing as missing:
+            return None if missing.unreached else missing.ids
+        return []
 
 
 class Runner:
@@ -254,3 +268,4 @@ class Runner:
     def _keep(self, work: Work, made: object) -> None:
         if isinstance(made, Held):
             self._node.held[made.id] = work.job.name
+            self._node.labels[made.id] = RunLabel(made, "")

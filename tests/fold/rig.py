@@ -10,8 +10,6 @@ from msgspec.structs import replace
 
 from foresum import fold, scan
 from foresum.engine import Engine, literal
-from foresum.fold.blocks import find_run
-from foresum.fold.spill import job_folder
 from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.job import Request
 from foresum.model.snapshot import Page, Run
@@ -64,8 +62,8 @@ class Rig:
         return self.shuffle(plan).scan(self.table.layout, chunks, self.lookups, self.source, -1)
 
     def extents(self, held, *bounds):
-        folder = job_folder(self.spill, "job/1")
-        return [fold.Extent(str(find_run(folder, run.id)), *bounds) for run in held]
+        spill = fold.Spill(self.spill, "job/1")
+        return [fold.Extent(str(spill.open(run.id).path), *bounds) for run in held]
 
     def reduce(self, plan, runs, tasks=4, inline_rows=10**6):
         """The answer by way of partitions, and all its rows. The first run is not held."""

@@ -6,15 +6,17 @@ import pytest
 
 from foresum.engine import Engine
 from foresum.fold import Block, Extent, Spill
-from foresum.fold.blocks import ORDER, run_id
+from foresum.fold.blocks import ORDER
 from foresum.fold.paging import Pager
 from foresum.model.errors import NotFound, Unavailable
+from foresum.model.pieces import Fetch, RunRows, job_lease
 from foresum.model.plan import Output, Plan
 from foresum.model.sealing import read_sealed
+from foresum.pieces import PieceStore
 from foresum.synopses.samples import candidates
 from foresum.synopses.samples.calls import TakeRows
 from foresum.synopses.samples.staging import Staging
-from foresum.worker.held import FetchRuns, HeldRuns
+from foresum.worker.held import HeldRuns
 
 NUMBERS = np.arange(1, 6001)
 TEXTS = pa.array([f"text {n}" if n % 7 else None for n in NUMBERS])
@@ -59,13 +61,13 @@ def test_no_changed_byte_changes_the_rows_of_a_run(tmp_path, name):
 
 
 def test_only_the_damaged_run_is_missing(tmp_path):
-    held = HeldRuns(tmp_path / "held")
-    spill = Spill(held.folder, "job")
+    store, lease = PieceStore(tmp_path), job_lease("job")
+    spill = store.of(lease)
     for path in (paths := [spill.create(), spill.create()]):
         spill.append(path, Block("groups", pa.table({"k0": NUMBERS}), [0, 6000]).encode())
-    ids = list(map(run_id, paths))
-    spoil(paths[1], 30_000)
-    assert held.fetch(FetchRuns("job", ids, Extent(""))).missing == ids[1:]
+    ids = [spill.adopt(path).id for path in paths]
+    spoil(spill.path(ids[1]), 30_000)
+    assert HeldRuns(store).read(Fetch(lease, ids), RunRows()).missing == ids[1:]
 
 
 def test_a_damaged_page_is_not_stored(tmp_path):

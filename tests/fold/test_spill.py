@@ -7,8 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from foresum.fold import Spill, spill
+from foresum.fold import Spill
 from foresum.model.errors import QueryError, Unavailable
+from foresum.pieces import room
 
 DISK = 100_000
 
@@ -22,7 +23,7 @@ def disk(tmp_path, monkeypatch):
         used = sum(path.stat().st_size for path in tmp_path.glob("*/*"))
         return SimpleNamespace(total=DISK, free=max(0, DISK - disk.others - used))
 
-    monkeypatch.setattr(spill.shutil, "disk_usage", usage)
+    monkeypatch.setattr(room.shutil, "disk_usage", usage)
     return disk
 
 
@@ -48,7 +49,7 @@ def test_a_small_job_that_meets_the_end_of_it_goes_on(tmp_path, disk):
     assert write(tmp_path, "small", 5_000).stat().st_size == 5_000
     with pytest.raises(Unavailable, match="has filled a worker's disk"):
         write(tmp_path, "vast", 1)
-    spill.discard(tmp_path, "vast", tmp_path / "trash")
+    Spill(tmp_path, "vast").discard(tmp_path / "trash")
     assert [path.name for path in tmp_path.iterdir()] == ["small"]
 
 
@@ -71,7 +72,7 @@ def test_a_write_that_the_system_refuses_is_made_again_whole(tmp_path, monkeypat
     write(tmp_path, "vast", 50_000)
     path, real_open = write(tmp_path, "small", 3), Path.open
     refusals = [OSError(errno.ENOSPC, "No space left on device")]
-    monkeypatch.setattr(spill, "MOST_RESERVE", 1000)
+    monkeypatch.setattr(room, "MOST_RESERVE", 1000)
     monkeypatch.setattr(Path, "open", full_once)
     Spill(tmp_path, "small").append(path, [b"whole"])
     assert path.read_bytes() == bytes(3) + b"whole"
@@ -80,6 +81,6 @@ def test_a_write_that_the_system_refuses_is_made_again_whole(tmp_path, monkeypat
 
 def test_files_that_are_taken_from_under_a_writer_are_only_lost_work(tmp_path):
     path = write(tmp_path, "job", 3)
-    spill.discard(tmp_path, "job", tmp_path / "trash")
+    Spill(tmp_path, "job").discard(tmp_path / "trash")
     with pytest.raises(Unavailable, match="have left this worker"):
-        spill.Spill(tmp_path, "job").append(path, [b"more"])
+        Spill(tmp_path, "job").append(path, [b"more"])

@@ -4,12 +4,12 @@ from types import SimpleNamespace
 import pyarrow as pa
 import pytest
 
-from foresum.fold import Block, Extent, Spill
-from foresum.fold.blocks import run_id
+from foresum.fold import Block
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
+from foresum.model.pieces import Fetch, RunRows, job_lease
 from foresum.model.tasks import Held, Reduce
-from foresum.worker.held import FetchRuns, HeldRuns
+from foresum.worker.pieces import WorkerPieces
 from foresum.worker.queue import Demand
 from foresum.worker.transfers import Transfers
 from foresum.worker.work import Missing
@@ -19,11 +19,11 @@ BLOCK = Block("groups", pa.table({"k0": range(1, 7)}), [0, 2, 3, 6])
 
 
 def hold(held, blocks=1):
-    spill = Spill(held.folder, JOB)
+    spill = held.store.of(job_lease(JOB))
     path = spill.create()
     for _ in range(blocks):
         spill.append(path, BLOCK.encode())
-    return run_id(path)
+    return spill.adopt(path).id
 
 
 def keys(inputs):
@@ -35,8 +35,7 @@ class Peer:
     """A holder, and the link to it."""
 
     def __init__(self, folder):
-        self.held, self.calls, self.failures = HeldRuns(folder), 0, []
-        self.transfers = Transfers(SimpleNamespace(name="peer"), self.held)
+        self.held, self.calls, self.failures = WorkerPieces(folder, None), 0, []
 
     async def dial(self, _):
         if self.failures:
@@ -45,7 +44,7 @@ class Peer:
 
     def call_while_alive(self, request, *_):
         self.calls += 1
-        return asyncio.create_task(self.transfers.serve(self, request))
+        return asyncio.create_task(self.held.server.serve(request))
 
 
 @pytest.fixture
@@ -54,8 +53,8 @@ def peer(tmp_path):
 
 
 @pytest.fixture
-def own(tmp_path):
-    return HeldRuns(tmp_path / "own")
+def own(tmp_path, peer):
+    return WorkerPieces(tmp_path / "own", peer.dial)
 
 
 @pytest.fixture
@@ -74,19 +73,19 @@ def fetch(peer, own):
             order=(),
             left=0.0,
         )
-        return await Transfers(SimpleNamespace(name="w", peer=peer.dial), own).prepare(work)
+        return await Transfers(SimpleNamespace(name="w", pieces=own)).prepare(work)
 
     return fetch
 
 
 async def test_partitions_come_back_until_their_job_ends(peer, fetch):
     id = hold(peer.held)
-    peer.held.discard("another job")
+    peer.held.server.release(job_lease("another job"))
     assert keys(await fetch([id], 2)) == [4, 5, 6]
     assert keys(await fetch([id], 1, span=2)) == [3, 4, 5, 6]
-    assert len(peer.held) == 1
-    peer.held.discard(JOB)
-    assert len(peer.held) == 0
+    assert peer.held.server.has_jobs()
+    peer.held.server.release(job_lease(JOB))
+    assert not peer.held.server.has_jobs()
     with pytest.raises(Missing, match="held on peer") as failure:
         await fetch([id], 2)
     assert failure.value.ids == [id]
@@ -95,15 +94,15 @@ async def test_partitions_come_back_until_their_job_ends(peer, fetch):
 async def test_a_workers_own_runs_are_not_copied(own, fetch):
     inputs = await fetch([hold(own), hold(own)], 0, holder="w")
     assert keys(inputs) == [1, 1, 2, 2]
-    assert len(list(own.folder.glob("*/*"))) == 2
+    assert len(list(own.store.root("job").glob("*/*"))) == 2
 
 
 @pytest.mark.parametrize("kept", [0, 0.5, 0.99], ids=["nothing", "one block", "nearly all"])
-def test_a_truncated_run_is_missing_and_not_short(own, kept):
+async def test_a_truncated_run_is_missing_and_not_short(own, kept):
     id = hold(own, blocks=2)
-    [path] = own.folder.glob("*/*")
+    path = own.store.of(job_lease(JOB)).path(id)
     path.write_bytes(path.read_bytes()[: int(kept * path.stat().st_size)])
-    assert own.fetch(FetchRuns(JOB, [id], Extent(""))).missing == [id]
+    assert (await own.server.serve(Fetch(job_lease(JOB), [id], RunRows()))).missing == [id]
 
 
 @pytest.mark.parametrize("reply_bytes", [0, 8, 20, 24, 50])
@@ -116,7 +115,7 @@ async def test_a_large_partition_comes_in_several_calls_to_a_file_that_goes_with
     assert peer.calls > 2
     del inputs
     await asyncio.sleep(0)
-    assert not list(own.folder.glob("*/*"))
+    assert not list(own.store.root("job").glob("*/*"))
 
 
 async def test_a_peer_that_misses_one_call_has_not_lost_its_run(peer, fetch):

@@ -1,6 +1,6 @@
 import asyncio
 
-from foresum.worker.semaphore import RankedSemaphore
+from foresum.pieces.semaphore import RankedSemaphore
 
 
 def test_the_least_rank_goes_first_and_a_cancelled_waiter_keeps_no_room():

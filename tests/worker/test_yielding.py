@@ -1,21 +1,12 @@
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 
-from foresum.fold import Extent
+from foresum.model.pieces import Fetch, Fetched, FetchExact, FetchHeavy, job_lease
 from foresum.model.tasks import Reduce
-from foresum.wire import bulk, dial, listen
+from foresum.wire import dial, listen
 from foresum.worker import yielding
-from foresum.worker.held import (
-    FETCHES,
-    Fetched,
-    FetchExactRuns,
-    FetchHeavyRuns,
-    FetchRuns,
-    HeldRuns,
-)
-from foresum.worker.transfers import Transfers
+from foresum.worker.pieces import WorkerPieces
 from foresum.worker.work import Prepare
 from foresum.worker.yielding import RightOfWay, kind_of_fetch
 from tests.worker.rig import Rig, read, scan
@@ -26,7 +17,7 @@ async def test_a_fetch_waits_until_work_that_outranks_it_ends(monkeypatch, compu
     monkeypatch.setattr(yielding, "SHUT", 600.0)
     way = RightOfWay()
     way.set(computing)
-    fetches = [asyncio.create_task(way.give_way(kind)) for kind in FETCHES]
+    fetches = [asyncio.create_task(way.give_way(kind)) for kind in (Fetch, FetchHeavy, FetchExact)]
     await asyncio.sleep(0.01)
     assert [fetch.done() for fetch in fetches] == [place < passing for place in range(3)]
     way.set("nothing urgent")
@@ -39,7 +30,7 @@ async def test_under_endless_light_work_many_fetches_wait_for_one_turn(monkeypat
     way.set("light")
     async with asyncio.timeout(60):
         for _ in range(10_000):
-            await way.give_way(FetchHeavyRuns)
+            await way.give_way(FetchHeavy)
 
 
 def test_a_read_is_light_work_and_a_long_scan_is_not():
@@ -55,7 +46,7 @@ def test_a_read_is_light_work_and_a_long_scan_is_not():
 
 @pytest.mark.parametrize(
     ("is_urgent", "need", "kind"),
-    [(True, 0.05, FetchRuns), (True, 5.0, FetchHeavyRuns), (False, 0.05, FetchExactRuns)],
+    [(True, 0.05, Fetch), (True, 5.0, FetchHeavy), (False, 0.05, FetchExact)],
 )
 def test_a_reduces_fetches_are_of_its_jobs_size_and_urgency(is_urgent, need, kind):
     rig = Rig()
@@ -66,16 +57,16 @@ def test_a_reduces_fetches_are_of_its_jobs_size_and_urgency(is_urgent, need, kin
 
 async def test_a_small_jobs_fetch_passes_any_number_that_wait_at_the_holder(tmp_path, monkeypatch):
     monkeypatch.setattr(yielding, "SHUT", 600.0)
-    holder = Transfers(SimpleNamespace(name="holder"), HeldRuns(tmp_path / "held"))
+    holder = WorkerPieces(tmp_path, None)
     holder.right_of_way.set("light")
-    server = await listen("127.0.0.1:0", dict.fromkeys(FETCHES, bulk(holder.serve)), None)
+    server = await listen("127.0.0.1:0", holder.handlers, None)
     link = await dial(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", {}, None)
 
     def fetch(kind):
-        return link.begin_call(kind("job", ["lost-1"], Extent("")), Fetched)
+        return link.begin_call(kind(job_lease("job"), ["lost-1"]), Fetched)
 
-    large = [fetch(kind) for kind in (FetchHeavyRuns, FetchExactRuns) for _ in range(100)]
-    assert (await asyncio.wait_for(fetch(FetchRuns), 60)).missing == ["lost-1"]
+    large = [fetch(kind) for kind in (FetchHeavy, FetchExact) for _ in range(100)]
+    assert (await asyncio.wait_for(fetch(Fetch), 60)).missing == ["lost-1"]
     assert not any(each.done() for each in large)
     holder.right_of_way.set("nothing urgent")
     await asyncio.wait_for(asyncio.gather(*large), 60)

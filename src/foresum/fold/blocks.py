@@ -22,6 +22,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import unquote
 
 import numpy as np
 import numpy.typing as npt
@@ -31,6 +32,7 @@ from msgspec import Struct
 from foresum.fold.checking import PAGE_BYTES, MappedRows, page_checksums
 from foresum.fold.packing import unpack
 from foresum.model.sealing import damaged, seal
+from foresum.pieces import LeasedPieces
 
 ORDER = "_order"
 _HEADER, _END = struct.Struct("<16sQQ"), struct.Struct("<I")
@@ -132,14 +134,4 @@ def select(blocks: list[Block], first: int, end: int) -> dict[str, pa.Table]:
 
 
 def run_id(path: Path) -> str:
-    """Names a finished file, and its size, so that one that is cut short is known to be lost."""
-    return f"{path.name}-{path.stat().st_size}"
-
-
-def find_run(folder: Path, id: str) -> Path | None:
-    name, _, size = id.partition("-")
-    path = folder / name
-    try:
-        return path if name.isalnum() and str(path.stat().st_size) == size else None
-    except OSError:
-        return None
+    return LeasedPieces(path.parents[1], unquote(path.parent.name)).adopt(path).id

@@ -196,7 +196,7 @@ class Reducer:
         return run.rows <= self.task.inline_rows and run.size <= self.merger.spill.memory
 
     def _label(self, run: Written) -> Held:
-        return Held(run.id, self.worker, ChunkSet(), run.rows, run.size, run.peak)
+        return self.merger.spill.commit(run.held(self.worker, ChunkSet()))
 
 
 def finish_digests(

@@ -1,147 +1,35 @@
-"""A job's files on one worker, and what happens when the disk fills.
+"""Where a job's large state goes on one worker, and how much of it stays in memory.
 
 Large state passes between processes and machines only as files, which the page cache keeps in
-memory while there is room. Nothing is recorded about them anywhere else, so an executor may be
-killed at any moment. None outlives the worker, as a lost run is simply scanned again.
-
-Writing stops short of a full disk, which others need too. The job that has the most on it is then
-evicted: it loses its files here, and is refused for a while, so that its work goes to other
-workers. The other jobs carry on in the room that frees. A job that keeps coming back to fill the
-disk is refused for good. If something else has filled it, writes are refused and no job is blamed.
+memory while there is room. None outlives the worker, as a lost run is simply scanned again.
 """
 
-import errno
-import os
-import shutil
-import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from urllib.parse import quote
-from uuid import uuid4
 
-from foresum.model.disks import MOST_RESERVE, RESERVE_SHARE, OutOfDisk
-from foresum.model.errors import Unavailable
+from foresum.model.codec import encode
+from foresum.model.labels import RunLabel
+from foresum.model.pieces import job_lease
+from foresum.model.tasks import Held
+from foresum.pieces import LeasedPieces
 
 MEMORY_SHARE, MOST_MEMORY = 1 / 8, 128 << 20
 """Of an executor's memory, for the rows in hand. Grouping them takes a few times as much."""
-REFUSED_SECONDS, MOST_EVICTIONS = 15.0, 3
-"""After each eviction, and before a job is refused for good."""
-_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-
-
-def job_folder(root: Path, job: str) -> Path:
-    return root / quote(job, safe="")
-
-
-def discard(root: Path, job: str, trash: Path) -> None:
-    """Move its files to `trash`, which is quick, as deleting gigabytes is not."""
-    folder = job_folder(root, job)
-    try:
-        folder.rename(trash)
-    except OSError:  # it has none, or the disk is too full even for this
-        shutil.rmtree(folder, ignore_errors=True)
-    for mark in _marks(folder):
-        mark.unlink(missing_ok=True)
 
 
 @dataclass(frozen=True)
-class Spill:
-    root: Path
-    """Shared by all jobs."""
-    job: str
+class Spill(LeasedPieces):
     memory: int = MOST_MEMORY
     """The bytes of rows to keep in hand at most."""
+    lineage: str = ""
+    """For the labels of the runs."""
 
     @classmethod
-    def within(cls, root: Path, job: str, memory_mb: int) -> "Spill":
-        return cls(root, job, min(int(memory_mb * MEMORY_SHARE) << 20, MOST_MEMORY))
+    def within(cls, root: Path, job: str, memory_mb: int, lineage: str = "") -> "Spill":
+        memory = min(int(memory_mb * MEMORY_SHARE) << 20, MOST_MEMORY)
+        return cls(root, job_lease(job).owner, memory, lineage)
 
-    @property
-    def folder(self) -> Path:
-        return job_folder(self.root, self.job)
-
-    def create(self) -> Path:
-        """An empty file."""
-        path = self.folder / uuid4().hex[:16]
-
-        def touch() -> None:
-            self.folder.mkdir(exist_ok=True)
-            path.touch()
-
-        self.root.mkdir(parents=True, exist_ok=True)
-        self._with_room(0, touch)
-        return path
-
-    def append(self, path: Path, parts: Sequence[bytes | memoryview]) -> None:
-        """Raises `Unavailable` if the disk is full, or `OutOfDisk` if this job keeps it so."""
-        end = path.stat().st_size if path.exists() else 0
-
-        def write() -> None:
-            with path.open("r+b") as file:
-                file.truncate(end)  # an earlier try may have written some
-                file.seek(end)
-                file.writelines(parts)
-
-        self._with_room(sum(map(len, parts)), write)
-
-    def _with_room(self, size: int, write: Callable[[], None]) -> None:
-        while True:
-            self._heed_evictions()
-            disk = shutil.disk_usage(self.root)
-            reserve = min(int(disk.total * RESERVE_SHARE), MOST_RESERVE)
-            if disk.free - size >= reserve:
-                try:
-                    return write()
-                except FileNotFoundError as error:  # it has just been evicted or forgotten
-                    raise Unavailable("the job's files have left this worker") from error
-                except OSError as error:
-                    if error.errno not in _NO_ROOM:
-                        raise
-                    disk = shutil.disk_usage(self.root)
-            if disk.free < reserve // 2:  # only a race, or something else, writes so far
-                self._evict_largest(0, least=disk.total // 4)
-            else:
-                self._evict_largest(size, least=reserve // 4)
-
-    def _heed_evictions(self) -> None:
-        times = _evictions(self.folder)
-        problem = f"the query's state has filled a worker's disk, at {self.root}"
-        if len(times) >= MOST_EVICTIONS:
-            raise OutOfDisk(f"{problem}: filter it, group it more coarsely, or add workers or disk")
-        if _is_refused(times):
-            raise Unavailable(problem)
-
-    def _evict_largest(self, wanted: int, least: int) -> None:
-        """A job with under `least` bytes is not why the disk is full."""
-        sizes = {folder: _size(folder) for folder in self.root.iterdir() if folder.is_dir()}
-        sizes[self.folder] = sizes.get(self.folder, 0) + wanted
-        largest = max(sizes, key=sizes.__getitem__)
-        if sizes[largest] <= least:
-            raise Unavailable(f"a worker's disk is full, at {self.root}")
-        shutil.rmtree(largest, ignore_errors=True)
-        if not _is_refused(times := _evictions(largest)):  # or another writer has just done this
-            _marks(largest)[min(len(times), MOST_EVICTIONS - 1)].touch()
-
-
-def _marks(folder: Path) -> list[Path]:
-    """Empty files, one made at each of a job's evictions."""
-    return [Path(f"{folder}.evicted{number}") for number in range(MOST_EVICTIONS)]
-
-
-def _evictions(folder: Path) -> list[float]:
-    return [mark.stat().st_mtime for mark in _marks(folder) if mark.exists()]
-
-
-def _is_refused(evictions: list[float]) -> bool:
-    return bool(evictions) and abs(time.time() - evictions[-1]) < REFUSED_SECONDS
-
-
-def _size(folder: Path) -> int:
-    total = 0
-    with suppress(FileNotFoundError):
-        for entry in list(os.scandir(folder)):
-            with suppress(FileNotFoundError):
-                total += entry.stat().st_size
-    return total
+    def commit(self, run: Held) -> Held:
+        """Make a piece of the finished working file whose name is the run's id."""
+        self.adopt(self.folder / run.id, encode(RunLabel(run, self.lineage)))
+        return run

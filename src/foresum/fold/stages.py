@@ -144,7 +144,7 @@ class Shuffle:
         return RunWriter(self.engine, self.spill, self.partitions)
 
     def _label(self, run: Written, chunks: ChunkSet) -> Held:
-        return Held(run.id, self.worker, chunks, run.rows, run.size, run.peak)
+        return self.spill.commit(run.held(self.worker, chunks))
 
     def _send_or_hold(self, run: Written, chunks: ChunkSet, most: int) -> Run | Held:
         """Sections repeat each other's keys, so a run's own rows may be fewer than a file's."""

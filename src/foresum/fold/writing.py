@@ -15,12 +15,14 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.engine import Engine
-from foresum.fold.blocks import Block, run_id
+from foresum.fold.blocks import Block
 from foresum.fold.cutting import MORSEL_ROWS, Arranged, Places, arrange, morsels, places, ranges
 from foresum.fold.sections import Section
 from foresum.fold.sorting import Sorter
 from foresum.fold.spill import Spill
 from foresum.fold.state import stack
+from foresum.model.codec import ChunkSet
+from foresum.model.tasks import Held
 
 _TRIED_ROWS = 20_000
 _SAMPLED = 64
@@ -36,9 +38,8 @@ class Written(NamedTuple):
     peak: int
     """The rows in its fullest partition."""
 
-    @property
-    def id(self) -> str:
-        return run_id(self.path)
+    def held(self, worker: str, chunks: ChunkSet) -> Held:
+        return Held(self.path.name, worker, chunks, self.rows, self.size, self.peak)
 
 
 class RunWriter:

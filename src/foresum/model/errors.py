@@ -82,6 +82,10 @@ class Unavailable(Error):
     """A node or a quorum cannot be reached now. Trying again may help."""
 
 
+class DiskFull(Unavailable):
+    """A worker has no room for what it was to keep. Another worker may have."""
+
+
 class Fenced(Error):
     """The job has ended, or belongs to a later epoch."""
 

@@ -21,6 +21,7 @@ from foresum.model.errors import ChunkError, Crashed, NotFound, Unavailable
 from foresum.model.layout import TreeLayout
 from foresum.model.synopsis import Pack, View
 from foresum.model.table import Layout
+from foresum.pieces.retrying import insist
 from foresum.scan.source import ChunkSource
 from foresum.synopses import bundles, kinds
 from foresum.synopses.layout import writing
@@ -33,7 +34,6 @@ from foresum.synopses.samples.staging import Staging, unpack
 from foresum.wire import Handlers, Link, bulk
 from foresum.worker.host import WorkerHost
 from foresum.worker.packs import Holder, download
-from foresum.worker.retrying import insist
 
 T = TypeVar("T")
 Made = tuple[int, memoryview]

@@ -17,7 +17,7 @@ from foresum.model.errors import Error
 from foresum.model.machine import Tenancy
 
 MARK = "worker.json"
-OWN = "packs", "staging", "spill", "held", "held.trash"
+OWN = "packs", "staging", "spill", "held", "held.trash", "file-copies"
 MADE = {"staging": r"(ended-)?[0-9a-f]{32,}", "spill": r"\d+|sweep|early|express"}
 """The names that a worker makes in the subfolders that may be absent while it runs, or that the
 first release made there."""

@@ -10,6 +10,7 @@ from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.loan import PackLoan
 from foresum.wire import Link
 from foresum.worker.kinds import Context
+from foresum.worker.pieces import WorkerPieces
 
 T = TypeVar("T")
 
@@ -22,6 +23,7 @@ class WorkerHost(Protocol):
     source: ChunkSource
     packs: PackStore
     lookups: LookupCache
+    pieces: WorkerPieces
 
     async def background(
         self, function: Callable[..., T], *args: object, reads: int = 0, urgent_for: str = ""

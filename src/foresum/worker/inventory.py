@@ -7,44 +7,34 @@ long as it lives.
 
 import asyncio
 import shutil
-from collections.abc import Callable
 from pathlib import Path
-from urllib.parse import unquote
 
 from foresum.executors import Executors
+from foresum.model.pieces import Lease
 from foresum.model.purge import DropDrafts, Inventory, TakeInventory
+from foresum.pieces import PieceStore
 from foresum.system import DRAFT, files_under
 from foresum.wire import Handlers
-from foresum.worker.held import FOLDER, HeldRuns
+from foresum.worker.pieces import WorkerPieces
 
 
-def handlers(
-    folder: Path, executors: Executors, held: HeldRuns, knows: Callable[[str], bool]
-) -> Handlers:
-    """`knows` says whether a planner still has a job of that name here."""
-
+def handlers(executors: Executors, pieces: WorkerPieces) -> Handlers:
     async def take(*_: object) -> Inventory:
         executors.clear_scratch()
-        for job in await asyncio.to_thread(_folders, folder / FOLDER):
-            if not knows(job):
-                held.discard(job)
-        return await asyncio.to_thread(_inventory, folder)
+        for job in await asyncio.to_thread(pieces.store.owners, "job"):
+            pieces.leases.expire(Lease("job", job))
+        return await asyncio.to_thread(_inventory, pieces.store)
 
+    folder = pieces.store.folder
     return {TakeInventory: take, DropDrafts: lambda _, __: asyncio.to_thread(_drop_drafts, folder)}
 
 
-def _inventory(folder: Path) -> Inventory:
+def _inventory(store: PieceStore) -> Inventory:
     """A folder that is renamed to be deleted is seen, as its new place is listed after its old."""
-    builds, jobs = _folders(folder / "staging"), _folders(folder / FOLDER)
-    for ended in *folder.glob("staging/ended-*"), *folder.glob(f"{FOLDER}.trash/*"):
+    builds, jobs = store.owners("build"), store.owners("job")
+    for ended in *store.root("build").glob("ended-*"), *store.trash.glob("*"):
         shutil.rmtree(ended, ignore_errors=True)
-    return Inventory(builds, jobs, files_under(folder / "spill", folder / f"{FOLDER}.trash"))
-
-
-def _folders(parent: Path) -> set[str]:
-    """Raises if it cannot be read."""
-    paths = parent.iterdir() if parent.exists() else ()
-    return {unquote(path.name) for path in paths if path.is_dir()}
+    return Inventory(builds, jobs, files_under(store.folder / "spill", store.trash))
 
 
 def _drop_drafts(folder: Path) -> None:

@@ -31,8 +31,9 @@ from foresum.model.costs import QUERY_CPU, machine_seconds
 from foresum.model.groups import Delegation, Lead, Roster
 from foresum.model.lookups import FetchLookup
 from foresum.model.machine import Hello, MachineClass, Tenancy
+from foresum.model.pieces import job_lease
 from foresum.model.table import BYTE_SECONDS
-from foresum.model.tasks import Assign, Order, Recount, Report
+from foresum.model.tasks import Assign, Forget, Order, Recount, Report
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.loan import PackLoan
@@ -42,11 +43,11 @@ from foresum.wire.tls import node_context, require_tls
 from foresum.worker import building, files, inventory
 from foresum.worker.core import Core
 from foresum.worker.folder import claim
-from foresum.worker.held import FETCHES, FOLDER, HeldRuns
 from foresum.worker.kinds import Context
 from foresum.worker.links import BUSY_BEAT, Links, Reporter
 from foresum.worker.lookups import WorkerLookups
 from foresum.worker.memory import Memory
+from foresum.worker.pieces import WorkerPieces
 from foresum.worker.queue import Demand
 from foresum.worker.recount import recount
 from foresum.worker.running import Runner, start_executors
@@ -131,10 +132,10 @@ class Worker:
         self._loop = asyncio.get_running_loop()
         self._core = Core(machine, config.tuning.worker)
         self._links = Links(config)
-        self._held = HeldRuns(folder / FOLDER)
+        self.pieces = WorkerPieces(folder, self.peer, self._stop_if_drained)
         self._lookups = WorkerLookups(self, config.limits.lookup_mb)
         self.lookups: LookupCache = self._lookups
-        self._transfers = Transfers(self, self._held)
+        self._transfers = Transfers(self)
         finished = partial(self._tell, self._core.finished)
         self._runner = Runner(self, executors, self._memory, self._is_behind, finished)
         self._reporters: dict[int, Reporter] = {}
@@ -157,7 +158,8 @@ class Worker:
         calls = {
             **files.handlers(self),
             **building.handlers(self),
-            **inventory.handlers(self.folder, self._executors, self._held, self._core.knows),
+            **inventory.handlers(self._executors, self.pieces),
+            **self.pieces.handlers,
             Drain: self._on_drain,
             Recount: lambda _, order: recount(self, order),
         }
@@ -168,7 +170,6 @@ class Worker:
             **orders,
             Lead: self._follow,
             FetchLookup: bulk(self._lookups.serve),
-            **dict.fromkeys(FETCHES, bulk(self._transfers.serve)),
         }
         server = await listen(address, from_peers, tls)
         bound, port = server.sockets[0].getsockname()[:2]
@@ -267,6 +268,7 @@ class Worker:
             del self._reporters[origin]
             if appointment := self._appointments.pop(link, None):
                 appointment.end()
+            self.pieces.leases.disconnect(origin)
             self._tell(self._core.disconnect, origin)
 
         origin = id(link)
@@ -291,10 +293,16 @@ class Worker:
             self._tell(self._core.tick)
 
     def _receive(self, planner: Link, order: Order) -> None:
-        self._tell(self._core.receive, id(planner), order)
-        reporter = self._reporters[id(planner)]
+        origin, leases = id(planner), self.pieces.leases
+        self._tell(self._core.receive, origin, order)
+        reporter = self._reporters[origin]
         if isinstance(order, Assign):
             reporter.busy_beat = BUSY_BEAT * order.stretch
+            leases.take(origin, order.job)
+        elif isinstance(order, Forget):
+            leases.give_up(origin, order.job, is_over=True)
+        else:
+            leases.take_over(origin, order.job)
         reporter.hasten(reporter.busy_beat)
 
     def _is_behind(self, job: Job) -> bool:
@@ -311,14 +319,17 @@ class Worker:
         now = time.monotonic()
         for instruction in event(*details, now):
             self._obey(instruction)
-        self._transfers.right_of_way.set(self._core.computing)
+        self.pieces.right_of_way.set(self._core.computing)
         if (wake_at := self._core.wake_at()) < self._wake_at:
             if self._timer is not None:
                 self._timer.cancel()
             self._wake_at = wake_at
             self._timer = self._loop.call_later(wake_at - now + TIMER_GRAIN / 2, self._wake)
+        self._stop_if_drained()
+
+    def _stop_if_drained(self) -> None:
         is_idle = self._draining and all(each.is_idle for each in self._appointments.values())
-        if is_idle and self._core.is_idle and not len(self._held):
+        if is_idle and self._core.is_idle and not self.pieces.server.has_jobs():
             self._loop.call_later(TIMER_GRAIN, self.stop)  # after the last report
 
     def _wake(self) -> None:
@@ -340,7 +351,7 @@ class Worker:
                 then_stored = partial(self._core.stored, instruction)
                 self._run_errand(work, self._transfers.store(instruction), then_stored)
             case Discard(job):
-                self._held.discard(job.name)
+                self.pieces.leases.tidy(job_lease(job.name))
             case Resolve(chore, result):
                 if not (waiting := self._chores[chore]).cancelled():
                     waiting.set_result(result)

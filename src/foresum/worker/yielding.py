@@ -2,8 +2,10 @@
 
 Sending and fetching runs take the same core as slices do, but outside the queue. A shuffle of
 gigabytes would keep a read of 10 ms waiting for seconds. So a heavy job's fetches wait at a gate
-that is shut while a light slice computes, and a ready job's at one that is shut for any urgent
-slice. A gate that has long been shut opens for a moment regardless, so a shuffle keeps a share of
+that is shut while a light slice computes, and a ready job's or a repair's at one that is shut for
+any urgent slice.
+
+A gate that has long been shut opens for a moment regardless, so a shuffle keeps a share of
 the time, however many fetches it has and however much other work comes.
 """
 
@@ -11,7 +13,7 @@ import asyncio
 from contextlib import suppress
 from math import inf
 
-from foresum.worker.held import FetchExactRuns, FetchHeavyRuns, FetchRuns
+from foresum.model.pieces import Fetch, FetchBackground, FetchExact, FetchHeavy
 from foresum.worker.work import Computing, Work
 
 HEAVY_SECONDS = 0.5
@@ -20,11 +22,11 @@ SHUT, OPEN = 0.4, 0.1
 """The turns that a gate takes, while the other work goes on."""
 
 
-def kind_of_fetch(work: Work) -> type[FetchRuns]:
+def kind_of_fetch(work: Work) -> type[Fetch]:
     if not work.is_urgent:
-        return FetchExactRuns
+        return FetchExact
     size = work.demand.used + max(work.demand.need, work.left)
-    return FetchHeavyRuns if size > HEAVY_SECONDS else FetchRuns
+    return FetchHeavy if size > HEAVY_SECONDS else Fetch
 
 
 class _Gate:
@@ -49,12 +51,13 @@ class _Gate:
 
 class RightOfWay:
     def __init__(self) -> None:
-        self._gates = {FetchHeavyRuns: _Gate(), FetchExactRuns: _Gate()}
+        self._gates: dict[type[Fetch], _Gate] = {FetchHeavy: _Gate(), FetchExact: _Gate()}
+        self._gates[FetchBackground] = self._gates[FetchExact]
 
     def set(self, computing: Computing) -> None:
-        self._gates[FetchHeavyRuns].set(is_shut=computing == "light")
-        self._gates[FetchExactRuns].set(is_shut=computing != "nothing urgent")
+        self._gates[FetchHeavy].set(is_shut=computing == "light")
+        self._gates[FetchExact].set(is_shut=computing != "nothing urgent")
 
-    async def give_way(self, kind: type[FetchRuns]) -> None:
+    async def give_way(self, kind: type[Fetch]) -> None:
         if gate := self._gates.get(kind):
             await gate.go_through()

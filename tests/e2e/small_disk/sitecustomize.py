@@ -3,15 +3,15 @@
 import os
 from types import SimpleNamespace
 
-from foresum.fold import spill
+from foresum.pieces import room
 
 total = int(os.environ["DISK_BYTES"])
 
 
 def usage(root):
-    used = sum(spill._size(folder) for folder in root.iterdir() if folder.is_dir())
+    used = sum(room._size(folder) for folder in root.iterdir() if folder.is_dir())
     return SimpleNamespace(total=total, free=max(0, total - used))
 
 
-spill.shutil = SimpleNamespace(disk_usage=usage, rmtree=spill.shutil.rmtree)
-spill.REFUSED_SECONDS = 0.5
+room.shutil = SimpleNamespace(disk_usage=usage, rmtree=room.shutil.rmtree)
+room.REFUSED_SECONDS = 0.5

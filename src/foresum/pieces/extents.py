@@ -1,0 +1,92 @@
+"""Where a piece's parts lie in a file, and reading them with every byte checked.
+
+An extent is a stretch of one part, with its own checksum. A part is its extents in the order in
+which they were written. A piece's extents are listed by part, so a range of parts is one slice.
+"""
+
+import mmap
+import shutil
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from itertools import groupby
+from operator import itemgetter
+from pathlib import Path
+
+import numpy as np
+import numpy.typing as npt
+
+from foresum.model.pieces import Parts, Piece, PiecesMissing
+
+EXTENT = np.dtype([("part", "<u4"), ("size", "<u4"), ("checksum", "<u4"), ("offset", "<u8")])
+Extents = npt.NDArray[np.void]
+MOST_EXTENT_BYTES = 256 << 10
+"""A reply is made of whole extents, and so passes its limit by less than this."""
+
+SELF_CHECKING = -1
+
+
+@dataclass(frozen=True, eq=False)
+class LocalPiece:
+    """Some or all parts of a piece, in a file on this machine. It may be sent to an executor."""
+
+    piece: Piece
+    path: Path
+    extents: Extents
+    is_stored: bool = True
+    """Whether the file is the store's own copy, and not a task's file of fetched parts."""
+
+    @property
+    def size(self) -> int:
+        return int(self.extents["size"].sum())
+
+    @property
+    def is_self_checking(self) -> bool:
+        """Whether the piece's format has its own checksums. Such a piece has no parts."""
+        return self.piece.checksum == SELF_CHECKING
+
+    def unchecked(self, start: int, end: int) -> memoryview:
+        return self._mapped()[start:end]
+
+    def select(self, parts: Parts) -> "LocalPiece":
+        first, end = np.searchsorted(self.extents["part"], (parts.first, parts.end))
+        return replace(self, extents=self.extents[first:end])
+
+    def parts(self) -> Iterator[tuple[int, memoryview]]:
+        """The number and bytes of each part that has any, in order. Raises as `stretches` does.
+
+        A part that does not lie in one stretch of the file is copied into memory.
+        """
+        for part, group in groupby(self.stretches(), itemgetter(0)):
+            views = [data for _, data in group]
+            yield part, memoryview(b"".join(views)) if views[1:] else views[0]
+
+    def stretches(self) -> Iterator[tuple[int, memoryview]]:
+        """As `parts`, but with no copy, so a part may come as several views of the mapped file.
+
+        Raises `PiecesMissing` if the file is gone or damaged. A damaged piece is deleted, so that
+        whoever looks for it next finds it lost.
+        """
+        file = self._mapped()
+        current = start = end = 0
+        for part, size, checksum, offset in self.extents.tolist():
+            if (part, offset) != (current, end):
+                if end > start:
+                    yield current, file[start:end]
+                current, start = part, offset
+            end = offset + size
+            if end > len(file) or zlib.crc32(file[offset:end]) != checksum:
+                if self.is_stored:
+                    shutil.rmtree(self.path.parent, ignore_errors=True)
+                raise PiecesMissing(f"piece {self.piece.id} fails its checksum", [self.piece.id])
+        if end > start:
+            yield current, file[start:end]
+
+    def _mapped(self) -> memoryview:
+        try:
+            with self.path.open("rb", buffering=0) as file:
+                return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        except ValueError:  # an empty file cannot be mapped
+            return memoryview(b"")
+        except FileNotFoundError as error:
+            raise PiecesMissing(f"piece {self.piece.id} is gone", [self.piece.id]) from error

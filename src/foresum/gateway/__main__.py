@@ -14,7 +14,7 @@ from msgspec import json
 from foresum.gateway.front import Front, Tickets
 from foresum.gateway.listening import serve
 from foresum.model.config import Config, Member
-from foresum.system import TICK, log_as_json
+from foresum.system import TICK, forgo_pandas, log_as_json
 from foresum.wire import dial
 from foresum.wire.tls import node_context
 
@@ -34,6 +34,7 @@ async def main(config: Config, member: Member, blobs: Path, listeners: list[int]
 if __name__ == "__main__":
     kinds = tuple[Config, Member, int, str, list[int]]
     config, member, number, blobs, listeners = json.decode(sys.argv[1], type=kinds)
+    forgo_pandas()
     log_as_json(f"{member.name}/gateway-{number}")
     try:
         uvloop.run(main(config, member, Path(blobs), listeners))

@@ -41,6 +41,8 @@ EDITION = 2
 of stored tables are then built again."""
 INSPECTED = {"parquet": 1, "csv": 2, "jsonl": 2}
 """By format. Files that an earlier edition than this inspected are inspected again."""
+POOL = "\0pool"
+"""No worker has this name."""
 OPENING_BYTES = 2_000_000
 """Opening a chunk takes about as long as scanning this many of its bytes."""
 BYTE_SECONDS = 4e-10
@@ -86,9 +88,10 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     fingerprint: str
     size: int
     holders: tuple[str, ...] = ()
-    """The workers with a copy on their own disk. Empty on shared storage."""
+    """The workers with a copy on their own disk. Empty on shared storage. Those with an original
+    come first, and those with a replica last."""
     stamps: tuple[int, ...] = ()
-    """The change time of each copy, in the order of `holders`, when it was fingerprinted."""
+    """The change time of each original, in the order of `holders`, when it was fingerprinted."""
     shape: int = 0
     """Its place in `Layout.shapes`."""
     block: BlockPath | None = None
@@ -96,12 +99,24 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     logged: Logged | None = None
     inodes: tuple[int, ...] = ()
     """As `stamps`, or empty if none is known. 0 is unknown."""
+    wanted: int = 0
+    """The most originals that it has had, if it has fewer now."""
+    piece: str = ""
+    """The id of its replicas, which are the copies that the pool has made, if it ever made one."""
+
+    @property
+    def replicas(self) -> tuple[str, ...]:
+        """The holders that have it as a piece, and not at its path."""
+        return self.holders[len(self.stamps) :] if self.piece else ()
 
     @property
     def copies(self) -> list[tuple[str, int, int]]:
-        """The holder, stamp and inode of each. On shared storage the holder is the empty name."""
+        """The holder, stamp and inode of each original. On shared storage the holder is the empty
+        name. If only replicas are left, `POOL` stands for them."""
+        if self.piece and not self.stamps:
+            return [(POOL, 0, 0)]
         inodes = self.inodes or [0] * len(self.stamps)
-        return list(zip(self.holders or [""], self.stamps, inodes, strict=True))
+        return list(zip(self.holders[: len(inodes)] or [""], self.stamps, inodes, strict=True))
 
 
 def bulk(chunk: Chunk) -> int:

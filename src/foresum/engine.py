@@ -21,7 +21,7 @@ os.environ.setdefault("DUCKDB_JE_MALLOC_CONF", "retain:false")
 import duckdb
 import pyarrow as pa
 
-from foresum.model import macros
+from foresum.model import macros, moments
 from foresum.model.crossing import Crossing, stored_types, with_variants
 from foresum.model.errors import OutOfMemory, QueryError, Unavailable
 from foresum.model.table import Column
@@ -121,6 +121,9 @@ class Engine:
         self._db.execute("SET GLOBAL parquet_use_page_index = false")
         self._db.create_function(macros.SUM_TERM, macros.sum_term, ["DOUBLE[]", "INT"], "DOUBLE")
         self._db.create_function(macros.PARTS_TERM, macros.parts_term, ["TEXT", "INT"], "DOUBLE")
+        self._db.create_function(
+            moments.CO_MOMENT, moments.co_moment, ["TEXT", "BIGINT", "INT"], "DOUBLE"
+        )
         self._db.execute(macros.ALWAYS)
         if self._spill:
             self._db.execute(_CHECK_SPILLS)

@@ -9,15 +9,14 @@ import pyarrow as pa
 
 from foresum import fold
 from foresum.engine import Engine
-from foresum.fold.blocks import run_id
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk
 from foresum.model.tasks import Brief, Held, Outcome, weight
+from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples.loan import PackLoan
-from foresum.worker.held import FOLDER
 from foresum.worker.work import Inputs, Job, Product
 
 T = TypeVar("T")
@@ -94,7 +93,7 @@ class Kind(Generic[T]):
 
 def shuffle_of(engine: Engine, context: Context, order: Order[T]) -> fold.Shuffle:
     """For the job's large state."""
-    spill = fold.Spill.within(context.folder / FOLDER, order.job, context.memory_mb)
+    spill = fold.Spill.within(PieceStore(context.folder).root("job"), order.job, context.memory_mb)
     return fold.Shuffle(engine, order.brief.plan, spill, order.brief.partitions, context.name)
 
 
@@ -109,4 +108,4 @@ def send_or_hold(
     if isinstance(made, Run):
         return shuffle.hold(made)
     shuffle.spill.append(path := shuffle.spill.create(), fold.Block("table", made).encode())
-    return Held(run_id(path), context.name, ChunkSet(), len(made), made.nbytes)
+    return shuffle.spill.commit(Held(path.name, context.name, ChunkSet(), len(made), made.nbytes))

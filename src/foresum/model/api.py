@@ -59,6 +59,8 @@ class Outline(Struct, frozen=True):
     """The places of those that depend on an aggregate, and so have bounds in an early answer."""
     cells: pa.Table
     """It has no rows."""
+    tables: tuple[str, ...] = ()
+    """The tables and views that the query reads, also through views."""
 
     @property
     def types(self) -> list[pa.DataType]:

@@ -85,6 +85,8 @@ class Follower:
         self._as_of: dict[str, float] = {}
         self._unfinished: dict[str, float] = {}
         """The files that are left out while they are written, and since when each has counted."""
+        self._noted = entry.survey
+        """The survey that left them out."""
         self._asked: dict[str, tuple[float, Link | None]] = {}
         self._stirred: set[str] = set()
         self._unsettled_since = inf
@@ -108,7 +110,8 @@ class Follower:
     @property
     def awaited(self) -> str:
         """Names the files that are left out until they are finished."""
-        return "" if self.entry.refresh_problem else in_brief(self._unfinished)
+        is_current = self._noted == self.entry.survey and not self.entry.refresh_problem
+        return in_brief(self._unfinished) if is_current else ""
 
     def is_unfinished(self, path: str) -> bool:
         return path in self._unfinished
@@ -129,8 +132,6 @@ class Follower:
             self.doubts, self.unchecked, self.relearnt = {}, "", time.monotonic()
         if entry.surveys > self.entry.surveys:
             self.deletes, self.drifted = "", set()
-            if self._unfinished and not self._is_running:  # another survey may have taken them
-                self.stir(self._looker.holders(entry.source))
         if entry.surveys >= self.entry.surveys:
             self.entry = entry
 
@@ -242,6 +243,7 @@ class Follower:
         Any other may have had rows since its holder was last looked at."""
         entry, before = self.entry, self._unfinished
         places, self._unfinished = await self._refresher.places(entry), {}
+        self._noted = entry.survey
         for holder, paths in places.pending.items():
             table, seen = await self._refresher.table(entry), looks.seen.get(holder)
             ages = {f.path: seen.clock - f.stamp / 1e9 for f in seen.files} if seen else {}

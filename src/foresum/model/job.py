@@ -129,6 +129,9 @@ class Job(Struct, frozen=True):
     """Of each lookup that it reads a copy of, with a wider ENUM, the blob id that was copied."""
     loans: tuple[Loan, ...] = ()
     """Whose categories those ENUMs list."""
+    origins: dict[str, float] = {}
+    """The tables whose rows went into the made tables that it reads or makes, by `origin_key`. Each
+    has the time of its last purge before those rows were read, or 0."""
 
     @property
     def pins(self) -> list[Pin]:

@@ -157,6 +157,7 @@ REUSE = Shortcut(
     | features("Job.", "groups visible reads")
     | features("Job.", "others whole written originals loans")
     | features("Loan.", "takers givers")
+    | features("Job.", "origins")
     | features("Pin.", "table synopsis lineage follows")
     | features("Guard.", "id owner private era never_shared is_traced shows")
     | features("Seen.", "table guard columns")

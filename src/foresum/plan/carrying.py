@@ -18,4 +18,4 @@ def carrier(type: str) -> str:
             raise unsupported(f"Moving a {part[2]} between workers", hint=hint)
         return part[1] or "VARCHAR"
 
-    return _PARTS.sub(carried, type)
+    return "INTEGER" if type == '"NULL"' else _PARTS.sub(carried, type)

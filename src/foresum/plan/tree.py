@@ -6,7 +6,16 @@ from functools import cached_property
 from typing import NamedTuple, Self
 
 from foresum.model.table import Column
-from foresum.plan.expressions import Call, Expr, Namer, SortKey, values_of
+from foresum.plan.expressions import (
+    Call,
+    Expr,
+    Frame,
+    Namer,
+    SortKey,
+    compared,
+    constant,
+    values_of,
+)
 
 NULL_SAFE = "IS NOT DISTINCT FROM"
 EQUALITIES = ("=", NULL_SAFE)
@@ -256,6 +265,8 @@ class Tree:
     """What each `Shared` reads. A CTE comes after those that it uses."""
     tables: Mapping[str, TableFacts]
     fresh: Namer
+    has_bare_picks: bool = False
+    """Whether the analyst wrote a `first` or `last` with no ORDER BY. DuckDB adds some itself."""
 
     def rewritten(self, rule: Callable[[Rel], Rel]) -> "Tree":
         """The rule must keep each operator's columns."""
@@ -280,3 +291,11 @@ def keeping(rel: Rel, columns: Container[Expr]) -> Rel:
 def adding(rel: Rel, items: dict[Expr, Expr]) -> Rel:
     """The relation with some more columns."""
     return Project([rel], {c: c for c in rel.columns} | items) if items else rel
+
+
+def first_rows(rel: Rel, keys: Iterable[Expr], order: tuple[SortKey, ...], fresh: Namer) -> Rel:
+    """The first of the relation's rows for each value of the keys."""
+    frame = Frame("ROWS", Expr("UNBOUNDED PRECEDING", ""), Expr("CURRENT ROW", ""))
+    number, call = fresh("BIGINT"), Call("row_number", (), "BIGINT", frame=frame)
+    numbered = Window([rel], {number: call}, tuple(keys), order)
+    return Filter([numbered], [compared(number, "=", constant("CAST(1 AS BIGINT)", "BIGINT"))])

@@ -57,7 +57,7 @@ class Binder:
             reader = Reader({name: [c.name for c in t.columns] for name, t in tables.items()})
             rel, scope = reader.read(plan)
             root = Project([rel], {reader.fresh(column.type): column for _, column in scope})
-            return trim(Tree(root, columns, reader.ctes, tables, reader.fresh))
+            return trim(Tree(root, columns, reader.ctes, tables, reader.fresh, text.has_bare_picks))
 
     def describe(self, sql: str) -> list[Column]:
         """The columns of SQL of our own, which names no table."""

@@ -5,12 +5,10 @@ from collections.abc import Iterator
 from foresum.plan.expressions import (
     Call,
     Expr,
-    Frame,
     Namer,
     SortKey,
     cast,
     columns_in,
-    compared,
     constant,
     function,
 )
@@ -33,13 +31,13 @@ from foresum.plan.tree import (
     Values,
     Window,
     adding,
+    first_rows,
 )
 from foresum.sql.mistake import unsupported
 
 STAND_IN = "repeat_row"
 """The table function that stands for a table. Its last argument is the table's name."""
 _JOINS = ("INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI", "MARK", "SINGLE")
-_SO_FAR = Frame("ROWS", Expr("UNBOUNDED PRECEDING", ""), Expr("CURRENT ROW", ""))
 
 Read = tuple[Rel, Bindings]
 
@@ -171,9 +169,7 @@ class Reader:
         if set(keys) == {column for _, column in scope}:
             return Aggregate([below], keys, {}), scope
         order = self._scope(scope).order((node["order_by"] or {}).get("orders", ()))
-        number, call = self.fresh("BIGINT"), Call("row_number", (), "BIGINT", frame=_SO_FAR)
-        numbered = Window([below], {number: call}, tuple(keys), order)
-        return Filter([numbered], [compared(number, "=", constant("1", "INTEGER"))]), scope
+        return first_rows(below, keys, order, self.fresh), scope
 
     def _order_by(self, node: Node, source: Read) -> Read:
         below, scope = source
@@ -213,8 +209,8 @@ class Reader:
             if each.get("right"):
                 a = self._scope(left[1]).value(each["left"])
                 b = self._scope(right[1]).value(each["right"])
-                type = "VARCHAR" if "JSON" in (a.type, b.type) else a.type
-                pairs.append(Pair(cast(a, type), COMPARISONS[each["comparison"]], cast(b, type)))
+                a, b = _as_text(a), _as_text(b)
+                pairs.append(Pair(a, COMPARISONS[each["comparison"]], cast(b, a.type)))
             else:
                 rest += _parts(self._scope(left[1] + right[1]).value(each["left"]))
         scope = _picked(left[1], node["left_projection_map"])
@@ -254,6 +250,13 @@ class Reader:
 def _is_cheap(rel: Rel) -> bool:
     is_union = isinstance(rel, SetOperation) and rel.operator == "UNION ALL"
     return is_union or isinstance(rel, Scan | Values | Project | Filter | Shared)
+
+
+def _as_text(x: Expr) -> Expr:
+    """JSON is compared as text. DuckDB's own cast to it checks nothing, and a printed one would."""
+    if x.type != "JSON":
+        return x
+    return x.args[0] if x.name == "cast" and x.args[0].type == "VARCHAR" else cast(x, "VARCHAR")
 
 
 def _picked(scope: Bindings, places: list[int]) -> Bindings:

@@ -36,6 +36,7 @@ class Text(NamedTuple):
     """The same, in the form whose plan is read."""
     tables: list[str]
     """The tables that it names, as they were spelled to `prepare`."""
+    has_bare_picks: bool
 
 
 def prepare(engine: Engine, sql: str, params: Parameters, tables: Collection[str]) -> Text:
@@ -59,7 +60,14 @@ def prepare(engine: Engine, sql: str, params: Parameters, tables: Collection[str
         if is_shared:
             inline(deepcopy(query))  # It refuses CTEs whose uses multiply without bound.
         is_changed = _settle_modes(engine, query, nodes) or is_shared
-        return Text(filled, named, unparse(engine, query) if is_changed else filled, used)
+        bound = unparse(engine, query) if is_changed else filled
+        return Text(filled, named, bound, used, any(map(_is_bare_pick, nodes)))
+
+
+def _is_bare_pick(node: Node) -> bool:
+    is_call = node.get("class") == "FUNCTION"
+    is_pick = is_call and node["function_name"].lower() in ("first", "last", "arbitrary")
+    return is_pick and not node["order_bys"]["orders"] and not node["distinct"]
 
 
 def _tables_named(query: Node, tables: Collection[str]) -> list[str]:

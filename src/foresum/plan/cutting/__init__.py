@@ -1,0 +1,1 @@
+"""From a settled tree to a graph of fragments."""

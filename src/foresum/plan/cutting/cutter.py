@@ -1,0 +1,130 @@
+"""Cut a tree at its exchanges, and write each piece as a fragment."""
+
+from foresum.model.fragments import Fragment, FragmentGraph, Input, KeyFilter, Partitioning
+from foresum.model.table import Column
+from foresum.model.types import INTEGERS, is_moment
+from foresum.plan.carrying import carrier
+from foresum.plan.cutting.exchanges import Exchange, Exchanges
+from foresum.plan.cutting.placing import Placer
+from foresum.plan.cutting.reads import splittable, table_reads
+from foresum.plan.cutting.sizes import Sizes
+from foresum.plan.expressions import (
+    Expr,
+    columns_in,
+    constant,
+    escaped,
+    function,
+    not_null,
+    only_if,
+)
+from foresum.plan.printer import to_sql
+from foresum.plan.settling import settle
+from foresum.plan.tree import Project, Received, Rel, Scan, SetOperation, Shared, Tree
+
+SMALL_BYTES = 16 << 20
+_HASHED_AS_THEY_ARE = (INTEGERS - {"HUGEINT", "UHUGEINT"}) | {"BOOLEAN", "VARCHAR", "BLOB"}
+
+
+def cut(tree: Tree, time_zone: str = "UTC", small_bytes: int = SMALL_BYTES) -> FragmentGraph:
+    """A relation that is sure to be within `small_bytes` is broadcast or gathered, not hashed."""
+    tree = settle(tree)
+    exchanges = Exchanges(Sizes(tree, small_bytes), tree.fresh)
+    answer = Placer(tree, exchanges).place(tree.root).rel
+    writer = _Writer(tree, exchanges.made)
+    pairs = zip(answer.columns, tree.columns, strict=True)
+    items = {tree.fresh(column.type): _exactly(x, column.type) for x, column in pairs}
+    writer.write(Project([answer], items), Partitioning("gather"))
+    return FragmentGraph(tuple(writer.fragments), tuple(tree.columns), time_zone)
+
+
+class _Writer:
+    def __init__(self, tree: Tree, exchanges: list[Exchange]) -> None:
+        self._tree, self._exchanges, self._labels = tree, exchanges, _labels(tree)
+        self._senders: dict[int, tuple[int, ...]] = {}
+        self.fragments: list[Fragment] = []
+
+    def write(self, rel: Rel, output: Partitioning) -> int:
+        """Add a fragment, after those that it needs. Gives its id."""
+        received = {each.relation: each for each in rel.walk() if isinstance(each, Received)}
+        free, reads = splittable(rel), table_reads(self._tree, rel)
+        inputs = tuple(
+            Input(name, self._sent(each.exchange), each.is_whole, name in free)
+            for name, each in received.items()
+        )
+        large = [read for read in reads.values() if self._tree.tables[read.table].is_large]
+        whole = (self._exchanges[each.exchange] for each in received.values() if each.is_whole)
+        fragment = Fragment(
+            id=len(self.fragments),
+            sql=to_sql(rel, lambda table: reads[table].relation),
+            columns=tuple(Column(column.sql, column.type) for column in rel.columns),
+            output=output,
+            scan=large[0] if large else None,
+            lookups=tuple(read for read in reads.values() if read not in large),
+            inputs=inputs,
+            last_resort=next((each.last_resort for each in whole if each.last_resort), None),
+        )
+        assert len(large) + fragment.is_partitioned <= 1
+        self.fragments.append(fragment)
+        return fragment.id
+
+    def _sent(self, number: int) -> tuple[int, ...]:
+        """The fragments that send to an exchange."""
+        if number not in self._senders:
+            exchange, fresh = self._exchanges[number], self._tree.fresh
+            items = {
+                Expr(c.form, carrier(c.type), name="column"): _exactly(c, carrier(c.type))
+                for c in exchange.branches[0].columns
+            }
+            values = [_hashable(x) for x in exchange.keys]
+            keys = [x if x.is_column else fresh(x.type) for x in values]
+            items |= {key: _exactly(x, x.type) for key, x in zip(keys, values, strict=True)}
+            items = items or {fresh("BOOLEAN"): constant("true", "BOOLEAN")}
+            names = tuple(key.sql for key in keys)
+            output = Partitioning(
+                exchange.kind,
+                names,
+                exchange.spreads_nulls,
+                self._key_filter(names, exchange.filtered_by),
+                tuple(_label(x, self._labels) or "a computed value" for x in exchange.keys),
+            )
+            senders = (self.write(Project([each], items), output) for each in exchange.branches)
+            self._senders[number] = tuple(senders)
+        return self._senders[number]
+
+    def _key_filter(self, keys: tuple[str, ...], by: int | None) -> KeyFilter | None:
+        if by is None:
+            return None
+        senders = self._sent(by)
+        return KeyFilter(keys, senders, self.fragments[senders[0]].output.keys)
+
+
+def _exactly(x: Expr, type: str) -> Expr:
+    """A cast that is printed even if it should do nothing, so that a column has its stated type."""
+    return Expr(f"CAST({{}} AS {escaped(type)})", type, (x,), "cast")
+
+
+def _hashable(x: Expr) -> Expr:
+    """A key whose equal values have equal bytes, which two zeros or two intervals may not."""
+    if x.type in _HASHED_AS_THEY_ARE or is_moment(x.type):
+        return x
+    return only_if(not_null(x), function("hash", "UBIGINT", x))
+
+
+def _labels(tree: Tree) -> dict[Expr, str]:
+    """By column, the tables' columns that it is made of."""
+    labels: dict[Expr, str] = {}
+    for root in (*tree.ctes.values(), tree.root):
+        for rel in reversed(list(root.walk())):
+            match rel:
+                case Scan():
+                    labels |= {c: f"{rel.table}.{name}" for c, name in rel.names.items()}
+                case Project(items=items) | Shared(names=items):
+                    labels |= {column: _label(x, labels) for column, x in items.items()}
+                case SetOperation():
+                    pairs = zip(rel.outputs, rel.arms[0], strict=True)
+                    labels |= {column: _label(x, labels) for column, x in pairs}
+    return labels
+
+
+def _label(x: Expr, labels: dict[Expr, str]) -> str:
+    return next(filter(None, map(labels.get, columns_in([x]))), "")

@@ -1,0 +1,165 @@
+"""Bring the two sides of a join together: by broadcast if one is small, and otherwise by hash."""
+
+import re
+from collections.abc import Callable
+from dataclasses import replace
+
+from foresum.plan.cutting.exchanges import Exchange, Exchanges, Wanted
+from foresum.plan.cutting.placed import Placed, Slot, whole
+from foresum.plan.cutting.sizes import WIDE
+from foresum.plan.expressions import Call, Expr, not_null
+from foresum.plan.tree import (
+    EQUALITIES,
+    NULL_SAFE,
+    Aggregate,
+    Filter,
+    Join,
+    Pair,
+    Project,
+    Received,
+    Rel,
+)
+
+_KEPT = (("LEFT", "FULL", "ANTI", "MARK", "SINGLE"), ("RIGHT", "FULL"))
+"""For each side, the joins that keep its rows that have no match."""
+_NESTED = re.compile(r"STRUCT|TUPLE|MAP|UNION|\[")
+_RARE = 0.5
+"""A side is worth filtering the other by if it is likely to have under this share of its rows."""
+
+
+def place_join(
+    exchanges: Exchanges, join: Join, wanted: Wanted, place: Callable[[Rel, Wanted], Placed]
+) -> Placed:
+    """`place` places each input."""
+    sizes, pairs = exchanges.sizes, _hashable(join)
+    wanted |= {pair.left for pair in pairs if pair.right in wanted}
+    at = exchanges.choose([pair.left for pair in pairs], wanted)
+    copied = min(copyable_sides(join), key=lambda i: sizes.rows(join.inputs[i]), default=None)
+    is_small = copied is not None and sizes.is_small(join.inputs[copied])
+    wishes = [
+        wanted if is_small else frozenset(_keys(pairs, side)[i] for i in at) for side in (0, 1)
+    ]
+    sides = [place(each, wish) for each, wish in zip(join.inputs, wishes, strict=True)]
+    operation = "a join" if pairs else "a join or subquery with no equality between its sides"
+    if copied is not None and sides[1 - copied].is_split:
+        is_ready = all(_ready(sides[side], pairs, side) for side in (0, 1))
+        if (is_small and not is_ready) or not pairs or _is_of_lookups(sides[copied]):
+            rows = exchanges.broadcast(sides[copied], join.inputs[copied], operation)
+            if copied:
+                return sides[0].map(lambda left: join.over(left, rows))
+            return sides[1].map(lambda right: join.over(rows, right))
+    if not pairs or not any(side.is_split for side in sides):
+        both = zip(sides, join.inputs, strict=True)
+        return whole(join.over(*(exchanges.gathered(*each, operation) for each in both)))
+    if _is_in(join):
+        return _hashed_in(exchanges, join, *sides)
+    return _hashed(exchanges, join, sides, pairs, at)
+
+
+def copyable_sides(join: Join) -> list[int]:
+    """The sides that each task may have whole, while tasks share the other's rows in any way."""
+    if join.is_asof:
+        return [1] * (join.kind not in _KEPT[1])
+    return {"INNER": [1, 0], "RIGHT": [0], "FULL": []}.get(join.kind, [1])
+
+
+def _is_of_lookups(side: Placed) -> bool:
+    return not side.is_split and not any(isinstance(each, Received) for each in side.rel.walk())
+
+
+def _is_in(join: Join) -> bool:
+    """Whether it gives `x IN (SELECT ...)` as a value, for which one null matters to all rows."""
+    return bool(join.mark) and [pair.operator for pair in join.pairs] == ["="] and not join.rest
+
+
+def _hashable(join: Join) -> list[Pair]:
+    """The comparisons whose values must be equal for two rows to matter to each other."""
+    if _is_in(join):
+        return [] if _NESTED.search(join.pairs[0].left.type) else join.pairs
+    operators = [NULL_SAFE] if join.mark else EQUALITIES
+    return [pair for pair in join.pairs if pair.operator in operators]
+
+
+def _keys(pairs: list[Pair], side: int) -> list[Expr]:
+    return [pair.right if side else pair.left for pair in pairs]
+
+
+def _ready(placed: Placed, pairs: list[Pair], side: int) -> list[int] | None:
+    """The places of the pairs by which the side is hashed already, if it is."""
+    return placed.places(_keys(pairs, side), [pair.operator == NULL_SAFE for pair in pairs])
+
+
+def _hashed(
+    exchanges: Exchanges, join: Join, sides: list[Placed], pairs: list[Pair], at: list[int]
+) -> Placed:
+    """`at` has the places of the pairs to hash, unless a side is hashed well enough already."""
+    sizes = exchanges.sizes
+    rows = [sizes.rows(each).likely for each in join.inputs]
+    rare = int(rows[1] <= rows[0])
+    ready = [_ready(sides[side], pairs, side) for side in (0, 1)]
+    for places in (ready[rare], ready[1 - rare]):
+        if places and (ready[0] == ready[1] or sizes.values(pairs[i].left for i in places) >= WIDE):
+            at = places
+    chosen = [pairs[i] for i in at]
+    sides = [
+        sides[side] if ready[side] == at else _sent(exchanges, join, sides[side], side, chosen)
+        for side in (0, 1)
+    ]
+    is_strict = all(pair.operator == "=" for pair in chosen)
+    if is_strict and rows[rare] < _RARE * rows[1 - rare] and join.kind not in _KEPT[1 - rare]:
+        _filter_by_keys(exchanges, sides[1 - rare], sides[rare])
+    slots: list[Slot] = [{} for _ in at]
+    for side in (0, 1):
+        for slot, own in zip(slots, sides[side].slots, strict=True):
+            is_padded = join.kind in _KEPT[1 - side]  # Its nulls are then in every partition.
+            slot |= {x: False for x in own if x.is_column} if is_padded else own
+    kept = [side for side in (0, 1) if join.kind in _KEPT[side]] or [rare]
+    joined = join.over(sides[0].rel, sides[1].rel)
+    placed = Placed((joined,), True, tuple(slots), None if kept[1:] else sides[kept[0]].origin)
+    return placed.through({column: column for column in joined.columns})
+
+
+def _sent(exchanges: Exchanges, join: Join, rows: Placed, side: int, pairs: list[Pair]) -> Placed:
+    """A row whose null key can match nothing is dropped, or if it must be kept, goes anywhere."""
+    strict = _keys([pair for pair in pairs if pair.operator == "="], side)
+    is_kept = join.kind in _KEPT[side]
+    if strict and not is_kept:
+        rows = rows.map(lambda each: Filter([each], list(map(not_null, strict))))
+    if side and join.kind in ("SEMI", "ANTI", "MARK"):
+        rows = _with_fewer_repeats(rows, join)
+    return exchanges.hashed(rows, _keys(pairs, side), is_kept and len(strict) == len(pairs))
+
+
+def _with_fewer_repeats(rows: Placed, join: Join) -> Placed:
+    """Where only a key's presence counts, a task sends it once. So no key of these rows is hot."""
+    if join.rest or any(pair.operator not in EQUALITIES for pair in join.pairs):
+        return rows
+    return rows.map(
+        lambda each: Aggregate([each], each.columns, {}, is_partial=True) if each.columns else each
+    )
+
+
+def _filter_by_keys(exchanges: Exchanges, large: Placed, rare: Placed) -> None:
+    if large.origin is not None and rare.origin is not None:
+        exchange = exchanges.made[large.origin]
+        if not exchange.is_shared and exchange.filtered_by is None:
+            exchange.filtered_by = rare.origin
+
+
+def _hashed_in(exchanges: Exchanges, join: Join, left: Placed, right: Placed) -> Placed:
+    """Each partition finds its own matches, and is told if any other has a row, or a null."""
+    assert join.mark
+    ((a, _, b),), fresh = join.pairs, exchanges.fresh
+    if not _ready(left, join.pairs, 0):
+        left = exchanges.hashed(left, [a], spreads_nulls=True)
+    right = _with_fewer_repeats(right, join)
+    right = exchanges.send(Exchange(right.branches, "hash", (b,), is_shared=True))
+    part, is_full, found = (fresh("BOOLEAN") for _ in range(3))
+    own = Aggregate([right.rel], [], {part: Call("bool_and", (not_null(b),), "BOOLEAN")})
+    parts = exchanges.send(Exchange((replace(own, is_partial=True),), "broadcast")).rel
+    summary = Aggregate([parts], [], {is_full: Call("bool_and", (part,), "BOOLEAN")})
+    matched = replace(join, inputs=[left.rel, right.rel], mark=found)
+    cases = "WHEN {0} THEN true WHEN {1} IS NULL OR ({1} AND {2} IS NOT NULL) THEN false"
+    mark = Expr(f"(CASE {cases} END)", "BOOLEAN", (found, is_full, a))
+    items = {column: column for column in left.rel.columns} | {join.mark: mark}
+    return replace(left, branches=(Project([Join([matched, summary], "INNER", [], [])], items),))

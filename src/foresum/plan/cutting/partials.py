@@ -1,0 +1,81 @@
+"""Split an aggregation into a partial one, which runs before an exchange, and a final one."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+from foresum.plan.expressions import Call, Expr, Namer, both, cast, not_null, only_if
+from foresum.plan.lowering import Lowering
+from foresum.plan.tree import Aggregate, Project, Rel, adding
+
+_MERGES = dict.fromkeys(("count", "count_star", "count_if", "sum"), "sum") | {
+    name: name for name in ("min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor")
+}
+_PICKS = {"arg_min_null": "min", "arg_max_null": "max"}
+"""In a settled tree, rows that tie under one of these have the same value."""
+
+
+class Halves(NamedTuple):
+    partial: dict[Expr, Call]
+    final: dict[Expr, Call]
+    values: dict[Expr, Expr]
+    """The value of each original call, in terms of the final ones."""
+
+
+def is_mergeable(call: Call) -> bool:
+    if call.order or (call.is_distinct and call.name not in ("count", "sum")):
+        return False
+    return call.name in _PICKS or (call.name in _MERGES and len(call.args) <= 1)
+
+
+def can_split(rel: Aggregate) -> bool:
+    """Two grouping sets that are alike could not be told apart after an exchange."""
+    sets = rel.sets or [rel.keys]
+    return len(set(map(frozenset, sets))) == len(sets) and all(
+        map(is_mergeable, rel.calls.values())
+    )
+
+
+def halves(calls: dict[Expr, Call], fresh: Namer, only: Expr | None = None) -> Halves:
+    """The final calls read only the partial groups for which `only` holds."""
+    partial, final, values = Lowering(fresh), Lowering(fresh), {}
+    for column, call in calls.items():
+        part = partial.use(call)
+        if call.name in _PICKS:
+            key = partial.use(
+                Call(_PICKS[call.name], call.args[1:], call.args[1].type, call.filter)
+            )
+            merge = Call(call.name, (part, key), call.type, both(only, not_null(key)))
+        else:
+            is_count = _MERGES[call.name] == "sum" and call.type == "BIGINT"
+            merge = Call(_MERGES[call.name], (part,), "HUGEINT" if is_count else call.type, only)
+        value = final.use(merge)
+        if call.name in ("count", "count_star"):
+            value = Expr("coalesce({}, 0)", value.type, (value,))
+        values[column] = cast(value, call.type)
+    return Halves(partial.calls, final.calls, values)
+
+
+def without_distinct(rel: Aggregate, fresh: Namer) -> Rel:
+    """Two aggregations. The first also groups by each DISTINCT argument, in a set of its own."""
+    arguments: dict[Expr, Expr] = {}
+    counted = {}
+    for column, call in rel.calls.items():
+        if call.is_distinct:
+            x = only_if(call.filter, call.args[0])
+            own = arguments.setdefault(x, fresh(x.type))
+            counted[column] = replace(call, args=(own,), filter=None, is_distinct=False)
+    below = adding(rel.inputs[0], {column: x for x, column in arguments.items()})
+    extra, marks, sets, only = list(arguments.values()), dict(rel.groupings), None, None
+    if rel.sets:
+        marks[fresh("BIGINT")] = rel.keys
+    keys = [*rel.keys, *marks]
+    plain = {column: call for column, call in rel.calls.items() if column not in counted}
+    if rel.sets or extra[1:]:
+        tails = [[x] for x in extra] + [[]] * bool(plain or rel.sets)
+        sets = [each + tail for each in rel.sets or [rel.keys] for tail in tails]
+        marks[which := fresh("BIGINT")] = extra
+        only = Expr(f"({{}} = {2 ** len(extra) - 1})", "BOOLEAN", (which,))
+    partial, final, values = halves(plain, fresh, only)
+    inner = Aggregate([below], rel.keys + extra, partial, sets, marks)
+    outer = Aggregate([inner], keys, final | counted)
+    return Project([outer], {column: values.get(column, column) for column in rel.columns})

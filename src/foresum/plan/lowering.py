@@ -1,0 +1,41 @@
+"""Rewrite an operator's calls in terms of simpler ones."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from foresum.plan.expressions import Call, Expr, Namer
+from foresum.plan.tree import Aggregate, Project, Rel, Window, adding
+
+
+class Lowering:
+    """Collects the steps by which one operator's calls are worked out. Each is done only once."""
+
+    def __init__(self, fresh: Namer) -> None:
+        self._fresh = fresh
+        self._before: dict[Expr, Expr] = {}
+        self._calls: dict[Call, Expr] = {}
+        self._after: dict[Expr, Expr] = {}
+
+    def before(self, x: Expr) -> Expr:
+        """A column that has this value of each input row."""
+        return x if x.is_column else self._before.setdefault(x, self._fresh(x.type))
+
+    def use(self, call: Call) -> Expr:
+        """A column that has this call's result."""
+        return self._calls.setdefault(call, self._fresh(call.type))
+
+    def after(self, x: Expr) -> Expr:
+        """A column that has this value of the calls' results."""
+        return self._after.setdefault(x, self._fresh(x.type))
+
+    @property
+    def calls(self) -> dict[Expr, Call]:
+        return {column: call for call, column in self._calls.items()}
+
+    def apply(self, rel: Aggregate | Window, rule: Callable[[Call], Expr]) -> Rel:
+        """The operator, with what the rule gives in the place of each call."""
+        values = {column: rule(call) for column, call in rel.calls.items()}
+        below = adding(rel.inputs[0], {column: x for x, column in self._before.items()})
+        lowered = replace(rel, inputs=[below], calls=self.calls)
+        above = adding(lowered, {column: x for x, column in self._after.items()})
+        return Project([above], {column: values.get(column, column) for column in rel.columns})

@@ -1,0 +1,122 @@
+"""What an aggregate gives where SQL leaves that to the order of its rows. See docs/sql.md.
+
+`approx_*` are exact, and `any_value` is the least value. A *pick*, such as `first` or `arg_max`,
+takes the least or greatest of the rows that tie, and a list is in rising order. Calls that have the
+same order go by all their values, so that they take the same rows.
+"""
+
+from collections.abc import Iterable
+from dataclasses import replace
+
+from foresum.model.types import FLOATS
+from foresum.plan.expressions import (
+    Call,
+    Expr,
+    Namer,
+    SortKey,
+    both,
+    cast,
+    not_null,
+    only_if,
+)
+from foresum.plan.fallible import may_fail
+from foresum.plan.lowering import Lowering
+from foresum.plan.settling.order import Keys, sort_key, total
+from foresum.plan.settling.sums import is_made_exact
+
+ENDS = ("first", "last")
+LISTS = ("list", "string_agg")
+_EXTREMES = ("arg_min", "arg_max", "arg_min_null", "arg_max_null")
+_ORDERLESS = {
+    *("count", "count_star", "count_if", "min", "max", "bool_and", "bool_or", "bit_and", "bit_or"),
+    *("bit_xor", "bitstring_agg", "median", "quantile_cont", "quantile_disc", "mad", "histogram"),
+}
+_BLIND_TO_REPEATS = ("min", "max", "bool_and", "bool_or", "bit_and", "bit_or")
+_TOP_K = """list_transform(list_slice(list_sort(list_transform(map_entries({}), \
+lambda _e: struct_pack(rank := -_e.value::BIGINT, x := _e.key))), 1, {}), lambda _e: _e.x)"""
+
+
+def unsigned(x: Expr) -> Expr:
+    """A zero without its sign, which would be that of whichever zero came first."""
+    return Expr(f"({{}} + 0::{x.type})", x.type, (x,)) if x.type in FLOATS else x
+
+
+class Choices(Lowering):
+    """Settles the calls of one operator, each of which has the order that it should go by."""
+
+    def __init__(self, fresh: Namer, calls: Iterable[Call]) -> None:
+        super().__init__(fresh)
+        self._values: dict[object, list[Expr]] = {}
+        for call in calls:
+            shown = [only_if(call.filter, x) for x in call.args[:1]]
+            self._values.setdefault(_family(call), []).extend(shown)
+
+    def value(self, call: Call) -> Expr:
+        shown = self._values[_family(call)]
+        call = _guarded(call)
+        match call.name, call.args:
+            case "approx_count_distinct", _:
+                return self.use(replace(call, name="count", is_distinct=True, order=()))
+            case "approx_quantile", (x, shares):
+                type = x.type + "[]" * shares.type.endswith("]")
+                exact = (
+                    x,
+                    cast(cast(shares, "VARCHAR"), shares.type.replace("FLOAT", "DECIMAL(9,8)")),
+                )
+                found = self.use(
+                    replace(call, name="quantile_disc", args=exact, type=type, order=())
+                )
+                return cast(found, call.type)
+            case "approx_top_k", (x, k):
+                type = f"MAP({x.type}, UBIGINT)"
+                counts = self.use(replace(call, name="histogram", args=(x,), type=type, order=()))
+                return Expr(_TOP_K, call.type, (counts, k))
+            case "any_value", _ if not call.order:
+                return unsigned(self.use(replace(call, name="min", is_distinct=False)))
+            case "first" | "last" | "any_value", (x,):
+                needed = [x] * (call.name == "any_value")
+                return self._pick(call, total(call.order, shown), needed)
+            case name, (x, by) if name in _EXTREMES and not call.order:
+                needed = [by] if name.endswith("_null") else [x, by]
+                return self._pick(call, total([SortKey(by)], shown), needed)
+            case name, _ if name in _BLIND_TO_REPEATS and len(call.args) == 1:
+                return unsigned(self.use(replace(call, order=(), is_distinct=False)))
+            case name, _ if name in _ORDERLESS:
+                return unsigned(self.use(replace(call, order=())))
+            case _ if is_made_exact(call):
+                return self.use(replace(call, order=()))
+        values = call.args if call.is_distinct else (*shown, *call.args)
+        return self.use(replace(call, order=_allowed(call, total(call.order, values))))
+
+    def _pick(self, call: Call, order: Keys, needed: list[Expr]) -> Expr:
+        """It passes over the rows in which any of `needed` is null."""
+        only = call.filter
+        for x in needed:
+            only = both(only, not_null(x))
+        name = "arg_max_null" if _is_from_top(call) else "arg_min_null"
+        args = call.args[0], sort_key(order)
+        return self.use(Call(name, args, call.type, only, frame=call.frame))
+
+
+def _is_from_top(call: Call) -> bool:
+    return call.name == "last" or call.name.startswith("arg_max")
+
+
+def _family(call: Call) -> object:
+    """Calls for which this is equal must take tied rows in one order."""
+    if call.name in _EXTREMES:
+        return _is_from_top(call), (SortKey(call.args[1]),), bool(call.filter)
+    if call.name in ENDS or (call.name == "any_value" and call.order):
+        return _is_from_top(call), call.order, bool(call.filter)
+    return (call.order, bool(call.filter)) if call.name in LISTS and not call.is_distinct else call
+
+
+def _guarded(call: Call) -> Call:
+    """An argument raises no error for a row that the FILTER excludes."""
+    args = (only_if(call.filter, x) if may_fail(x) else x for x in call.args)
+    return replace(call, args=tuple(args))
+
+
+def _allowed(call: Call, order: Keys) -> Keys:
+    """Under DISTINCT, DuckDB sorts only by the arguments."""
+    return tuple(key for key in order if key.value in call.args or not call.is_distinct)

@@ -1,0 +1,1 @@
+"""Making lost copies again, with no operator. `placement` chooses what is copied where."""

@@ -1,0 +1,76 @@
+"""Chooses which copies to make next, and on which workers. It does no input or output.
+
+Whatever has the fewest live copies goes first. A copy goes to a host that has none, if there is
+one. Among those, rendezvous hashing picks the worker, so a retry picks the same, and each worker
+gets a share that follows its weight.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from hashlib import blake2b
+from typing import NamedTuple
+
+import numpy as np
+
+
+class Site(NamedTuple):
+    """A connected worker."""
+
+    host: str
+    is_leaving: bool = False
+    """If so, its copies can be read, but do not count, and it is given none."""
+    weight: float = 1.0
+    """At 0 it is given none either, as when its disk is full."""
+
+
+class Need(NamedTuple):
+    key: str
+    size: int
+    holders: Collection[str]
+    """The workers that have a copy. Those that are not in the pool are ignored."""
+    wanted: int
+
+
+class Copy(NamedTuple):
+    key: str
+    target: str
+    sources: tuple[str, ...]
+    size: int
+
+
+def host_of(address: str) -> str:
+    return address.rpartition(":")[0]
+
+
+def staying(holders: Iterable[str], pool: Mapping[str, Site]) -> list[str]:
+    """The holders whose copies count."""
+    return [name for name in holders if name in pool and not pool[name].is_leaving]
+
+
+def plan(needs: Iterable[Need], pool: Mapping[str, Site]) -> Iterator[Copy]:
+    """The copies that would meet the needs, most urgent first. Take as many as there is room for.
+
+    A need with no connected holder gets none, and no worker is given a second copy of anything.
+    """
+    names = [name for name, site in pool.items() if site.weight and not site.is_leaving]
+    seeds = np.array([_hash(name) for name in names], np.uint64)
+    weights = np.array([pool[name].weight for name in names])
+    short = [(need, staying(need.holders, pool)) for need in needs]
+    for count in range(max((need.wanted for need, _ in short), default=0)):
+        for need, held in short:
+            if len(held) != count or count >= need.wanted:
+                continue
+            if not (sources := tuple(name for name in need.holders if name in pool)):
+                continue
+            mixed = (seeds ^ np.uint64(_hash(need.key))) * np.uint64(0x9E3779B97F4A7C15)
+            mixed = (mixed ^ mixed >> np.uint64(32)) * np.uint64(0xD6E8FEB86659FD93)
+            ranked = np.argsort(-np.log((mixed + 0.5) / 2.0**64) / weights)
+            hosts = {pool[name].host for name in held}
+            apart = (names[n] for n in ranked if pool[names[n]].host not in hosts)
+            others = (names[n] for n in ranked if names[n] not in held)
+            if target := next(apart, None) or next(others, None):
+                held.append(target)
+                yield Copy(need.key, target, sources, need.size)
+
+
+def _hash(text: str) -> int:
+    return int.from_bytes(blake2b(text.encode(), digest_size=8).digest())

@@ -18,3 +18,5 @@ is expected to fail.
 An independent check found that such a `PIVOT` then ran columns that nothing reads, so that a bad cast in one failed the job. Over lookups
 a `PIVOT` with a `GROUP BY` now reads only what it names. Over groups this is open, as the `LIMIT` is a whole stage
 (`test_a_pivot_of_a_top_runs_no_column_that_it_does_not_read`). A `SELECT *` top N of an upload that is used twice fails so too, and was not traced.
+
+The case of a window was fixed after 0.3.0: see [unsettled-ties.md](unsettled-ties.md).

@@ -12,3 +12,5 @@ dropped.
 
 **Tests.** The one for such a join is expected to fail, and follows
 `test_ties_in_a_qualify_go_by_the_rows_values` in `tests/sql/test_copies.py`.
+
+The case of a repeated name was fixed after 0.3.0: see [unsettled-ties.md](unsettled-ties.md).

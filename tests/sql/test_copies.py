@@ -72,10 +72,11 @@ def test_a_top_has_the_same_rows_in_a_later_stage(places, rows):
     [
         "FROM c ORDER BY n LIMIT 7",
         "SELECT hi, id FROM c JOIN tiers ON n = k ORDER BY n LIMIT 7",
-        pytest.param(
-            "SELECT hi, id FROM (SELECT *, row_number() OVER (ORDER BY n) AS r FROM c) WHERE r < 8",
-            marks=pytest.mark.xfail(reason="one stage breaks the ties by keys, and one by values"),
-        ),
+        "SELECT hi, id FROM (SELECT *, row_number() OVER (ORDER BY n) AS r FROM c) WHERE r < 8",
+        "SELECT hi, id FROM (SELECT *, row_number() OVER () AS r FROM c) WHERE r < 8",
+        "FROM c QUALIFY row_number() OVER (ORDER BY n) < 8",
+        "FROM c QUALIFY row_number() OVER (PARTITION BY id % 7 ORDER BY n) = 1",
+        "FROM c QUALIFY count(*) OVER (ORDER BY n ROWS UNBOUNDED PRECEDING) < 8",
     ],
 )
 def test_a_top_has_the_same_rows_where_a_pivot_finds_its_values(places, top):
@@ -184,8 +185,9 @@ def test_ties_in_a_qualify_go_by_the_rows_values(places, rows, part):
     assert not difference(desk.answer(sql.format("")), truth, False)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="such a column cannot be named")
 def test_ties_in_a_qualify_over_a_join_that_repeats_a_name(places):
     rows = "(SELECT id, k FROM upload ORDER BY id DESC) AS a, (SELECT 1 AS k) AS b"
     sql = f"SELECT id FROM {rows} QUALIFY row_number() OVER (ORDER BY b.k) = 1"
     assert row_of(places, sql) == [900]
+    with pytest.raises(QueryError, match="ties of this window cannot be settled"):
+        places[0].answer(sql.replace(" AS a,", ","))

@@ -36,6 +36,7 @@ from foresum.sql.drafting import (
     is_subquery,
     makes_groups,
     outermost,
+    subqueries_in,
 )
 from foresum.sql.forks import fork_in, limit_above
 from foresum.sql.intake import take_in
@@ -46,6 +47,7 @@ from foresum.sql.regroup import by_arm, has_totals, lift_totals
 from foresum.sql.reused import Reused
 from foresum.sql.scalars import keep_steady
 from foresum.sql.sums import roughly
+from foresum.sql.ties import numbers_rows
 from foresum.sql.untangle import untangle
 
 MOST_STAGES = 64
@@ -190,6 +192,7 @@ class _Cutter:
         self.drafter.columns(query)  # which raises for a mistake in it
         rows = query["from_table"]  # the cells read these too, so a top N in them is made once
         self._shared = [n for n in walk(rows) if "cte_map" in n and modifier(n, "LIMIT")]
+        self._shared += filter(numbers_rows, subqueries_in(rows))
         self._reused = Reused(self.drafter, self._whole, [rows])
         self._query(query)
         return None if self._awaited(query) else self.drafter.run(query)[0].to_pylist()

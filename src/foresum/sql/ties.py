@@ -3,6 +3,7 @@
 DuckDB puts them in an order that changes with the LIMIT, so pages by OFFSET would overlap.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from copy import deepcopy
@@ -11,12 +12,17 @@ from foresum.engine import quote
 from foresum.model.errors import QueryError
 from foresum.sql.alike import is_same
 from foresum.sql.drafting import Drafter, become, clauses, is_aggregate, leaves, outermost, shape
-from foresum.sql.parse import Node, aggregates, modifier, placed, position, table_key, walk
+from foresum.sql.mistake import Mistake
+from foresum.sql.parse import Node, aggregates, modifier, place, placed, position, table_key, walk
 from foresum.sql.unread import Names, name_of, unread_below
 from foresum.sql.windows import BY_PEERS
 
 _FRAMELESS = ("row_number", "ntile", "lag", "lead")
 _SIMPLE = ("COLUMN_REF", "CONSTANT", "STAR")
+_UNSETTLED = (
+    "The ties of this window cannot be settled. Give each subquery and each column in FROM a name "
+    "of its own, or give the window an alias in the select list."
+)
 
 
 def break_ties(drafter: Drafter, query: Node, unread: Names) -> None:
@@ -34,6 +40,14 @@ def break_ties(drafter: Drafter, query: Node, unread: Names) -> None:
             [_as_sort(drafter, query, key) for key in _keys(drafter, query)] if is_grouped else []
         )
         _extend(drafter, order["orders"], keys + values)
+
+
+def numbers_rows(query: Node) -> bool:
+    """Whether a window anywhere in the query may give other values if tied rows change places."""
+    windows = (node for node in walk(query) if node.get("class") == "WINDOW")
+    return any(
+        _tells_peers_apart(each) or each["function_name"].lower() in _FRAMELESS for each in windows
+    )
 
 
 def _places(drafter: Drafter, query: Node, names: Names) -> list[int]:
@@ -58,6 +72,8 @@ def _in_windows(drafter: Drafter, select: Node, unread: Names) -> None:
             _extend(drafter, _last_sorts(window), [row])
         if not drafter.binds(select):  # it is correlated, or has no FROM
             become(window, before)
+            if select["from_table"]["type"] != "EMPTY" and drafter.binds(select):
+                raise Mistake(_UNSETTLED, place(window))
 
 
 def _last_sorts(window: Node) -> list[Node]:
@@ -93,8 +109,22 @@ def _named_row(drafter: Drafter, select: Node, unread: Names) -> Node:
     except QueryError:  # it is correlated
         return _whole_row(drafter, select, unread)
     left_out = unread_below(select, unread)
-    names = [quote(column.name) for column in columns if table_key(column.name) not in left_out]
+    counts = Counter(table_key(column.name) for column in columns)
+    names: list[str] = []
+    for name in (name for name in counts if name not in left_out):
+        names += [quote(name)] if counts[name] == 1 else _qualified(drafter, select, name)
     return drafter.value(f"row({', '.join(names)})")
+
+
+def _qualified(drafter: Drafter, select: Node, name: str) -> list[str]:
+    """Each column that has this name, after the name of its table. The name stays ambiguous if a
+    subquery has no alias."""
+    source = select["from_table"]
+    tables = [leaf["alias"] or leaf.get("table_name", "") for leaf in leaves(source)]
+    if not all(tables):
+        return [quote(name)]
+    paths = (f"{quote(table)}.{quote(name)}" for table in tables)
+    return [x for x in paths if drafter.binds(drafter.query(f"SELECT {x} FROM _0", source))]
 
 
 def _tells_peers_apart(window: Node) -> bool:

@@ -17,9 +17,11 @@ from msgspec.structs import replace
 from foresum import scan
 from foresum.fold import Extent, Partition
 from foresum.model.errors import Error
+from foresum.model.exchange import TaskOutput
 from foresum.model.snapshot import Run
 from foresum.model.table import BYTE_SECONDS, Chunk, Layout
 from foresum.model.tasks import Brief, Held, Outcome, Scan, Task
+from foresum.pieces import LocalPiece
 from foresum.worker.queue import Demand, Item
 
 MOST_JOBS, MOST_CHUNKS = 1024, 256
@@ -181,6 +183,8 @@ class Inputs:
     lookups: dict[str, pa.Table]
     runs: list[Extent]
     """The file of those that were fetched lasts as long as this object."""
+    parts: dict[tuple[str, str], LocalPiece] = field(default_factory=dict)
+    """What a fragment's task reads of each source, by relation and id. These last as long, too."""
 
 
 @dataclass(eq=False)
@@ -211,8 +215,9 @@ class Slice:
         return next(turn for turn in self.turns if turn.slice is self)
 
 
-Product: TypeAlias = Run | Held | Partition | dict[str, pa.Table] | pa.Table
-"""A scan's run, which includes `Work.run`; the same but held; a partition; sketches; or moments."""
+Product: TypeAlias = Run | Held | Partition | dict[str, pa.Table] | pa.Table | list[TaskOutput]
+"""A scan's run, which includes `Work.run`; the same but held; a partition; sketches; moments; or
+the outputs of fragments."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,171 @@
+"""The task that runs a fragment over one split, and the account of what it made.
+
+A task's output is one piece, with a part for each partition. The piece's id comes from its lineage,
+so any attempt's piece will do, under any owner of the job. A task carries all that a worker needs,
+and so a worker knows nothing of the graph.
+"""
+
+from msgspec import Struct
+
+from foresum.model.pieces import MOST_PARTS
+from foresum.model.table import Chunk, Column, Layout
+
+POSITIONS = 1 << 32
+"""The hash of a row's keys gives it a position below this. A partition is a range of positions."""
+OUTPUT_PREFIX = "rows-"
+"""Begins the id of each task's output."""
+
+
+def over(relations: dict[str, str], sql: str, select: str = "*") -> str:
+    """A query that selects from `sql`, in which each of these names stands for its own query."""
+    named = ", ".join(f"{name} AS NOT MATERIALIZED ({query})" for name, query in relations.items())
+    return f"{'WITH ' * bool(named)}{named} SELECT {select} FROM (\n{sql}\n)"
+
+
+class Source(Struct, frozen=True, array_like=True):
+    """An earlier task's output."""
+
+    id: str
+    holder: str
+    size: int
+    """The bytes of it that are read."""
+
+
+class ExchangeRead(Struct, frozen=True):
+    """A relation that has the same parts, from `first` up to `end`, of each source."""
+
+    relation: str
+    columns: tuple[Column, ...]
+    sources: list[Source]
+    rows: int
+    """An estimate, by which DuckDB chooses the side of a join to build."""
+    first: int = 0
+    end: int = MOST_PARTS
+    is_broadcast: bool = False
+    """Whether the worker keeps a copy of each source, for its later tasks and for its peers."""
+
+
+class ChunkRead(Struct, frozen=True):
+    """A relation that has some columns of a table's chunks."""
+
+    relation: str
+    columns: tuple[str, ...]
+    layout: Layout
+    chunks: list[Chunk]
+
+
+class Route(Struct, frozen=True, tag=True):
+    """Says what a task makes of its rows."""
+
+
+class ByHash(Route, frozen=True):
+    """Cuts the positions from `low` up to `high` into `count` equal partitions."""
+
+    keys: tuple[str, ...]
+    count: int
+    spreads_nulls: bool = False
+    """Whether rows with a null key take a position that follows from the task's id."""
+    low: int = 0
+    high: int = POSITIONS
+
+    def start(self, partition: int) -> int:
+        return self.low - (-partition * (self.high - self.low) // self.count)
+
+    def partition(self, position: int) -> int:
+        return (position - self.low) * self.count // (self.high - self.low)
+
+
+class ByRange(Route, frozen=True):
+    """Begins a new partition at each of the `cuts`, which are values of a BLOB column."""
+
+    key: str
+    cuts: tuple[bytes, ...] = ()
+    samples: int = 0
+    """How many of the keys to report, from which finer cuts can be chosen."""
+
+    @property
+    def count(self) -> int:
+        return len(self.cuts) + 1
+
+
+class Together(Route, frozen=True):
+    """Makes one partition."""
+
+    @property
+    def count(self) -> int:
+        return 1
+
+
+class ToFilter(Together, frozen=True):
+    """Keeps no rows, but a Bloom filter of their keys, in so many 64-bit words."""
+
+    keys: tuple[str, ...]
+    words: int
+
+
+class ToAnswer(Together, frozen=True):
+    """Stores the rows as pages of the answer, or sends them in the outcome if they are few."""
+
+    inline_bytes: int = 0
+
+
+Partitioner = ByHash | ByRange | Together
+AnyRoute = Partitioner | ToFilter | ToAnswer
+
+
+class KeyTest(Struct, frozen=True):
+    """Drops the rows whose keys are not in the Bloom filter that `source` holds.
+
+    The worker keeps a copy of the filter, as of a broadcast.
+    """
+
+    keys: tuple[str, ...]
+    source: Source
+
+
+class RunFragment(Struct, frozen=True, tag=True):
+    """Run some SQL over the relations that it names. The outcome is `Produced`, or for the
+    answer's rows, `Reduced`."""
+
+    id: str
+    """The id of its output."""
+    sql: str
+    columns: tuple[Column, ...]
+    route: AnyRoute
+    scan: ChunkRead | None = None
+    reads: list[ExchangeRead] = []
+    lookups: dict[str, str] = {}
+    """Blob ids, by relation name."""
+    test: KeyTest | None = None
+    cpu: float = 0.0
+    """The seconds that it is expected to take."""
+
+    @property
+    def broadcasts(self) -> list[Source]:
+        """The sources of which its worker keeps a copy."""
+        read = [source for each in self.reads if each.is_broadcast for source in each.sources]
+        return [*read, self.test.source] if self.test else read
+
+
+class FindOutputs(Struct, frozen=True, tag=True):
+    """List the outputs that the job's earlier owners left here. The outcome is `Produced`."""
+
+
+class HotKey(Struct, frozen=True, array_like=True):
+    position: int
+    size: int
+    """The bytes of its rows."""
+    text: str
+
+
+class TaskOutput(Struct, frozen=True, array_like=True):
+    """What is in a task's piece. It is also the piece's label."""
+
+    id: str
+    rows: int
+    digest: int
+    """The sum of the keys' hashes. Two attempts that differ in this have not made the same rows."""
+    offsets: bytes
+    """As uint64: the bytes that come before each partition, and last the bytes of all."""
+    hot: list[HotKey] = []
+    samples: list[bytes] = []

@@ -14,7 +14,7 @@ from foresum.coordinator.planners.process import run_planner
 from foresum.executors import Executors
 from foresum.model.config import Config, Member
 from foresum.planner import warm
-from foresum.system import TICK, log_as_json
+from foresum.system import TICK, forgo_pandas, log_as_json
 
 log = logging.getLogger(__package__)
 
@@ -31,6 +31,7 @@ def _tick(ticks: int) -> None:
 
 def run(config: Config, member: Member, number: int, spill: Path, ticks: int) -> None:
     """`ticks` is a file descriptor."""
+    forgo_pandas()
     log_as_json(f"{member.name}/planner-{number}")
     memory_mb, spare = config.limits.planner_memory_mb, config.tuning.planner.executors
     native.is_ready()  # so that its executors are forked with the compiled loops loaded

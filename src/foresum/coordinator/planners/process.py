@@ -31,6 +31,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.config import Config, Member
 from foresum.model.control import (
     Attach,
+    Bill,
     Census,
     Compile,
     Conclude,
@@ -188,6 +189,9 @@ class PlannerProcess:
         seconds = self.config.limits.finish_seconds
         self._calls.submit(computation, seconds).add_done_callback(settle)
 
+    def bill(self, bill: Bill) -> None:
+        self._coordinator.send(bill)
+
     def withdraw(self, job: str) -> None:
         self._calls.withdraw(job)
 
@@ -276,7 +280,8 @@ class PlannerProcess:
         if order.retry_after and not would_pass(*ask, time.monotonic()):
             raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
-        inputs = Inputs(job, order.epoch, last, source.table, source.synopsis, source.lookups, age)
+        tables = source.table, source.synopsis, source.lookups
+        inputs = Inputs(job, order.epoch, last, *tables, age, order.spent)
         self._planner.start(inputs, prepared)
         if order.kept and prepared.recorder:
             self._recorders[self._planner.jobs[key]] = order.kept.hint, prepared.recorder
@@ -357,6 +362,7 @@ class PlannerProcess:
         self._planner.stop(job, epoch)
         self._staged.stop(job, epoch)
         self._calls.withdraw(key)
+        self._stepper.wake()
 
     async def send(self, message: Publish | Conclude) -> None:
         if isinstance(message, Conclude):

@@ -375,7 +375,7 @@ class StagedJob:
 
     @property
     def _cost(self) -> float:
-        before = self._order.last.cost if self._order.last else 0.0
+        before = max(self._order.spent, self._order.last.cost if self._order.last else 0.0)
         return before + sum(manifest.cost for manifest in self._latest.values())
 
     async def _patiently(self, call: Callable[[A], Awaitable[T]], argument: A) -> T:

@@ -1,6 +1,6 @@
 """Writes the fixture of a release: what its clusters leave on disk, and what they answered.
 
-    PYTHONPATH=RELEASE/src python tests/upgrade/make.py tests/upgrade/format-3.tar.xz
+    PYTHONPATH=RELEASE/src python tests/upgrade/make.py tests/upgrade/format-4.tar.xz
 
 It holds `shared/` (tables' files), `one/` and `three/` (cluster folders, by their number of
 coordinators), and for each a `.tar` (a backup) and a `.json` (`facts`, just before it stopped).
@@ -99,7 +99,7 @@ def add_misread():
         db.submit(TOTALS.format("shadowed")).result()
 
 
-def main(target):
+def main():
     for number in range(4):
         write_chunk(Path("shared/events"), number)
     Path("shared/notes.csv").write_text("k;x;day\na;1;2024-01-01\nb;2;2024-01-02\n")
@@ -112,6 +112,9 @@ def main(target):
             Path(f"{name}.json").write_text(json.dumps(facts(db)))
             operate.backup(cluster.config, Path(f"{name}.tar"))
     add_misread()
+
+
+def pack(target):
     for path in Path().rglob("*"):
         if path.name == "node.log" or path.suffix == ".tmp":
             path.unlink()
@@ -122,8 +125,14 @@ def main(target):
             tar.add(path)
 
 
-if __name__ == "__main__":
+def make(write):
+    """Runs `write` in an empty folder, and packs that into the file which the command names."""
     target = Path(sys.argv[1]).absolute()
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
-        main(target)
+        write()
+        pack(target)
+
+
+if __name__ == "__main__":
+    make(main)

@@ -121,10 +121,9 @@ def test_a_row_that_equals_the_header_can_be_kept(engine, tmp_path, titles):
     ("doubtful", "witness"),
     [
         (CHANCE, "shop,n\nTotal Wine,1\nAldi,5\n"),
-        ("k,n\n" + "a" * 4090 + ",1", "k,n\nb,2"),
         ("k;n\na;1.500\n", "k;n\nb;1.5\n"),
     ],
-    ids=["total", "ending", "point"],
+    ids=["total", "point"],
 )
 def test_a_doubt_stays_settled_when_the_file_that_settled_it_goes(
     engine, tmp_path, doubtful, witness

@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import nullcontext
-from math import inf
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -14,7 +13,7 @@ from foresum.coordinator.catalog.looking import Looks, has_overtaken
 from foresum.coordinator.catalog.refreshing import Refresher
 from foresum.model.entry import Entry, Places
 from foresum.model.table import Chunk, Layout, Table
-from foresum.tables import SHARED, Listed, storage, summaries
+from foresum.tables import SHARED, Listed, summaries
 from foresum.tables.watching import TORN, Seen
 
 
@@ -76,23 +75,6 @@ async def test_it_is_as_well_checked_as_the_last_look_that_they_have_overtaken()
 )
 def test_a_look_is_overtaken_only_if_all_that_it_saw_is_taken(earlier, held, later, is_overtaken):
     assert has_overtaken(table_with(held), later, table_with("ab"), earlier) == is_overtaken
-
-
-@pytest.mark.parametrize(("taken", "checked"), [(3, 20.0), (2, 20.0), (1, -inf)])
-async def test_a_log_is_checked_if_it_was_taken_after_it_was_listed(taken, checked):
-    table = replace(table_with(""), chunks=[Chunk(0, "a", storage.GROWN, 1, (), (taken,))])
-    refresher = SimpleNamespace(
-        table=AsyncMock(return_value=table),
-        places=AsyncMock(return_value=Places(pending={SHARED: ["a"]})),
-    )
-    follower = Follower(Entry(name="t", source="/t"), True, None, None, refresher)
-    for as_of in 10.0, 20.0:
-        looks = looks_at("", as_of=as_of)
-        looks.seen[SHARED].files.append(Listed("a", 1, 2))
-        await follower._note_unfinished(looks)
-        follower._as_of |= looks.as_of
-        await follower._reckon([SHARED], looks)
-    assert follower.checked == checked
 
 
 @pytest.mark.parametrize(("objects", "is_read"), [(2, True), (50, False)])

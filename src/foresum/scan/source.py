@@ -18,7 +18,7 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
-from foresum.tables import copies, growing, parquet, s3, splitting, storage
+from foresum.tables import copies, parquet, s3, splitting, storage
 from foresum.tables.downloads import Window
 from foresum.tables.parquet import Wanted
 from foresum.tables.relation import ROW_NUMBER, Part, hides, relation
@@ -129,14 +129,12 @@ class ChunkSource:
             return window.path(chunk, wanted(chunk), verifies)
 
         paths, stamps = [], list[tuple[Part, int]]()
-        with Window(_remote(chunks)) as own, ExitStack() as starts:
+        with Window(_remote(chunks)) as own:
             for chunk in chunks:
                 with storage.blame(chunk.path, chunk.id):
                     path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
                     if s3.is_url(chunk.path):
                         path = download(own if blocks else self._window or own, chunk)
-                    elif growing.is_plain(layout, chunk) and growing.may_outgrow(chunk, path):
-                        path = starts.enter_context(growing.as_listed(Path(path), chunk))
                     else:
                         stamp = storage.check(path, chunk, wanted(chunk) if verifies else None)
                         stamps.append((Part(chunk, path), stamp))
@@ -150,11 +148,7 @@ class ChunkSource:
             path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
             with storage.blame(chunk.path, chunk.id):
                 status = os.stat(path)  # noqa: PTH116
-                if status.st_ctime_ns in chunk.stamps and status.st_size == chunk.size:
-                    continue
-                if growing.may_outgrow(chunk, path):
-                    growing.require_start(Path(path), chunk)
-                else:
+                if status.st_ctime_ns not in chunk.stamps or status.st_size != chunk.size:
                     storage.check(path, chunk, None)
 
     def stored_bytes(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> int:

@@ -43,14 +43,6 @@ def refuse_misread_csv(
                 f"{examples[shape]} {counted_twice(summed)}. If its label is only a name, "
                 f"state {column} as VARCHAR in `types`"
             )
-    endings = {shape.dialect.ending: path for shape, path in examples.items()}
-    is_usual = "open" in endings or any(shape.dialect.ending == "block" for shape in taken)
-    if "block" in endings and not is_usual:  # some writers never end their last lines
-        raise TableError(
-            f"{endings['block']} seems to be cut short: its last line has no end, and it stops at "
-            "the end of a block, as when a writer is killed or fills its disk. "
-            "If it is whole, end that line"
-        )
     commas = next((path for s, path in examples.items() if s.dialect.decimal_commas), None)
     has_sure_points = any(
         shape.dialect.has_sure_point
@@ -65,6 +57,13 @@ def refuse_misread_csv(
                 f"every point in {shape.dialect.doubtful_points[0]} of {path} has three digits "
                 f'after it, and {why}, so it may part thousands. State `decimal` as "," or "."'
             )
+
+
+def cut_short(path: str) -> TableError:
+    return TableError(
+        f"{path} seems to be cut short: its last line has no end, and it stops at the end of a "
+        "block, as when a writer is killed or fills its disk. If it is whole, end that line"
+    )
 
 
 def _doubtful_totals(

@@ -11,12 +11,12 @@ A fingerprint leaves out the middle of a large file. So the copies of a new larg
 whole and compared, and a new or touched copy of an old one joins it only if all its bytes hash the
 same as those of a copy that has not been touched.
 
-A first version has every file or fails. In a later one, a path that cannot be taken is left as it
-was, absent or with its old chunk, so that one bad file does not hold up the others. It loses that
-chunk if another file now has its rows, as after a rotation. A file that an older release inspected
-fails the survey: left as it was, it might be misread. Nor is a table that has a log ever taken in
-part: each of its versions is one commit. Only such a table can have no files, since an empty folder
-may be a mistake, but an empty commit is a fact.
+A first version has every finished file or fails. In a later one, a path that cannot be taken is
+left as it was, absent or with its old chunk, so that one bad file does not hold up the others. It
+loses that chunk if a new file may have its rows, or if it has been waited for too long. A file that
+an older release inspected fails the survey: left as it was, it might be misread. Nor is a table
+that has a log ever taken in part: each of its versions is one commit. Only such a table can have no
+files, since an empty folder may be a mistake, but an empty commit is a fact.
 """
 
 from collections import defaultdict
@@ -41,7 +41,7 @@ from foresum.model.table import (
     Shape,
     Table,
 )
-from foresum.tables import ambiguity, partitions, rotation, s3, summaries
+from foresum.tables import ambiguity, partitions, summaries
 from foresum.tables.inspection import Findings, Hashed, Inspect, inspect
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import declared_columns, uncovered, zoneless
@@ -49,7 +49,8 @@ from foresum.tables.lakes.finding import Source
 from foresum.tables.listing import Listed, kind_of, list_files, settle
 from foresum.tables.misreading import was_misread
 from foresum.tables.schema import stated_types, unify
-from foresum.tables.storage import GROWN, is_conclusive
+from foresum.tables.storage import is_conclusive
+from foresum.tables.unfinished import UNFINISHED
 
 SHARED = ""
 
@@ -80,7 +81,7 @@ class Survey:
         busy: Collection[str] = (),
     ) -> None:
         """`declared` is the schema that came with the listing, if that was of a log. The `busy`
-        paths are not expected to hold still."""
+        paths have been waited for too long."""
         if previous and all(chunk.logged for chunk in previous.chunks[:1]) and not declared:
             raise TableError(f"{source} has lost its log, which tells which of its files count")
         self._name, self._previous, self._source, self._declared = name, previous, source, declared
@@ -108,10 +109,8 @@ class Survey:
         self.uncounted: set[str] = set()
         """And those paths, but for new ones that hold no rows yet."""
         self._rowless: set[str] = set()
-        self._appended: set[str] = set()
-        self._begun_anew: set[str] = set()
-        self.traced: set[str] = set()
-        """The paths whose old chunk a new file has been found to begin with."""
+        self._written: set[str] = set()
+        self._busy = set(busy)
         self.put_off: set[str] = set()
         """Paths whose hashes will come too late. Their new copies are left out for now."""
         self.unsure: list[str] = []
@@ -133,56 +132,29 @@ class Survey:
                 is_untouched = old and old.at(file.path).is_like(file)
                 if old and is_untouched:
                     self._copies[file.path][holder] = old
+                else:
+                    self._written.add(file.path)
                 is_known = old and is_untouched and old.shape not in self._outdated
                 if not is_known and file.path not in strays:
                     self.wanted[holder].append(file)
-                if old and rotation.is_begun_anew(old.at(file.path), file):
-                    self._begun_anew.add(file.path)
-        self._new_sizes = {
-            f.size for files in self.wanted.values() for f in files if f.path not in self._old
-        }
-        self._renamed = rotation.renamed(self._old, self.wanted)
         paths = {*self._copies, *(file.path for files in self.wanted.values() for file in files)}
         self.format: FileFormat = (
             _one_format(paths, self._reader.format) if paths or not declared else "parquet"
         )
-        self._bare = _without_rows(previous) if previous and self.format != "parquet" else set()
-        self._busy = {*busy, *self._renamed, *self._bare}
 
     def order(self, files: list[Listed]) -> Inspect:
         """What to ask a worker about some of the `wanted` copies."""
         paths, logged = [f.path for f in files], {f.path: f.logged for f in files if f.logged}
-        earlier = {c.path: (c.size, c.fingerprint) for c in map(self._old.get, paths) if c}
-        logs = list(filter(self._is_log, paths))
-        listed = {file.path: file for file in files if self.format != "parquet"}
-        facts = paths, self._source, self._reader, self._declared, logged
-        bare = [path for path in paths if path in self._bare]
-        return Inspect(*facts, earlier=earlier, logs=logs, bare=bare, listed=listed)
-
-    def _is_log(self, path: str) -> bool:
-        """Whether it has grown or is busy, or its chunk seems to have been copied to a new file."""
-        old = self._old.get(path)
-        has_grown = old is not None and old.fingerprint.endswith(GROWN)
-        return has_grown or path in self._busy or bool(old and old.size in self._new_sizes)
+        listed = {file.path: file for file in files if file.path in self._written}
+        return Inspect(paths, self._source, self._reader, self._declared, logged, listed)
 
     @property
     def outlived(self) -> set[str]:
         """Once the table is made: the paths left out whose old rows may now lie elsewhere."""
-        return (self.uncounted & self._old.keys()) - self._appended
-
-    def to_trace(self, table: Table) -> tuple[dict[str, rotation.Start], list[Chunk]]:
-        """The chunks that the table kept though their files were begun anew, and its new ones,
-        which may be copies of those. If any are then `traced`, it is to be made again."""
-        paths = (self.outlived & self._begun_anew) - self._bare
-        if not (paths and self._previous) or self.format == "parquet" or s3.is_url(self._source):
-            return {}, []
-        sought = {c.path: (c.size, c.fingerprint) for c in table.chunks if c.path in paths}
-        return sought, [c for c in table.chunks if sought and c.id >= self._previous.next_id]
+        return self.uncounted & self._old.keys()
 
     def receive(self, holder: str, findings: Findings) -> None:
         self._rowless.update(path for path in findings.rowless if path not in self._old)
-        self._appended.update(findings.appended)
-        self._begun_anew.update(findings.begun_anew)
         for path, problem in findings.problems.items():
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:
@@ -287,14 +259,18 @@ class Survey:
         kept: list[Chunk] = []
         fresh: list[Chunk] = []
         rows: list[int] = []
+        shapes = list(self._shapes)
         for path in sorted(self._copies.keys() | self._problems.keys()):
             try:
                 chunk, row = self._reconcile(path, next_id)
+                if row is not None and shapes[chunk.shape].dialect.ending == "block":
+                    raise ambiguity.cut_short(path)
                 why = refused.get(path, refused.get(chunk.shape))
                 if row is not None and why is not None:
                     raise TableError(f"cannot take {path}: {why}")
             except TableError as error:
-                if self._previous is None or path in self._doubted or self._declared:
+                may_wait = self._previous or UNFINISHED in str(error)
+                if not may_wait or path in self._doubted or self._declared:
                     raise
                 self.left_out.append(str(error))
                 self.uncounted |= {path} - self._rowless
@@ -306,13 +282,18 @@ class Survey:
                 fresh.append(chunk)
                 rows.append(row)
                 next_id += 1
+        moved = self._given_up(fresh)
+        kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
         if self.left_out and not (kept or fresh):
             raise TableError(self.left_out[0])
-        movable = self.outlived & self._renamed if self.format == "parquet" else self.outlived
-        moved = rotation.copied([self._old[path] for path in movable], fresh) | self.traced
-        moved |= self.outlived & self._renamed & self._bare
-        kept = sorted((chunk for chunk in kept if chunk.path not in moved), key=lambda c: c.id)
         return self._lay_out(engine, kept, fresh, rows, next_id)
+
+    def _given_up(self, fresh: list[Chunk]) -> set[str]:
+        """The paths left out that lose their old chunk, which can no longer be read anyway."""
+        if self.format != "parquet":  # the rows of text may be anywhere in another file
+            return self.outlived if fresh else self.outlived & self._busy
+        renamed, old = {(chunk.fingerprint, chunk.inodes) for chunk in fresh}, self._old
+        return {p for p in self.outlived if (old[p].fingerprint, old[p].inodes) in renamed}
 
     def _strays(self, paths: set[str]) -> dict[str, str]:
         """Why some new files are not of the table's format, unless none of its files still is."""
@@ -444,10 +425,6 @@ class Survey:
         return Table(self._name, layout, chunks, whole, next_id=next_id, reader=self._reader)
 
 
-def _without_rows(table: Table) -> set[str]:
-    return {table.chunks[n].path for n in np.flatnonzero(table.summaries["rows"].to_numpy() == 0)}
-
-
 def _one_format(paths: set[str], stated: FileFormat | None) -> FileFormat:
     examples = {kind_of(path, stated)[0]: path for path in sorted(paths, reverse=True)}
     if not examples:
@@ -469,5 +446,9 @@ def survey_here(
     source = settle(str(source))
     files, declared, _ = Source(source).list(lambda: list_files(source, Path()))
     survey = Survey(name, {SHARED: files}, previous, source, reader, declared)
-    survey.receive(SHARED, inspect(engine, survey.order(survey.wanted[SHARED]), Path()))
-    return survey.table(engine)
+    order = replace(survey.order(survey.wanted[SHARED]), is_patient=False)
+    survey.receive(SHARED, inspect(engine, order, Path()))
+    table = survey.table(engine)
+    if survey.left_out and not previous:
+        raise TableError(survey.left_out[0])
+    return table

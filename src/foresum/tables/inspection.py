@@ -6,7 +6,7 @@ reported, and does not stop the batch, as another worker may hold a sound copy.
 
 import time
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +28,6 @@ from foresum.model.table import (
 )
 from foresum.tables import (
     delimited,
-    growing,
     jsonl,
     parquet,
     proving,
@@ -45,14 +44,12 @@ from foresum.tables.listing import Listed, kind_of, of_status
 from foresum.tables.partitions import partition_keys
 from foresum.tables.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.relation import ROW_NUMBER, hides, reader
-from foresum.tables.rotation import came_after
 from foresum.tables.schema import stated_types
 
 CLOCK_TICK, S3_TICK = 0.02, 1.2
 """Change times advance in ticks. A file is read only once a rewrite would get a later one."""
-UNFINISHED = "it is still being written"
-OVERTAKEN = "it has changed since it was listed"
-"""Said of a file that may have been rotated meanwhile. Another listing would tell."""
+OVERTAKEN = f"{unfinished.UNFINISHED}, and counts once it has stopped changing"
+"""Said of a file that has changed since it was listed. Another listing may find it finished."""
 
 Held = tuple[Path, Listed, str]
 """A local path for a file, its description and its fingerprint."""
@@ -67,16 +64,11 @@ class Inspect(Struct, frozen=True):
     declared: Declared | None = None
     logged: dict[str, Logged] = {}
     """These two are what the table's log says, if it has one."""
-    is_unasked: bool = False
-    """Whether the files were only noticed. If so, nobody has said that they are finished."""
-    earlier: dict[str, tuple[int, str]] = {}
-    """The size and fingerprint that the table has for some of them, by path."""
-    logs: list[str] = []
-    """The paths that have been seen to grow or to be rotated, or never hold still."""
-    bare: list[str] = []
-    """Those of them whose chunk has no rows. A log that is begun anew begins with that too."""
     listed: dict[str, Listed] = {}
-    """How the text files among `paths` were listed."""
+    """How the new and changed files were listed. If a text file has changed since, its old rows may
+    be in a file that the listing lacks, so it is not taken."""
+    is_patient: bool = True
+    """Whether to see that a text file which was written a moment ago lies still."""
 
 
 class HashWhole(Struct, frozen=True):
@@ -115,10 +107,6 @@ class Findings(Struct, frozen=True):
     """Why a file could not be read, by path."""
     rowless: list[str] = []
     """Those of them that are Parquet files with no footer yet."""
-    appended: list[str] = []
-    """Those that still begin with the table's chunk."""
-    begun_anew: list[str] = []
-    """And those that are longer than it, but do not."""
 
 
 def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
@@ -139,8 +127,6 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                     )
                 else:
                     verify_archive(local, compression)
-                    if (form, compression) == ("csv", "none") and not s3.is_url(path):
-                        unfinished.await_last_line(local, order.is_unasked)
                     facts = engine, local, compression, order.reader, stated
                     is_tsv = ".tsv" in Path(path.lower()).suffixes
                     shape, row = (
@@ -167,14 +153,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
         groups.append(Group(shape, files, fingerprints, summaries))
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
-    appended, begun_anew = [], []
-    for path in order.earlier.keys() & local_problems:
-        with suppress(OSError):
-            if growing.is_appended(folder / path, *order.earlier[path]):
-                appended.append(path)
-            elif (folder / path).stat().st_size > order.earlier[path][0]:
-                begun_anew.append(path)
-    return Findings(groups, problems, rowless, appended, begun_anew)
+    return Findings(groups, problems, rowless)
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:
@@ -185,15 +164,11 @@ def hash_whole(path: str, folder: Path) -> Hashed:
 def _each_held(order: Inspect, folder: Path) -> Iterator[tuple[str, AbstractContextManager[Held]]]:
     """Objects in S3 are all fetched at once."""
 
-    def is_plain(path: str) -> bool:
-        form, compression = kind_of(path, order.reader.format)
-        return form != "parquet" and compression == "none" and not s3.is_url(path)
-
     def hold(path: str) -> AbstractContextManager[Held]:
-        if is_plain(path) and (path in order.earlier or order.is_unasked):
-            return _held_as_it_grows(path, folder, order)
         is_parquet = kind_of(path, order.reader.format)[0] == "parquet"
-        return _held_still(path, folder, is_parquet=is_parquet)
+        if is_parquet or s3.is_url(path) or path not in order.listed:
+            return _held_still(path, folder, is_parquet=is_parquet)
+        return _held_finished(order.listed[path], folder, order)
 
     @contextmanager
     def arrival(path: str) -> Iterator[Held]:
@@ -226,50 +201,24 @@ def _held_still(
             yield folder / path, file, storage.fingerprint(folder / path, whole)
         except (ValueError, QueryError):  # which a change would explain
             if _describe(path, folder) == file:
+                unfinished.require_closed(folder / path)
                 raise
         else:
             if _describe(path, folder) == file:
                 return
-        raise ValueError(UNFINISHED)
+        raise ValueError(OVERTAKEN)
 
 
 @contextmanager
-def _held_as_it_grows(path: str, folder: Path, order: Inspect) -> Iterator[Held]:
-    """If lines have only been added, a copy of the whole ones, so that more may come meanwhile.
-
-    So too if a log has been begun anew. No file is taken that was rotated after the listing, which
-    then lacks the file that has its old lines.
-    """
-
-    def is_rotated(now: Listed) -> bool:
-        has_old_rows, listed = is_appended and path not in order.bare, order.listed.get(path)
-        return bool(listed and not has_old_rows and came_after(listed, now, local, is_log))
-
-    size, fingerprint = order.earlier.get(path, (0, ""))
-    local, file = folder / path, _describe(path, folder)
-    is_appended, is_log = growing.is_appended(local, size, fingerprint), path in order.logs
-    is_begun_anew = order.is_unasked and is_log and file.size != size
-    end = growing.lines_end(local, file.size) if is_appended or is_begun_anew else 0
-    if end > (size if is_appended else 0) and (
-        end == file.size or (order.is_unasked and unfinished.may_have_writer(local))
-    ):
-        time.sleep(CLOCK_TICK)
-        with growing.start_of(local, end) as copy:
-            whole = storage.fingerprint(copy, whole=True) + storage.GROWN
-            is_start = storage.matches(local, whole, end) and growing.lines_end(copy, end) == end
-            is_start = is_start and (not is_appended or storage.matches(copy, fingerprint, size))
-            now = _describe(path, folder)
-            if not is_start or now.inode != file.inode:
-                raise ValueError(UNFINISHED)
-            if is_rotated(now):
-                raise ValueError(OVERTAKEN)
-            yield copy, replace(file, size=end), whole
-    else:
-        has_grown = is_appended or fingerprint.endswith(storage.GROWN)
-        with _held_still(path, folder, whole=has_grown) as (_, file, found):
-            if is_rotated(file):
-                raise ValueError(OVERTAKEN)
-            yield local, file, found + storage.GROWN * has_grown
+def _held_finished(listed: Listed, folder: Path, order: Inspect) -> Iterator[Held]:
+    """Raises unless this text file is closed, has lain still, and is as it was listed."""
+    seconds = unfinished.require_closed(folder / listed.path)
+    if order.is_patient and seconds and listed.is_like(_describe(listed.path, folder)):
+        time.sleep(seconds)
+    with _held_still(listed.path, folder) as held:
+        if not listed.is_like(held[1]):
+            raise ValueError(OVERTAKEN)
+        yield held
 
 
 @contextmanager

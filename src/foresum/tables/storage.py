@@ -36,7 +36,7 @@ from foresum.tables.s3_client import Outage
 HASHED_WHOLE = 8 * 2**20
 END_BYTES = 64 * 1024
 GROWN = "+"
-"""It ends the fingerprint of a text file that has been appended to, which covers every byte."""
+"""0.3.0 hashed every byte of a text file that it had seen to grow, and ended its fingerprint so."""
 PASSING = (
     *(errno.ESTALE, errno.ETIMEDOUT, errno.ENOTCONN, errno.ECONNRESET, errno.ECONNABORTED),
     *(errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETUNREACH),
@@ -108,10 +108,9 @@ def explain(path: str, error: Exception) -> str:
     return f"cannot read {path}: " + re.split(r"\n(?:\n|Try |Possible )", cause)[0]
 
 
-def fingerprint(path: Path, whole: bool = False, size: int | None = None) -> str:
-    """With `size`, that which it would have if it ended there."""
+def fingerprint(path: Path, whole: bool = False) -> str:
     with path.open("rb") as file:
-        size = os.fstat(file.fileno()).st_size if size is None else size
+        size = os.fstat(file.fileno()).st_size
         digest = hashlib.sha256(str(size).encode())
         if size > HASHED_WHOLE and not whole:
             digest.update(file.read(END_BYTES))
@@ -122,10 +121,6 @@ def fingerprint(path: Path, whole: bool = False, size: int | None = None) -> str
         while piece := file.read(min(2**20, size - file.tell())):
             digest.update(piece)
     return digest.hexdigest()[:24]
-
-
-def matches(path: Path, expected: str, size: int | None = None) -> bool:
-    return fingerprint(path, expected.endswith(GROWN), size) == expected.removesuffix(GROWN)
 
 
 def is_conclusive(path: str, size: int) -> bool:
@@ -142,7 +137,7 @@ class _Examined:
 @lru_cache(maxsize=2**16)
 def _examine(path: str, stamp: int, inode: int, expected: str) -> _Examined:
     """Only a match is kept. A write sets the stamp as it begins, so a file may yet match."""
-    if not matches(Path(path), expected):
+    if fingerprint(Path(path), expected.endswith(GROWN)) != expected.removesuffix(GROWN):
         raise ValueError(CHANGED)
     return _Examined()
 

@@ -1,9 +1,9 @@
 """Signs that a file on a file system is still being written.
 
-Most formats show it by themselves. A prefix of a CSV file is a CSV file, though its last value may
-be cut. Many finished files lack a last line end too, so that alone proves nothing. Such a file is
-refused while a program has it open for writing, and must lie still for a while if it is new.
-A writer that is killed, or fills its disk, mostly leaves a whole number of blocks.
+A Parquet file shows that by itself, as its footer comes last. The start of a text file is a text
+file too, so a text file counts only if no program has it open for writing, and it has lain still
+for a while. Many finished files lack a last line end, so that alone proves nothing. A writer that
+is killed, or fills its disk, mostly leaves a whole number of blocks.
 """
 
 import fcntl
@@ -18,9 +18,10 @@ from foresum.model.table import Ending
 from foresum.tables import storage
 from foresum.tables.listing import kind_of
 
-CLOSED_SECONDS, UNKNOWN_SECONDS = 1.0, 4.0
+CLOSED_SECONDS, UNKNOWN_SECONDS = 1.5, 5.0
 """How long it must lie still if no program has it open, and if that cannot be known."""
 BLOCK_BYTES = 4096
+UNFINISHED = "it is still being written"
 
 
 def ending_of(path: Path) -> Ending:
@@ -32,22 +33,15 @@ def ending_of(path: Path) -> Ending:
     return "open" if size % BLOCK_BYTES else "block"
 
 
-def await_last_line(path: Path, is_unasked: bool) -> None:
-    """Raises `ValueError` if its last line is being written. The caller must see if it changes."""
-    if ending_of(path) == "line":
-        return
+def require_closed(path: Path) -> float:
+    """Raises `ValueError` if the file is open for writing. Gives how long it must yet lie still."""
     with path.open("rb", buffering=0) as file:
-        status, is_open = os.fstat(file.fileno()), _has_writer(path, file.fileno())
+        is_open, status = _has_writer(path, file.fileno()), os.fstat(file.fileno())
     if is_open:
-        raise ValueError("it is still being written: it is open, and its last line has no end")
+        raise ValueError(f"{UNFINISHED}, and counts once its writer has closed it")
     still = UNKNOWN_SECONDS if is_open is None else CLOSED_SECONDS
-    if is_unasked and abs(age := time.time() - status.st_ctime) < still:
-        time.sleep(still - max(age, 0.0))
-
-
-def may_have_writer(path: Path) -> bool:
-    with path.open("rb", buffering=0) as file:
-        return _has_writer(path, file.fileno()) is not False
+    age = time.time() - min(status.st_mtime, status.st_ctime)  # a rename is no write
+    return max(still - max(age, 0.0), 0.0) if age > -still else 0.0
 
 
 def lacks_footer(path: Path) -> bool:

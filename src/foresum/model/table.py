@@ -19,7 +19,7 @@ Ending = Literal["line", "open", "block"]
 """A CSV file ends with a line end, or without one, or without one at the end of a disk's block."""
 Quirk = Literal[
     "statistics", "int96", "instant", "julian", "local_julian", "wide", "twin", "renamed",
-    "in s", "in ms", "in us", "in ns",
+    "in s", "in ms", "in us", "in ns", "repeats", "unfiled",
 ]  # fmt: skip
 """Why a Parquet column cannot be taken as its footer describes it.
 
@@ -34,6 +34,8 @@ Quirk = Literal[
 | twin | or a field of it has the name of another, but for case |
 | renamed | is stored under another name, which is empty or was taken |
 | in s, and so on | has durations, which are read as whole numbers of that unit |
+| repeats | has maps that may have a key more than once |
+| unfiled | is given by the folder in which Flink puts nulls. 0.3.0 took its name for a value. |
 """
 
 EDITION = 2

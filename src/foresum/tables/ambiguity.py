@@ -59,11 +59,12 @@ def refuse_misread_csv(
             )
 
 
-def cut_short(path: str) -> TableError:
-    return TableError(
-        f"{path} seems to be cut short: its last line has no end, and it stops at the end of a "
-        "block, as when a writer is killed or fills its disk. If it is whole, end that line"
-    )
+def refuse_cut_short(path: str, shape: Shape) -> None:
+    if shape.dialect.ending == "block":
+        raise TableError(
+            f"{path} seems to be cut short: its last line has no end, and it stops at the end of "
+            "a block, as when a writer is killed or fills its disk. If it is whole, end that line"
+        )
 
 
 def _doubtful_totals(

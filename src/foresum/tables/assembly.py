@@ -32,6 +32,7 @@ from foresum.engine import Engine
 from foresum.model.errors import FarTimes, TableError
 from foresum.model.table import (
     EDITION,
+    NO_TABLE,
     Chunk,
     Column,
     FileFormat,
@@ -96,6 +97,10 @@ class Survey:
             path for path in self._doubted if self._outdated[self._old[path].shape].quirks is None
         }
         """The first release took copies to be alike by their fingerprints."""
+        layout = previous.layout if previous and not self._doubted else NO_TABLE.layout
+        unstated = (column for column in layout.columns if column.name not in layout.stated)
+        self._settled = {column.name.lower(): column.type for column in unstated}
+        """The types that were found before, which must not turn into text."""
         self._summaries: dict[int, list[pa.Table]] = defaultdict(list)
         self._counts: dict[int, int] = defaultdict(int)
         self._copies: dict[str, dict[str, _Copy]] = defaultdict(dict)
@@ -263,8 +268,9 @@ class Survey:
         for path in sorted(self._copies.keys() | self._problems.keys()):
             try:
                 chunk, row = self._reconcile(path, next_id)
-                if row is not None and shapes[chunk.shape].dialect.ending == "block":
-                    raise ambiguity.cut_short(path)
+                if row is not None and not self._declared:
+                    ambiguity.refuse_cut_short(path, shapes[chunk.shape])
+                    partitions.refuse_words(chunk, shapes[chunk.shape], self._settled)
                 why = refused.get(path, refused.get(chunk.shape))
                 if row is not None and why is not None:
                     raise TableError(f"cannot take {path}: {why}")
@@ -376,14 +382,15 @@ class Survey:
             judged = [shape for n, shape in enumerate(old) if n not in self._outdated]
             ambiguity.refuse_misread_csv(used, self._reader, judged)
         as_text = [key for key, kind in stated.items() if kind == "VARCHAR"]
-        by_folder = partitions.folder_values(engine, chunks, shapes, as_text)
+        by_folder = partitions.folder_values(engine, chunks, shapes, as_text, self._settled)
         if self._declared:
             columns = declared_columns(engine, self._declared, used, stated)
             partitions.refuse_misfits(engine, by_folder, stated, zoneless(self._declared))
         else:
             partitions.refuse_half_stored(used, self._source)
             partitions.refuse_misfits(engine, by_folder, stated)
-            columns = unify(engine, used, is_text, list(by_folder), stated)
+            settled = self._settled if kept or is_text else {}  # Parquet declares its new types
+            columns = unify(engine, used, is_text, list(by_folder), stated, settled)
             if not self._doubted:
                 new = {shapes[chunk.shape]: chunk.path for chunk in reversed(fresh)}
                 ambiguity.refuse_nested_far_times(new, columns)

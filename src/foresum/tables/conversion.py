@@ -10,7 +10,7 @@ from functools import lru_cache
 
 from foresum.engine import literal, quote
 from foresum.model.table import Column, Quirk
-from foresum.model.types import INTEGERS, is_numeric
+from foresum.model.types import FLOATS, INTEGERS, is_numeric
 from foresum.tables.schema import UNTYPED, is_instant, is_temporal
 
 GREGORIAN_DAY, STANDARD_TIME_DAY = -141_427, -25_567
@@ -28,15 +28,21 @@ WHOLE_TYPE = re.compile(r"\bU?(?:(?:TINY|SMALL|BIG|HUGE)INT|INTEGER)(?=[,)\[]|$)
 MOMENT_TYPE = re.compile(rf"\b(?:{INSTANT}|TIMESTAMP\w*|DATE)(?=[,)\[]|$)")
 YEAR_FIRST, AT_UTC = r"^ *(\d{4}|-?(?i:infinity))", r"(Z|[-+]00(:?00)?| UTC) *$"
 WITH_OFFSET = r"^ *\d{4}\D.*:\d\d(\.\d*)? ?(Z|[-+]\d[\d:]*| [A-Za-z].*) *$"
+NULL_WORDS = ("", "null", "None", "nan", "NaT", "<NA>", "NA", "N/A", "\\N")
+"""Programs name the folder of nulls so. In a column of text, each is a value."""
 DOUBLE_WHOLE = 2**53
 """Every whole number up to this is a DOUBLE."""
 
 
-def converted(column: Column, quirks: Collection[Quirk], kind: str, is_stated: bool) -> str:
-    """The column's value, ready to be cast to `kind`, which the user may have stated."""
+def converted(
+    column: Column, quirks: Collection[Quirk], kind: str, is_stated: bool, written: str = ""
+) -> str:
+    """The column's value, ready to be cast to `kind`, which the user may have stated.
+
+    `written` is its type with the names that the file has for its fields, if those differ.
+    """
     value, name = quote(column.name), column.name
-    if "instant" in quirks:
-        value = _as_instants(value, column.type)
+    value = _restated(value, written or column.type, column.type, quirks)
     if "julian" in quirks:
         value = _from_julian(value, column.type)
     if "local_julian" in quirks:
@@ -67,9 +73,21 @@ def is_far(time: str) -> str:
     return f"abs(epoch({time})) >= {2**63 / 1e9}"
 
 
+def null_words(kind: str) -> list[str]:
+    """The names of folders that mean null in a column of this type."""
+    is_typed = is_numeric(kind) or is_temporal(kind)
+    return [word for word in NULL_WORDS if is_typed and not (word == "nan" and kind in FLOATS)]
+
+
+def given_column(kind: str) -> str:
+    """As `given`, for the partition values in a column that is named `value`."""
+    words = ", ".join(map(literal, null_words(kind)))
+    return f"if(value IN ({words}), NULL, value)" if words else "value"
+
+
 def given(text: str | None, kind: str) -> str:
     """A partition's value, ready to be cast to `kind`."""
-    if text is None:
+    if text is None or text in null_words(kind):
         return "NULL"
     is_bare = is_instant(kind) and not re.search(WITH_OFFSET, text)
     return _in_utc(literal(text), "TIMESTAMP", kind) if is_bare else literal(text)
@@ -103,7 +121,7 @@ def has_odd_times(value: str, kind: str, depth: int = 0) -> str:
         odd = has_odd_times(item, inner[None], depth + 1)
         return f"list_bool_or(list_transform({items}, lambda {item}: {odd}))"
     if inner:
-        fields = (has_odd_times(f"({value}).{n}", one, depth) for n, one in _fields(kind))
+        fields = (has_odd_times(f"({value}).{n}", one, depth) for n, one in fields_of(kind))
         return f"({' OR '.join(fields)})"
     offset, year, utc = (
         f"regexp_matches({value}, {literal(form)})" for form in (WITH_OFFSET, YEAR_FIRST, AT_UTC)
@@ -153,7 +171,7 @@ def field_paths(path: str, kind: str) -> Iterator[str]:
     if kind.endswith("[]"):
         yield from field_paths(f"{path}.element", kind[:-2])
     elif kind.startswith(("MAP(", "STRUCT(")):
-        for name, inner in _fields(_entries(kind)[:-2] if kind.startswith("MAP(") else kind):
+        for name, inner in fields_of(_entries(kind)[:-2] if kind.startswith("MAP(") else kind):
             yield from field_paths(f"{path}.{_unquoted(name)}", inner)
 
 
@@ -163,9 +181,9 @@ def inner_types(kind: str) -> dict[str | None, str]:
     if kind.endswith("]"):
         return {None: kind[: kind.rindex("[")]}
     if kind.startswith("MAP("):
-        return {None: _members(kind)[1]}
+        return {None: members_of(kind)[1]}
     is_struct = kind.startswith("STRUCT(")
-    return {_unquoted(name).lower(): inner for name, inner in _fields(kind)} if is_struct else {}
+    return {_unquoted(name).lower(): inner for name, inner in fields_of(kind)} if is_struct else {}
 
 
 def with_open_gaps(stored: str, kind: str) -> str:
@@ -184,7 +202,7 @@ def with_open_gaps(stored: str, kind: str) -> str:
     if kind.startswith("STRUCT("):
         fields = (
             f"{name} {with_open_gaps(had.get(_unquoted(name).lower(), ''), inner)}"
-            for name, inner in _fields(kind)
+            for name, inner in fields_of(kind)
         )
         return f"STRUCT({', '.join(fields)})"
     return kind
@@ -195,15 +213,17 @@ def _nested(value: str, stored: str, kind: str, depth: int) -> str:
 
 
 def _fitted_struct(value: str, stored: str, kind: str, depth: int) -> str:
-    had = {_unquoted(name).lower(): (f"({value}).{name}", inner) for name, inner in _fields(stored)}
+    had = {
+        _unquoted(name).lower(): (f"({value}).{name}", inner) for name, inner in fields_of(stored)
+    }
     fields, plain = {}, set()
-    for name, inner in _fields(kind):
+    for name, inner in fields_of(kind):
         if found := had.get(_unquoted(name).lower()):
             fields[name] = _nested(*found, inner, depth)
             plain.add(found[0])
     if fields and plain.issuperset(fields.values()):
         return value
-    packed = [f"{name} := {fields.get(name, 'NULL')}" for name, _ in _fields(kind)]
+    packed = [f"{name} := {fields.get(name, 'NULL')}" for name, _ in fields_of(kind)]
     return f"(CASE WHEN {value} IS NOT NULL THEN struct_pack({', '.join(packed)}) END)"
 
 
@@ -234,37 +254,55 @@ def _in_utc(value: str, stored: str, kind: str) -> str:
     return f"timezone('UTC', {value}::TIMESTAMP)"
 
 
-def _as_instants(value: str, kind: str, depth: int = 0) -> str:
-    """Take as UTC each time that `kind` gives a zone. DuckDB reads INT96 with none."""
-    if kind == INSTANT:
+def _restated(
+    value: str, written: str, kind: str, quirks: Collection[Quirk], depth: int = 0
+) -> str:
+    """Makes what DuckDB reads into the `kind` that its shape says, at any depth.
+
+    Fields get their present names. INT96 times that are instants get their zone. A map keeps only
+    the last value of a repeated key, as Parquet's specification asks.
+    """
+    if kind == INSTANT and "instant" in quirks:
         return f"make_timestamptz(epoch_us({value}))"
-    if INSTANT not in kind:
+    if written == kind and "instant" not in quirks and "repeats" not in quirks:
         return value
     item = f"item{depth}"
     if kind.endswith("[]"):
-        return f"list_transform({value}, lambda {item}: {_as_instants(item, kind[:-2], depth + 1)})"
+        inner = _restated(item, written[:-2], kind[:-2], quirks, depth + 1)
+        return value if inner == item else f"list_transform({value}, lambda {item}: {inner})"
     if kind.startswith("MAP("):
-        return f"map_from_entries({_as_instants(f'map_entries({value})', _entries(kind), depth)})"
+        entries = plain = f"map_entries({value})"
+        if "repeats" in quirks:
+            is_last = f"NOT list_contains(map_keys({value})[n{depth} + 1:], {item}.key)"
+            entries = f"list_filter({entries}, lambda {item}, n{depth}: {is_last})"
+        entries = _restated(entries, _entries(written), _entries(kind), quirks, depth + 1)
+        return value if entries == plain else f"map_from_entries({entries})"
+    if not kind.startswith("STRUCT("):
+        return value
+    pairs = list(zip(fields_of(written), fields_of(kind), strict=True))
     fields = [
-        f"{n} := {_as_instants(f'({value}).{n}', inner, depth)}" for n, inner in _fields(kind)
+        f"{name} := {_restated(f'({value}).{own}', was, inner, quirks, depth)}"
+        for (own, was), (name, inner) in pairs
     ]
+    if fields == [f"{own} := ({value}).{own}" for (own, _), _ in pairs]:
+        return value
     return f"(CASE WHEN {value} IS NOT NULL THEN struct_pack({', '.join(fields)}) END)"
 
 
 def _entries(kind: str) -> str:
-    return "STRUCT(key {}, value {})[]".format(*_members(kind))
+    return "STRUCT(key {}, value {})[]".format(*members_of(kind))
 
 
-def _fields(kind: str) -> list[tuple[str, str]]:
+def fields_of(kind: str) -> list[tuple[str, str]]:
     """A struct's names, as SQL spells them, and types."""
-    return [(NAME.findall(m)[0], NAME.sub("", m, count=1).lstrip()) for m in _members(kind)]
+    return [(NAME.findall(m)[0], NAME.sub("", m, count=1).lstrip()) for m in members_of(kind)]
 
 
 def _unquoted(name: str) -> str:
     return name[1:-1].replace('""', '"') if name.startswith('"') else name
 
 
-def _members(kind: str) -> list[str]:
+def members_of(kind: str) -> list[str]:
     """What the commas part in a type's outer brackets."""
     members, depth = [""], 0
     for piece in re.findall(f"{NAME.pattern}|.", kind[kind.index("(") + 1 : -1], re.DOTALL):

@@ -29,6 +29,7 @@ from foresum.model.table import (
 from foresum.tables import (
     delimited,
     jsonl,
+    maps,
     parquet,
     proving,
     s3,
@@ -41,7 +42,7 @@ from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.evolution import check_fields, given_keys
 from foresum.tables.listing import Listed, kind_of, of_status
-from foresum.tables.partitions import partition_keys
+from foresum.tables.partitions import partition_keys, quirks_of
 from foresum.tables.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.relation import ROW_NUMBER, hides, reader
 from foresum.tables.schema import stated_types
@@ -121,10 +122,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
             form, compression = kind_of(path, order.reader.format)
             with storage.blame(path), _hint(path, form), held as (local, file, fingerprint):
                 if form == "parquet":
-                    is_local = not s3.is_url(path)
-                    shape, row = _read_footer(
-                        engine, local, described, old_fields, order.declared, is_local
-                    )
+                    shape, row = _read_footer(engine, local, described, old_fields, order, path)
                 else:
                     verify_archive(local, compression)
                     facts = engine, local, compression, order.reader, stated
@@ -140,10 +138,13 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
             problems[path] = storage.explain(path, error)
         else:
             keys = partition_keys(path, shape.columns, row.pop("worded", ()))
+            quirks = shape.quirks or ()
             if order.declared:
                 file = replace(file, logged=order.logged[path])
                 keys = given_keys(order.declared, order.logged[path], shape.columns)
-            shape = replace(shape, partitions=keys, quirks=shape.quirks or ())
+            else:
+                quirks += quirks_of(path, keys)
+            shape = replace(shape, partitions=keys, quirks=quirks)
             found.setdefault(shape, []).append((file, fingerprint, row))
     groups = []
     for shape, results in found.items():
@@ -245,9 +246,10 @@ def _read_footer(
     path: Path,
     described: dict[str, tuple[Column, ...]],
     old_fields: OldFields,
-    declared: Declared | None,
-    is_whole: bool,
+    order: Inspect,
+    listed: str,
 ) -> tuple[Shape, dict[str, Any]]:
+    declared = order.declared
     footer = parquet.read_footer(path)
     if declared:
         check_fields(declared, footer.schema.to_arrow_schema())
@@ -262,9 +264,10 @@ def _read_footer(
     columns = described[schema]
     stored = parquet.stored_columns(footer)
     quirks = find_quirks(old_fields, path, footer, stored, columns)
-    if is_whole:  # of an object, only the footer has been fetched
+    if not s3.is_url(listed):  # of an object, only the footer has been fetched
         is_small = proving.is_proved(str(path), path.stat().st_size)
         quirks += tuple(proving.disproved(path, footer, stored, columns, is_small))
+    quirks += tuple(maps.with_repeats(listed, path, footer, stored, columns))
     shape = Shape(columns, quirks=tuple(dict.fromkeys(quirks)), has_units=True)
     far_times = tuple(parquet.far_times(footer, stored, shape))
     is_split = any(map(splitting.is_split, stored))

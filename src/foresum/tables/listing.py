@@ -2,9 +2,10 @@
 
 A source is a file, a folder or a glob: on a shared path, under `s3://`, or, after `workers:`,
 inside each worker's own folder. Below the part of the source that was spelt out, names that begin
-with `_` or `.` are writers' markers and work in progress, and are left out, as are notes and
-scripts. Every other file must be of a known format: one that was skipped in silence would make
-every answer wrong. A folder such as `_day=1` is a partition, unless `asides` says otherwise.
+with `_` or `.` are writers' markers and work in progress, and are left out, as are notes, scripts,
+writers' records of failures, and what `commits` rules out. Every other file must be of a known
+format: one that was skipped in silence would make every answer wrong. A folder such as `_day=1` is
+a partition, unless `asides` says otherwise.
 A table that has a log is refused here, and is listed by `lakes`.
 """
 
@@ -21,13 +22,19 @@ from msgspec import Struct
 
 from foresum.model.errors import TableError, Unavailable
 from foresum.model.table import Chunk, FileFormat, Logged
-from foresum.tables import asides, managed, s3, storage
+from foresum.tables import asides, commits, managed, s3, storage
 
 ON_WORKERS, CATALOG = "workers:", "iceberg://"
 WILDCARD = re.compile(r"[*?\[]")
 UNDECODED = re.compile("[\\udc80-\\udcff]")
 NOTES = re.compile(r"(?i)(readme|licen[cs]e)(\.txt)?|.*\.(md|rst|sql|py|ipynb|sh|ya?ml|toml|crc)")
 """Files that people keep beside their data, and that hold no rows."""
+SIDE_FOLDERS = re.compile(
+    r"(processing|format-conversion|metadata-extraction|decompression)-failed"  # Firehose
+    r"|\+tmp|(beam-temp|temp-beam)-.*|CloudTrail-Digest"  # Kafka Connect, Beam and CloudTrail
+)
+SIDE_FILES = re.compile(r"manifest-(files|summary)\.(json|md5|checksum)")  # DynamoDB's exports
+"""What writers leave among their output, in its own format, that is none of its rows."""
 CODEC_NAMED = re.compile(r".*\.parquet\.(snappy|gz|gzip|zst|zstd|lz4|brotli)")
 """The ending names the compression of the pages, as in pandas' manual."""
 COMPRESSIONS = {".gz": "gzip", ".zst": "zstd"}
@@ -126,6 +133,11 @@ def list_files(source: str, folder: Path) -> list[Listed]:
             e for e, names in zip(entries, below, strict=True) if _takes(e.path, names, pattern)
         ]
         managed.refuse_s3(root, [file.path for file in found], [entry.path for entry in entries])
+        with s3.listing(root):
+            void = commits.void(
+                [f.path for f in found], {e.path: (e.size, e.stamp) for e in entries}
+            )
+        found = [file for file in found if file.path not in void]
     else:
         found = Walk(source, folder).run()
     return sorted(found, key=lambda file: file.path)
@@ -157,6 +169,7 @@ class Walk:
     def run(self, enter: Callable[[str, str, int], None] | None = None) -> list[Listed]:
         """`enter` is told each folder's real path, listed path and device, before it is read."""
         found: list[Listed] = []
+        markers: list[str] = []
         entered: dict[tuple[int, int], str] = {}
         pending: list[tuple[str, list[str]]] = [(self.root, [])]
         opened: list[tuple[str, list[str], list[str]]] = []
@@ -175,12 +188,16 @@ class Walk:
                     names = _names(self._real(path))
                     self.bare += [path] * all(name.startswith(".") for name in names)
                     opened.append((path, below, names))
+                    markers += [self._real(join(path, n)) for n in filter(commits.is_marker, names)]
                 elif status and is_wanted:
                     found.append(self._describe(path, status))
                 if not pending:
                     pending, opened = self._inside(opened), []
             paths = (self._real(file.path) for file in found)
             managed.refuse_local(paths, map(self._real, self._symbolic))
+            if markers:
+                void = commits.void([self._real(f.path) for f in found], commits.versions(markers))
+                found = [file for file in found if self._real(file.path) not in void]
         return found
 
     def _inside(
@@ -354,6 +371,8 @@ def _is_wanted(names: list[str], pattern: list[str], so_far: bool = False) -> bo
         return so_far or not pattern
     name, rest = names[0], names[1:]
     is_marker = name.startswith(".") or name.endswith("_$folder$")
+    is_side = bool(SIDE_FOLDERS.fullmatch(name) or SIDE_FILES.fullmatch(name))
+    is_marker |= is_side
     if name.startswith("_"):
         is_partition = "=" in name and (rest or so_far) and not asides.SCRATCH.match(name)
         is_marker |= not is_partition or isinstance(name, asides.Aside)

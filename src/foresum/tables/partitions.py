@@ -15,16 +15,18 @@ import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.errors import TableError
-from foresum.model.table import Chunk, Column, Shape
+from foresum.model.table import Chunk, Column, Quirk, Shape
 from foresum.model.types import INTEGERS, is_moment
 from foresum.tables import asides
-from foresum.tables.conversion import has_odd_times
+from foresum.tables.conversion import NULL_WORDS, given_column, has_odd_times
 from foresum.tables.listing import root_of
-from foresum.tables.schema import UNTYPED, is_instant
+from foresum.tables.schema import UNTYPED, is_instant, stays_typed
 
-HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
+HIVE_NULL, FLINK_NULL = "__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__"
+PADDED, MOST_PADDED_DIGITS = re.compile(r"0\d+"), 3
+"""Months, hours and days of the year have no more. A longer one is a code, as zip codes are."""
 FOLDER_TYPES = {
-    "BIGINT": re.compile(r"0|-?[1-9]\d{0,17}"),
+    "BIGINT": re.compile(r"\d{1,18}|-[1-9]\d{0,17}"),
     "DATE": re.compile(r"\d{4}-\d\d-\d\d"),
     "TIMESTAMP": re.compile(r"\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?)?)?"),
 }
@@ -39,37 +41,60 @@ def partition_keys(path: str, stored: Sequence[Column], worded: Collection[str])
     return tuple(key for key in _texts(path) if key.lower() not in names)
 
 
-def folders(chunk: Chunk, keys: Collection[str], as_text: Collection[str]) -> dict[str, str | None]:
-    """The values of these keys for a file. `NULL` is null, but in the columns of `as_text`."""
+def quirks_of(path: str, keys: Collection[str]) -> tuple[tuple[str, Quirk], ...]:
+    return tuple((key, "unfiled") for key in keys if _texts(path)[key] == FLINK_NULL)
+
+
+def folders(chunk: Chunk, shape: Shape, as_text: Collection[str]) -> dict[str, str | None]:
+    """The values of a file's keys. `NULL` is null, but in the columns of `as_text`."""
     if chunk.logged:
-        return {key: value for key, value in chunk.logged.values if key in keys}
+        return {key: value for key, value in chunk.logged.values if key in shape.partitions}
+
+    def is_null(key: str, text: str) -> bool:
+        is_word = text == "NULL" and key.lower() not in as_text
+        return text == HIVE_NULL or is_word or (key, "unfiled") in (shape.quirks or ())
+
     return {
-        key: None
-        if text == HIVE_NULL or (text == "NULL" and key.lower() not in as_text)
-        else unquote(text)
-        for key, text in (_texts(chunk.path) if keys else {}).items()
-        if key in keys
+        key: None if is_null(key, text) else unquote(text)
+        for key, text in (_texts(chunk.path) if shape.partitions else {}).items()
+        if key in shape.partitions
     }
 
 
+def refuse_words(chunk: Chunk, shape: Shape, before: Mapping[str, str]) -> None:
+    """Raises `TableError` if a new file's folder would turn one of these types into text."""
+    for key, text in folders(chunk, shape, ()).items():
+        kind = before.get(key.lower(), "")
+        form = FOLDER_TYPES.get("TIMESTAMP" if kind == "DATE" else kind)
+        if form and text and text not in NULL_WORDS and not form.fullmatch(text):
+            raise TableError(
+                f"cannot take {chunk.path}: its folder has {key}={text}, and {stays_typed(kind)}"
+            )
+
+
 def folder_values(
-    engine: Engine, chunks: Sequence[Chunk], shapes: Sequence[Shape], as_text: Collection[str]
+    engine: Engine,
+    chunks: Sequence[Chunk],
+    shapes: Sequence[Shape],
+    as_text: Collection[str],
+    before: Mapping[str, str] = {},
 ) -> dict[Column, pa.Table]:
-    """For each key, by chunk: whether it is `given`, and its `value`."""
-    by_path = [folders(c, shapes[c.shape].partitions, as_text) for c in chunks]
+    """For each key, by chunk: whether it is `given`, and its `value`. `before` has old types."""
+    by_path = [folders(c, shapes[c.shape], as_text) for c in chunks]
     found = {}
     for key in dict.fromkeys(key for values in by_path for key in values):
         texts = [values.get(key) for values in by_path]
         nulls = (c for c, values in zip(chunks, by_path, strict=True) if values.get(key, 0) is None)
-        if len({_texts(chunk.path)[key] for chunk in nulls if not chunk.logged}) > 1:
+        names = {_texts(chunk.path)[key] for chunk in nulls if not chunk.logged}
+        if "NULL" in names and len(names) > 1:
             raise TableError(
-                f"there are folders {key}=NULL and {key}={HIVE_NULL}, so NULL may be text. "
+                f"there are folders {key}=NULL and {key}={max(names)}, so NULL may be text. "
                 f"If it is, state {key} as VARCHAR in `types`. If not, merge the folders"
             )
         column = pa.table(
             {"given": [key in values for values in by_path], "value": pa.array(texts, pa.string())}
         )
-        found[Column(key, _folder_type(engine, column, set(texts) - {None, ""}))] = column
+        found[Column(key, _folder_type(engine, column, before.get(key.lower())))] = column
     return found
 
 
@@ -95,7 +120,7 @@ def refuse_misfits(
         elif is_moment(kind):
             fits += f" AND NOT {has_odd_times('value', kind)}"
             advice = f" with the year first and {'an' if is_instant(kind) else 'no'} offset"
-        sql = f"SELECT min(value) FROM folders WHERE NOT ({fits})"
+        sql = f"SELECT min({given_column(kind)}) FROM folders WHERE NOT ({fits})"
         if (text := engine.query(sql, folders=values)[0][0].as_py()) is not None:
             place = "folder" if zoneless is None else "partition"
             raise TableError(
@@ -125,10 +150,22 @@ def _texts(path: str) -> dict[str, str]:
     return {unquote(key): text for key, _, text in pairs}
 
 
-def _folder_type(engine: Engine, column: pa.Table, texts: Collection[str | None]) -> str:
+def _folder_type(engine: Engine, column: pa.Table, before: str | None) -> str:
+    if not (texts := set(column["value"].unique().drop_null().to_pylist())):
+        return UNTYPED
+    words, padded = texts.intersection(NULL_WORDS), set(filter(PADDED.fullmatch, texts))
+    texts -= words
+    if before in (None, "VARCHAR"):
+        is_code = padded == texts or any(len(text) > MOST_PADDED_DIGITS for text in padded)
+        is_twice = any((text.lstrip("0") or "0") in texts for text in padded)
+        if is_code or is_twice or (before and (words or padded)):
+            return "VARCHAR"
+    elif not texts:
+        return UNTYPED
     for kind, form in FOLDER_TYPES.items():
-        if texts and all(form.fullmatch(text or "") for text in texts):
-            fits = f"SELECT count(value) = count(TRY_CAST(value AS {kind})) FROM folders"
+        if all(map(form.fullmatch, texts)):
+            value = given_column(kind)
+            fits = f"SELECT count({value}) = count(TRY_CAST({value} AS {kind})) FROM folders"
             if engine.query(fits, folders=column)[0][0].as_py():
                 return kind
     return "VARCHAR"

@@ -135,7 +135,7 @@ def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> s
         chunk = part.chunk
         if not layout.shapes[chunk.shape].columns:
             continue  # an empty text file
-        values = folders(chunk, layout.shapes[chunk.shape].partitions, as_text)
+        values = folders(chunk, layout.shapes[chunk.shape], as_text)
         is_alone = part.blocks is not None or hidden[chunk.shape]
         alike = chunk.shape, part.is_copy, *values.values()
         batches.setdefault(number if is_alone else alike, []).append(part)
@@ -164,7 +164,7 @@ def _select(
             values[key] = converted(column, shape.quirks_of(column.name), types[key], key in stated)
         else:
             values[key] = _parsed(column, layout.format, shape.dialect, types[key])
-    for key, value in folders(first.chunk, shape.partitions, as_text).items():
+    for key, value in folders(first.chunk, shape, as_text).items():
         values[key.lower()] = given(value, types[key.lower()])
     outputs = [
         f"{values.get(name.lower(), 'NULL')}::{types[name.lower()]} AS {quote(name)}"

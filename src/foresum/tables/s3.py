@@ -64,7 +64,7 @@ def walk(url: str) -> Iterator[tuple[str, int, int]]:
     An empty object that has others below its name only marks a folder.
     """
     own, refusal = [], None
-    with _listing(url):
+    with listing(url):
         try:
             own = [describe(url)]
         except FileNotFoundError:
@@ -85,7 +85,7 @@ def walk(url: str) -> Iterator[tuple[str, int, int]]:
 
 def inside(url: str) -> list[tuple[str, int, int, str]]:
     """As `walk` gives them, with their ETags, the objects that lie directly in a folder."""
-    with _listing(url):
+    with listing(url):
         return list(_list(url, recursive=False))
 
 
@@ -121,6 +121,11 @@ def read(version: Version, start: int, end: int) -> bytes:
     return _send(Request("GET", path, {}, headers, end - start), check).body
 
 
+def contents(url: str) -> bytes:
+    version = current(url)
+    return read(version, 0, version.size) if version.size else b""
+
+
 def access() -> tuple[str | None, str, Keys]:
     """For a library that makes requests of its own."""
     return _client().access()
@@ -131,7 +136,7 @@ class _Misread(Outage):
 
 
 @contextmanager
-def _listing(url: str) -> Iterator[None]:
+def listing(url: str) -> Iterator[None]:
     try:
         yield
     except (OSError, ValueError, ElementTree.ParseError) as error:

@@ -3,7 +3,7 @@
 Columns are matched by name, whatever their case or order. Each gets a type that holds the values
 of every file, which does not depend on the order of the files. Where Parquet files disagree
 beyond that (a number here and text there) the table is refused. Text has no declared types, so
-there the column becomes text.
+there the column is text. But a refresh never makes it so, as that would change what queries mean.
 """
 
 import json
@@ -157,8 +157,12 @@ def unify(
     is_text: bool,
     partitions: Sequence[Column],
     stated: Mapping[str, str],
+    before: Mapping[str, str],
 ) -> tuple[Column, ...]:
-    """The table's columns, from each shape with the name of one file, and the `stated` types."""
+    """The table's columns, from each shape with the name of one file.
+
+    The `stated` types, and those that the columns had `before`, are by lower-case name.
+    """
     holders: dict[str, list[_Holder]] = {}
     for shape, path in examples.items():
         overridden = {key.lower() for key in shape.partitions}
@@ -176,7 +180,8 @@ def unify(
         raise TableError(f"`types` names {unknown[0]}, but the columns are {', '.join(holders)}")
     refuse_mixed_units(examples)
     return tuple(
-        _unified(engine, found, is_text, stated.get(key)) for key, found in holders.items()
+        _unified(engine, found, is_text, stated.get(key), before.get(key))
+        for key, found in holders.items()
     )
 
 
@@ -194,7 +199,9 @@ def refuse_mixed_units(examples: Mapping[Shape, str]) -> None:
                     )
 
 
-def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str | None) -> Column:
+def _unified(
+    engine: Engine, holders: list[_Holder], is_text: bool, stated: str | None, before: str | None
+) -> Column:
     name = holders[0].column.name
     has_zone = any(is_instant(holder.column.type) for holder in holders)
     files: dict[str, str] = {}
@@ -216,8 +223,30 @@ def _unified(engine: Engine, holders: list[_Holder], is_text: bool, stated: str 
             "another, whose own is empty or is there twice"
         )
     wide = stated or widest(engine, files, is_text)
+    where = " and ".join(f"{kind} in {path}" for kind, path in files.items())
     if wide is None or name.lower() in RESERVED:
-        where = " and ".join(f"{kind} in {path}" for kind, path in files.items())
         why = "its name is reserved" if wide else "no one type holds them all. State one in `types`"
         raise TableError(f"column {name} is {where}: {why}")
+    if before and wide == UNTYPED:
+        return Column(name, before)
+    if before and not stated and _gains_text(engine, before, wide):
+        raise TableError(f"column {name} is {where}, and {stays_typed(before)}")
     return Column(name, UNTYPED_PART.sub("VARCHAR", wide))
+
+
+def stays_typed(kind: str) -> str:
+    return (
+        f"a refresh never turns {kind} into text. Correct the values or, if the column is meant "
+        "to be text, add the table again with `replace`"
+    )
+
+
+def _gains_text(engine: Engine, before: str, after: str) -> bool:
+    """Whether a type, or a member of it at any depth, has become text."""
+    if before in (after, "VARCHAR", "JSON"):
+        return False
+    now = {member.name.lower(): member.type for member in _members(engine, after)}
+    return after in ("VARCHAR", "JSON") or any(
+        _gains_text(engine, old.type, now.get(old.name.lower()) or now.get("", old.type))
+        for old in _members(engine, before)
+    )

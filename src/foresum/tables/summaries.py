@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 from foresum.engine import Engine
 from foresum.model.table import Column
 from foresum.model.types import FLOATS
+from foresum.tables.conversion import given_column
 from foresum.tables.schema import is_ordered, keeps_order
 
 MOST_RUNS = 8
@@ -64,10 +65,11 @@ def with_folders(
     numbers = {column.name.lower(): i for i, column in enumerate(columns)}
     for key, values in by_folder.items():
         i = numbers[key.name.lower()]
+        value = given_column(columns[i].type)
         changes = {
-            f"min{i}": f"value::{columns[i].type}",
-            f"max{i}": f"value::{columns[i].type}",
-            f"nulls{i}": 'if(value IS NULL, "rows", 0)',
+            f"min{i}": f"{value}::{columns[i].type}",
+            f"max{i}": f"{value}::{columns[i].type}",
+            f"nulls{i}": f'if({value} IS NULL, "rows", 0)',
             f"bytes{i}": "0",
         }
         replaced = ", ".join(f"if(given, {new}, {old}) AS {old}" for old, new in changes.items())

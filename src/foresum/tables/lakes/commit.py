@@ -63,10 +63,7 @@ def located(location: str) -> str:
 
 
 def contents(path: str) -> bytes:
-    if not s3.is_url(path):
-        return Path(path).read_bytes()
-    version = s3.current(path)
-    return s3.read(version, 0, version.size)
+    return s3.contents(path) if s3.is_url(path) else Path(path).read_bytes()
 
 
 def partition_texts(field: pa.Field, values: Iterable[object]) -> list[tuple[str, str | None]]:

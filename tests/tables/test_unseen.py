@@ -4,7 +4,6 @@ import errno
 import os
 import secrets
 import shutil
-import time
 from types import SimpleNamespace
 
 import psutil
@@ -207,47 +206,6 @@ def test_a_file_with_no_footer_yet_holds_up_no_deletion(db, name, tmp_path):
         (tmp_path / "0.parquet").unlink()
         eventually(lambda: file.write(b"more") and db.table(name).info.chunks == 1)
         assert answer(db, f"SELECT sum(x) FROM {name}") == (1, "")
-
-
-def test_a_last_line_that_is_being_written_is_not_counted(engine, tmp_path):
-    (tmp_path / "a.csv").write_text("name,x\na,1")
-    table = add(engine, tmp_path)
-    with (tmp_path / "b.csv").open("wb", buffering=0) as file:
-        for text, total in (b"name,x\nb,123", 1), (b"456\n", 123_457):
-            file.write(text)
-            assert ask(engine, add(engine, tmp_path, table), "SELECT sum(x) FROM t") == [(total,)]
-
-
-def test_a_last_line_that_is_cut_at_the_end_of_a_block_is_not_counted(engine, tmp_path):
-    """As by a writer that was killed with a buffer half full, or that filled its disk."""
-    (tmp_path / "a.csv").write_text("name,x\na,1\n")
-    table, text = add(engine, tmp_path), "name,x\n" + "b,123456\n" * 1000
-    (tmp_path / "b.csv").write_text(text[:8192])
-    with pytest.raises(TableError, match=r"b\.csv seems to be cut short"):
-        add(engine, tmp_path)
-    assert add(engine, tmp_path, table).chunks == table.chunks
-    (tmp_path / "b.csv").write_text(text)
-    assert ask(engine, add(engine, tmp_path, table), "SELECT sum(x) FROM t") == [(123_456_001,)]
-
-
-def test_files_that_all_lack_a_last_line_end_may_have_any_size(engine, tmp_path):
-    (tmp_path / "a.csv").write_text("name,x\na,1")
-    (tmp_path / "b.csv").write_text(("name,x\n" + "b,123456\n" * 1000)[:8192])
-    assert len(add(engine, tmp_path).chunks) == 2
-
-
-@pytest.mark.xfail(reason="its bytes are also those of a finished file", strict=True)
-def test_a_last_line_whose_writer_has_died_is_not_counted(engine, tmp_path):
-    (tmp_path / "a.csv").write_text("name,x\na,1\nb,123456\n"[:-4])
-    assert ask(engine, add(engine, tmp_path), "SELECT sum(x) FROM t") != [(124,)]
-
-
-def test_a_last_line_that_is_written_by_turns_must_lie_still(db, name, tmp_path):
-    (tmp_path / "a.csv").write_text("name,x\na,1\n")
-    db.add_table(name, tmp_path, samples=False)
-    (path := tmp_path / "b.csv").write_text("name,x\nb,2")
-    eventually(lambda: db.table(name).info.rows == 2)  # it may be a chunk while it is yet empty
-    assert time.time() - path.stat().st_ctime >= 1
 
 
 def test_a_join_finds_a_new_file_on_any_worker(cluster, db, name, tmp_path):

@@ -6,6 +6,7 @@ import pyarrow as pa
 from msgspec import Meta, Struct
 
 from foresum.model.access import Grant
+from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Job, Positive, Progress, Request, Seed
 from foresum.model.machine import MachineClass
 from foresum.model.plan import Plan
@@ -49,6 +50,8 @@ class Compiled(Struct, frozen=True):
     """If it is cut up. A constant that comes from an earlier stage is null here."""
     rest: str | None = None
     """What is run over their results, unless the last gives the answer."""
+    graph: FragmentGraph | None = None
+    """Its fragments, if it joins large tables or runs a window over their rows."""
 
 
 class Outline(Struct, frozen=True):

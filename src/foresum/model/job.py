@@ -117,7 +117,8 @@ class Job(Struct, frozen=True):
     others: dict[str, Pin] = {}
     """Its other large tables, by name."""
     whole: str | None = None
-    """The blob id of the rows of `table`, if that is small enough to be a lookup."""
+    """The blob id of the rows of `table`, if that is small enough to be a lookup. It is empty once
+    the table has proved too large."""
     written: Request | None = None
     """What its user sent, if `request` is another: with views spelled out, for one."""
     makes: NewRows | None = None

@@ -29,6 +29,12 @@ class Source(Struct, frozen=True, array_like=True):
     holder: str
     size: int
     """The bytes of it that are read."""
+    spare: str = ""
+    """Another holder, if there is one."""
+
+    @property
+    def holders(self) -> list[str]:
+        return [self.holder, self.spare] if self.spare else [self.holder]
 
 
 class ExchangeRead(Struct, frozen=True):
@@ -149,6 +155,15 @@ class RunFragment(Struct, frozen=True, tag=True):
 
 class FindOutputs(Struct, frozen=True, tag=True):
     """List the outputs that the job's earlier owners left here. The outcome is `Produced`."""
+
+
+class CopyOutput(Struct, frozen=True, tag=True):
+    """Keep a copy of another worker's output. The outcome is a `Produced` that lists nothing."""
+
+    source: Source
+
+
+FragmentTask = RunFragment | FindOutputs | CopyOutput
 
 
 class HotKey(Struct, frozen=True, array_like=True):

@@ -23,7 +23,7 @@ from typing import NamedTuple
 from inotify_simple import INotify, flags
 from msgspec import Struct
 
-from foresum.tables import listing, mounts, s3, storage
+from foresum.tables import commits, listing, mounts, s3, storage
 from foresum.tables.confirming import Changes, Listings, Stirs, apply
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.finding import Source
@@ -230,6 +230,9 @@ class Watch:
         if walk is None or not name:  # a log or the folder itself has changed, or events were lost
             self._heard.append((None, ARRIVALS | DEPARTURES if mask & flags.Q_OVERFLOW else 0))
             self._stir(walk is not None and not mask & flags.ATTRIB)
+        elif commits.is_governed(name):  # only a whole listing heeds the markers
+            self._heard.append((None, mask))
+            self._stir(bool(mask & DEPARTURES))
         elif walk.may_want(path := listing.join(folder, name)):
             is_folder = mask & flags.ISDIR or path in walk.folders or walk.is_folder(path)
             if is_folder or walk.wants(path):

@@ -16,6 +16,7 @@ from math import inf
 from foresum.fold import Partition
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import ChunkError
+from foresum.model.exchange import RunFragment
 from foresum.model.machine import MachineClass
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk, bulk
@@ -190,8 +191,8 @@ class Tasks:
         demand = job.demand if kind.is_bulk else Demand(now)
         if kind.fetches_runs:
             demand = job.folding = job.folding or demand
-        if isinstance(task, Reduce):  # its tasks come a few at a time, and must not pass for small
-            demand.need = order.need
+        if isinstance(task, Reduce | RunFragment):
+            demand.need = order.need  # these come a few at a time, and must not pass for small
         work = job.works[order.number] = Work(
             user=job.brief.user,
             demand=demand,

@@ -7,17 +7,19 @@ from functools import partial
 from pathlib import Path
 from time import monotonic
 from typing import cast
+from weakref import WeakValueDictionary
 
 from foresum.fold import Extent
 from foresum.model.control import PagePlace, PutPage
 from foresum.model.errors import Fenced, Unavailable
+from foresum.model.exchange import ExchangeRead, RunFragment, Source
 from foresum.model.pieces import Parts, PiecesMissing, RunRows, Selection, job_lease
 from foresum.model.sealing import read_sealed
 from foresum.model.snapshot import Page
 from foresum.model.tasks import Gather, Held, Reduce
 from foresum.pieces import LocalPiece
 from foresum.pieces.fetching import Caller, Wanted
-from foresum.pieces.sinks import Spool
+from foresum.pieces.sinks import Copy, Spool
 from foresum.worker.held import extents_of
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import kind_of
@@ -51,9 +53,12 @@ class Transfers:
     def __init__(self, host: WorkerHost) -> None:
         self._host = host
         self._uploads = asyncio.Semaphore(UPLOADS)
+        self._copying = WeakValueDictionary[str, asyncio.Lock]()
+        """By a broadcast's id, so that the tasks which need it at once fetch it once."""
 
     async def prepare(self, work: Work) -> Inputs:
-        task = work.task
+        if isinstance(task := work.task, RunFragment):
+            return await self._prepare_fragment(work, task)
         if packs := kind_of(task).packs(task):
             lacking = await ensure_packs(self._host, packs, work.peers)
             if lacking:
@@ -67,10 +72,13 @@ class Transfers:
         return inputs
 
     async def store(self, order: Store) -> list[Page]:
-        work, task = order.work, cast(Reduce, order.work.task)
+        work, task = order.work, cast(Reduce | RunFragment, order.work.task)
         job = work.job.name.rpartition("/")[0]  # without its epoch
-        answer = f"{work.job.name} {task.restarts} {task.step} {task.stage}"
-        part = repr((task.partition, task.low))
+        if isinstance(task, RunFragment):
+            answer, part = work.job.name, task.id
+        else:
+            answer = f"{work.job.name} {task.restarts} {task.step} {task.stage}"
+            part = repr((task.partition, task.low))
 
         async def put(number: int, path: Path, rows: int) -> Page:
             async with self._uploads:
@@ -110,6 +118,31 @@ class Transfers:
         if others := [each for each in wanted if each.id not in found]:
             found |= await self._spool(work, others, parts, Spool(pieces, user))
         return [found[each.id] for each in wanted]
+
+    async def _prepare_fragment(self, work: Work, task: RunFragment) -> Inputs:
+        async def fetch(read: ExchangeRead) -> None:
+            wanted = [Wanted(each.id, [each.holder], each.size) for each in read.sources]
+            for part in await self.fetch_parts(work, wanted, Parts(read.first, read.end), inputs):
+                inputs.parts[read.relation, part.piece.id] = part
+
+        inputs = Inputs(await self._host.lookups.get_all(task.lookups), [])
+        await asyncio.gather(
+            *(self._keep_copy(work, source) for source in task.broadcasts),
+            *(fetch(read) for read in task.reads if not read.is_broadcast),
+        )
+        return inputs
+
+    async def _keep_copy(self, work: Work, source: Source) -> None:
+        """Raises `PiecesMissing`."""
+        pieces = self._host.pieces.store.of(lease := job_lease(work.job.name))
+        async with self._copying.setdefault(source.id, asyncio.Lock()):
+            if work.state != "preparing" or pieces.path(source.id).exists():
+                return
+            with pieces.draft() as draft:
+                copy, wanted = Copy(draft), [Wanted(source.id, [source.holder], source.size)]
+                fetcher = self._host.pieces.fetcher
+                await fetcher.fetch(caller_of(work), lease, wanted, Parts(), copy.take)
+                await asyncio.to_thread(draft.commit, source.id, copy.label)
 
     async def _fetch_runs(self, work: Work, task: Gather | Reduce, inputs: Inputs) -> None:
         """Add them to `inputs`. The worker's own are read where they lie."""

@@ -14,7 +14,9 @@ from foresum.model.codec import table_to_bytes
 from foresum.model.config import Limits
 from foresum.model.control import GetBlob
 from foresum.model.errors import Unavailable
+from foresum.wire import Ping
 from foresum.worker.lookups import WorkerLookups
+from foresum.worker.pieces import WorkerPieces
 
 BY_SEGMENT = """SELECT segment, count(*) AS n FROM users JOIN events ON id = user_id % 3000000
     GROUP BY 1 ORDER BY 1"""
@@ -47,8 +49,8 @@ def test_a_raised_limit_admits_millions_of_rows_without_adding_them_again(
 class Pool:
     """Workers and a coordinator whose links are plain calls."""
 
-    def __init__(self, size):
-        self.sent, self.faults = [], {}
+    def __init__(self, size, folder):
+        self.sent, self.faults, self.pieces, self._folder = [], {}, {}, folder
         names = [f"w{number}" for number in range(size)]
         live = {
             n: SimpleNamespace(is_answering=True, hello=SimpleNamespace(address=n)) for n in names
@@ -68,15 +70,23 @@ class Pool:
 
         async def peer(address):
             async def ask(message, *_):
-                self.sent.append(address)
                 if self.faults.get(address) == "down":
                     raise Unavailable("it is down")
-                data = bytes(await self.workers[address].serve(None, message))
-                return data[:-9] + b"!" + data[-8:] if address in self.faults else data
+                if not isinstance(message, Ping):
+                    return await self.pieces[address].handlers[type(message)](None, message)
+                return None
 
-            return SimpleNamespace(call_while_alive=ask)
+            async def fetch(message, *_):
+                reply = await ask(message)
+                self.sent += [] if message.skip else [address]
+                if address in self.faults:
+                    reply.data[0] = memoryview(b"!" + bytes(reply.data[0][1:]))
+                return reply
 
-        return SimpleNamespace(name=name, ask_coordinator=ask_coordinator, peer=peer)
+            return SimpleNamespace(call=ask, call_while_alive=fetch)
+
+        self.pieces[name] = pieces = WorkerPieces(self._folder / name, peer)
+        return SimpleNamespace(name=name, ask_coordinator=ask_coordinator, pieces=pieces)
 
     def fetch_twice(self):
         async def fetch():
@@ -85,14 +95,14 @@ class Pool:
         assert all(rows == ROWS for rows in asyncio.run(fetch()))
 
 
-def test_each_worker_gets_one_copy_and_no_node_sends_more_than_a_few():
-    (pool := Pool(50)).fetch_twice()
+def test_each_worker_gets_one_copy_and_no_node_sends_more_than_a_few(tmp_path):
+    (pool := Pool(50, tmp_path)).fetch_twice()
     assert len(pool.sent) == 50
     assert max(map(pool.sent.count, pool.sent)) == CHILDREN
 
 
-def test_a_peer_that_is_down_or_damages_its_copy_costs_only_its_children_a_fetch():
-    pool = Pool(50)
+def test_a_peer_that_is_down_or_damages_its_copy_costs_only_its_children_a_fetch(tmp_path):
+    pool = Pool(50, tmp_path)
     pool.faults = {"w0": "down", "w1": "damaging"}
     pool.fetch_twice()
     assert pool.sent.count("coordinator") == 3 * CHILDREN

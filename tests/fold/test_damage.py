@@ -8,13 +8,13 @@ from foresum.engine import Engine
 from foresum.fold import Block, Extent, Spill
 from foresum.fold.blocks import ORDER
 from foresum.fold.paging import Pager
-from foresum.model.errors import NotFound, Unavailable
-from foresum.model.pieces import Fetch, RunRows, job_lease
+from foresum.model.codec import ChunkSet
+from foresum.model.errors import Unavailable
+from foresum.model.pieces import Fetch, Lease, RunRows, StagedRows, job_lease
 from foresum.model.plan import Output, Plan
 from foresum.model.sealing import read_sealed
 from foresum.pieces import PieceStore
 from foresum.synopses.samples import candidates
-from foresum.synopses.samples.calls import TakeRows
 from foresum.synopses.samples.staging import Staging
 from foresum.worker.held import HeldRuns
 
@@ -82,13 +82,14 @@ def test_a_damaged_page_is_not_stored(tmp_path):
 
 
 def test_damaged_rows_of_a_rollup_are_not_packed(tmp_path):
-    staging, take = Staging(tmp_path / "staged"), TakeRows("build", [1], "view", 0, None)
+    staging, take = Staging(tmp_path / "staged"), StagedRows(ChunkSet([1]), "view", 0, None)
+    request = Fetch(Lease("build", "build"), ["view"], take)
     staging.begin("build")
     staging.put_view("build", 1, "view", [pa.table({"n": np.random.default_rng(0).random(999)})])
-    assert staging.take(take)
+    assert staging.read(request, take).data
     spoil(next(tmp_path.glob("staged/*/*")), 4000)
-    with pytest.raises(NotFound, match="checksum"):
-        staging.take(take)
+    reply = staging.read(request, take)
+    assert (reply.data, reply.missing) == ([], ["view"])
 
 
 def test_damaged_candidates_are_not_drawn(tmp_path):

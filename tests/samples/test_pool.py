@@ -18,12 +18,14 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
 from foresum.model.machine import UNTHROTTLED, Hello
+from foresum.model.pieces import Fetched, FetchShared, FetchStaged, Lease, StagedRows
 from foresum.scan.source import ChunkSource
 from foresum.synopses.lifecycle import Wanted
-from foresum.synopses.samples import PackStore, calls
+from foresum.synopses.samples import PackStore, calls, staging
 from foresum.synopses.samples.layers import chunks_of
 from foresum.wire import Ping, dial, listen
 from foresum.worker import building as sampling
+from foresum.worker.pieces import WorkerPieces
 from tests.durability.rig import until
 from tests.samples.lab import SMALL, assert_whole, down_to
 
@@ -38,7 +40,9 @@ class Host:
         self._engine, self._turn, self._links = Engine(), asyncio.Lock(), set()
 
     async def start(self, workers: Workers) -> None:
-        handlers = {kind: self._serving(handle) for kind, handle in sampling.handlers(self).items()}
+        self.pieces = WorkerPieces(self.folder, lambda address: self.peer(address))
+        plain = {**sampling.handlers(self), **self.pieces.handlers}
+        handlers = {kind: self._serving(handle) for kind, handle in plain.items()}
         self._server = await listen("127.0.0.1:0", handlers, None)
         address = f"127.0.0.1:{self._server.sockets[0].getsockname()[1]}"
         self._joined = await self.peer(address)
@@ -208,14 +212,15 @@ async def test_a_pass_for_views_alone_is_billed_for_their_columns(pool, monkeypa
 
 
 async def test_rows_are_taken_a_few_chunks_at_a_time(pool, monkeypatch):
-    monkeypatch.setattr(sampling, "CHUNKS_AT_ONCE", 2)
-    pool.assert_sound(await pool.build())
-    assert max(len(call.chunks) for call in pool.served(calls.TakeRows)) == 2
+    monkeypatch.setattr(staging, "FILES_AT_ONCE", 1)
+    pool.assert_sound(synopsis := await pool.build())
+    assert max(len(call.select.chunks) for call in pool.served(FetchStaged)) > 1
+    assert len(pool.served(FetchStaged)) >= sum(len(pack.chunks) for pack in synopsis.packs)
 
 
 @pytest.mark.parametrize(
     "step",
-    [calls.ReadChunk, calls.TryOut, calls.Draw, calls.TakeRows, calls.WritePack, calls.TakeStock],
+    [calls.ReadChunk, calls.TryOut, calls.Draw, FetchStaged, calls.WritePack, calls.TakeStock],
 )
 async def test_a_worker_dies_at_each_step(pool, step):
     pool.hosts["a"].before[step] = pool.hosts["a"].die
@@ -316,8 +321,8 @@ async def test_clearing_up_after_a_lost_link_spares_the_rows_drawn_since(drawing
     finally:
         is_drawn.set()
     await ended
-    take = calls.TakeRows(call.build, ChunkSet([call.chunk.id]), "rank", 0, (0, 1))
-    assert len(await link.call(take, list[bytes])) > 0
+    take = StagedRows(ChunkSet([call.chunk.id]), "rank", 0, (0, 1))
+    assert (await link.call(FetchStaged(Lease("build", call.build), ["rank"], take), Fetched)).data
 
 
 async def test_chunks_are_read_by_their_holders_and_an_absent_ones_are_sampled_later(pool):
@@ -426,7 +431,7 @@ async def test_a_pack_spreads_with_no_holder_serving_more_than_a_few(pool, dead)
     holds = holding.holds_for(pool.workers, [(name, pack) for name in reversed(names)], "waiting")
     await holding.ask_all(pool.workers, holds, type(None))
     assert all(pool.hosts[name].packs.has(pack.id) for name in names if name != dead)
-    served = [[type(c) for c in host.served].count(calls.GetPack) for host in pool.hosts.values()]
+    served = [[type(c) for c in host.served].count(FetchShared) for host in pool.hosts.values()]
     assert (sum(served), max(served)) == ((18, 5) if dead else (19, 3))
 
 
@@ -445,7 +450,7 @@ async def test_a_call_that_waits_its_turn_is_named_and_not_given_up(pool, monkey
     assert troubles.delay is None
 
 
-@pytest.mark.parametrize("fault", [None, "a bad file", calls.DrawBundle, calls.TakeRows])
+@pytest.mark.parametrize("fault", [None, "a bad file", calls.DrawBundle, FetchStaged])
 async def test_many_small_files_are_built_in_bundles(pool, fault):
     pool.lab.table = None
     table = pool.lab.fill(100, rows=400)

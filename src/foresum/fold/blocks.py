@@ -22,7 +22,6 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
-from urllib.parse import unquote
 
 import numpy as np
 import numpy.typing as npt
@@ -32,7 +31,6 @@ from msgspec import Struct
 from foresum.fold.checking import PAGE_BYTES, MappedRows, page_checksums
 from foresum.fold.packing import unpack
 from foresum.model.sealing import damaged, seal
-from foresum.pieces import LeasedPieces
 
 ORDER = "_order"
 _HEADER, _END = struct.Struct("<16sQQ"), struct.Struct("<I")
@@ -131,7 +129,3 @@ def mapped_blocks(path: str) -> list[StoredBlock]:
 def select(blocks: list[Block], first: int, end: int) -> dict[str, pa.Table]:
     """Those partitions of blocks that are in memory, one for each section."""
     return {b.section: b.rows[b.ends[first] : b.ends[end]] for b in blocks}
-
-
-def run_id(path: Path) -> str:
-    return LeasedPieces(path.parents[1], unquote(path.parent.name)).adopt(path).id

@@ -21,9 +21,3 @@ class Located(Struct, frozen=True):
     data: bytes | None = None
     peer: str = ""
     """The address of a worker that has it, or soon will."""
-
-
-class FetchLookup(Struct, frozen=True):
-    """From one worker to another. The reply is the blob's bytes."""
-
-    blob: str

@@ -12,6 +12,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from foresum.model.codec import ChunkSet
 from foresum.model.errors import Error
 
 REPLY_BYTES = 4 << 20
@@ -26,11 +27,15 @@ class Lease(Struct, frozen=True, array_like=True):
 
     A job's lease runs out soon after the worker last hears of the job, and a build's ends with the
     build. Neither outlives the worker's process. A table's lease is for copies of its files, which
-    are synced to the disk, and stay until they are released.
+    are synced to the disk, and stay until they are released. Packs stay for as long as a table or
+    a job names them, and lookups for as long as they are used.
     """
 
     kind: LeaseKind
     owner: str = ""
+
+
+SYNOPSES, LOOKUPS = Lease("synopses"), Lease("lookups")
 
 
 def job_lease(job: str) -> Lease:
@@ -65,14 +70,24 @@ class RunRows(Struct, frozen=True, tag=True):
     high: bytes | None = None
 
 
-Selection = Parts | RunRows
+class StagedRows(Struct, frozen=True, tag=True):
+    """Selects what a build has staged of these chunks for one layer of a sample or a view. The
+    reply's data are compressed tables. A sample's rows have their priorities in `rates`."""
+
+    chunks: ChunkSet
+    part: str
+    layer: int
+    rates: tuple[float, float] | None
+
+
+Selection = Parts | RunRows | StagedRows
 
 
 class Fetch(Struct, frozen=True):
     """A call to a worker for the same selection of each of some pieces. Reply: `Fetched`.
 
-    This class is for work that someone waits for. Each subclass gives way to more of the worker's
-    other work, and has its own room in the flow control, so that no class waits behind another.
+    This class is for a small job that someone waits for. Some subclasses give way to the worker's
+    other work. Each has its own room in the flow control, so that no class waits behind another.
     """
 
     lease: Lease
@@ -95,10 +110,18 @@ class FetchExact(Fetch, frozen=True):
 
 
 class FetchBackground(Fetch, frozen=True):
-    """For a build or a repair."""
+    """For a repair."""
 
 
-FETCHES = Fetch, FetchHeavy, FetchExact, FetchBackground
+class FetchShared(Fetch, frozen=True):
+    """For a pack or a lookup, which any number of jobs may be waiting for."""
+
+
+class FetchStaged(Fetch, frozen=True):
+    """For a build."""
+
+
+FETCHES = Fetch, FetchHeavy, FetchExact, FetchBackground, FetchShared, FetchStaged
 
 
 class Section(Struct, frozen=True, array_like=True):
@@ -145,6 +168,11 @@ class Replicate(Struct, frozen=True):
     id: str
     holders: dict[str, str]
     """Addresses by name, in the order in which to ask."""
+    relays: int = 0
+    """So many of the first holders are ancestors in a tree down which the piece spreads. Each is
+    first told to get the piece, from the holders that come after it."""
+    to_disk: bool = True
+    """A pack may be kept in memory alone, and a lookup always is."""
 
 
 class PiecesMissing(Error):

@@ -46,7 +46,7 @@ class LocalPiece:
         return self.piece.checksum == SELF_CHECKING
 
     def unchecked(self, start: int, end: int) -> memoryview:
-        return self._mapped()[start:end]
+        return mapped(self.path, self.piece.id)[start:end]
 
     def select(self, parts: Parts) -> "LocalPiece":
         first, end = np.searchsorted(self.extents["part"], (parts.first, parts.end))
@@ -67,7 +67,7 @@ class LocalPiece:
         Raises `PiecesMissing` if the file is gone or damaged. A damaged piece is deleted, so that
         whoever looks for it next finds it lost.
         """
-        file = self._mapped()
+        file = mapped(self.path, self.piece.id)
         current = start = end = 0
         for part, size, checksum, offset in self.extents.tolist():
             if (part, offset) != (current, end):
@@ -82,11 +82,13 @@ class LocalPiece:
         if end > start:
             yield current, file[start:end]
 
-    def _mapped(self) -> memoryview:
-        try:
-            with self.path.open("rb", buffering=0) as file:
-                return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        except ValueError:  # an empty file cannot be mapped
-            return memoryview(b"")
-        except FileNotFoundError as error:
-            raise PiecesMissing(f"piece {self.piece.id} is gone", [self.piece.id]) from error
+
+def mapped(path: Path, id: str) -> memoryview:
+    """The bytes of that piece's file. Raises `PiecesMissing` if it is gone."""
+    try:
+        with path.open("rb", buffering=0) as file:
+            return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    except ValueError:  # an empty file cannot be mapped
+        return memoryview(b"")
+    except FileNotFoundError as error:
+        raise PiecesMissing(f"piece {id} is gone", [id]) from error

@@ -58,7 +58,9 @@ class Caller:
     """Once this is false, nothing more is asked for."""
     tries: int = 3
     patience: float = 15.0
-    """The seconds after which a holder that shows no sign of life is given up."""
+    """The seconds after which a call fails if its holder shows no sign of life."""
+    retry_for: float = 15.0
+    """A call is not tried again once so many seconds have gone by."""
 
 
 class _Room:
@@ -135,7 +137,7 @@ class Fetcher:
         room = self._rooms[caller.kind]
         async with room.dials.held(caller.rank()):
             while name in caller.peers:
-                reply = await insist(ask, f"fetch from {name}", caller.tries, caller.patience)
+                reply = await insist(ask, f"fetch from {name}", caller.tries, caller.retry_for)
                 if reply is None:
                     break
                 try:

@@ -28,6 +28,17 @@ REFUSED_SECONDS, MOST_EVICTIONS = 15.0, 3
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
+def require_room(folder: Path, size: int) -> None:
+    """Raises `DiskFull` unless so many bytes can be written there."""
+    disk = shutil.disk_usage(folder)
+    if disk.free - size < _reserve(disk.total):
+        raise DiskFull(f"a worker's disk is full, at {folder}")
+
+
+def _reserve(total: int) -> int:
+    return min(int(total * RESERVE_SHARE), MOST_RESERVE)
+
+
 @dataclass(frozen=True)
 class Room:
     root: Path
@@ -76,7 +87,7 @@ class Room:
         while True:
             self._heed_evictions()
             disk = shutil.disk_usage(self.root)
-            reserve = min(int(disk.total * RESERVE_SHARE), MOST_RESERVE)
+            reserve = _reserve(disk.total)
             if disk.free - size >= reserve:
                 try:
                     return write()

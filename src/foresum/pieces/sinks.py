@@ -1,4 +1,4 @@
-"""Where fetched bytes go: to a task's own file, or to a copy in the store."""
+"""Where fetched bytes go: to a task's own file, to a copy in the store, or to memory."""
 
 import asyncio
 import weakref
@@ -58,6 +58,22 @@ class Spool:
         async with self._lock:
             if parts:
                 await asyncio.to_thread(self._room.append, self.path, parts)
+
+
+class Buffer:
+    """Collects one whole piece in memory. The caller must check it."""
+
+    def __init__(self) -> None:
+        self._data: list[memoryview] = []
+
+    async def take(self, reply: Fetched) -> None:
+        if any(section.is_first for section in reply.sections):
+            self._data = []
+        self._data += reply.data
+
+    def finish(self) -> bytes:
+        data, self._data = self._data, []
+        return b"".join(data)
 
 
 class Copy:

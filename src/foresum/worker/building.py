@@ -8,20 +8,18 @@ goes when it ends or its link closes, but for the packs that it has said to keep
 import asyncio
 import random
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from functools import partial
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
-
-from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import ChunkError, Crashed, NotFound, Unavailable
 from foresum.model.layout import TreeLayout
+from foresum.model.pieces import Fetch, Fetched, FetchStaged, Lease, PiecesMissing, StagedRows
 from foresum.model.synopsis import Pack, View
 from foresum.model.table import Layout
-from foresum.pieces.retrying import insist
+from foresum.pieces.fetching import FETCHED_BYTES, Caller, Wanted
 from foresum.scan.source import ChunkSource
 from foresum.synopses import bundles, kinds
 from foresum.synopses.layout import writing
@@ -31,7 +29,7 @@ from foresum.synopses.samples import calls
 from foresum.synopses.samples.draw import Trial, profile, profiles, try_out
 from foresum.synopses.samples.packfile import conformed
 from foresum.synopses.samples.staging import Staging, unpack
-from foresum.wire import Handlers, Link, bulk
+from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 from foresum.worker.packs import Holder, download
 
@@ -39,8 +37,7 @@ T = TypeVar("T")
 Made = tuple[int, memoryview]
 """A pack's rows and bytes."""
 
-PEERS_AT_ONCE, CHUNKS_AT_ONCE, BUNDLED_TIMES = 12, 64, 32
-"""A peer opens a file for each chunk, and may have thousands: too many for one timeout."""
+PEERS_AT_ONCE = 12
 ROWS_TIMEOUT = 15.0
 ROWS_TRIES, ROWS_PATIENCE = 8, 40.0
 """A shallow pack needs rows from every worker, and one that gives none must draw them again."""
@@ -60,7 +57,6 @@ def handlers(host: WorkerHost) -> Handlers:
         calls.ChooseViews: builder.choose_views,
         calls.LearnLayout: builder.learn_layout,
         calls.WriteBlock: builder.write_block,
-        calls.TakeRows: bulk(builder.take_rows),
         calls.WritePack: builder.write_pack,
         calls.MergePacks: builder.merge_packs,
         calls.Adopt: builder.adopt,
@@ -171,6 +167,7 @@ class _Builder:
         """For each build under way, the packs that it has put on this disk and not said to keep."""
         self._kept: dict[str, Kept] = {}
         self._begun_on: dict[Link, set[str]] = {}
+        host.pieces.server.readers[StagedRows] = self._read_staged
 
     async def read_chunk(self, link: Link, call: calls.ReadChunk) -> calls.Findings:
         self._join(link, call.build)
@@ -256,33 +253,31 @@ class _Builder:
         except Crashed as error:
             raise ChunkError(f"cannot read {chunk.path}: {error}", chunk.id) from error
 
-    async def take_rows(self, _: Link, call: calls.TakeRows) -> list[bytes]:
-        files = self._kept.get(call.build, Kept()).bundles[DRAWN if call.rates else call.part]
-        return await asyncio.to_thread(self._staging.take, call, files)
+    def _read_staged(self, request: Fetch, rows: StagedRows) -> Fetched:
+        kept = self._kept.get(request.lease.owner, Kept())
+        return self._staging.read(request, rows, kept.bundles[DRAWN if rows.rates else rows.part])
 
     async def write_pack(self, link: Link, call: calls.WritePack) -> calls.Written:
-        turns = asyncio.Semaphore(PEERS_AT_ONCE)
-        failed, parts = [], list[memoryview]()
-        step = CHUNKS_AT_ONCE * (BUNDLED_TIMES if call.are_bundled else 1)
+        failed, parts, lease = [], list[memoryview](), Lease("build", call.build)
+        caller = Caller(
+            {address: address for address in call.sources},
+            FetchStaged,
+            is_waiting=lambda: self._builds.get(call.build) is written,
+            tries=ROWS_TRIES,
+            patience=ROWS_TIMEOUT,
+            retry_for=ROWS_PATIENCE,
+        )
 
-        async def take_from(address: str, take: calls.TakeRows) -> list[bytes] | None:
-            """None if to ask again is of no use."""
-            if self._builds.get(call.build) is written:
-                with suppress(NotFound):
-                    peer = await self._host.peer(address)
-                    return await peer.call_while_alive(take, list[bytes], ROWS_TIMEOUT)
-            return None
+        async def take(reply: Fetched) -> None:
+            parts.extend(reply.data)
 
         async def gather(address: str) -> None:
-            whole, what = call.sources[address], f"take rows from {address}"
-            async with turns:
-                for start in range(0, len(whole.chunks), step):
-                    take = replace(whole, chunks=whole.chunks[start : start + step])
-                    ask = partial(take_from, address, take)
-                    if (rows := await insist(ask, what, ROWS_TRIES, ROWS_PATIENCE)) is None:
-                        failed.append(address)
-                        break
-                    parts.extend(map(memoryview, rows))
+            rows = call.sources[address]
+            wanted = Wanted(rows.part, [address], FETCHED_BYTES // PEERS_AT_ONCE)
+            try:
+                await self._host.pieces.fetcher.fetch(caller, lease, [wanted], rows, take)
+            except PiecesMissing:
+                failed.append(address)
 
         written = self._join(link, call.build)
         # In one order, every writer would call on the same peers at the same time.

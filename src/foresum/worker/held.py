@@ -19,7 +19,6 @@ from foresum.fold.state import stack
 from foresum.model.pieces import REPLY_BYTES, Fetch, Fetched, PiecesMissing, RunRows
 from foresum.pieces import LeasedPieces, PieceStore
 
-FOLDER = "held"
 MAPPED_SECONDS = 2.0
 """Every reducer reads the same files, so they stay mapped. A deleted one keeps its room so long."""
 

@@ -29,7 +29,6 @@ from foresum.model.config import Config
 from foresum.model.control import Drain
 from foresum.model.costs import QUERY_CPU, machine_seconds
 from foresum.model.groups import Delegation, Lead, Roster
-from foresum.model.lookups import FetchLookup
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.pieces import job_lease
 from foresum.model.table import BYTE_SECONDS
@@ -38,7 +37,7 @@ from foresum.scan.source import ChunkSource
 from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.loan import PackLoan
 from foresum.system import Background
-from foresum.wire import Handlers, Link, bulk, listen
+from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
 from foresum.worker import building, files, inventory
 from foresum.worker.core import Core
@@ -133,8 +132,7 @@ class Worker:
         self._core = Core(machine, config.tuning.worker)
         self._links = Links(config)
         self.pieces = WorkerPieces(folder, self.peer, self._stop_if_drained)
-        self._lookups = WorkerLookups(self, config.limits.lookup_mb)
-        self.lookups: LookupCache = self._lookups
+        self.lookups: LookupCache = WorkerLookups(self, config.limits.lookup_mb)
         self._transfers = Transfers(self)
         finished = partial(self._tell, self._core.finished)
         self._runner = Runner(self, executors, self._memory, self._is_behind, finished)
@@ -169,13 +167,12 @@ class Worker:
             **calls,
             **orders,
             Lead: self._follow,
-            FetchLookup: bulk(self._lookups.serve),
         }
         server = await listen(address, from_peers, tls)
         bound, port = server.sockets[0].getsockname()[:2]
         host = socket.getfqdn() if ipaddress.ip_address(bound).is_unspecified else host
         hello = Hello(self.name, f"{host}:{port}", self._machine, tenancy)
-        orders = {**orders, Roster: self._enrol, Delegation: self._schedule}
+        orders = {**orders, **self.pieces.handlers, Roster: self._enrol, Delegation: self._schedule}
         try:
             self._executors.fill()
             async with asyncio.TaskGroup() as group:

@@ -9,30 +9,32 @@ import asyncio
 import logging
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from time import monotonic
 from weakref import WeakValueDictionary
 
 from foresum.engine import Engine
-from foresum.model.errors import Error, NotFound
+from foresum.model.errors import Error, NotFound, Unavailable
+from foresum.model.pieces import SYNOPSES, FetchBackground, FetchShared, Piece, Replicate
 from foresum.model.synopsis import Pack
+from foresum.pieces.fetching import Caller
+from foresum.pieces.sinks import Buffer
 from foresum.synopses.samples import calls, holders
 from foresum.synopses.samples.loan import Decoded, PackLoan, UnreadablePack
+from foresum.synopses.samples.store import checked
 from foresum.system import Background
-from foresum.wire import Handlers, Link, Ping, bulk
+from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 
 PATIENCE = 5.0
 """With a holder that shows no sign of life."""
-RELAY_SECONDS = 30.0
-"""For a parent to get a pack. Two synopses may order the same holders differently, and so make a
-circle of parents."""
 LOOK_SECONDS = 5.0
 """Between looks at the disk, for packs that have vanished."""
 STOCK_SECONDS, STOCK_SECONDS_EACH = 0.2, 2e-4
 """The least time between two stocks, and for each pack in them."""
 RETRY_SECONDS = 30.0
 """After which a pack that did not fit, or could not be had, may be asked for again."""
-_fetching: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
+_fetching: WeakValueDictionary[tuple[str, str, bool], asyncio.Lock] = WeakValueDictionary()
 log = logging.getLogger(__name__)
 
 
@@ -42,11 +44,8 @@ async def ensure_packs(
     """Fetch the packs that are not here from their holders. Returns the ids not to be had."""
 
     async def fetch(pack: Pack) -> None:
-        async with _fetching.setdefault((host.name, pack.id), asyncio.Lock()):
-            if not host.packs.has(pack.id):
-                with suppress(NotFound):
-                    data = await download(host, pack, peers)
-                    await asyncio.to_thread(host.packs.keep, pack.id, data)
+        with suppress(Error):
+            await keep(host, _call_for(host, pack, peers))
 
     if lacking := [pack for pack in packs if not host.packs.has(pack.id)]:
         await asyncio.gather(*map(fetch, lacking))
@@ -54,19 +53,39 @@ async def ensure_packs(
 
 
 async def download(host: WorkerHost, pack: Pack, peers: Mapping[str, str]) -> bytes:
-    if host.packs.has(pack.id):
+    """The pack's bytes, which this worker does not keep. Raises `NotFound`."""
+    try:
+        return await _download(host, _call_for(host, pack, peers))
+    except Unavailable as error:
+        raise NotFound(f"no holder gave pack {pack.id}") from error
+
+
+async def keep(host: WorkerHost, call: Replicate) -> Piece:
+    """Carry out that call, for a pack or a block of a layout."""
+    store = host.packs
+    async with _fetching.setdefault((host.name, call.id, call.to_disk), asyncio.Lock()):
+        if not (store.path(call.id).exists() if call.to_disk else store.has(call.id)):
+            data = await _download(host, call)
+            await asyncio.to_thread(store.save_copy if call.to_disk else store.keep, call.id, data)
+    return store.piece(call.id).piece
+
+
+def _call_for(host: WorkerHost, pack: Pack, peers: Mapping[str, str]) -> Replicate:
+    sources = {name: peers[name] for name in holders.sources(pack, host.name) if name in peers}
+    relays = sources.keys() & holders.ancestors(pack, host.name)[:-1]
+    return Replicate(SYNOPSES, pack.id, sources, len(relays), to_disk=False)
+
+
+async def _download(host: WorkerHost, call: Replicate) -> bytes:
+    async def check() -> bytes:
+        return await asyncio.to_thread(lambda: checked(call.id, buffer.finish()))
+
+    if host.packs.has(call.id):
         with suppress(NotFound):
-            return bytes(await asyncio.to_thread(host.packs.fetch_bytes, pack.id))
-    relays = holders.ancestors(pack, host.name)[:-1]
-    for name in holders.sources(pack, host.name):
-        if name in peers:
-            with suppress(Error):
-                link = await host.peer(peers[name])
-                if name in relays:
-                    await link.call(Ping(), type(None), PATIENCE)
-                    await link.call(calls.RelayPack(pack, dict(peers)), type(None), RELAY_SECONDS)
-                return await link.call_while_alive(calls.GetPack(pack.id), bytes, PATIENCE)
-    raise NotFound(f"no holder gave pack {pack.id}")
+            return bytes(await asyncio.to_thread(host.packs.fetch_bytes, call.id))
+    kind, buffer = FetchBackground if call.to_disk else FetchShared, Buffer()
+    caller = Caller(call.holders, kind, tries=1, patience=PATIENCE)
+    return await host.pieces.fetch_whole(caller, call, buffer.take, check)
 
 
 def _warm(_: Engine, loan: PackLoan, pack: Pack, room: int) -> Decoded:
@@ -87,9 +106,9 @@ class Holder:
         """The first version of the stock in which each pack was no longer guarded."""
         self._stock = calls.Stock(0, set(), set(), set(), set(), set())
         self._looked_at, self._changes = 0.0, -1
+        host.pieces.server.openers["synopses"] = lambda _, id: host.packs.piece(id)
+        host.pieces.keepers["synopses"] = partial(keep, host)
         self.handlers: Handlers = {
-            calls.GetPack: bulk(self._get_pack),
-            calls.RelayPack: self._relay,
             calls.TakeStock: self._take_stock,
             calls.Remove: self._remove,
         }
@@ -103,12 +122,6 @@ class Holder:
         ids = self._guarded.pop(build, set())
         self._released |= dict.fromkeys(ids, self._stock.version + 1)
         self._changes = -1
-
-    async def _get_pack(self, _: Link, call: calls.GetPack) -> memoryview:
-        return await asyncio.to_thread(self._store.fetch_bytes, call.id)
-
-    async def _relay(self, _: Link, call: calls.RelayPack) -> None:
-        await asyncio.shield(ensure_packs(self._host, [call.pack], call.peers))
 
     async def hold(self, call: calls.Hold) -> None:
         """The fewer rows a pack has for a chunk, the more jobs read it. So those go first."""

@@ -4,14 +4,16 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
-from foresum.model.errors import NotFound, Unavailable
+from foresum.model.errors import Error, NotFound, Unavailable
 from foresum.model.pieces import (
     FETCHES,
     Fetch,
     FetchBackground,
     Fetched,
     Lease,
+    LeaseKind,
     ListPieces,
     Parts,
     Piece,
@@ -21,13 +23,21 @@ from foresum.model.pieces import (
     RunRows,
 )
 from foresum.pieces import PieceStore
-from foresum.pieces.fetching import Caller, Fetcher, Wanted
+from foresum.pieces.fetching import Caller, Fetcher, Sink, Wanted
 from foresum.pieces.leases import JobLeases
 from foresum.pieces.serving import PieceServer
 from foresum.pieces.sinks import Copy
-from foresum.wire import Handlers, Link, bulk
+from foresum.wire import Handlers, Link, Ping, bulk
 from foresum.worker.held import HeldRuns
 from foresum.worker.yielding import RightOfWay
+
+T = TypeVar("T")
+
+FIRST_REPLY_BYTES = 1 << 20
+"""A holder that never answers keeps only so much room from the fetches of others."""
+RELAY_SECONDS = 30.0
+"""A parent has so long to get a piece. Two synopses may order the same holders differently, and so
+make a circle of parents."""
 
 
 class WorkerPieces:
@@ -43,35 +53,66 @@ class WorkerPieces:
         self.right_of_way = RightOfWay()
         self.fetcher = Fetcher(dial, self.right_of_way.give_way)
         self.leases = JobLeases(self._delete)
-        self._on_release = on_release
+        self._dial, self._on_release = dial, on_release
+        self.keepers: dict[LeaseKind, Callable[[Replicate], Awaitable[Piece]]] = {}
+        """These carry out a `Replicate` of the pieces that lie outside the store's folders."""
         self.handlers: Handlers = {
             **dict.fromkeys(FETCHES, bulk(self._serve)),
             ListPieces: self._list,
             Release: self._release,
-            Replicate: lambda _, call: self.replicate(call),
+            Replicate: lambda _, call: self.keepers.get(call.lease.kind, self.replicate)(call),
         }
 
     async def replicate(
         self, call: Replicate, is_sound: Callable[[Path], bool] = lambda _: True
     ) -> Piece:
         """Carry out that call. `is_sound` checks the new file, in a thread, before its commit."""
-        pieces, unreached = self.store.of(call.lease), list[str]()
+
+        async def commit() -> Piece:
+            if not await asyncio.to_thread(is_sound, draft.path):
+                raise NotFound(f"a copy of piece {call.id} is damaged")
+            return await asyncio.to_thread(draft.commit, call.id, copy.label)
+
+        pieces, caller = self.store.of(call.lease), Caller(call.holders, FetchBackground)
         with suppress(PiecesMissing):
             return pieces.open(call.id).piece
-        caller = Caller(call.holders, FetchBackground)
-        for name in call.holders:
-            with pieces.draft() as draft:
-                copy, wanted = Copy(draft), [Wanted(call.id, [name])]
-                try:
-                    await self.fetcher.fetch(caller, call.lease, wanted, Parts(), copy.take)
-                except PiecesMissing as missing:
-                    unreached += missing.unreached
-                    continue
-                if await asyncio.to_thread(is_sound, draft.path):
-                    return await asyncio.to_thread(draft.commit, call.id, copy.label)
+        with pieces.draft() as draft:
+            return await self.fetch_whole(caller, call, (copy := Copy(draft)).take, commit)
+
+    async def fetch_whole(
+        self, caller: Caller, call: Replicate, sink: Sink, finish: Callable[[], Awaitable[T]]
+    ) -> T:
+        """Give `sink` the piece from each holder in turn, until `finish` accepts it.
+
+        `finish` raises `NotFound` for a damaged copy. This raises as that call does.
+        """
+        unreached = list[str]()
+        for place, name in enumerate(call.holders):
+            if place < call.relays and not await self._relay(caller, call, place):
+                unreached.append(name)
+                continue
+            try:
+                wanted = [Wanted(call.id, [name], FIRST_REPLY_BYTES)]
+                await self.fetcher.fetch(caller, call.lease, wanted, Parts(), sink)
+            except PiecesMissing as missing:
+                unreached += missing.unreached
+                continue
+            with suppress(NotFound):
+                return await finish()
         if unreached:
-            raise Unavailable(f"cannot reach {', '.join(unreached)} for piece {call.id}")
+            raise Unavailable(f"cannot get piece {call.id} from {', '.join(unreached)}")
         raise NotFound(f"no holder has a sound copy of piece {call.id}")
+
+    async def _relay(self, caller: Caller, call: Replicate, place: int) -> bool:
+        """Have the holder at that place get the piece. Returns whether it did."""
+        (_, address), *later = list(call.holders.items())[place:]
+        ask = Replicate(call.lease, call.id, dict(later), call.relays - place - 1, to_disk=False)
+        with suppress(Error):
+            link = await self._dial(address)
+            await link.call(Ping(), type(None), caller.patience)
+            await link.call(ask, Piece, RELAY_SECONDS)
+            return True
+        return False
 
     async def _serve(self, _: Link, request: Fetch) -> Fetched:
         await self.right_of_way.give_way(type(request))

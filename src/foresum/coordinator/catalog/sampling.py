@@ -30,6 +30,7 @@ from foresum.coordinator.workers import Worker, Workers
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
 from foresum.model.layout import TreeLayout
+from foresum.model.pieces import StagedRows
 from foresum.model.synopsis import Choice, Lesson, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table
 from foresum.synopses.bundles import Bundler
@@ -349,12 +350,10 @@ class _Pool:
         rates = rates_of(source, order) if isinstance(source, Recipe) else None
         view = None if isinstance(source, Recipe) else source[order.part]
         sources = {
-            address: calls.TakeRows(self._id, ChunkSet(chunks), order.part, order.layer, rates)
+            address: StagedRows(ChunkSet(chunks), order.part, order.layer, rates)
             for address, chunks in staged_at.items()
         }
-        ask = calls.WritePack(
-            self._id, self._table.layout, order.id, sources, view, bool(self._bundler)
-        )
+        ask = calls.WritePack(self._id, self._table.layout, order.id, sources, view)
         reply = await self._crew.call(worker, ask, calls.Written)
         if reply.failed:
             log.warning("%d workers gave no rows for a pack", len(reply.failed))

@@ -3,8 +3,8 @@
 import pyarrow as pa
 from msgspec import Struct
 
-from foresum.model.codec import ChunkSet
 from foresum.model.layout import TreeLayout
+from foresum.model.pieces import StagedRows
 from foresum.model.synopsis import Choice, Lesson, Pack, Recipe, View
 from foresum.model.table import Chunk, Layout
 
@@ -103,27 +103,15 @@ class WriteBlock(Struct, frozen=True):
     tree: TreeLayout
 
 
-class TakeRows(Struct, frozen=True):
-    """From a peer. Reply: the staged rows, compressed. A sample's have priorities in `rates`."""
-
-    build: str
-    chunks: ChunkSet
-    part: str
-    layer: int
-    rates: tuple[float, float] | None
-
-
 class WritePack(Struct, frozen=True):
     """Gather rows from peers, and keep them on disk as a pack. Reply: `Written`."""
 
     build: str
     layout: Layout
     id: str
-    sources: dict[str, TakeRows]
+    sources: dict[str, StagedRows]
     """By the peer's address."""
     view: View | None = None
-    are_bundled: bool = False
-    """If so, rows are taken for many more chunks at a time."""
 
 
 class MergePacks(Struct, frozen=True):
@@ -162,19 +150,6 @@ class EndBuild(Struct, frozen=True):
     """Remove what the build left here, but for the packs to `Keep`. So does a closing link."""
 
     build: str
-
-
-class GetPack(Struct, frozen=True):
-    """From a peer. Reply: the pack's bytes."""
-
-    id: str
-
-
-class RelayPack(Struct, frozen=True):
-    """From a peer that is about to get this pack: fetch it, if it is not here."""
-
-    pack: Pack
-    peers: dict[str, str]
 
 
 class Hold(Struct, frozen=True):

@@ -10,23 +10,28 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import closing
 from functools import partial
-from itertools import accumulate, pairwise
+from itertools import accumulate, islice, pairwise
 from pathlib import Path
+from typing import Any
 from uuid import uuid4
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
+from foresum.model.codec import ChunkSet
 from foresum.model.errors import NotFound
+from foresum.model.pieces import REPLY_BYTES, Fetch, Fetched, StagedRows
 from foresum.model.sealing import Sealer, read_sealed, seal
 from foresum.model.synopsis import Recipe
-from foresum.synopses.samples.calls import TakeRows
 from foresum.synopses.samples.draw import SAMPLES, between, is_between
 from foresum.system import drafted
 
 BAND_EDGES = np.array([0, 1 / 128, 1 / 32, 1 / 8, 1 / 4, 1 / 2, 1])
 """As shares of the rate that was drawn at."""
+FILES_AT_ONCE = 64
+"""A worker may have thousands for one pack, which are too many for one reply's time."""
 BANDS = b"foresum.bands"
 OPTIONS = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
 VIEW_OPTIONS = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
@@ -96,8 +101,9 @@ class Staging:
             with drafted(self._view_path(build, chunk, name, layer)) as draft:
                 draft.write_bytes((data := _packed(rows)) + seal(data))
 
-    def take(self, take: TakeRows, bundles: Mapping[int, str] = {}) -> list[bytes]:
-        """For `unpack`. `bundles` names that of each chunk which was staged in one."""
+    def read(self, request: Fetch, take: StagedRows, bundles: Mapping[int, str] = {}) -> Fetched:
+        """The data are for `unpack`. `bundles` names that of each chunk which was staged in one."""
+        build = request.lease.owner
         files = defaultdict[int | str, list[int]](list)
         for chunk in take.chunks:
             files[bundles.get(chunk, chunk)].append(chunk)
@@ -108,36 +114,47 @@ class Staging:
             return rows.filter(pc.is_in(rows["_chunk"], pa.array(files[file], pa.uint32())))
 
         def of_view(file: int | str) -> bytes:
-            data = bytes(read_sealed(self._view_path(take.build, file, take.part, take.layer)))
+            data = bytes(read_sealed(self._view_path(build, file, take.part, take.layer)))
             if isinstance(file, int):
                 return data
             wanted = own(file, rows := unpack(data))
             return data if len(wanted) == len(rows) else _packed(wanted)
 
+        taken, room, left = list[Any](), min(request.limit, REPLY_BYTES), take.chunks
         try:
-            if take.rates is None:
-                return list(map(of_view, files))
-            tables = (own(file, self._take(take, file, take.rates)) for file in files)
-            return [_packed(pa.concat_tables(tables).combine_chunks())]
-        except (OSError, pa.ArrowInvalid) as error:
-            raise NotFound(f"a chunk is not staged here: {error}") from error
+            for file in islice(files, FILES_AT_ONCE):
+                if take.rates is None:
+                    taken.append(memoryview(of_view(file)))
+                else:
+                    taken.append(own(file, self._take(build, take.part, file, take.rates)))
+                left -= ChunkSet(files[file])
+                if (room := room - taken[-1].nbytes) <= 0:
+                    break
+        except (OSError, pa.ArrowInvalid):
+            return Fetched([], missing=request.ids)
+        if take.rates is not None:
+            taken = [memoryview(_packed(pa.concat_tables(taken).combine_chunks()))]
+        rest = Fetch(request.lease, request.ids, replace(take, chunks=left)) if left else None
+        return Fetched(taken, rest=rest)
 
     def _view_path(self, build: str, chunk: int | str, name: str, layer: int) -> Path:
         if not name.isalnum():
             raise NotFound(f"{name!r} is no view's name")
         return self._path(build) / f"{chunk}-{name}-{layer}"
 
-    def _take(self, take: TakeRows, chunk: int | str, rates: tuple[float, float]) -> pa.Table:
-        with pa.BufferReader(read_sealed(self._path(take.build) / str(chunk))) as file:
+    def _take(
+        self, build: str, part: str, chunk: int | str, rates: tuple[float, float]
+    ) -> pa.Table:
+        with pa.BufferReader(read_sealed(self._path(build) / str(chunk))) as file:
             reader = pa.ipc.open_file(file, options=READING)
             batches = [
                 reader.get_batch(number)
                 for number, (sample, low, high) in enumerate(
                     json.loads(reader.schema.metadata[BANDS])
                 )
-                if sample == take.part and low < rates[1] and rates[0] < high
+                if sample == part and low < rates[1] and rates[0] < high
             ]
-        rows = between(pa.Table.from_batches(batches, reader.schema), take.part, *rates)
+        rows = between(pa.Table.from_batches(batches, reader.schema), part, *rates)
         return rows.sort_by("_place").drop_columns("_place").replace_schema_metadata()
 
     def _path(self, build: str) -> Path:

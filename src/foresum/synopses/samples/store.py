@@ -7,6 +7,7 @@ Both are in shared memory, and are read by way of a `PackLoan`. Any thread may c
 
 import os
 import threading
+import zlib
 from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -15,16 +16,33 @@ from typing import Any
 
 from foresum.engine import Engine
 from foresum.executors import Shared
-from foresum.model.errors import NotFound
+from foresum.model.errors import DiskFull, NotFound
+from foresum.model.layout import PREFIX
+from foresum.model.pieces import Piece, PiecesMissing
 from foresum.model.rows import Rows
 from foresum.model.synopsis import Pack
+from foresum.pieces.extents import mapped
+from foresum.pieces.room import require_room
+from foresum.pieces.serving import PlainPiece
 from foresum.synopses.samples.loan import Decoded, Outline, PackLoan, UnreadablePack, load, with_own
-from foresum.synopses.samples.packfile import PackFile, filed
+from foresum.synopses.samples.packfile import PackFile, filed, unfiled
 from foresum.system import DRAFT, drafted
 
 SUFFIX = ".pack"
+END_BYTES = 16
+"""A pack has its checksum within so many bytes of its start, and a block of its end."""
 MOST_COLUMNS = 8192
 """That are kept decoded. Each takes a file descriptor."""
+
+
+def checked(pack_id: str, stored: bytes) -> bytes:
+    """What to keep of the bytes that a holder has served. Raises `NotFound` if they are damaged.
+
+    A block of a layout is checked a page at a time, whenever it is read.
+    """
+    if not pack_id.startswith(PREFIX):
+        PackFile(stored := unfiled(pack_id, stored))
+    return stored
 
 
 class _Cache:
@@ -103,6 +121,30 @@ class PackStore:
         with self._removing_if_unreadable():
             return load(pack_id, self._source(pack_id))[0]
 
+    def piece(self, pack_id: str) -> PlainPiece:
+        """A pack or a block as it lies here, to serve. A damaged pack is removed instead."""
+
+        def read(start: int, end: int) -> memoryview:
+            try:
+                if not (start or pack_id.startswith(PREFIX)):
+                    self.fetch_bytes(pack_id)
+            except NotFound as error:
+                raise PiecesMissing(str(error), [pack_id]) from error
+            return data[start:end]
+
+        source = self._source(pack_id)
+        data = source.data if isinstance(source, Shared) else mapped(source, pack_id)
+        ends = zlib.crc32(data[:END_BYTES], zlib.crc32(data[-END_BYTES:]))
+        return PlainPiece(Piece(pack_id, len(data), ends), read)
+
+    def save_copy(self, pack_id: str, data: bytes) -> None:
+        """As `save`, for a `checked` pack or block of another worker's. Raises `DiskFull`."""
+        try:
+            require_room(self._folder.parent, len(data))
+            self.save(pack_id, data)
+        except OSError as error:
+            raise DiskFull(f"a worker cannot store a pack: {error}") from error
+
     def keep(self, pack_id: str, data: bytes | memoryview) -> None:
         """Hold a pack in memory. Raises `NotFound` if the bytes are damaged."""
         file, kept = PackFile(data), Shared.of(data)
@@ -116,7 +158,7 @@ class PackStore:
         """Hold a pack on disk. It is not synced: a torn one fails its checksum and is rebuilt."""
         self._folder.mkdir(exist_ok=True)
         with drafted(self.path(pack_id)) as draft:
-            draft.write_bytes(filed(pack_id, data))
+            draft.write_bytes(data if pack_id.startswith(PREFIX) else filed(pack_id, data))
         self.register(pack_id)
 
     def register(self, pack_id: str) -> None:

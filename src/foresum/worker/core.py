@@ -54,6 +54,7 @@ class Core:
     def disconnect(self, origin: int, now: float) -> list[Instruction]:
         self._time.advance(now)
         self._tasks.disconnect(origin)
+        self._time.read_meter(origin)
         return self.tick(now)
 
     def knows(self, job: str) -> bool:
@@ -128,6 +129,9 @@ class Core:
 
     def urgent_backlog(self) -> float:
         return self._queue.urgent_backlog()
+
+    def read_meter(self, origin: int) -> dict[str, float]:
+        return self._time.read_meter(origin)
 
     def users(self) -> int:
         return self._queue.users()

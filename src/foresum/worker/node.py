@@ -270,7 +270,7 @@ class Worker:
 
         origin = id(link)
         is_busy = partial(self._core.has_work, origin)
-        self._reporters[origin] = Reporter(link, self._build_report, is_busy)
+        self._reporters[origin] = Reporter(link, partial(self._build_report, origin), is_busy)
         link.closed.add_done_callback(part)
 
     def _enrol(self, planner: Link, roster: Roster) -> None:
@@ -306,11 +306,10 @@ class Worker:
         reporter = self._reporters.get(job.origin)
         return reporter is not None and reporter.is_behind(job.name)
 
-    def _build_report(self, outcomes: list[Any]) -> Report:
+    def _build_report(self, origin: int, outcomes: list[Any]) -> Report:
         core = self._core
-        return Report(
-            outcomes, *core.backlogs(), self._draining, core.urgent_backlog(), core.users()
-        )
+        load = *core.backlogs(), self._draining, core.urgent_backlog(), core.users()
+        return Report(outcomes, *load, core.read_meter(origin))
 
     def _tell(self, event: Callable[..., list[Instruction]], *details: object) -> None:
         now = time.monotonic()

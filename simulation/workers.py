@@ -12,7 +12,7 @@ from foresum.model import pieces
 from foresum.model.codec import encode
 from foresum.model.config import Config
 from foresum.model.errors import ChunkError, Unavailable
-from foresum.model.exchange import FindOutputs, RunFragment
+from foresum.model.exchange import FragmentTask
 from foresum.model.labels import RunLabel
 from foresum.model.machine import MachineClass
 from foresum.model.pieces import Fetch, Lease, Piece, PiecesMissing, RunRows, job_lease
@@ -260,7 +260,7 @@ class Runner:
         return made
 
     def _send_or_hold(self, work: Work, made: Any) -> Product:
-        assert not isinstance(work.task, RunFragment | FindOutputs)
+        assert not isinstance(work.task, FragmentTask)
         load, most = self._load, work.task.inline_rows
         if not isinstance(made, Run):
             return made if weight(made) <= most else load.hold_table(made, self._node.name)

@@ -37,6 +37,8 @@ class ChunkError(TableError):
         super().__init__(message)
         self.chunk = chunk
         """The chunk's id. It does not cross a link."""
+        self.version = ""
+        """Names the chunk's table version, where a job reads several. Nor does this cross."""
 
 
 class FarTimes(TableError):

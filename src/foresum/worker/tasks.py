@@ -16,7 +16,7 @@ from math import inf
 from foresum.fold import Partition
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import ChunkError
-from foresum.model.exchange import RunFragment
+from foresum.model.exchange import CopyOutput, RunFragment
 from foresum.model.machine import MachineClass
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk, bulk
@@ -212,7 +212,7 @@ class Tasks:
                 work.most_chunks = 1
         if kind.fetches_runs:
             self._folds[work] = None
-        elif kind.packs(task) or job.brief.lookups:
+        elif kind.packs(task) or job.brief.lookups or isinstance(task, CopyOutput):
             self._prepare(work)
         else:
             work.state = "queued"

@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 from foresum.fold import Extent
 from foresum.model.control import PagePlace, PutPage
 from foresum.model.errors import Fenced, Unavailable
-from foresum.model.exchange import ExchangeRead, RunFragment, Source
+from foresum.model.exchange import CopyOutput, ExchangeRead, RunFragment, Source
 from foresum.model.pieces import Parts, PiecesMissing, RunRows, Selection, job_lease
 from foresum.model.sealing import read_sealed
 from foresum.model.snapshot import Page
@@ -59,6 +59,8 @@ class Transfers:
     async def prepare(self, work: Work) -> Inputs:
         if isinstance(task := work.task, RunFragment):
             return await self._prepare_fragment(work, task)
+        if isinstance(task, CopyOutput):
+            await self._keep_copy(work, task.source)
         if packs := kind_of(task).packs(task):
             lacking = await ensure_packs(self._host, packs, work.peers)
             if lacking:
@@ -121,7 +123,7 @@ class Transfers:
 
     async def _prepare_fragment(self, work: Work, task: RunFragment) -> Inputs:
         async def fetch(read: ExchangeRead) -> None:
-            wanted = [Wanted(each.id, [each.holder], each.size) for each in read.sources]
+            wanted = [Wanted(each.id, each.holders, each.size) for each in read.sources]
             for part in await self.fetch_parts(work, wanted, Parts(read.first, read.end), inputs):
                 inputs.parts[read.relation, part.piece.id] = part
 
@@ -139,7 +141,7 @@ class Transfers:
             if work.state != "preparing" or pieces.path(source.id).exists():
                 return
             with pieces.draft() as draft:
-                copy, wanted = Copy(draft), [Wanted(source.id, [source.holder], source.size)]
+                copy, wanted = Copy(draft), [Wanted(source.id, source.holders, source.size)]
                 fetcher = self._host.pieces.fetcher
                 await fetcher.fetch(caller_of(work), lease, wanted, Parts(), copy.take)
                 await asyncio.to_thread(draft.commit, source.id, copy.label)

@@ -1,7 +1,5 @@
 """What a purge used to miss, or wait on for ever."""
 
-import os
-
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -241,7 +239,7 @@ def test_a_forgotten_worker_holds_up_no_purge_and_brings_back_no_file(cluster, d
     _, up, down = cluster.nodes
     for node in up, down:
         put(node.folder / "chunks/both/a.parquet", OTHERS)
-        old = put(node.folder / "chunks/both/b.parquet", ["gone"])
+        put(node.folder / "chunks/both/b.parquet", ["gone"])
     table, count = db.add_table("both_", "workers:both").wait(), "SELECT count(*) FROM both_"
     stop(db, down)
     (up.folder / "chunks/both/b.parquet").unlink()
@@ -255,5 +253,4 @@ def test_a_forgotten_worker_holds_up_no_purge_and_brings_back_no_file(cluster, d
     with pytest.raises(foresum.TableError, match="purged"):
         table.refresh()
     assert db.submit(count).result()[0][0].as_py() == len(OTHERS)
-    os.utime(old)
-    assert table.refresh().info.rows == len(OTHERS) + 1
+    assert table.refresh(accept_erased=True).info.rows == len(OTHERS) + 1

@@ -108,7 +108,7 @@ def test_its_copy_has_the_size_of_the_rewritten_one(pair):
     pair.table.refresh(forget_absent=True)
     purge(pair.db, pair.name)
     pair.start()
-    pair.table.refresh()
+    pair.check()
     rewritten.unlink()
     pair.check()
 
@@ -280,7 +280,7 @@ def spread(cluster, db, name):
     """Each worker has a file of its own in each of two folders. Gives the table's last folder."""
     for node in cluster.nodes[1:]:
         for part in "both", node.name:
-            file = put(node.folder / f"chunks/{name}/{part}/{node.name}.parquet", ["kept"])
+            file = put(node.folder / f"chunks/{name}/{part}/{node.name}.parquet", [part])
     db.add_table(name, f"workers:{name}").wait()
     return file.parent
 
@@ -395,5 +395,5 @@ def test_a_corrected_file_in_a_swapped_folder_is_counted_after_a_drop_and_a_purg
     with pytest.raises(foresum.TableError, match=r"b\.parquet on worker-1 .* purged"):
         table.refresh()
     assert db.table(name).info.rows == 1
-    (second / "b.parquet").touch()
+    assert table.refresh(accept_erased=True).info.rows == 3
     assert table.refresh().info.rows == 3

@@ -14,7 +14,6 @@ from faults.inject import paused
 from foresum.blobs.local import BlobReader
 from foresum.model.table import Table
 from foresum.model.versions import load
-from foresum.tables.mounts import MOUNTED, CheckFolders, check_folders
 from tests.tables.disks import unmount
 from tests.tables.rig import PLAIN, write
 from tests.tables.test_freshness import answer
@@ -224,7 +223,7 @@ def test_a_restored_copy_is_set_aside_until_it_is_proved_the_same(cluster, db, n
     witness, restored = (node.folder / "chunks" / name / "a.parquet" for node in cluster.nodes[1:])
     for path in (witness, restored):
         write(path, {"x": np.arange(1_500_000)}, **PLAIN)
-    db.add_table(name, f"workers:{name}", samples=False)
+    db.add_table(name, f"workers:{name}", samples=False, copies=1)
     restored.unlink()
     eventually(lambda: holders() == 1)
     with paused(cluster.nodes[1].pids[:1]):  # so that the witness's hash comes too late
@@ -234,17 +233,6 @@ def test_a_restored_copy_is_set_aside_until_it_is_proved_the_same(cluster, db, n
     resumed = time.time()
     eventually(is_checked)
     eventually(lambda: holders() == 2)
-
-
-def test_a_mount_point_that_has_gone_altogether_is_no_deletion(tmp_path):
-    put(tmp_path, 0)
-    noted = check_folders(CheckFolders(["day=0", "/proc"], [], {}), tmp_path).identities
-    assert "/proc" + MOUNTED in noted and "day=0" + MOUNTED not in noted
-    order = CheckFolders(["day=0"], ["disk/day=1", "day=2"], noted | {"disk" + MOUNTED: 1})
-    for _ in range(2):
-        found = check_folders(order, tmp_path)
-        assert found.unmounted == {"disk/day=1": "disk"}
-        order = CheckFolders(order.holding, order.emptied, found.identities)
 
 
 def test_options_change_in_place(cluster, db, name, tmp_path):

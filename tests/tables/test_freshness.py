@@ -84,7 +84,7 @@ def test_an_empty_mount_point_keeps_its_files_until_they_are_forgotten(
     unmount(shared_cluster, mount, tmp_path / "away")
     for files in (3, 4):
         write(tmp_path / f"logs/a/day=1/{files}.parquet", {"x": [1]})
-        with pytest.raises(TableError, match="logs/b is empty"):
+        with pytest.raises(TableError, match="logs/b, which is empty"):
             table.refresh()
         assert db.table(name).info.chunks == files
     (tmp_path / "away").rename(mount)

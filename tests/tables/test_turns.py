@@ -11,14 +11,13 @@ from msgspec.structs import replace
 from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog import attempts, pausing, receipts
 from foresum.coordinator.catalog.attempts import CATCH_UP_SECONDS
-from foresum.coordinator.catalog.barring import Past
 from foresum.coordinator.catalog.receipts import Call, Receipt
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.changing import assume_waiting
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Change, Mirror, SqliteLedger
 from foresum.model.access import Caller
-from foresum.model.api import NewTable
+from foresum.model.api import NO_WAIVER, NewTable
 from foresum.model.codec import encode
 from foresum.model.config import Config, Member
 from foresum.model.entry import Entry, key_of
@@ -83,9 +82,6 @@ async def test_a_refresh_during_every_survey_starves_no_add(tmp_path, names_revi
             surveys.append(blank)
             return replace(blank, rows=7)
 
-        async def past(*_):
-            return Past()
-
         async def add():
             since = mirror.revision if names_revision else None
             attempt = catalog.attempt(
@@ -93,7 +89,7 @@ async def test_a_refresh_during_every_survey_starves_no_add(tmp_path, names_revi
             )
             return await catalog.add(attempt, "t", NewTable(str(tmp_path)), ROOT)
 
-        catalog.refresher = SimpleNamespace(first_version=first_version, past=past)
+        catalog.refresher.first_version = first_version
         catalog._workers.live["w"] = None
         if names_revision:
             with pytest.raises(Fenced):
@@ -114,15 +110,12 @@ async def test_refreshes_with_no_gap_starve_no_replace_of_the_same_source(tmp_pa
             followed.append(old and old.rows)
 
         async def survey(entry, *_):
-            asked.append(asyncio.create_task(other._refresh(None, "t", False)))
+            asked.append(asyncio.create_task(other._refresh(None, "t", NO_WAIVER)))
             await asyncio.wait(asked[-1:], timeout=0.3)  # in vain, if it is kept back
             return replace(entry, rows=7)
 
-        async def past(*_):
-            return Past()
-
         await refresh()
-        catalog.refresher = SimpleNamespace(first_version=survey, caught_up=survey, past=past)
+        catalog.refresher.first_version = catalog.refresher.caught_up = survey
         other.refresher = SimpleNamespace(refresh=refresh)
         catalog._workers.live["w"] = None
         attempt = catalog.attempt(Call("add", "t", arrived=time.monotonic()), assume_waiting)

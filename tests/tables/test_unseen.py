@@ -4,19 +4,13 @@ import errno
 import os
 import secrets
 import shutil
-from types import SimpleNamespace
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog import mounting
-from foresum.coordinator.catalog.looking import Looks
-from foresum.model.entry import Places
 from foresum.model.errors import ChunkError, TableError
-from foresum.tables import SHARED, Listed, list_files, listing, settle, storage
-from foresum.tables.mounts import CheckFolders, check_folders
+from foresum.tables import list_files, listing, settle, storage
 from tests.tables.rig import add, ask, write
 from tests.tables.test_freshness import answer
 from tests.waiting import eventually
@@ -93,59 +87,6 @@ def test_a_file_that_was_checked_in_the_middle_of_a_write_can_then_be_read(
         with pytest.raises(ChunkError, match="has changed"):
             ask(engine, table, "SELECT x FROM t")
     assert ask(engine, table, "SELECT x FROM t") == [(1,)]
-
-
-class Machines:
-    """Workers that each see a shared source in a folder of their own. `a` lacks a mount."""
-
-    def __init__(self, folder):
-        for worker in "abc":
-            (folder / worker / "logs/disk").mkdir(parents=True)
-        for worker in "bc":
-            write(folder / worker / "logs/disk/1.parquet", {"x": [1]})
-        self.workers = self
-        self.live = {worker: self._worker(folder / worker) for worker in "bca"}
-        seen = SimpleNamespace(deleted=[], bare=["logs/disk"])
-        self.looks = Looks({SHARED: seen}, {}, {}, {SHARED: "a"})
-
-    def _worker(self, folder):
-        async def call(order, *_):
-            return check_folders(order, folder)
-
-        return SimpleNamespace(link=SimpleNamespace(call=call))
-
-
-async def test_the_worker_that_listed_a_folder_says_whether_it_is_mounted(tmp_path):
-    machines, held = Machines(tmp_path), {SHARED: [Listed("logs/disk/1.parquet", 1, 1)]}
-    facts = machines.looks, {SHARED: []}, held, Places()
-    found = await mounting.check_folders(machines, "/logs", *facts)
-    assert found[SHARED].unmounted == {"logs/disk": "logs/disk"}
-
-
-async def test_a_table_is_not_added_by_a_worker_that_lacks_a_mount(tmp_path):
-    machines = Machines(tmp_path)
-    with pytest.raises(TableError, match=r"logs/disk has files on ., but is empty on a"):
-        await mounting.refuse_unmounted(machines, "/logs", machines.looks)
-
-
-def test_a_mount_that_was_away_only_for_its_listing_is_no_deletion(tmp_path):
-    write(tmp_path / "disk/a.parquet", {"x": [1]})
-    noted = check_folders(CheckFolders(["disk"], [], {}), tmp_path).identities
-    order = CheckFolders([], ["disk"], noted, {"disk": "disk/a.parquet"})
-    assert check_folders(order, tmp_path).unmounted
-
-
-@pytest.mark.parametrize("folder", ["disk", "disk=1"])
-def test_nor_is_one_whose_mount_point_is_written_to(tmp_path, monkeypatch, folder):
-    write(tmp_path / folder / "old/a.parquet", {"x": [1]})
-    with monkeypatch.context() as patch:
-        mounts = [SimpleNamespace(mountpoint=str(tmp_path / folder))]
-        patch.setattr(psutil, "disk_partitions", lambda **_: mounts)
-        noted = check_folders(CheckFolders([f"{folder}/old"], [], {}), tmp_path).identities
-    (tmp_path / folder).rename(tmp_path / "away")
-    write(tmp_path / folder / "new/a.parquet", {"x": [1]})
-    order = CheckFolders([f"{folder}/new"], [f"{folder}/old"], noted)
-    assert check_folders(order, tmp_path).unmounted == {f"{folder}/old": folder}
 
 
 @pytest.mark.parametrize("folder", ["day=2", "monday"])
@@ -240,19 +181,6 @@ def test_a_file_that_was_left_out_is_not_forgotten_with_its_worker(cluster, db, 
     put(first / "c.parquet", x=[2])
     eventually(lambda: db.table(name).info.chunks == 2)
     assert "b.parquet" in answer(db, f"SELECT sum(x) FROM {name}")[1]
-
-
-@pytest.mark.parametrize("inside", ["disk", "disk/day=1"])
-def test_a_mount_that_goes_just_after_its_listing_is_not_taken_for_deleted(tmp_path, inside):
-    """Its folders are asked about a moment later, and must not be noted as they then are."""
-    put(tmp_path / inside / "a.parquet", x=[1])
-    held = {inside: f"{inside}/a.parquet"}
-    noted = check_folders(CheckFolders([inside], [], {}, held), tmp_path).identities
-    (tmp_path / "disk").rename(tmp_path / "away")
-    (tmp_path / "disk").mkdir()
-    noted = check_folders(CheckFolders([inside], [], noted, held), tmp_path).identities
-    found = check_folders(CheckFolders([], [inside], noted, held), tmp_path)
-    assert found.unmounted == {inside: "disk"}
 
 
 def test_a_damaged_file_fails_its_job_while_another_holder_is_down(cluster, db, name):

@@ -41,6 +41,7 @@ from foresum.model.config import Limits
 from foresum.model.entry import FENCE, Entry
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.job import Job
+from foresum.model.purge import HISTORIES, History
 from foresum.model.versions import Root, is_root
 
 TICK = 1.0
@@ -60,6 +61,8 @@ def blobs_named(key: str, value: bytes) -> list[str]:
         names = decode(value, Job).blobs
     elif key.startswith(entries.TABLES):
         names = decode(value, Entry).blobs
+    elif key.startswith(HISTORIES):
+        names = decode(value, History).blobs
     elif key.startswith(SEALED):
         names = [decode(value, Segment).blob]
     return [name for name in names if name]

@@ -18,6 +18,7 @@ KEEPALIVE_SECONDS = 1.0
 USER_HEADER = "Foresum-User"
 KEY_HEADER = "Idempotency-Key"
 SINCE_HEADER = "Foresum-Since"
+Copies = Annotated[int, Meta(ge=1, le=16)]
 
 
 class Failure(Struct, frozen=True):
@@ -102,6 +103,23 @@ class NewTable(Struct, frozen=True):
     """Whether it keeps its version until it is refreshed, rather than following its source."""
     private: bool | None = None
     """Unless it is stated, a new table is shared, and one that is replaced stays as it was."""
+    copies: Copies | None = None
+    """How many live copies of each file the workers keep. By default, as many as it has had."""
+    accept_erased: bool = False
+
+
+class Waiver(Struct, frozen=True):
+    """What an operator lets one refresh do, which no table does by itself."""
+
+    forget_absent: bool = False
+    """Give up the files that only absent workers hold, and those that went with a disk."""
+    accept_erased: bool = False
+    """Count the files that are there now though a purge has erased or barred them."""
+    remove: str = ""
+    """A glob. Remove the files that match it, if only the pool's own copies of them are left."""
+
+
+NO_WAIVER = Waiver()
 
 
 class TableOptions(Struct, frozen=True, omit_defaults=True):
@@ -113,6 +131,7 @@ class TableOptions(Struct, frozen=True, omit_defaults=True):
     private: bool | None = None
     refresh_every: Annotated[float, Meta(ge=0)] | None = None
     """Seconds, or 0 for no timer."""
+    copies: Copies | None = None
 
 
 class TableInfo(Struct, frozen=True):

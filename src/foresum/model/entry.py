@@ -48,13 +48,12 @@ class Places(Struct, frozen=True):
     """By holder, the paths at which the table differs from that listing."""
     proving: list[str] = []
     """Those of them where a new copy looks the same as the table's, and is still being hashed."""
+    lost: dict[str, dict[str, str]] = {}
+    """By holder, the paths of the table's files that went with a disk, and where that disk was."""
     forgotten: list[str] = []
-    """The holders that were given up as gone for good, and have listed no file since."""
     unmounted: dict[str, dict[str, int]] = {}
-    """By worker, the folders and trees (`a/`) lost with a disk, and the newest stamp in each.
-    A tree that was a real mount point is also there as `a//`."""
-    barred: dict[str, float] = {}
-    """By forgotten holder or lost folder, the Unix time of a purge. Older files may be erased."""
+    """Only 0.3.0 wrote these two. They are the workers, and by worker the folders, whose files it
+    gave up and did not fingerprint. The next purge bars them."""
 
 
 class View(Struct, frozen=True):
@@ -135,6 +134,10 @@ class Entry(Struct, frozen=True, kw_only=True):
     """Of an upload: whether its columns have been given types that DuckDB reads rightly."""
     made_from: tuple[Source, ...] = ()
     """If a query made it, the private tables and columns that went into it. A `*` is unknown."""
+    origins: dict[str, float] | None = None
+    """If a query made it, as `Job.origins`. 0.3.0 kept none."""
+    copies: int | None = None
+    """How many live copies of each file the workers' own disks should have, if that is stated."""
 
     @property
     def kind(self) -> str:

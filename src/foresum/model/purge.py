@@ -1,8 +1,10 @@
 """What a purge keeps in the ledger, tells its caller, and asks of workers."""
 
 from collections.abc import Set
+from hashlib import blake2b
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.entry import TABLES, Places, key_of
@@ -12,26 +14,46 @@ PURGES = "catalog/purges/"
 PURGE_BEGUN, PURGE_CLEARED = "catalog/purge-begun", "catalog/purge-cleared"
 """Marks. Any purge writes one with its table's new entry, and the other once the ledger names
 nothing of the old files."""
-UNMOUNTED = "catalog/unmounted/"
-"""By name, the `Former` folders of its tables. A purge of that name bars those that are missing."""
+UNMOUNTED = HISTORIES = "catalog/unmounted/"
+"""By name, a `History`. The key is named for what 0.3.0 kept there."""
 
 
-def unmounted_key(name: str) -> str:
-    return UNMOUNTED + key_of(name).removeprefix(TABLES)
+def history_key(name: str) -> str:
+    return HISTORIES + key_of(name).removeprefix(TABLES)
+
+
+def origin_key(name: str) -> str:
+    """Stands for a table in the jobs of users who may not know its name."""
+    return blake2b(key_of(name).encode(), digest_size=8).hexdigest()
 
 
 def purge_key(name: str) -> str:
     return PURGES + key_of(name).removeprefix(TABLES)
 
 
-class Former(Struct, frozen=True):
-    """Where on workers' disks the dropped or replaced tables of a name had files."""
+class History(Struct, frozen=True):
+    """The files that have left the tables of one name, by their digests. It outlasts a drop."""
 
-    source: str = ""
-    ended: float = 0.0
-    """These two are the last one's."""
+    sources: list[str] = []
+    """Those of its dropped and replaced tables, where such files may still lie."""
+    recent: bytes = b""
+    departed: str | None = None
+    """These two are of the files that have counted since the last purge. The second is a blob."""
+    erased: str | None = None
+    """The blob of those that purges have erased."""
     places: Places = Places()
-    """Only its `folders` and `unmounted`."""
+    """What 0.3.0 noted in place of digests."""
+
+    @property
+    def blobs(self) -> set[str]:
+        return {blob for blob in (self.departed, self.erased) if blob}
+
+    def with_notes(self, places: Places) -> "History":
+        """With what 0.3.0 noted for a table that is ending, or is being purged."""
+        own, other = self.places.unmounted, places.unmounted
+        unmounted = {name: own.get(name, {}) | other.get(name, {}) for name in {*own, *other}}
+        forgotten = sorted({*self.places.forgotten, *places.forgotten})
+        return replace(self, places=replace(self.places, unmounted=unmounted, forgotten=forgotten))
 
 
 class Removed(Struct, frozen=True):
@@ -73,6 +95,8 @@ class Purge(Struct, frozen=True):
     source: str = ""
     """These two are the forgotten workers whose older files may have been erased, each with the
     time of a purge, and where on their disks those lie. They outlast a drop."""
+    made: tuple[str, ...] = ()
+    """The tables that queries had made from its rows when it began."""
 
     def bars(self, forgotten: Set[str]) -> dict[str, float]:
         """With those that are now forgotten, and have not been back since it began."""
@@ -87,9 +111,15 @@ class PurgeInfo(Struct, frozen=True):
     working: tuple[str, ...]
     """The nodes that are cleaning their disks now."""
     absent: tuple[str, ...]
-    """Those that will when they return. With both empty, the purge is complete."""
+    """Those that will when they return. With both empty, the purge has done all that it can."""
     waiting: tuple[str, ...] = ()
     """A sentence for each thing that it has long been waiting for."""
+    made_tables: tuple[str, ...] = ()
+    """The tables that were made from its old rows. Drop or remake each, and purge it too."""
+
+    @property
+    def is_clean(self) -> bool:
+        return not (self.working or self.absent or self.made_tables)
 
 
 class PurgeTable(TableWrite[PurgeInfo], frozen=True):

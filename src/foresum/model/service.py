@@ -253,6 +253,9 @@ class AlterTable(TableWrite[TableInfo | None], frozen=True):
 
 class RefreshTable(TableWrite[TableInfo | None], frozen=True):
     forget_absent: bool
+    accept_erased: bool = False
+    remove: str = ""
+    """These are the fields of a `Waiver`."""
 
 
 class UploadTable(TableWrite[TableInfo | None], frozen=True):

@@ -1,112 +1,108 @@
-"""Tells files that were deleted from files whose disk is no longer mounted.
+"""Tells files that were deleted from files that went with their disk.
 
-Both leave an empty folder. But a mount point is not the folder that was mounted on it, so each
-folder's identity is noted while it has files. Files count as deleted unless the nearest folder that
-is left of their path holds no file and is not the one that was noted, or a folder that was a mount
-point has gone altogether or is one no longer. An empty folder in the place of a `key=value` one
-that was no mount point is a partition that has been cleared.
+A listing lacks both. So a worker notes what each folder is while it has files, and looks again once
+they are missing. A file was deleted if a folder that leads to it, on its own disk, is still the one
+that was noted. Otherwise the file is lost, whatever has been written in its place.
+
+A file is lost too if another, empty folder stands in for the nearest one that is left of its path.
+But an empty `key=value` folder under the same parent is a partition that has been cleared.
 """
 
 import fcntl
 import os
 import zlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 import psutil
 from msgspec import Struct
 
+from foresum.tables.storage import MADE_UP_INODES, REMOTE
+
 GET_GENERATION = 0x80087601
 """Linux's FS_IOC_GETVERSION. It tells a folder from an earlier one with the same inode number."""
-MOUNTED = "//"
-"""After a folder's path in `identities`, it says that the folder is a mount point."""
+TOP = "//"
+"""In `identities`, it follows the path of a disk's top folder, and the value names that disk. A top
+folder is a mount point, or the worker's own data folder."""
+ANY_DISK = 1
+"""0.3.0 noted this of every mount point."""
 
 
 class CheckFolders(Struct, frozen=True):
     """Asks a worker about the folders of a table's files. The reply is `Folders`."""
 
-    holding: list[str]
-    """The folders that hold files now."""
-    emptied: list[str]
-    """Those that held some, and hold none now."""
-    noted: dict[str, int]
+    holding: dict[str, str]
+    """The folders that hold files now, each with the path of one."""
+    emptied: list[str] = []
+    """The folders in which none of the table's files is left as it was."""
+    noted: dict[str, int] = {}
     """The `identities` of the last reply."""
-    witnesses: dict[str, str] = {}
-    """For each of those folders, one of the files that it held."""
-    bare: list[str] = []
-    """Folders in which another worker found nothing."""
-    sought: list[str] = []
-    """Mount points that have lost their disks."""
+    tenancy: str = ""
+    """The id of the worker's folder, which a new disk does not have."""
 
 
 class Folders(Struct, frozen=True):
     identities: dict[str, int]
-    unmounted: dict[str, str]
-    """For some of the emptied folders, the mount point."""
-    filled: list[str] = []
-    """Those of the bare folders that hold files here."""
-    mounted: list[str] = []
-    """The mount points that lead to a folder which holds files, or are sought and hold some."""
-    bared: list[str] = []
-    """Those that were mount points, and are without their disks. They may show hidden files."""
-    swapped: list[str] = []
-    """The emptied folders in whose place another now lies, with files."""
+    lost: dict[str, str]
+    """The emptied folders whose files are lost, each with the top folder of the missing disk."""
+
+
+class FindFilled(Struct, frozen=True):
+    """Asks a worker which of these paths are files, or folders with files. The reply is a list."""
+
+    paths: list[str]
 
 
 def check_folders(order: CheckFolders, base: Path) -> Folders:
-    """`base` is this worker's own folder. What is closed to it counts as not there."""
-    unmounted, points = {}, {mount.mountpoint for mount in psutil.disk_partitions(all=True)}
+    """`base` is this worker's data folder."""
+    noted = order.noted
+    kinds = {mount.mountpoint: mount.fstype for mount in psutil.disk_partitions(all=True)}
+    identity = cache(lambda folder: _identity(base / folder))
+    mounted = cache(lambda folder: kinds.get(os.path.realpath(base / folder), ""))
 
-    def is_mounted(folder: str) -> bool:
-        return os.path.realpath(base / folder) in points
+    def disk(folder: str) -> int:
+        tenancy = order.tenancy if folder == "." else ""
+        return zlib.crc32(f"{_file_system_id(base / folder)} {tenancy}".encode())
 
     def is_same(folder: str) -> bool:
-        return order.noted.get(folder) == _identity(base / folder)
+        return noted.get(folder) == identity(folder)
 
-    def is_lost(folder: str) -> bool:
-        return folder + MOUNTED in order.noted and not (is_mounted(folder) or is_same(folder))
+    def missing_disk(chain: list[str]) -> str | None:
+        for folder in chain:
+            if REMOTE.fullmatch(kind := mounted(folder)) or MADE_UP_INODES.fullmatch(kind):
+                break  # its numbers differ from one machine or mount to the next
+            if folder in noted and (kind or folder == "." or folder + TOP in noted):
+                is_its_disk = noted.get(folder + TOP, ANY_DISK) in (ANY_DISK, disk(folder))
+                return None if is_its_disk and is_same(folder) else folder
+            if is_same(folder):
+                break
+        return None
 
-    def is_cleared(folder: str) -> bool:
-        is_plain = folder + MOUNTED not in order.noted and not _is(Path.is_symlink, base / folder)
-        return is_plain and "=" in Path(folder).name and is_same(str(Path(folder).parent))
+    def stand_in(chain: list[str]) -> str | None:
+        nearest = next((f for f in chain if os.path.isdir(base / f)), chain[-1])  # noqa: PTH112
+        is_partition = "=" in Path(nearest).name and not (base / nearest).is_symlink()
+        is_cleared = is_same(nearest) or (is_partition and is_same(str(Path(nearest).parent)))
+        return None if is_cleared or _has_files(base / nearest) else nearest
 
-    swapped = []
-    for folder in order.emptied:
-        chain = with_parents([folder])
-        nearest = next((above for above in chain if _is(Path.is_dir, base / above)), chain[-1])
-        if mounts := [each for each in chain if is_lost(each)]:
-            unmounted[folder] = mounts[-1]
-        elif folder in order.witnesses and _is(Path.is_file, base / order.witnesses[folder]):
-            unmounted[folder] = folder  # it was away only while it was listed
-        elif not (is_same(nearest) or is_cleared(nearest)):
-            if not _has_files(base / nearest):
-                unmounted[folder] = nearest
-            elif nearest == folder:
-                swapped.append(folder)
-    holding, kept = with_parents(order.holding), with_parents(unmounted)
-    identities = {folder: _identity(base / folder) for folder in holding}
-    mounted = list(filter(is_mounted, holding))
-    identities |= {f + MOUNTED: 1 for f in mounted}
-    changed = {f for f in holding if order.noted.get(f, identities[f]) != identities[f]}
-    kept += changed - _still_holding(order, base, changed, identities)
-    identities |= {
-        f + MOUNTED: 1 for f in holding if f not in changed and f + MOUNTED in order.noted
+    chains = {folder: with_parents([folder]) for folder in order.emptied}
+    lost = {
+        f: top for f, chain in chains.items() if (top := missing_disk(chain) or stand_in(chain))
     }
-    identities |= _only(order.noted, kept + [f + MOUNTED for f in kept])
-    bared = list(filter(is_lost, with_parents([*order.holding, *order.emptied])))
-    mounted += [f for f in order.sought if is_mounted(f) and _has_files(base / f)]
-    filled = [f for f in order.bare if _has_files(base / f)]
-    return Folders(identities, unmounted, filled, mounted, bared, swapped)
+    folders = with_parents(order.holding)
+    now = {folder: identity(folder) for folder in folders}
+    now |= {folder + TOP: disk(folder) for folder in folders if folder == "." or mounted(folder)}
+    # A disk may have gone since it was listed, and what is in its place must not be noted.
+    if any(noted.get(key, value) != value for key, value in now.items()):
+        there = (f for f, file in order.holding.items() if os.path.isfile(base / file))  # noqa: PTH113
+        left = set(folders).difference(with_parents(there))
+        now |= {key: value for key, value in noted.items() if key.removesuffix(TOP) in left}
+    return Folders(now, lost)
 
 
-def _still_holding(
-    order: CheckFolders, base: Path, folders: set[str], identities: Mapping[str, int]
-) -> set[str]:
-    """A disk may have gone since it was listed, and its bare mount point must not be noted."""
-    there = (f for f in order.holding if folders and (base / order.witnesses.get(f, f)).is_file())
-    found = folders.intersection(with_parents(there))
-    return {folder for folder in found if _identity(base / folder) == identities[folder]}
+def find_filled(order: FindFilled, base: Path) -> list[str]:
+    return [p for p in order.paths if os.path.isfile(base / p) or _has_files(base / p)]  # noqa: PTH113
 
 
 def with_parents(folders: Iterable[str]) -> list[str]:
@@ -114,14 +110,8 @@ def with_parents(folders: Iterable[str]) -> list[str]:
     return list(dict.fromkeys(map(str, paths)))
 
 
-def _is(kind: Callable[[Path], bool], path: Path) -> bool:
-    with suppress(PermissionError):
-        return kind(path)
-    return False
-
-
-def _only(noted: Mapping[str, int], folders: list[str]) -> dict[str, int]:
-    return {folder: noted[folder] for folder in folders if folder in noted}
+def folder_of(path: str) -> str:
+    return os.path.dirname(path) or "."  # noqa: PTH120
 
 
 def _identity(folder: Path) -> int:
@@ -135,6 +125,14 @@ def _identity(folder: Path) -> int:
         finally:
             os.close(descriptor)
     return inode ^ zlib.crc32(generation) << 32
+
+
+def _file_system_id(folder: Path) -> int:
+    """Top folders of all disks have the same inode. XFS gives its device, which a boot changes."""
+    with suppress(OSError):
+        id = os.statvfs(folder).f_fsid
+        return 0 if id == folder.stat().st_dev else id
+    return 0
 
 
 def _has_files(folder: Path) -> bool:

@@ -75,7 +75,7 @@ class Seen(Struct, frozen=True):
     deleted: list[str] = []
     """Folders that held some of the files, and were seen to be deleted."""
     bare: list[str] = []
-    """For a thorough look: the folders that hold nothing."""
+    """On shared storage, the folders that hold nothing. Other workers may have disks there."""
 
 
 class Stirred(Struct, frozen=True):
@@ -220,7 +220,8 @@ class Watch:
         age, is_watched = asked - self._times.listed, self._walk is not None
         facts = is_whole, age, self._took, is_watched, time.time(), self._declared
         deleted = list(self._deleted) if gone or is_whole else []
-        bare = self._walking.bare if self._walking and order.is_thorough else []
+        is_shared = not self._source.startswith(listing.ON_WORKERS)
+        bare = self._walking.bare if self._walking and is_shared else []
         return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare)
 
     def hear(self, folder: str, name: str, mask: int) -> None:

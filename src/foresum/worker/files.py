@@ -33,7 +33,8 @@ from foresum.tables import (
     s3,
     storage,
 )
-from foresum.tables.mounts import CheckFolders, check_folders
+from foresum.tables.erased import TakeDigests, take_digests
+from foresum.tables.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.watching import Look
 from foresum.wire import Handlers
 from foresum.worker.host import WorkerHost
@@ -73,6 +74,8 @@ def handlers(host: WorkerHost) -> Handlers:
         Look: watches.look,
         Inspect: lambda _, order: inspect_all(order),
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
+        FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
+        TakeDigests: lambda _, order: run(order.paths[0], _call, take_digests, order, host.data),
         HashWhole: lambda _, order: hash_now(order.path),
         ReadWhole: lambda _, order: run(order.chunks[0].path, _read_whole, host.source, order),
     }

@@ -16,6 +16,7 @@ from foresum.ledger import Change, Ledger
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.entry import FENCE, TABLES, Entry, Places, grants_key, key_of
 from foresum.model.errors import NotFound, Unavailable
+from foresum.model.purge import History, history_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.versions import FORMAT, ROOT, Cut, Root, V, head_of, is_root, pack, pieces_of
@@ -65,16 +66,8 @@ class Entries:
         """
         key = key_of(entry.name)
         old, _ = await self.read(entry.name)
-        if entry.blobs - (old.blobs if old else set()):
-            # A sweep may be about to take them. Written under its fence, they are safe.
-            swept = await self.ledger.get(FENCE)
-            fence = {**fence, FENCE: swept.revision if swept else 0}
-            try:
-                await self._write_anew(entry, old)
-            except NotFound as error:  # the change is worked out again
-                raise Unavailable(
-                    f"a part of {entry.name} went before its commit: {error}"
-                ) from error
+        named, recorded = old.blobs if old else set(), await self._recorded(entry.name, put)
+        fence = {**fence, **await self._write_anew(entry.name, entry.blobs | recorded, named)}
         expect, put = {key: revision, **fence}, {key: encode(entry), **put}
         done = await self.ledger.commit(expect, put, delete)
         self.changed.set()
@@ -85,6 +78,7 @@ class Entries:
     async def remove(self, name: str, revision: int, beside: Change) -> bool:
         key = key_of(name)
         expect, delete = {key: revision, **beside.expect}, [key, grants_key(name), *beside.delete]
+        expect |= await self._write_anew(name, await self._recorded(name, beside.put), set())
         done = await self.ledger.commit(expect, beside.put, delete)
         self.changed.set()
         return done is not None
@@ -183,12 +177,29 @@ class Entries:
         roots = [await self.versions.root(blob) for blob in blobs if is_root(blob)]
         return set(blobs).union(*(root.parts for root in roots))
 
-    async def _write_anew(self, entry: Entry, old: Entry | None) -> None:
-        named = old.blobs if old else set()
-        new = await self._with_parts(entry.blobs - named)
-        with suppress(NotFound):  # the old entry is damaged, or has been replaced
-            new -= await self._with_parts(named)
-        await self._write_all(new)
+    async def _recorded(self, name: str, put: Mapping[str, bytes]) -> set[str]:
+        """The blobs that a commit adds to the name's `History`."""
+        if (key := history_key(name)) not in put or not (new := decode(put[key], History).blobs):
+            return set()
+        old = await self.ledger.get(key)
+        return new - decode(old.value, History).blobs if old else new
+
+    async def _write_anew(self, name: str, blobs: Set[str], named: Set[str]) -> dict[str, int]:
+        """Write those that are not yet `named`. Gives what their commit must expect.
+
+        A sweep may be about to take them. Written under its fence, they are safe.
+        """
+        if blobs <= named:
+            return {}
+        swept = await self.ledger.get(FENCE)
+        try:
+            new = await self._with_parts(blobs - named)
+            with suppress(NotFound):  # the old entry is damaged, or has been replaced
+                new -= await self._with_parts(named)
+            await self._write_all(new)
+        except NotFound as error:  # the change is worked out again
+            raise Unavailable(f"a part of {name} went before its commit: {error}") from error
+        return {FENCE: swept.revision if swept else 0}
 
     async def _write_all(self, new: set[str]) -> None:
         async def write(blob: str) -> None:

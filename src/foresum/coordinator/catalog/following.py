@@ -22,7 +22,7 @@ from foresum.coordinator.catalog.follower import Follower
 from foresum.coordinator.catalog.looking import Differences, Looker, differences
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.surveying import in_brief
+from foresum.coordinator.catalog.surveying import in_brief, told_lost
 from foresum.coordinator.catalog.upgrading import Upgrades
 from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
@@ -179,6 +179,12 @@ class Following:
         if follower is None or not follower.is_unfinished(chunk.path):
             return False
         return (await self._refresher.table(follower.entry)).layout.format != "parquet"
+
+    async def refuse_lost(self, entry: Entry, chunk: Chunk | None) -> None:
+        """Raises `TableError` if the chunk went with a disk."""
+        lost, path = (await self._refresher.places(entry)).lost, chunk.path if chunk else ""
+        for why in told_lost({h: {path: tops[path]} for h, tops in lost.items() if path in tops}):
+            raise TableError(why)
 
     async def catch_up(self, lineage: str, is_needed: bool) -> Entry | None:
         """The table, once its losses are taken, or soon. None if its jobs keep their versions.

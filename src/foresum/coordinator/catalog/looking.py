@@ -7,12 +7,15 @@ coordinator picks alike, so that they share its listings. If it is slow or fails
 import asyncio
 import heapq
 import logging
+import random
 import time
 import zlib
 from collections.abc import Collection
+from contextlib import suppress
 from typing import NamedTuple
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 
 from foresum.coordinator.workers import Workers
 from foresum.model.entry import Places
@@ -20,6 +23,7 @@ from foresum.model.errors import Error, HasDeletes, TableError, Unavailable
 from foresum.model.table import Table
 from foresum.tables import ON_WORKERS, SHARED, Listed
 from foresum.tables.listing import as_listed
+from foresum.tables.mounts import FindFilled
 from foresum.tables.watching import TORN, Look, Seen
 
 LOOK_SECONDS = 120.0
@@ -30,6 +34,10 @@ CHOICE_SECONDS = 30.0
 """For so long, the worker that last answered is asked first."""
 STILL_SECONDS = 10.0
 """An add or a refresh waits so long for files to stop moving."""
+WITNESSES, WITNESS_SECONDS, AGREED_SECONDS = 16, 1.0, 10.0
+"""So many other workers are asked about the folders that a listing found empty, for so long, and so
+often."""
+UNMOUNTED = "as if its disk were not mounted there"
 log = logging.getLogger(__name__)
 
 
@@ -101,6 +109,9 @@ class Looker:
         self.workers = workers
         self._watchers: TTLCache[str, tuple[list[str], float]] = TTLCache(4096, CHOICE_SECONDS)
         """By source: whom to ask, in order, and how long a listing took."""
+        self._agreed: TTLCache[str, None] = TTLCache(4096, AGREED_SECONDS)
+        self._dissenters: TTLCache[str, str] = TTLCache(4096, 3600)
+        """The sources whose empty folders are so on other workers, and else one that differs."""
 
     def holders(self, source: str) -> Collection[str]:
         """Those that can be asked now."""
@@ -136,6 +147,8 @@ class Looker:
                     name, seen = holder, await self._call(holder, order, timeout)
                 else:
                     name, seen = await self._race(order, timeout)
+                    if seen.bare and not seen.doubt and (is_thorough or source not in self._agreed):
+                        seen = replace(seen, doubt=await self._dissent(source, name, seen.bare))
             except Error as error:
                 log.warning("cannot look at %s on %s: %s", source, holder or "any worker", error)
                 looks.failed[holder] = error
@@ -145,6 +158,30 @@ class Looker:
 
         await asyncio.gather(*map(ask, list(holders)))
         return looks
+
+    async def _dissent(self, source: str, lister: str, bare: list[str]) -> str:
+        """Says so if the worker that lists shared storage lacks a mount that another has."""
+        live = self.workers.live
+
+        async def filled(name: str, folders: list[str]) -> list[str]:
+            with suppress(Error):
+                if folders and name in live:
+                    order = FindFilled(folders)
+                    return await live[name].link.call(order, list[str], WITNESS_SECONDS)
+            return folders if name == lister else []
+
+        names = [name for name, worker in live.items() if worker.is_answering and name != lister]
+        names = random.sample(names, min(len(names), WITNESSES))
+        names += {self._dissenters.pop(source, lister)}.difference(names, [lister])
+        replies = await asyncio.gather(*(filled(name, bare) for name in names))
+        for name, folders in zip(names, replies, strict=True):
+            unseen = set(folders).difference(await filled(lister, folders))
+            for folder in await filled(name, sorted(unseen)):  # a file may have come and gone
+                self._dissenters[source] = name
+                self._agreed.pop(source, None)
+                return f"{folder} has files on other workers, but not on {lister}, {UNMOUNTED}"
+        self._agreed[source] = None
+        return ""
 
     async def _call(self, name: str, order: Look, timeout: float) -> Seen:
         if name not in self.workers.live:

@@ -17,18 +17,18 @@ from msgspec.structs import replace
 
 from foresum.coordinator.catalog import surveying
 from foresum.coordinator.catalog.attempts import Attempt
-from foresum.coordinator.catalog.barring import Past, left_by, may_share_files, wholly
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.history import Histories
 from foresum.coordinator.catalog.looking import Looker, Looks
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.surveying import Surveyed, in_brief
-from foresum.model.codec import decode
+from foresum.model.api import NO_WAIVER, Waiver
 from foresum.model.entry import Entry, Places, key_of
 from foresum.model.errors import NotFound, TableError, Unavailable
-from foresum.model.purge import Purge, purge_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.tables import misreading, proving, s3
+from foresum.tables.erased import Screen
 from foresum.tables.inspection import OVERTAKEN
 
 MOST_WARNINGS = 10
@@ -49,7 +49,7 @@ class Unsettled(Unavailable):
 class Refresher:
     def __init__(self, entries: Entries, looker: Looker, lookups: Lookups) -> None:
         self._entries, self.looker, self._lookups = entries, looker, lookups
-        self._workers = looker.workers
+        self._workers, self.histories = looker.workers, Histories(entries)
         self._turns = WeakValueDictionary[str, asyncio.Lock]()
         self._places = alru_cache(maxsize=512)(self._load_places)
 
@@ -70,19 +70,19 @@ class Refresher:
             yield
 
     async def refresh(
-        self, name: str, attempt: Attempt | None = None, forget_absent: bool = False
+        self, name: str, attempt: Attempt | None = None, waiver: Waiver = NO_WAIVER
     ) -> None:
         """It is committed even if nothing changed, to shut out older surveys."""
         async with self.turn(name):
-            await self._refresh(name, attempt, forget_absent)
+            await self._refresh(name, attempt, waiver)
 
-    async def _refresh(self, name: str, attempt: Attempt | None, forget_absent: bool) -> None:
+    async def _refresh(self, name: str, attempt: Attempt | None, waiver: Waiver) -> None:
         while True:
             entry, revision = await self._entries.require(name)
             if entry.is_lookup:
                 return await attempt.commit(entry, revision) if attempt else None
             try:
-                found = await self._resurvey(entry, forget_absent)
+                found = await self._resurvey(entry, waiver)
             except TableError as error:
                 await self._note(entry, str(error))
                 raise TableError(str(error)) from error
@@ -102,9 +102,9 @@ class Refresher:
         if looks.is_torn and may_wait:
             raise Unsettled("its files are being moved")
         before, places = await self.table(entry), await self.places(entry)
-        found = await surveying.resurvey(
-            self._workers, entry.source, before, places, looks, listed, is_hasty=True, busy=busy
-        )
+        screen = await self.histories.screen(entry.name, entry.source, before)
+        facts = entry.source, before, places, looks, listed, screen
+        found = await surveying.resurvey(self._workers, *facts, is_hasty=True, busy=busy)
         if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
             raise Unsettled(f"its files are changing: {found.problem}")
         if found.is_settling and not (found.is_partial or entry.refresh_problem):
@@ -132,7 +132,7 @@ class Refresher:
         """Its outdated files. A pinned table is not listed, so that it keeps to those it has."""
         while (entry := (await self._entries.require(name))[0]).pinned:
             before, places = await self.table(entry), await self.places(entry)
-            facts = entry.source, before, places, Looks({}, {}, {}, {}), places.listed
+            facts = entry.source, before, places, Looks({}, {}, {}, {}), places.listed, Screen()
             try:
                 found = await surveying.resurvey(self._workers, *facts)
                 await asyncio.to_thread(misreading.refuse_changed, before, found.table)
@@ -157,62 +157,43 @@ class Refresher:
             entry, _ = await self._entries.require(entry.name)
         return entry
 
-    async def amend(self, entry: Entry, table: Table) -> None:
-        """Commit another reading of the same files, unless they have been surveyed since."""
-        problems = list(filter(None, [entry.refresh_problem]))
-        await self._commit(entry, Surveyed(table, await self.places(entry), [], problems), None)
+    async def amend(self, entry: Entry, table: Table, places: Places | None = None) -> Entry | None:
+        """Commit another account of the same files. None if they have been surveyed since."""
+        problems, places = filter(None, [entry.refresh_problem]), places or await self.places(entry)
+        return await self._commit(entry, Surveyed(table, places, [], list(problems)), None)
 
-    async def past(self, new: Entry, old: Entry | None, forgotten: Set[str]) -> Past:
-        """For a new table that is added in place of `old`, and forgets these workers."""
-        source, purge = new.source, await self._last_purge(new.name)
-        barred = left_by(purge, source, forgotten)
-        if old and may_share_files(old.source, source):
-            with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
-                table, places = await self.table(old), await self.places(old)
-                away = surveying.expected(old.source, table, places) - self._workers.live.keys()
-                away.update(places.forgotten, forgotten)
-                return Past(table, frozenset(away), places.barred | barred, places)
-        return Past(None, frozenset(wholly(barred) | forgotten), barred)
-
-    async def _last_purge(self, name: str) -> Purge | None:
-        record = await self._entries.ledger.get(purge_key(name))
-        return decode(record.value, Purge) if record else None
-
-    async def first_version(self, blank: Entry, past: Past) -> Entry:
-        found = await surveying.survey(self.looker, blank.name, blank.source, blank.reader, past)
+    async def first_version(self, blank: Entry, screen: Screen) -> Entry:
+        found = await surveying.survey(self.looker, blank.name, blank.source, blank.reader, screen)
         entry = await self._uncommitted(blank, found)
-        return await self.caught_up(entry) if _is_overtaken(found) else entry
+        return await self.caught_up(entry, screen) if _is_overtaken(found) else entry
 
-    async def caught_up(self, entry: Entry) -> Entry:
+    async def caught_up(self, entry: Entry, screen: Screen) -> Entry:
         """A first version that is not yet committed, with the changes since it was made."""
-        return await self._uncommitted(entry, await self._resurvey(entry, False))
+        return await self._uncommitted(entry, await self._resurvey(entry, NO_WAIVER, screen))
 
     async def _uncommitted(self, entry: Entry, found: Surveyed) -> Entry:
         places = await self._entries.store(found.places)
         entry = await self.with_table(entry, found.table)
         return replace(entry, places=places, refresh_problem=found.problem)
 
-    async def _resurvey(self, entry: Entry, forget_absent: bool) -> Surveyed:
+    async def _resurvey(
+        self, entry: Entry, waiver: Waiver, screen: Screen | None = None
+    ) -> Surveyed:
         """It lists again if a file changed after its listing, and then reads only what is left."""
-        table, places = await self.table(entry), await self.places(entry)
+        source, table, places = entry.source, await self.table(entry), await self.places(entry)
+        if waiver.accept_erased:
+            screen = Screen()
+        screen = screen or await self.histories.screen(entry.name, source, table)
         for _ in range(MOST_LISTINGS):
-            found = await self._resurvey_once(entry, table, places, forget_absent)
+            awaited = surveying.expected(source, table, places) if waiver.forget_absent else ()
+            await surveying.await_workers(self._workers, awaited)
+            looks = await self.looker.look_thoroughly(source, places)
+            facts = source, table, places, looks, (), screen, waiver
+            found = await surveying.resurvey(self._workers, *facts)
             if not _is_overtaken(found):
                 break
             table, places = found.table, found.places
         return found
-
-    async def _resurvey_once(
-        self, entry: Entry, before: Table, places: Places, forget_absent: bool
-    ) -> Surveyed:
-        source, workers, looker = entry.source, self._workers, self.looker
-        awaited = surveying.expected(source, before, places) if forget_absent else ()
-        await surveying.await_workers(workers, awaited)
-        looks = await looker.look_thoroughly(source, places)
-        if forgotten := set(awaited) - looks.seen.keys():
-            barred = left_by(await self._last_purge(entry.name), source, forgotten)
-            places = replace(places, barred=places.barred | barred)
-        return await surveying.resurvey(workers, source, before, places, looks, (), forget_absent)
 
     async def with_table(self, entry: Entry, table: Table, may_defer: bool = False) -> Entry:
         """The entry of a new version, which has no samples yet.
@@ -259,6 +240,7 @@ class Refresher:
         is_same = _is_same(before, found.table)
         version = None if is_same else await self.with_table(surveyed, found.table, not attempt)
         places = await self._entries.store(found.places)
+        history = await self.histories.after_refresh(surveyed.name, before, found.table)
         while True:
             entry, revision = await self._entries.require(surveyed.name)
             if entry.survey != surveyed.survey:
@@ -277,8 +259,9 @@ class Refresher:
                 new = replace(new, synopsis=carried)
             if attempt:
                 message = f"{in_brief(found.left_out, '; ')}. All other changes were taken"
-                await attempt.commit(new, revision, TableError(message) if found.left_out else None)
-            elif await self._entries.write(new, revision):
+                error = TableError(message) if found.left_out else None
+                await attempt.commit(new, revision, error, beside=history)
+            elif await self._entries.write(new, revision, put=history):
                 return new
 
     async def _load_places(self, blob: str) -> Places:

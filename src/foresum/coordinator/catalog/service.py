@@ -23,12 +23,13 @@ from msgspec.structs import replace as changed
 from foresum.blobs import Blobs, blob_id
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access, made_from, may_change
-from foresum.coordinator.catalog import former, pausing, receipts, retyping, surveying
+from foresum.coordinator.catalog import pausing, receipts, retyping, surveying
 from foresum.coordinator.catalog.attempts import Attempt, JointAttempt, Rule
 from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.following import Following
+from foresum.coordinator.catalog.history import may_share_files
 from foresum.coordinator.catalog.looking import Looker
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.refreshing import Refresher
@@ -38,14 +39,17 @@ from foresum.coordinator.guards import guard_after
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror, Record
 from foresum.model.access import Caller, Grant, Grants
-from foresum.model.api import NewTable, TableOptions
+from foresum.model.api import NewTable, TableOptions, Waiver
 from foresum.model.codec import decode, encode, table_to_bytes
 from foresum.model.config import Config
 from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
+from foresum.model.purge import PURGES, Purge
+from foresum.model.table import Table
 from foresum.system import wait_for
-from foresum.tables import ON_WORKERS, settle
+from foresum.tables import ON_WORKERS, replicas, settle
+from foresum.tables.erased import Screen
 
 ROSTER = "catalog/workers"
 UPLOADS = "catalog/uploads"
@@ -56,9 +60,9 @@ CATCH_UP_SECONDS = 10.0
 EXPIRY_SECONDS = 10.0
 KEPT_SURVEYS = 64, 60.0
 """How many, and for how many seconds."""
-Surveyed = tuple[Entry, tuple[str, int] | None, dict[str, float], float]
-"""A first version, the survey of the old table that it followed, the bars that it kept to, and the
-seconds that its last look took."""
+Surveyed = tuple[Entry, tuple[str, int] | None, float, float]
+"""A first version, the survey of the old table that it followed, the time of the last purge that
+it knew of, and the seconds that its last look took."""
 MOST_GRANTS, MOST_GRANT_BYTES = 2000, 1 << 19
 
 
@@ -120,38 +124,43 @@ class Catalog:
             refresh_every=asked.refresh_every,
             pinned=asked.pinned,
             lineage=secrets.token_hex(8),
+            copies=asked.copies,
         )
+        _require_own_disks(blank)
         entry, surveyed_after, took = blank, None, 0.0
-        absent, bars, place = set[str](), dict[str, float](), None
+        purged, place, histories = 0.0, None, self.refresher.histories
 
         async def step() -> None:
-            nonlocal entry, surveyed_after, bars, took, place
+            nonlocal entry, surveyed_after, purged, took, place
             if place is None and (kept := self._fenced.pop(place := attempt.place, None)):
-                entry, surveyed_after, bars, took = kept
+                entry, surveyed_after, purged, took = kept
             old, revision = await self._entries.read(name)
             if old:
                 self.access.require_table(caller, old, "replace")
             if old and not asked.replace:
                 if not _is_as_asked(old, blank, asked):
                     raise _taken(old)
-                return await self._refresh(attempt, name, asked.forget_absent)
+                waiver = Waiver(asked.forget_absent, asked.accept_erased)
+                return await self._refresh(attempt, name, waiver)
             rival = old.survey if old and old.source == blank.source else None
-            began = time.monotonic()
-            if entry is blank or (await self.refresher.past(blank, old, absent)).barred != bars:
-                forgotten = await self._muster(blank.source, asked.forget_absent)
-                absent.update(forgotten if blank.source.startswith(ON_WORKERS) else ())
-                past = await self.refresher.past(blank, old, absent)
-                entry = await self.refresher.first_version(blank, past)
-                surveyed_after, bars, took = rival, dict(past.barred), time.monotonic() - began
+            began, before = time.monotonic(), await self._replaced(old, blank.source)
+            last = purge.began if (purge := await histories.last_purge(name)) else 0.0
+            if is_first := entry is blank or last != purged:
+                await self._muster(blank.source, asked.forget_absent)
+            screen = await histories.screen(name, blank.source, before)
+            screen = Screen() if asked.accept_erased else screen
+            if is_first:
+                entry = await self.refresher.first_version(blank, screen)
+                surveyed_after, purged, took = rival, last, time.monotonic() - began
             elif rival != surveyed_after:  # it may have seen newer files
                 if old and rival:
                     await pausing.pause(self._mirror, old, took)
-                entry, surveyed_after = await self.refresher.caught_up(entry), rival
+                entry, surveyed_after = await self.refresher.caught_up(entry, screen), rival
                 took = time.monotonic() - began
             version = old.version + 1 if old else 1
             private = bool(old and old.guard.private) if asked.private is None else asked.private
             guard = guard_after(old, entry, caller.user, private)
-            left = await self._left_by(old) if old and not rival else {}
+            left = await histories.after_end(old) if old else {}
             new = changed(entry, version=version, guard=guard)
             return await attempt.commit(new, revision, beside=left)
 
@@ -159,7 +168,7 @@ class Catalog:
             return await attempt.run(step)
         except Fenced:
             if place and entry is not blank:
-                self._fenced[place] = entry, surveyed_after, bars, took
+                self._fenced[place] = entry, surveyed_after, purged, took
             raise
 
     async def alter(
@@ -179,6 +188,7 @@ class Catalog:
                 raise TableError(f"{old.name} was uploaded, so its only option is private")
             new, claims = changed(old, guard=guard, **options), {}
             new = changed(new, refresh_every=new.refresh_every or None)
+            _require_own_disks(new)
             if new.pinned != old.pinned:  # which spoils any refresh that is under way
                 new = changed(new, surveys=old.surveys + 1)
             if (new.samples, new.rollups) != (old.samples, old.rollups):
@@ -189,9 +199,9 @@ class Catalog:
 
         return await attempt.run(step)
 
-    async def refresh(self, attempt: Attempt, name: str, forget_absent: bool) -> Entry | None:
+    async def refresh(self, attempt: Attempt, name: str, waiver: Waiver) -> Entry | None:
         """Pick up new, removed and rewritten files. Only those are sampled afterwards."""
-        return await attempt.run(lambda: self._refresh(attempt, name, forget_absent))
+        return await attempt.run(lambda: self._refresh(attempt, name, waiver))
 
     def are_absent(self, holders: tuple[str, ...]) -> bool:
         return bool(holders) and self._workers.live.keys().isdisjoint(holders)
@@ -217,7 +227,7 @@ class Catalog:
             raise TableError(f"{name} must have columns, each with a name of its own")
         blob = await asyncio.to_thread(blob_id, data, OWNER)
         entry = Entry(name=name, lookup=blob, rows=len(rows), size=len(data), uploader=caller.user)
-        entry = changed(entry, is_retyped=True)
+        entry = changed(entry, is_retyped=True, origins=maker.origins if maker else None)
 
         async def step() -> None:
             old, revision = await self._entries.read(name)
@@ -239,7 +249,7 @@ class Catalog:
             is_private = (not caller.is_everyone) if private is None else private
             guard = guard_after(old, entry, caller.user, is_private)
             new = changed(entry, version=old.version + 1 if old else 1, guard=guard)
-            beside = await self._left_by(old) if old else {}
+            beside = await self.refresher.histories.after_end(old) if old else {}
             if maker and old and old.guard.id == guard.id:
                 await self._mirror.reach(revision)  # which shows the grants as they then stood
                 sources, grants = self.access.grants_to_keep(old, maker)
@@ -260,7 +270,7 @@ class Catalog:
             (entry, revision), left = await self._entries.read(name), {}
             if entry:
                 self.access.require_table(caller, entry, "drop")
-                left = await self._left_by(entry)
+                left = await self.refresher.histories.after_end(entry)
             await attempt.commit(None, revision, beside=left)
 
         await attempt.run(step)
@@ -342,9 +352,6 @@ class Catalog:
             self.following.stop()
             self._upkeep.stop()
 
-    async def _left_by(self, old: Entry) -> dict[str, bytes]:
-        return await former.left_by(old, self.refresher, self._mirror.records)
-
     async def _expire_receipts(self) -> None:
         while True:
             await asyncio.sleep(EXPIRY_SECONDS)
@@ -376,14 +383,27 @@ class Catalog:
                 )
         return {UPLOADS: record.revision if record else 0}
 
-    async def _refresh(self, attempt: Attempt, name: str, forget_absent: bool) -> None:
-        await pausing.wait_out(self._mirror, name)
-        if forget_absent and (entry := (await self._entries.require(name))[0]).source:
-            await self._muster(entry.source, forget_absent)
-        await self.refresher.refresh(name, attempt, forget_absent)
+    async def _replaced(self, old: Entry | None, source: str) -> Table | None:
+        """The table that one over this source is to replace, unless that would lose files."""
+        with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
+            if old and old.table:
+                table = await self.refresher.table(old)
+                if may_share_files(old.source, source) and (paths := replicas.orphans(table)):
+                    raise TableError(
+                        f"only the pool's copies are left of {surveying.in_brief(paths)}, and they "
+                        f"would go with {old.name}. Use alter or, to give them up, drop it first"
+                    )
+                return table
+        return None
 
-    async def _muster(self, source: str, forget_absent: bool) -> set[str]:
-        """Make sure that the workers who can list this source are here. Gives those it forgot."""
+    async def _refresh(self, attempt: Attempt, name: str, waiver: Waiver) -> None:
+        await pausing.wait_out(self._mirror, name)
+        if waiver.forget_absent and (entry := (await self._entries.require(name))[0]).source:
+            await self._muster(entry.source, True)
+        await self.refresher.refresh(name, attempt, waiver)
+
+    async def _muster(self, source: str, forget_absent: bool) -> None:
+        """Make sure that the workers who can list this source are here, or are forgotten."""
         expected = await self.enrol() if forget_absent or source.startswith(ON_WORKERS) else set()
         absent = await surveying.await_workers(self._workers, expected)
         if absent and not forget_absent:
@@ -393,8 +413,19 @@ class Catalog:
                 "Start them or, if they are gone for good, add it with forget_absent"
             )
         if absent:
+            await self._bar(absent)
             await self.enrol(absent)
-        return absent
+
+    async def _bar(self, forgotten: Set[str]) -> None:
+        """Note in each purge that still waits for these workers that they never returned."""
+        for key in await self._ledger.list(PURGES):
+            while record := await self._ledger.get(key):
+                old = decode(record.value, Purge)
+                began = old.revision or record.revision
+                new = changed(old, barred=old.bars(forgotten), revision=began)
+                change = {key: record.revision}, {key: encode(new)}
+                if new.barred == old.barred or await self._ledger.commit(*change):
+                    break
 
     async def enrol(self, forgotten: Set[str] = frozenset()) -> set[str]:
         """Gives every worker that has been seen, and not forgotten since."""
@@ -409,11 +440,16 @@ class Catalog:
 
 
 def _is_as_asked(old: Entry, new: Entry, asked: NewTable) -> bool:
-    options = "source", "reader", "samples", "rollups", "refresh_every", "pinned"
+    options = "source", "reader", "samples", "rollups", "refresh_every", "pinned", "copies"
     is_alike = all(getattr(old, option) == getattr(new, option) for option in options)
     return (
         is_alike and asked.seed in (None, old.seed) and asked.private in (None, old.guard.private)
     )
+
+
+def _require_own_disks(entry: Entry) -> None:
+    if entry.copies and not entry.source.startswith(ON_WORKERS):
+        raise TableError(f"copies is only for files on the workers' own disks ({ON_WORKERS}...)")
 
 
 def _taken(old: Entry) -> TableError:

@@ -9,30 +9,26 @@ import asyncio
 import math
 import time
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
+from fnmatch import fnmatchcase
+from functools import partial
 from itertools import chain
 from typing import NamedTuple
 
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.catalog import barring
+from foresum.coordinator.catalog import losses
 from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
-from foresum.coordinator.catalog.looking import Looker, Looks, differences
-from foresum.coordinator.catalog.mounting import (
-    check_folders,
-    check_replaced,
-    keep_unmounted,
-    note_folders,
-    refuse_unmounted,
-    still_unmounted,
-)
+from foresum.coordinator.catalog.looking import UNMOUNTED, Looker, Looks, differences
+from foresum.coordinator.catalog.losses import Listings, Lost
 from foresum.coordinator.workers import Workers
 from foresum.engine import Engine, quote
+from foresum.model.api import NO_WAIVER, Waiver
 from foresum.model.entry import Places
 from foresum.model.errors import Error, TableError, Unavailable
-from foresum.model.table import Chunk, ReaderOptions, Table
+from foresum.model.table import POOL, Chunk, ReaderOptions, Table
 from foresum.tables import (
     ON_WORKERS,
     SHARED,
@@ -44,13 +40,12 @@ from foresum.tables import (
     ReadWhole,
     Survey,
     amending,
+    replicas,
 )
+from foresum.tables.erased import Screen, without
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.listing import as_listed
-from foresum.tables.mounts import Folders
 from foresum.tables.watching import Seen
-
-Listings = dict[str, list[Listed]]
 
 BATCH_FILES, READS_AT_ONCE = 32, 4
 BATCH_TEXT_BYTES = 32 * 2**20
@@ -80,26 +75,22 @@ class Surveyed(NamedTuple):
 
 
 async def survey(
-    looker: Looker, name: str, source: str, reader: ReaderOptions, past: barring.Past
+    looker: Looker, name: str, source: str, reader: ReaderOptions, screen: Screen
 ) -> Surveyed:
     """A table's first version. Raises `Unavailable` if a needed worker is lost."""
     looks = await looker.look_thoroughly(source, Places())
-    seen = looks.seen
-    erased = await asyncio.to_thread(barring.at_first, past, seen)
-    listings = {h: [f for f in r.files if f.path not in erased.get(h, ())] for h, r in seen.items()}
+    seen, workers = looks.seen, looker.workers
+    listings = {holder: reply.files for holder, reply in seen.items()}
+    for doubt in _doubts(seen):
+        if doubt.endswith(UNMOUNTED):
+            raise TableError(f"{doubt}. Every worker must see all of {source}")
     if not (any(listings.values()) or _declared(seen)):
-        raise TableError(in_brief(_told(erased), "; ") or f"there are no files at {source}")
-    await refuse_unmounted(looker, source, looks)
-    folders = await check_folders(looker.workers, source, looks, listings, {}, Places())
-    found = await asyncio.to_thread(Survey, name, listings, None, source, reader, _declared(seen))
-    table = await _inspect(looker.workers, found)
-    held = await asyncio.to_thread(as_listings, past.table) if past.table else {}
-    replaced = await check_replaced(looker.workers, looks, held, past.places)
-    forgotten = barring.still_forgotten(past.forgotten | (held.keys() - seen.keys()), seen)
-    places = Places(sorted(seen), forgotten=forgotten, barred=dict(past.barred))
-    places = replace(places, unmounted=still_unmounted(past.places, replaced, held, seen))
-    places = await asyncio.to_thread(_placed, places, table, seen, folders)
-    return Surveyed(table, places, _told(erased) + found.left_out, _doubts(seen))
+        raise TableError(f"there are no files at {source}")
+    folders = (await losses.note_folders(workers, looks, {})).folders
+    begin = partial(Survey, name, source=source, reader=reader, declared=_declared(seen))
+    found, table, denied = await _inspect(workers, begin, listings, screen)
+    places = await asyncio.to_thread(_placed, Places(sorted(seen), folders), table, seen)
+    return Surveyed(table, places, denied + found.left_out, _doubts(seen))
 
 
 async def resurvey(
@@ -109,78 +100,87 @@ async def resurvey(
     places: Places,
     looks: Looks,
     listed: Collection[str],
-    forget_absent: bool = False,
+    screen: Screen,
+    waiver: Waiver = NO_WAIVER,
     is_hasty: bool = False,
     busy: Collection[str] = (),
 ) -> Surveyed:
     """The table as its source now stands, as far as that can be known.
 
-    Holders that were not `seen` are taken to hold what they did, and are missed unless they are
-    `listed`. Their files, and those under an empty mount point, stay unless they are forgotten.
+    Holders that were not `seen` are taken to hold what they did, and are absent unless they are
+    `listed`. Their files, and those that went with a disk, stay unless the `waiver` forgets them.
     """
-    seen = looks.seen
-    absent = expected(source, previous, places) - {*seen, *listed}
-    unsure = [
-        f"{in_brief(untaken)} on {holder} could not be taken"
-        + (" (if it is gone for good, refresh with forget_absent)" * (holder not in workers.live))
-        for holder, pending in places.pending.items()
-        if holder not in seen and (untaken := set(pending).difference(places.proving))
-    ]
+    seen, forgets = looks.seen, waiver.forget_absent
+    dropped = expected(source, previous, places) - {*seen, *listed} if forgets else set()
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
-    dropped = absent if forget_absent else set()
-    erased = await asyncio.to_thread(barring.later, previous, places, seen, changes, dropped)
-    for holder, barred in erased.items():
-        new = [path for path in changes[holder].new if path not in barred]
-        changes[holder] = changes[holder]._replace(new=new)
     paths = {path for found in changes.values() for path in chain(*found)}
-    may_lose = any(changes[holder].lost or reply.is_whole for holder, reply in seen.items())
-    if forget_absent:
-        paths.update(c.path for c in previous.chunks if not absent.isdisjoint(c.holders))
-        unsure = []
-    unsure += _doubts(seen)
-    part = await asyncio.to_thread(amending.extract, previous, paths)
+
+    def is_given_up(chunk: Chunk) -> bool:
+        return dropped.issuperset(chunk.holders) or fnmatchcase(chunk.path, waiver.remove)
+
+    removed = set(replicas.orphans(previous, is_given_up) if dropped or waiver.remove else ())
+    forgotten: Lost = defaultdict(dict)
+    for chunk in previous.chunks if dropped else ():
+        for holder in dropped.intersection(chunk.holders):
+            forgotten[holder][chunk.path] = ""
+    paths.update(removed, *forgotten.values())
 
     def listings_of(table: Table) -> tuple[Listings, Listings]:
         """What the holders listed when it was made, and what they list now."""
         held = as_listings(table)
-        now = {holder: held[holder] for holder in held.keys() & {*workers.live, SHARED}}
+        now = {holder: held[holder] for holder in held.keys() & {*workers.live, SHARED, POOL}}
         for holder, reply in seen.items():
             touched = set(chain(*changes[holder]))
             now[holder] = [file for file in held.get(holder, ()) if file.path not in touched]
             now[holder] += [file for file in reply.files if file.path in touched]
-        return held, now | {holder: [] for holder in absent if forget_absent}
+        return held, now | {holder: [] for holder in dropped}
 
-    if may_lose or forget_absent:
+    def begin(basis: Table, listings: Listings) -> Survey:
+        """A file that a user puts at its path takes the place of one that had only replicas."""
+        if POOL in listings:
+            ended = removed.union(f.path for h in listings.keys() - {POOL} for f in listings[h])
+            listings = listings | {POOL: [f for f in listings[POOL] if f.path not in ended]}
+        return Survey(previous.name, listings, basis, source, declared=_declared(seen), busy=busy)
+
+    if forgets or any(changes[holder].lost or reply.is_whole for holder, reply in seen.items()):
         held, now = await asyncio.to_thread(listings_of, previous)
-        looked = {holder: now[holder] for holder in seen}
-        folders = await check_folders(workers, source, looks, looked, held, places)
+        checked = await losses.check_folders(workers, looks, held, now, places)
     else:
-        held, folders = {}, await note_folders(workers, source, looks, places)
-    unmounted = still_unmounted(places, folders, held, seen)
-    if forget_absent:
-        folders = await check_folders(workers, source, looks, looked, {}, places)
-    for basis in part, previous:
-        listings = (await asyncio.to_thread(listings_of, basis))[1]
-        for holder, barred in erased.items():
-            listings[holder] = [file for file in listings[holder] if file.path not in barred]
-        left_out = await asyncio.to_thread(keep_unmounted, listings, held, folders, basis)
-        found = await asyncio.to_thread(
-            Survey, previous.name, listings, basis, source, declared=_declared(seen), busy=busy
-        )
-        after = await _inspect(workers, found, is_hasty)
+        checked = await losses.note_folders(workers, looks, places.folders)
+    lost = losses.joined(checked.lost, places.lost)
+    missing = losses.joined(checked.missed, lost, forgotten)
+    previous, kept = await asyncio.to_thread(
+        losses.sort_out, previous, changes, missing, set(workers.live)
+    )
+    if forgets:
+        kept, places = {}, Places(forgotten=places.forgotten, unmounted=places.unmounted)
+    for basis in await asyncio.to_thread(amending.extract, previous, paths), previous:
+        held, listings = await asyncio.to_thread(listings_of, basis)
+        for holder in kept.keys() & seen.keys():
+            listings[holder] += [file for file in held[holder] if file.path in kept[holder]]
+        facts = partial(begin, basis), listings, screen, is_hasty
+        found, after, denied = await _inspect(workers, *facts)
+        after = await asyncio.to_thread(replicas.carried_over, basis, after)
         if table := await asyncio.to_thread(amending.splice, previous, basis, after):
             break
     assert table is not None
-    left_out += _told(erased)
-    forgotten = barring.still_forgotten(dropped.union(places.forgotten), seen)
-    places = replace(Places(barred=places.barred) if forget_absent else places, forgotten=forgotten)
-    places = replace(places, unmounted=unmounted)
-    places = replace(places, listed=sorted({*seen, *listed}), proving=sorted(found.put_off))
-    places = await asyncio.to_thread(_placed, places, table, seen, folders)
+    places = replace(places, folders=places.folders | checked.folders, lost={} if forgets else lost)
+    unseen = (paths for holder, paths in places.pending.items() if holder not in seen)
+    proving = sorted(found.put_off | set(places.proving).intersection(chain(*unseen)))
+    places = replace(places, listed=sorted({*seen, *listed}), proving=proving)
+    places = await asyncio.to_thread(_placed, places, table, seen, previous.next_id)
+    left_out, unsure = told_lost(kept) + denied, _doubts(seen)
+    unsure += [
+        f"{in_brief(untaken)} on {holder} could not be taken"
+        + (" (if it is gone for good, refresh with forget_absent)" * (holder not in workers.live))
+        for holder, pending in places.pending.items()
+        if holder not in seen
+        and (untaken := set(pending).difference(places.proving, kept.get(holder, ())))
+    ]
     is_settling = not (left_out or unsure) and _is_settling(places, seen)
     is_settling = is_settling and found.uncounted.isdisjoint(busy)
-    lost, gained = basis.everything - after.everything, after.everything - basis.everything
-    is_partial = bool((found.uncounted and lost) or (found.outlived and gained))
+    gone, gained = basis.everything - after.everything, after.everything - basis.everything
+    is_partial = bool((found.uncounted and gone) or (found.outlived and gained))
     problems = left_out + found.left_out, unsure + found.unsure
     return Surveyed(table, places, *problems, is_settling, is_partial)
 
@@ -190,13 +190,22 @@ def expected(source: str, table: Table, places: Places) -> set[str]:
     return table.holders | places.digests.keys() if source.startswith(ON_WORKERS) else set()
 
 
-def _told(erased: Mapping[str, set[str]]) -> list[str]:
+def told_lost(lost: Lost) -> list[str]:
     return [
-        f"{in_brief(paths)} on {holder} is old enough to hold rows that were purged: "
-        "delete it, or touch it to have it counted"
-        for holder, paths in erased.items()
-        if paths
+        f"{in_brief(paths)} is lost with the disk of "
+        f"{' on '.join(filter(None, [in_brief(set(paths.values()) - {'.'}), holder]))}, which is "
+        "empty, replaced or not mounted (put the files back or, if they are gone for good, refresh "
+        "with forget_absent)"
+        for holder, paths in lost.items()
     ]
+
+
+def _told_denied(denials: Mapping[tuple[str, str], str]) -> list[str]:
+    paths = defaultdict(list)
+    for (holder, path), why in denials.items():
+        paths[f" on {holder} {why}" if holder else f" {why}"].append(path)
+    advice = "delete it, or have it counted with accept_erased"
+    return [f"{in_brief(some)}{why}, and is left out: {advice}" for why, some in paths.items()]
 
 
 def _doubts(seen: Mapping[str, Seen]) -> list[str]:
@@ -207,17 +216,20 @@ def _declared(seen: Mapping[str, Seen]) -> Declared | None:
     return seen[SHARED].declared if SHARED in seen else None
 
 
-def _placed(
-    places: Places, table: Table, seen: Mapping[str, Seen], folders: Mapping[str, Folders]
-) -> Places:
-    pending = places.pending | {
-        h: sorted(chain(*differences(table, h, s))) for h, s in seen.items()
-    }
+def _placed(places: Places, table: Table, seen: Mapping[str, Seen], first_new: int = 0) -> Places:
+    """An unseen holder's file is no longer awaited once a new one is taken at its path."""
+
+    def is_awaited(path: str) -> bool:
+        return path not in table.by_path or table.by_path[path].id < first_new
+
+    pending = {h: list(filter(is_awaited, paths)) for h, paths in places.pending.items()}
+    pending |= {h: sorted(chain(*differences(table, h, reply))) for h, reply in seen.items()}
+    lost = {h: {p: at[p] for p in pending.get(h, ()) if p in at} for h, at in places.lost.items()}
     return replace(
         places,
-        folders=places.folders | {holder: reply.identities for holder, reply in folders.items()},
         digests=places.digests | {holder: reply.digest for holder, reply in seen.items()},
         pending={holder: paths for holder, paths in pending.items() if paths},
+        lost=losses.joined(lost),
     )
 
 
@@ -249,18 +261,33 @@ def _only(holder: str) -> list[str]:
     return [] if holder == SHARED else [holder]
 
 
-async def _inspect(workers: Workers, found: Survey, is_hasty: bool = False) -> Table:
+async def _inspect(
+    workers: Workers,
+    begin: Callable[[Listings], Survey],
+    listings: Listings,
+    screen: Screen,
+    is_hasty: bool = False,
+) -> tuple[Survey, Table, list[str]]:
+    """Surveys the listings, as if they lacked the files that the screen denies. Says which."""
+    found = await asyncio.to_thread(begin, listings)
     is_text, orders = found.format != "parquet", []
     for holder, files in found.wanted.items():
         sharers = max(1, len(_only(holder) or workers.live))
         for batch in _batches(files, math.ceil(len(files) / sharers), is_text):
             reading = sum(file.size for file in batch) / SLOWEST_BYTES_S if is_text else 0
             orders.append((found.order(batch), _only(holder), CALL_SECONDS + reading))
-    findings = await ask_each(workers, orders, Findings)
+    senders = [only[0] if only else SHARED for _, only, _ in orders]
+    findings = list(zip(senders, await ask_each(workers, orders, Findings), strict=True))
+    if denied := await asyncio.to_thread(screen.denials, findings):
+        listings = {h: [f for f in listings[h] if (h, f.path) not in denied] for h in listings}
+        try:
+            found = await asyncio.to_thread(begin, listings)
+        except TableError as error:  # no file is left
+            raise TableError(in_brief(_told_denied(denied), "; ")) from error
 
     def receive() -> list[tuple[str, Listed]]:
-        for (_, sender, _), reply in zip(orders, findings, strict=True):
-            found.receive(sender[0] if sender else SHARED, reply)
+        for holder, reply in findings:
+            found.receive(holder, without(reply, holder, denied) if denied else reply)
         return found.to_compare()
 
     doubted = await asyncio.to_thread(receive)
@@ -272,7 +299,7 @@ async def _inspect(workers: Workers, found: Survey, is_hasty: bool = False) -> T
     ]
     for (holder, _), hashed in zip(doubted, await ask_each(workers, hashing, Hashed), strict=True):
         found.receive_hash(holder, hashed)
-    return await asyncio.to_thread(_assemble, found)
+    return found, await asyncio.to_thread(_assemble, found), _told_denied(denied)
 
 
 async def _try_to_hash(workers: Workers, found: Survey, copies: list[tuple[str, Listed]]) -> None:

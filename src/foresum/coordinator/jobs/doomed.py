@@ -4,14 +4,17 @@ No job can be recorded on a table's old version once its purge has begun, as tha
 fence. So they are those that were recorded before it, and until they are gone they may not move.
 """
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from foresum.coordinator import reach
 from foresum.coordinator.jobs import rules
 from foresum.ledger import View, revision_of
 from foresum.model.codec import decode
+from foresum.model.entry import Entry, is_name
 from foresum.model.job import Job
-from foresum.model.purge import PURGE_BEGUN, PURGES, Purge
+from foresum.model.purge import PURGE_BEGUN, PURGES, Purge, origin_key, purge_key
 
 QUOTING = "system.jobs", "system.tables", "information_schema.views", "information_schema.columns"
 """A job on these may hold other jobs' SQL, an error that quotes a file, or an ENUM's values."""
@@ -20,6 +23,15 @@ QUOTING = "system.jobs", "system.tables", "information_schema.views", "informati
 def purge_of(view: View, key: str) -> Purge:
     purge = decode(view[key].value, Purge)
     return replace(purge, revision=purge.revision or view[key].revision)
+
+
+def origins_of(view: View, entries: Mapping[str, Entry], makes: bool) -> dict[str, float]:
+    """The `Job.origins` of a job that reads these tables, and perhaps `makes` one."""
+    found = [origin for entry in entries.values() for origin in (entry.origins or {}).items()]
+    for name in filter(is_name, entries) if makes else ():
+        key = purge_key(name)
+        found.append((origin_key(name), purge_of(view, key).began if key in view else 0.0))
+    return dict(sorted(found, reverse=True))
 
 
 def is_earlier(view: View, purge: Purge, job: Job) -> bool:
@@ -33,10 +45,10 @@ def is_doomed(view: View, job: Job) -> bool:
     """Whether a purge has yet to delete it. To move it would make it look like a later job."""
     if revision_of(view, PURGE_BEGUN) < revision_of(view, rules.JOB + job.id):
         return False
-    names = set(map(str.lower, reach.names_of(job)))
+    names = {*map(str.lower, reach.names_of(job)), *job.origins}
     return any(
         not purge.is_cleared
-        and names.intersection((purge.table.lower(), *QUOTING))
+        and names.intersection((purge.table.lower(), origin_key(purge.table), *QUOTING))
         and is_earlier(view, purge, job)
         for purge in (purge_of(view, key) for key in view if key.startswith(PURGES))
     )

@@ -13,16 +13,15 @@ from msgspec.structs import replace
 
 from foresum.coordinator import reach
 from foresum.coordinator.access import Access
-from foresum.coordinator.catalog import barring, former
 from foresum.coordinator.catalog.attempts import Attempt
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.mounting import after_purge
 from foresum.coordinator.catalog.receipts import mark_key
 from foresum.coordinator.catalog.refreshing import Refresher
-from foresum.coordinator.catalog.surveying import as_listings, expected, in_brief
+from foresum.coordinator.catalog.surveying import expected, in_brief
 from foresum.coordinator.jobs.changing import has_taken_effect
 from foresum.coordinator.jobs.doomed import purge_of
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.purging import erasing, made
 from foresum.coordinator.purging.rewriting import rewritten
 from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change
@@ -31,7 +30,7 @@ from foresum.model.entry import FENCE, Entry, Places
 from foresum.model.errors import NotFound, TableError
 from foresum.model.job import EDITION, Job
 from foresum.model.lexing import statements
-from foresum.model.purge import PURGE_BEGUN, Purge, Removed, purge_key
+from foresum.model.purge import PURGE_BEGUN, Purge, Removed, history_key, origin_key, purge_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.synopses.census import kind_of
@@ -82,15 +81,15 @@ class Beginning:
             if purge.unseen <= table.everything:
                 emptyhanded = forgotten - table.holders
                 return purge.unlisted - (_absent(old, table, places) - emptyhanded)
-            new, again, _ = await self._prepare(name, purge.user, old, await self.jobs_on(name))
+            new, again, left = await self._prepare(name, purge.user, old, await self.jobs_on(name))
         elif purge.unseen:
-            new, again = None, await self._of_successor(purge, forgotten)
+            new, again, left = None, await self._of_successor(purge, forgotten), {}
         else:
             return purge.unlisted
         view = self.store.mirror.records
         if purge_of(view, key).revision == purge.revision:
             again = replace(again, removed=purge.removed)
-            change = Change({key: view[key].revision}, _records(again))
+            change = Change({key: view[key].revision}, _records(again) | left)
             if new is None:
                 await self.entries.ledger.commit(*change)
             else:
@@ -103,12 +102,13 @@ class Beginning:
         for job in jobs:
             with suppress(NotFound):
                 await reach.learn(self.entries.blobs, [job], must=True)
-        wanted.add(reach.UNKNOWN[0])
+        wanted.update([reach.UNKNOWN[0]], map(origin_key, tables))
         access = Access(self.store.mirror.records)
 
         def is_on(job: Job) -> bool:
             beneath = (entry.name for entry in access.beneath(reach.mentioned_in(job)))
-            return not wanted.isdisjoint(map(str.lower, chain(_names_in(job), beneath)))
+            names = chain(_names_in(job), beneath, job.origins)
+            return not wanted.isdisjoint(map(str.lower, names))
 
         return list(filter(is_on, jobs))
 
@@ -121,8 +121,15 @@ class Beginning:
         view = self.store.mirror.records
         last = purge_of(view, purge_key(name)) if purge_key(name) in view else None
         forgotten = {key.removeprefix(NAMES) for key in view if key.startswith(NAMES)} - workers
-        bars, left = await former.at_purge(purge, self.refresher.looker, view)
-        purge = barring.begun(purge, last, old.source if old else "", forgotten, bars)
+        histories, looker, table = self.refresher.histories, self.refresher.looker, None
+        history, source = await histories.read(name), old.source if old else ""
+        if old and source:
+            table, places = await self._taken(old)
+            history = history.with_notes(places)
+        purge = erasing.with_bars(purge, last, source, forgotten, history.places)
+        purge = replace(purge, made=made.at_first(view, purge, jobs, last))
+        history = await erasing.after_purge(histories, looker, history, table)
+        left = {history_key(name): encode(history)}
         if old and old.source:
             return *await self._afresh(old, purge), left
         if old and old.lookup:
@@ -133,6 +140,7 @@ class Beginning:
     async def _of_successor(self, purge: Purge, forgotten: Set[str]) -> Purge:
         nodes = self.coordinators, frozenset(await self.enrol())
         again = Purge(purge.table, purge.user, purge.began, Removed(), *nodes, purge.successor)
+        again = replace(again, made=purge.made)
         return replace(again, is_of_lineage=True, barred=purge.bars(forgotten), source=purge.source)
 
     async def _taken(self, old: Entry) -> tuple[Table, Places]:
@@ -148,17 +156,9 @@ class Beginning:
         table, places = await self._taken(old)
         absent = _absent(old, table, places)
         unseen = ChunkSet(c.id for c in table.chunks if not absent.isdisjoint(c.holders))
-        held = await asyncio.to_thread(as_listings, table) if places.unmounted else {}
-        barred = barring.joined(
-            places.barred,
-            barring.left_by(purge, old.source),
-            dict.fromkeys(places.forgotten, purge.began),
-            await asyncio.to_thread(barring.on_lost, places.unmounted, held, purge.began),
-        )
-        left = replace(places, barred=barred, unmounted=after_purge(places.unmounted))
-        if left != places:
-            old = replace(old, places=await self.entries.store(left))
-        purge = replace(purge, barred=purge.barred | barred)
+        if places.unmounted or places.forgotten:  # which are now bars
+            places = replace(places, unmounted={}, forgotten=[])
+            old = replace(old, places=await self.entries.store(places))
         notes = await asyncio.to_thread(
             ambiguity.notes, table.layout, table.chunks, table.summaries
         )

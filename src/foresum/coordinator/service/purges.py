@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from foresum.coordinator.catalog.attempts import Attempt
+from foresum.coordinator.purging import made
 from foresum.coordinator.purging.cleaning import Cleaner
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.service.pool import PoolAnswers
@@ -41,7 +42,8 @@ class PurgeAnswers:
         absent = *sorted(purge.coordinators - coordinators), *sorted(purge.workers - workers)
         waits = {why for name in coordinators if working for why in purge.waits.get(name, ())}
         facts = purge.table, purge.user, purge.began, purge.removed
-        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)))
+        tables = made.remaining(pool.store.mirror.records, purge)
+        return PurgeInfo(*facts, working, absent, tuple(sorted(waits)), tables)
 
 
 def _require_operator(caller: Caller) -> None:

@@ -16,7 +16,7 @@ from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.ledger import Mirror
 from foresum.model import service
 from foresum.model.access import NO_SOURCE, WITHHELD, Caller
-from foresum.model.api import TableInfo
+from foresum.model.api import TableInfo, Waiver
 from foresum.model.entry import Entry
 from foresum.model.purge import PurgeTable
 
@@ -80,7 +80,8 @@ class TableAnswers:
     async def _refresh(self, visit: Visit, ask: service.RefreshTable) -> TableInfo | None:
         await self._mirror.sync()
         self._access.require_table(ask.caller, self._access.table(ask.caller, ask.name), "refresh")
-        entry = await self._catalog.refresh(self.attempt(visit, ask), ask.name, ask.forget_absent)
+        waiver = Waiver(ask.forget_absent, ask.accept_erased, ask.remove)
+        entry = await self._catalog.refresh(self.attempt(visit, ask), ask.name, waiver)
         if entry:  # it may have been replaced meanwhile
             self._access.require_table(ask.caller, entry, "read")
         return self._info(ask.caller, entry) if entry else None

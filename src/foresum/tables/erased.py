@@ -1,0 +1,130 @@
+"""Knows the files that a purge has erased, wherever they turn up again.
+
+A file has a 64-bit *digest* of its fingerprint. If it lies in `key=value` folders it has a second,
+which covers their values too, as those are part of its rows. A purge records the digests of the
+files that have left the table and are nowhere to be found. A `Screen` then keeps such files out.
+
+A worker that was forgotten may also return with files that the table never had. A *bar* keeps out
+those that are older than the purge which could not look at them. Its key is the worker's name.
+0.3.0 also barred single folders, by a name and a digest of the folder's path, and those bars hold.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import cache
+from hashlib import blake2b
+from pathlib import Path
+
+import numpy as np
+import numpy.typing as npt
+from msgspec import Struct
+from msgspec.structs import replace
+
+from foresum.model.errors import ChunkError
+from foresum.model.table import Table
+from foresum.tables import s3, storage
+from foresum.tables.inspection import Findings
+from foresum.tables.mounts import folder_of, with_parents
+
+Digests = npt.NDArray[np.uint64]
+DIGEST = np.dtype("<u8")
+NONE: Digests = np.empty(0, DIGEST)
+ERASED, BARRED = "has rows that were purged", "is old enough to hold rows that were purged"
+
+
+class TakeDigests(Struct, frozen=True):
+    """Asks a worker for the digests of those of these files that it can read, as a list."""
+
+    paths: list[str]
+
+
+def take_digests(order: TakeDigests, folder: Path) -> list[int]:
+    found = []
+    for path in order.paths:
+        with suppress(ChunkError), storage.blame(path):
+            mark = s3.current(path).etag if s3.is_url(path) else storage.fingerprint(folder / path)
+            found += digests_of(path, mark)
+    return found
+
+
+def digests_of(path: str, fingerprint: str) -> list[int]:
+    values = sorted(name for name in path.split("/")[:-1] if "=" in name)
+    texts = {fingerprint, "/".join([fingerprint, *values])}
+    return [int.from_bytes(blake2b(text.encode(), digest_size=8).digest()) for text in texts]
+
+
+def digests_in(table: Table, ids: Iterable[int] | None = None) -> Digests:
+    """Of these chunks, or of all. A file with no rows has nothing to erase, and many are alike."""
+    places = np.arange(len(table.ids)) if ids is None else np.searchsorted(table.ids, list(ids))
+    chunks = (table.chunks[n] for n in places[table.summaries["rows"].to_numpy()[places] > 0])
+    return np.array([d for c in chunks for d in digests_of(c.path, c.fingerprint)], DIGEST)
+
+
+def without(findings: Findings, holder: str, denied: Collection[tuple[str, str]]) -> Findings:
+    groups = []
+    for group in findings.groups:
+        if kept := [n for n, file in enumerate(group.files) if (holder, file.path) not in denied]:
+            files, marks = [group.files[n] for n in kept], [group.fingerprints[n] for n in kept]
+            rows = group.summaries.take(kept)
+            groups.append(replace(group, files=files, fingerprints=marks, summaries=rows))
+    return replace(findings, groups=groups)
+
+
+def folder_bar(holder: str, scope: str) -> str:
+    """The key of a bar on a folder or, if the scope ends in a slash, on all that is under it."""
+    return f"{holder}\0{blake2b(scope.encode(errors='surrogatepass'), digest_size=8).hexdigest()}"
+
+
+@dataclass(frozen=True)
+class Screen:
+    """What the purges of one name keep out of its tables."""
+
+    erased: Digests = field(default_factory=NONE.copy)
+    departed: Digests = field(default_factory=NONE.copy)
+    """Of the files that have counted since the last purge. An operator may have accepted them."""
+    bars: Mapping[str, float] = field(default_factory=dict)
+    """Each with the Unix time of its purge."""
+    table: Table | None = None
+    """The version before, whose own files may be anywhere."""
+
+    def denials(self, findings: Iterable[tuple[str, Findings]]) -> dict[tuple[str, str], str]:
+        """Given what holders have found, says why some files must not count, by holder and path.
+
+        A barred file counts if it is a copy of one that does.
+        """
+        if not (len(self.erased) or self.bars):
+            return {}
+        files = [
+            (holder, file, fingerprint)
+            for holder, found in findings
+            for group in found.groups
+            for file, fingerprint in zip(group.files, group.fingerprints, strict=True)
+        ]
+        own = [set(digests_of(file.path, fingerprint)) for _, file, fingerprint in files]
+        asked, in_folder = np.array(list(set().union(*own)), DIGEST), cache(self._in_folder)
+
+        def among(digests: Digests) -> set[int]:
+            return set(asked[np.isin(asked, digests)].tolist())
+
+        departed = among(self.departed)
+        erased, suspects, known = among(self.erased) - departed, [], set[int]()
+        for (holder, file, _), digests in zip(files, own, strict=True):
+            purged = 0.0 if digests <= departed else in_folder(holder, folder_of(file.path))
+            is_barred = file.stamp < max(purged, self.bars.get(holder, 0.0)) * 1e9
+            if is_barred or digests & erased:
+                suspects.append((holder, file.path, digests, is_barred))
+            else:
+                known |= digests
+        if suspects and self.table:
+            known |= among(digests_in(self.table))
+        erased -= known
+        return {
+            (holder, path): ERASED if digests & erased else BARRED
+            for holder, path, digests, is_barred in suspects
+            if digests & erased or (is_barred and not digests <= known)
+        }
+
+    def _in_folder(self, holder: str, folder: str) -> float:
+        scopes = folder, *(f"{above}/" for above in with_parents([folder]))
+        return max(self.bars.get(folder_bar(holder, scope), 0.0) for scope in scopes)

@@ -1,0 +1,67 @@
+"""Who holds a table's files, once the pool has made copies of its own.
+
+An *original* is a file that a user has put on a worker's disk. A *replica* is a copy that the pool
+keeps as a piece, in place of an original that was lost. Listings and surveys know only originals.
+Replicas go when their file is deleted or rewritten, and outlive it only if its disks were lost.
+"""
+
+from collections.abc import Callable, Collection, Iterable, Mapping
+from hashlib import blake2b
+
+from msgspec.structs import replace
+
+from foresum.model.codec import encode
+from foresum.model.table import POOL, Chunk, Table
+
+
+def wanted(chunk: Chunk, stated: int | None = None) -> int:
+    """How many live copies it should have. Unless that is stated, as many as users have made."""
+    return stated or max(chunk.wanted, len(chunk.stamps))
+
+
+def family_of(table: str) -> str:
+    """How the ids of the replicas of tables of this name begin, up to a hyphen."""
+    return blake2b(table.lower().encode(), digest_size=8).hexdigest()
+
+
+def piece_of(table: str, chunk: Chunk) -> str:
+    """The id that its replicas have, or would be given. A rewrite changes at least the stamps."""
+    if chunk.piece:
+        return chunk.piece
+    facts = encode((chunk.path, chunk.fingerprint, chunk.stamps))
+    return f"{family_of(table)}-{blake2b(facts, digest_size=12).hexdigest()}"
+
+
+def with_holders(chunk: Chunk, without: Collection[str], replicas: Iterable[str] = ()) -> Chunk:
+    """The chunk without the copies of some workers, and with more replicas of its `piece`."""
+    originals = [copy for copy in chunk.copies if copy[0] != POOL and copy[0] not in without]
+    names = [holder for holder, _, _ in originals]
+    names += sorted({*chunk.replicas, *replicas}.difference(without, names))
+    inodes = tuple(inode for _, _, inode in originals)
+    return replace(
+        chunk,
+        holders=tuple(names),
+        stamps=tuple(stamp for _, stamp, _ in originals),
+        inodes=inodes if any(inodes) else (),
+        wanted=wanted(chunk) if wanted(chunk) > len(originals) else 0,
+    )
+
+
+def with_chunks(table: Table, changed: Mapping[int, Chunk]) -> Table:
+    return replace(table, chunks=[changed.get(c.id, c) for c in table.chunks]) if changed else table
+
+
+def carried_over(before: Table, after: Table) -> Table:
+    """What a survey made of `before`, with the replicas of the chunks that it kept."""
+    changed = {}
+    for chunk in after.chunks if before.is_local else ():
+        if (old := before.by_path.get(chunk.path)) and old != chunk:
+            piece, replicas = (old.piece, old.replicas) if old.id == chunk.id else ("", ())
+            new = replace(chunk, wanted=wanted(old), piece=piece)
+            changed[chunk.id] = with_holders(new, (), replicas)
+    return with_chunks(after, changed)
+
+
+def orphans(table: Table, choose: Callable[[Chunk], bool] = bool) -> list[str]:
+    """The paths of the files of which only replicas are left."""
+    return [c.path for c in table.chunks if c.piece and not c.stamps and choose(c)]

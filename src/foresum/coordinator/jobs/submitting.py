@@ -29,6 +29,7 @@ from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.changing import Changes, Check, Settle, Statement, report, view_of
+from foresum.coordinator.jobs.doomed import origins_of
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
 from foresum.coordinator.jobs.resolving import Resolver
@@ -377,6 +378,7 @@ class Submits:
                 self._catalog.access.require_table(caller, entry, "read")
             guards = {entry.name: entry.guard for entry in named} | job.guards
             job = replace(job, guards=guards, visible=self._visible(caller, named) | job.visible)
+        job = replace(job, origins=origins_of(self._store.mirror.records, entries, bool(makes)))
         if makes:
             made = {name.lower(): e.made_from for name, e in entries.items() if e.made_from}
             job = replace(job, made_from=made)

@@ -1,6 +1,7 @@
 """Every error that the product raises. Each keeps its class across a link and over HTTP."""
 
 import re
+from collections.abc import Sequence
 
 
 class Error(Exception):
@@ -52,6 +53,15 @@ class FarTimes(TableError):
 
 class HasDeletes(TableError):
     """A table's log says that rows of its files are deleted, which Foresum does not apply."""
+
+
+class Stale(TableError):
+    """The answer is of a table that may differ from its files, and its form cannot say so."""
+
+    @classmethod
+    def of(cls, reasons: Sequence[str], remedy: str) -> "Stale":
+        why = " ".join(reason.removesuffix(".") + "." for reason in reasons)
+        return cls(f"the answer is stale: {why} To take it anyway, {remedy}")
 
 
 class NotFound(Error):

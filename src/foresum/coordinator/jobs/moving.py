@@ -163,6 +163,7 @@ class Moves:
                 await following.list_whole(entry, lost)
             waited = time.monotonic() - began
             if entry and entry.refresh_problem and waited > SETTLING_SECONDS:
+                await following.refuse_lost(entry, lost)
                 return False
             if not is_refused:
                 listed = time.monotonic()

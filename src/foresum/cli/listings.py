@@ -32,8 +32,9 @@ def tables(found: list[Table]) -> None:
             note,
         ]
         for i in (table.info for table in found)
+        for absent in [f"absent: {', '.join(i.absent)}" * bool(i.absent)]
         for note in [
-            ". ".join(filter(None, ["private" * i.private, "pinned" * i.pinned, i.problem]))
+            ". ".join(filter(None, ["private" * i.private, "pinned" * i.pinned, i.problem, absent]))
         ]
     ]
     listing(["name", "chunks", "size", "samples", "source", ""], rows)

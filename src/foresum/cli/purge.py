@@ -38,6 +38,10 @@ def purge(address: Address, name: str, status: bool, yes: bool) -> None:
         say(f"Waiting: {why}.")
     if info.absent:
         say(f"Absent, and to be cleaned when they return: {', '.join(info.absent)}.")
-    if not (info.working or info.absent):
+    if info.made_tables:
+        names = ", ".join(info.made_tables)
+        say(f"Not clean: these tables were made from its old rows: {names}.")
+        say("Drop each or make it again, and purge it too.")
+    if info.is_clean:
         say("Every node's disk is clean.")
     say("Earlier backups, and the nodes' logs, are yours to delete.")

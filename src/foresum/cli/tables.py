@@ -26,6 +26,8 @@ def tables() -> None:
 @click.option("--pinned", is_flag=True, help="Take changed files only at a refresh.")
 @click.option("--refresh-every", type=POSITIVE, metavar="SECONDS", help="Look for changed files.")
 @click.option("--forget-absent", is_flag=True, help="Do without the files of absent workers.")
+@click.option("--accept-erased", is_flag=True, help="Count files though a purge erased them.")
+@click.option("--copies", type=int, metavar="N", help="Of each file on the workers' own disks.")
 @click.option("--wait", is_flag=True, help="Return only once samples and rollups are stored.")
 @click.option("--format", metavar="parquet|csv|jsonl", help="Of files whose names do not tell.")
 @click.option("--type", "types", multiple=True, metavar="COLUMN=TYPE", help="State a type.")
@@ -60,6 +62,7 @@ def add(address: Address, name: str, source: str, wait: bool, **options: Any) ->
 @click.option("--pinned/--no-pinned", default=None, help="Take changed files only at a refresh.")
 @click.option("--private/--no-private", default=None, help="Let only those granted it read it.")
 @click.option("--refresh-every", type=float, metavar="SECONDS", help="0 stops the timer.")
+@click.option("--copies", type=int, metavar="N", help="Of each file on the workers' own disks.")
 @with_address
 def alter(address: Address, name: str, **options: Any) -> None:
     """Change a table's options, and keep what is built."""
@@ -89,15 +92,15 @@ def describe(address: Address, name: str) -> None:
 
 @tables.command()
 @click.argument("name")
-@click.option(
-    "--forget-absent", is_flag=True, help="Do without absent workers and empty mount points."
-)
+@click.option("--forget-absent", is_flag=True, help="Do without absent workers and lost disks.")
+@click.option("--accept-erased", is_flag=True, help="Count files though a purge erased them.")
+@click.option("--remove", default="", metavar="GLOB", help="Remove files that only the pool has.")
 @with_address
-def refresh(address: Address, name: str, forget_absent: bool) -> None:
+def refresh(address: Address, name: str, **options: Any) -> None:
     """Pick up new, removed and rewritten files."""
     from foresum.cli import listings
 
-    listings.tables([address.connect().table(name).refresh(forget_absent=forget_absent)])
+    listings.tables([address.connect().table(name).refresh(**options)])
 
 
 @tables.command()

@@ -69,12 +69,17 @@ class Table:
         """Return once the table's samples are stored, and the rollups that its jobs call for."""
         return self._update(self._transport.call("GET", route("tables", self.name, "sampled")))
 
-    def refresh(self, *, forget_absent: bool = False) -> "Table":
+    def refresh(
+        self, *, forget_absent: bool = False, accept_erased: bool = False, remove: str = ""
+    ) -> "Table":
         """Pick up new, removed and rewritten files. Running jobs keep their version.
 
-        With `forget_absent`, the files of absent workers and empty mount points count as removed.
+        With `forget_absent`, the files of absent workers and lost disks count as removed. With
+        `accept_erased`, files count though a purge erased them. `remove` is a glob for files to
+        remove, of those that are left only as the pool's own copies.
         """
-        path = f"{route('tables', self.name, 'refresh')}?forget_absent={forget_absent:d}"
+        options = {"forget_absent": forget_absent, "accept_erased": accept_erased, "remove": remove}
+        path = f"{route('tables', self.name, 'refresh')}?{urlencode(options)}"
         return _warned(self._update(self._transport.write("POST", path)))
 
     def alter(
@@ -85,6 +90,7 @@ class Table:
         pinned: bool | None = None,
         private: bool | None = None,
         refresh_every: float | None = None,
+        copies: int | None = None,
     ) -> Self:
         """Change these options, and keep all that is built and still wanted.
 
@@ -97,6 +103,7 @@ class Table:
             pinned=pinned,
             private=private,
             refresh_every=refresh_every,
+            copies=copies,
         )
         return self._update(self._transport.write("PATCH", route("tables", self.name), options))
 
@@ -145,13 +152,16 @@ class Connection:
         private: bool | None = None,
         pinned: bool = False,
         refresh_every: float | None = None,
+        copies: int | None = None,
         forget_absent: bool = False,
+        accept_erased: bool = False,
         **reader: Any,
     ) -> Table:
         """Make a table of a file, folder, glob or URL. It can be queried when this returns.
 
         A `private` table is read only by its owner, operators and those granted it.
         It follows its source, unless it is `pinned` to its files as of each refresh.
+        For a `workers:` source, the pool keeps so many live `copies` of each file.
         `reader` states what the files leave in doubt: `format`, `types`, `date_format` and, for
         CSV, `header`, `columns`, `skip`, `separator`, `quoting`, `decimal` and `encoding`.
         """
@@ -172,7 +182,9 @@ class Connection:
             private=private,
             pinned=pinned,
             refresh_every=refresh_every,
+            copies=copies,
             forget_absent=forget_absent,
+            accept_erased=accept_erased,
             reader=reader,
         )
         return _warned(self._table(self._transport.write("PUT", route("tables", name), table)))

@@ -9,6 +9,7 @@ from typing import Any
 
 from aiohttp import web
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from foresum.gateway.http.arrivals import ARRIVED
 from foresum.gateway.http.calls import (
@@ -26,7 +27,7 @@ from foresum.gateway.http.uploads import RECEIVING_SECONDS, InFlight, expanded_s
 from foresum.gateway.tokens import checked_name
 from foresum.model import service
 from foresum.model.access import Grant
-from foresum.model.api import KEY_HEADER, NewTable, Sharing, TableOptions
+from foresum.model.api import KEY_HEADER, NewTable, Sharing, TableOptions, Waiver
 from foresum.model.errors import QueryError, Refused, Unavailable
 from foresum.model.purge import GetPurge, PurgeTable
 
@@ -39,10 +40,6 @@ routes = web.RouteTableDef()
 class Upload(Struct):
     replace: bool = False
     private: bool | None = None
-
-
-class Refresh(Struct):
-    forget_absent: bool = False
 
 
 @routes.get("/v1/tables")
@@ -89,7 +86,7 @@ async def alter(request: web.Request) -> web.Response:
 
 @routes.post(TABLE + "/refresh")
 async def refresh(request: web.Request) -> web.Response:
-    return await _write(request, service.RefreshTable, options_of(request, Refresh).forget_absent)
+    return await _write(request, service.RefreshTable, *astuple(options_of(request, Waiver)))
 
 
 async def receive_upload(request: web.Request) -> None:

@@ -77,6 +77,10 @@ class PlannerTuning(Section, frozen=True):
     # The planner's own time
     step: float = 0.004
     """Of planning, between two looks at the network."""
+    burst: int = 32
+    """The most long tasks that a task set sends in one step."""
+    placed_chunks: int = 512
+    """About the most chunks that a sweep places or grants in one step."""
     planning_share: float = 0.2
     """Of the planner's time, that its jobs together may spend on placing and checking work."""
     checking_part: float = 0.15

@@ -12,7 +12,14 @@ cluster had the old one's ids.
 standing, and gives it to etcd as the token. A disk of another cluster counts as empty. Its coordinator stays
 until the others have a quorum, so that they need not wait for it, and then exits.
 
-**Limit:** Clusters that earlier releases founded all have the empty id. They are told from any new cluster,
-but not from each other.
+**What that left open:** Clusters from before 0.3.0 all had the empty id, and so were not told from each other. A test
+confirmed it: the stranger's folder was never refused.
+
+**Second fix:** Such a cluster draws an id through its ledger. Each member notes it in `etcd/proposed` once it is vetted, and takes it
+once all have noted it. With one step, a crash between two members' writes would have made one of them a stranger.
+
+**Cost:** A copy of a member's own disk from before that moment is refused too. Its coordinator must start on an empty folder.
+
+**Beyond any design:** If the folders are mixed up at the very first start after the upgrade, no disk has an id to compare.
 
 **Test:** `tests/ledger/test_identity.py`.

@@ -12,7 +12,8 @@ backed up.
 revision rebased, and every restored table's mark is loaded after it, so it can create a table but never
 replace one.
 
-**Limit:** An earlier release's backup does not record a table that was made and dropped while such a job ran,
-so the job then makes it.
+**What that left open:** A backup of 0.2.0 has no mark of a table that was made and dropped while such a job ran, so the
+job made it again. Its audit log does record the drop. A restore now marks each name that the log shows to have been dropped.
+It does not compare times, which come from several clocks, so the job also fails if the drop came before it.
 
 **Test:** `test_a_restored_job_overwrites_no_later_write`, in `tests/durability/test_restoring.py`.

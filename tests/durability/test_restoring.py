@@ -2,16 +2,24 @@
 
 import io
 import tarfile
+import time
+from collections import Counter
 from contextlib import contextmanager
+from random import Random
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 import foresum
+from foresum.blobs import blob_id
 from foresum.cluster import operate
 from foresum.coordinator import backup as backups
+from foresum.coordinator.audit.archive import Segment
+from foresum.coordinator.restoring import RESTORED, era, own_revision
+from foresum.ledger import Record
+from foresum.model.audit import AuditRecord
 from foresum.model.backup import Dumped, EndRestore
 from foresum.model.codec import decode, encode
 from foresum.model.job import Job
@@ -43,7 +51,7 @@ def rewrite(source, target, change):
 
 @pytest.fixture(scope="module")
 def saved(tmp_path_factory):
-    """A folder with two backups. In the later one, three jobs that make tables are running."""
+    """A folder with two backups. In the later one, four jobs that make tables are running."""
     folder = tmp_path_factory.mktemp("saved")
     pq.write_table(pa.table({"x": range(100)}), folder / "logs.parquet")
     with started(workers=1) as (cluster, _), patient(cluster) as db:
@@ -55,9 +63,10 @@ def saved(tmp_path_factory):
         for _ in range(50):  # its revisions are far above a new ledger's
             db.upload("untouched", ONE, replace=True)
         cluster.nodes[-1].kill()
-        for name in "untouched", "before", "after":
+        for name in "untouched", "before", "after", "dropped":
             (folder / name).write_text(db.submit(MAKE.format(name)).id)
         db.upload("before", ONE)
+        db.upload("dropped", ONE).drop()
         operate.backup(cluster.config, folder / "later.tar")
     return folder
 
@@ -65,7 +74,8 @@ def saved(tmp_path_factory):
 def as_format_3(name, data):
     if name == operate.LEDGER:
         dumped = decode(data, Dumped)
-        records = {k: v for k, v in dumped.records.items() if k.startswith(backups.KEPT)}
+        kept = (*backups.KEPT, "audit/")
+        records = {k: v for k, v in dumped.records.items() if k.startswith(kept)}
         for key in [key for key in records if key.startswith("job/")]:
             if (job := decode(records[key], Job)).makes:
                 records[key] = encode(replace(job, makes=job.makes._replace(since=10_000)))
@@ -87,9 +97,47 @@ def test_a_restored_job_overwrites_no_later_write(saved, tmp_path, format):
             with pytest.raises(foresum.Error, match="written by someone else"):
                 db.job((saved / name).read_text()).result(60)
             assert db.submit(f"FROM {name}").result(60) == ONE
+        with pytest.raises(foresum.Error, match="written by someone else"):
+            db.job((saved / "dropped").read_text()).result(60)
+        assert "dropped" not in [table.name for table in db.tables()]
         if format == 4:  # an earlier backup does not say that this one was not written
             db.job((saved / "untouched").read_text()).result(60)
             assert db.submit("FROM untouched").result(60)["x"].to_pylist() == [4950]
+
+
+def test_no_revision_of_one_restore_is_taken_for_anothers():
+    views = [{RESTORED: Record(Random(n).randbytes(8), 100)} for n in range(400)]
+    given = [era(view) + 100 for view in views]
+    for view in views:
+        assert Counter(own_revision(view, each) for each in given) == {100: 1, -1: 399}
+
+
+def test_a_purge_removes_the_values_that_an_earlier_release_left_in_the_audit_log(tmp_path):
+    sql = 'SELECT "a b" FROM t WHERE who = "Jane Doe" AND age = 47 LIMIT 5'
+    left = [
+        AuditRecord(id, time.time(), "ann", "query", tables=("t",), columns=("t.a b",), sql=sql)
+        for id in ("open", "sealed")
+    ]
+    pq.write_table(
+        pa.Table.from_pylist([asdict(left[1])]), file := io.BytesIO(), compression="none"
+    )
+    blob = blob_id(file.getvalue(), "catalog")
+    segment = Segment(blob, left[1].time, left[1].time, time.time())
+    records = {"audit/open/open": encode(left[0]), "audit/sealed/0": encode(segment)}
+    members = {operate.LEDGER: encode(Dumped(records, [blob], format=3))}
+    with tarfile.open(tmp_path / "old.tar", "w") as tar:
+        for name, data in (members | {f"blobs/{blob}": file.getvalue()}).items():
+            (member := tarfile.TarInfo(name)).size = len(data)
+            tar.addfile(member, io.BytesIO(data))
+
+    with started(tmp_path / "c") as (cluster, _), patient(cluster) as db:
+        operate.restore(cluster.config, tmp_path / "old.tar")
+        db.upload("t", ONE)
+        db.purge("t")
+        masked = 'SELECT "a b" FROM t WHERE who = ? AND age = ? LIMIT 5'
+        assert db.audit(user="ann")["sql"].to_pylist() == [masked] * 2
+    files = [path for path in (tmp_path / "c").rglob("*") if path.is_file()]
+    assert not [path for path in files if b"Jane Doe" in path.read_bytes()]
 
 
 def test_a_damaged_backup_is_refused_before_the_cluster_is_touched(saved, tmp_path):

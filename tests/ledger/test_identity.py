@@ -2,11 +2,14 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from foresum.cluster import certificates
+from foresum.ledger import EtcdMember
+from foresum.ledger.standing import Standing
 from foresum.ledger.vouching import Farewell, Vouching
 from foresum.model.errors import Error
 from tests.durability.rig import until
@@ -47,6 +50,44 @@ async def test_a_folder_of_an_earlier_cluster_refuses_to_start_and_harms_neither
         await kill(third)
         await revive(third)
         assert await keys(third) == ["of/new"]
+
+
+async def test_so_does_a_folder_of_another_cluster_that_was_founded_without_an_id(
+    tmp_path, monkeypatch
+):
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr(EtcdMember, "_agree_on_cluster", lambda *_: None)
+        earlier_release.setattr(EtcdMember, "_take_an_id", AsyncMock(), raising=False)
+        async with replicas(tmp_path, 3) as everyone:
+            first, second, third = everyone
+            for _ in range(50):  # its log is the longest
+                await insist(lambda: third.ledger.commit({}, {"of/old": b""}))
+            await kill(*everyone)
+            old = third.copy_disk()
+            for replica in everyone:
+                replica.swap_disk(None)
+            await revive(*everyone)
+            await insist(lambda: first.ledger.commit({}, {"of/new": b""}))
+            await kill(*everyone)
+            earlier_release.undo()
+            await revive(*everyone)
+            await until(lambda: all((each.folder / "etcd/cluster").exists() for each in everyone))
+            await kill(*everyone)
+
+            third.swap_disk(old)
+            third.start()
+            await revive(first, second)
+            assert [await keys(replica) for replica in (first, second)] == [["of/new"]] * 2
+            with pytest.raises(Error, match="belongs to another cluster"):
+                await asyncio.wait_for(third._life, 60)
+            third._life = None
+
+
+def test_a_crash_while_a_cluster_takes_an_id_makes_a_stranger_of_no_member():
+    plain = Standing(log=(1, 1))
+    noted, taken = replace(plain, proposed="a"), replace(plain, cluster="a")
+    assert not plain.is_stranger_to(noted) and not noted.is_stranger_to(taken)
+    assert plain.is_stranger_to(taken) and replace(plain, proposed="b").is_stranger_to(taken)
 
 
 async def stop_in_good_order(replica):

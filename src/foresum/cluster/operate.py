@@ -145,7 +145,7 @@ async def _load(config: Config, tar: tarfile.TarFile) -> Dumped:
         raise Error(f"the backup has format {dumped.format}, which needs another Foresum")
     if dumped.format >= 4 and CHECKSUM not in members:
         raise Error(f"the backup is damaged: it lacks {CHECKSUM}")
-    records, attempt = loading_order(dumped), secrets.token_hex(8)
+    records, attempt = loading_order(dumped, blob), secrets.token_hex(8)
     for key, value in records.items():
         if len(value) <= MOST_RESTORED_MB << 20 or len(config.coordinators) == 1:
             continue

@@ -7,14 +7,15 @@ begins by removing what the first has loaded.
 
 import asyncio
 import hashlib
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator.audit.archive import SEALED
+from foresum.coordinator.audit.archive import SEALED, Segment, unsealed
 from foresum.coordinator.audit.records import OPEN
-from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS
+from foresum.coordinator.catalog.receipts import FLOOR, INTENTS, MARKS, mark_key
 from foresum.coordinator.catalog.service import ROSTER
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.changing import record_old_intents
@@ -32,6 +33,7 @@ from foresum.coordinator.retention import Retention, blobs_named
 from foresum.coordinator.tokens import TOKENS
 from foresum.coordinator.workers import NAMES
 from foresum.ledger import Change, View, revision_of
+from foresum.model.audit import AuditRecord
 from foresum.model.backup import BeginRestore, Dump, Dumped, EndRestore, LoadBlob, LoadRecords
 from foresum.model.codec import decode, encode
 from foresum.model.entry import FENCE, GRANTS, TABLES, TOMBSTONES, Entry
@@ -49,17 +51,22 @@ ABANDONED = "cluster/restoring"
 PURGE_SECONDS, POLL_SECONDS = 30.0, 0.1
 
 
-def loading_order(dumped: Dumped) -> dict[str, bytes]:
+def loading_order(dumped: Dumped, blob: Callable[[str], memoryview]) -> dict[str, bytes]:
     """A job exists once it has its progress, and is as old as that record.
 
     An earlier release's job that makes a table has no intent, and fails if that table's mark is
-    newer than itself. Nothing says which tables were written while it ran, so all count as written.
+    newer than itself. Nothing says which tables were written while it ran, so all count as written,
+    and so do those that the audit log shows to have been dropped.
     """
     records = dict(dumped.records)
     for key, value in dumped.records.items():
         blobs_named(key, value)  # a record that cannot be decoded would stop every coordinator
         if key.startswith(TABLES):
             records[MARKS + key.removeprefix(TABLES)] = b""
+    if any(_makes_without_intent(records, key) for key in records if key.startswith(rules.JOB)):
+        for record in _audit_log(dumped, blob):
+            if record.action.startswith("drop_") and record.outcome == "ok":
+                records |= dict.fromkeys(map(mark_key, record.tables), b"")
 
     def place(key: str) -> tuple[int, float]:
         if not key.startswith(rules.PROGRESS):
@@ -68,6 +75,20 @@ def loading_order(dumped: Dumped) -> dict[str, bytes]:
         return (3, 0.0) if ended is None else (2, ended)
 
     return {key: records[key] for key in sorted(records, key=place)}
+
+
+def _makes_without_intent(records: dict[str, bytes], key: str) -> bool:
+    job = decode(records[key], Job)
+    progress = job.makes and job.makes.since and records.get(rules.PROGRESS + job.id)
+    return bool(progress and decode(progress, Progress).state == "running")
+
+
+def _audit_log(dumped: Dumped, blob: Callable[[str], memoryview]) -> Iterator[AuditRecord]:
+    for key, value in dumped.records.items():
+        if key.startswith(OPEN):
+            yield decode(value, AuditRecord)
+        elif key.startswith(SEALED):
+            yield from unsealed(blob(decode(value, Segment).blob))
 
 
 def slimmed(key: str, value: bytes) -> bytes:

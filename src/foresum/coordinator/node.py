@@ -144,6 +144,7 @@ class Coordinator:
 
     async def _sweep(self) -> None:
         self.ownership.keeping.forget_all()
+        await self._archive.remask()
         await self.retention.sweep(at_once=True)
 
     async def _scrub(self, purge: int) -> None:

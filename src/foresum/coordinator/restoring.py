@@ -4,7 +4,7 @@ While a cluster is closed its clients are refused, and no blob is swept: blobs a
 records. A new ledger beside old blobs begins closed, as all of them would look like orphans.
 """
 
-import zlib
+from hashlib import sha256
 from typing import Literal
 
 from msgspec import Struct
@@ -16,8 +16,10 @@ from foresum.model.errors import Unavailable
 CLOSED, LEDGER_ID = "cluster/closed", "cluster/ledger"
 RESTORED = "cluster/restored"
 """The attempt at a restore that ended last."""
-ERA_BITS, ERAS = 40, 8191
-"""Together they stay within the integers that JavaScript holds."""
+FIRST_ERA, ERAS = 1 << 40, 1 << 52
+"""With a revision added, they stay within the integers that JavaScript holds."""
+MOST_LAG = 1 << 20
+"""A mirror that serves is never so many revisions behind the ledger."""
 USED = "catalog/", "job/", "deleted/", "audit/"
 """An earlier release's ledger has no id, but one of these if it has ever had a blob."""
 
@@ -53,14 +55,18 @@ def require_open(view: View) -> None:
 
 def era(view: View) -> int:
     """Clients' revisions have it added, so that one from before a restore is known for that."""
-    return (zlib.crc32(view[RESTORED].value) % ERAS + 1) << ERA_BITS if RESTORED in view else 0
+    if RESTORED not in view:
+        return 0
+    return FIRST_ERA + int.from_bytes(sha256(view[RESTORED].value).digest()) % ERAS
 
 
 def own_revision(view: View, given: int | None) -> int | None:
     """Of a client's. One of another era is older than any."""
     if given is None:
         return None
-    return given - era(view) if given >> ERA_BITS == era(view) >> ERA_BITS else -1
+    own = given - era(view)
+    is_reached = any(own <= record.revision + MOST_LAG for record in view.values())
+    return own if own >= 0 and is_reached else -1
 
 
 def christen(view: View, id: str, has_blobs: bool) -> Change | None:

@@ -41,6 +41,8 @@ from foresum.wire import Channel, Handlers, tls
 
 BARRIERS = "cluster/barrier/"
 """A member writes its own at each start: before it copies blobs if there is a quorum, and after."""
+CLUSTER_ID = "cluster/id"
+"""The id that a cluster which was founded without one has drawn since."""
 SHORTEST_WAIT, LONGEST_WAIT = 0.05, 0.5
 ALARM_SECONDS = 0.5
 UNVETTED = "it has yet to be compared with the others'"
@@ -62,6 +64,7 @@ class EtcdMember:
         self._data, self._founded, self._joining, self._private, self._cluster = (
             folder / name for name in ("data", "founded", "joining", "private", "cluster")
         )
+        self._proposed = folder / "proposed"
         self._tls = tls.node_context(config.certificates, server=False)
         others = [member for member in config.coordinators if member != me]
         self._supervisors = {m.name: Channel(m.address, self._tls) for m in others}
@@ -192,8 +195,7 @@ class EtcdMember:
 
     def _enter(self, cluster: str) -> None:
         if cluster != self._standing.cluster:
-            with drafted(self._cluster, durable=True) as draft:
-                draft.write_text(cluster)
+            _write(self._cluster, cluster)
             self._standing = replace(self._standing, cluster=cluster)
 
     def _ours(self, everyone: dict[str, Standing]) -> dict[str, Standing]:
@@ -233,6 +235,24 @@ class EtcdMember:
         await self._comparer.vet()
         self.recovered.set()
         await self._comparer.patrol()
+
+    async def _take_an_id(self) -> None:
+        """Give an id to a cluster that has none, so that other such clusters' disks are strangers.
+
+        No member takes the id until all have noted it, so a crash makes a stranger of none.
+        """
+        while not self._standing.cluster:
+            await asyncio.sleep(LONGEST_WAIT)
+            with suppress(Unavailable, OSError):  # the ledger answers only once it is vetted
+                if not self._standing.proposed:
+                    drawn = secrets.token_hex(8).encode()
+                    await self.ledger.commit({CLUSTER_ID: 0}, {CLUSTER_ID: drawn})
+                    if record := await self.ledger.get(CLUSTER_ID):
+                        _write(self._proposed, record.value.decode())
+                        self._standing = replace(self._standing, proposed=record.value.decode())
+                ids = [s.cluster or s.proposed for s in (await self._ask_everyone()).values()]
+                if ids.count(self._standing.proposed) > len(self._supervisors):
+                    self._enter(self._standing.proposed)
 
     async def _await_damage(self) -> None:
         raise await self.ledger.damage.get()
@@ -314,7 +334,7 @@ class EtcdMember:
             facts = self._me, self._data, bool(self._tls), self._private.exists()
             self._old_url = await asyncio.to_thread(former_url, *facts)
             async with asyncio.TaskGroup() as group:
-                steps = beside, self._follow_alarms, self._await_damage
+                steps = beside, self._follow_alarms, self._await_damage, self._take_an_id
                 tasks = [group.create_task(step()) for step in steps]
                 said = await run_etcd(
                     self._config,
@@ -386,13 +406,22 @@ class EtcdMember:
     def _look(self, ending: Ending = "killed") -> Standing:
         position = None if self._joining.exists() else log_position(self._data)
         failing, damaged = ending != "killed", ending == "damaged"
-        cluster = self._cluster.read_text(errors="replace") if self._cluster.exists() else ""
-        return Standing("stopped", position, self._founded.exists(), failing, damaged, cluster)
+        facts = position, self._founded.exists(), failing, damaged, _read(self._cluster)
+        return Standing("stopped", *facts, proposed=_read(self._proposed))
 
     def _mark_founded(self) -> None:
         sync(self._data)
         _mark(self._founded)
         self._standing = replace(self._standing, founded=True)
+
+
+def _read(path: Path) -> str:
+    return path.read_text(errors="replace") if path.exists() else ""
+
+
+def _write(path: Path, text: str) -> None:
+    with drafted(path, durable=True) as draft:
+        draft.write_text(text)
 
 
 def _mark(path: Path) -> None:

@@ -35,14 +35,18 @@ class Standing(Struct, frozen=True):
     damaged: bool = False
     """Whether its files were blamed, by etcd or by a check of its records."""
     cluster: str = ""
-    """The id drawn as its cluster was founded. Empty if an earlier release founded it."""
+    """The id drawn as its cluster was founded. Empty if an earlier release founded it, until
+    all its members have agreed on one."""
     ticket: str = ""
     """For `vouching`. Empty unless it has caught up, and been vetted, since etcd started."""
+    proposed: str = ""
+    """The id that its cluster is to take, if it has none."""
 
     def is_stranger_to(self, other: "Standing") -> bool:
         """An empty disk is of no cluster."""
         are_of_any = all(each.founded or each.log for each in (self, other))
-        return are_of_any and self.cluster != other.cluster
+        ids = {each.cluster or each.proposed for each in (self, other)}
+        return are_of_any and self.cluster != other.cluster and len(ids) > 1
 
 
 def starters(everyone: Mapping[str, Standing]) -> list[str]:

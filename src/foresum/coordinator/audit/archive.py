@@ -13,18 +13,18 @@ import io
 import logging
 import secrets
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
-from msgspec import Struct
-from msgspec.structs import asdict
+from msgspec import Struct, convert
+from msgspec.structs import asdict, replace
 
 from foresum.blobs import Blobs
-from foresum.coordinator.audit.records import OPEN
+from foresum.coordinator.audit.records import OPEN, remasked
 from foresum.coordinator.catalog.entries import OWNER
 from foresum.ledger import Change, Mirror, Record, revision_of
 from foresum.ledger.batcher import MOST_KEYS
@@ -51,6 +51,8 @@ class Segment(Struct, frozen=True):
     """These two are the times of its records."""
     sealed: float
     format: int = 1
+    is_masked: bool = False
+    """Whether its records are known to hold no value. Those that 0.2.0 wrote may hold some."""
 
 
 class Archive:
@@ -79,22 +81,41 @@ class Archive:
     async def seal(self) -> None:
         values = {key: value for key, (value, _) in self._open.items()}
         fence = revision_of(self._mirror.records, FENCE)
-        rows = await asyncio.to_thread(_rows, list(values.values()))
+        rows = await asyncio.to_thread(_rows, map(remasked, _decoded(values.values())))
         blob = await self._blobs.put(await asyncio.to_thread(_parquet, rows), OWNER)
         span = pc.min_max(rows["time"]).as_py()
-        segment = encode(Segment(blob, span["min"], span["max"], time.time()))
+        segment = encode(Segment(blob, span["min"], span["max"], time.time(), is_masked=True))
         change = Change({FENCE: fence}, {SEALED + secrets.token_hex(8): segment})
         if await self._mirror.commit(change):
             keys = tuple(values)
             for start in range(0, len(keys), MOST_KEYS):
                 await self._mirror.commit(Change({}, {}, keys[start : start + MOST_KEYS]))
 
+    async def remask(self) -> None:
+        """Rewrite the records that may hold values. A purge does this before it sweeps."""
+        view = self._mirror.records
+        for key in list(self._open):
+            if stored := view.get(key):
+                record = decode(stored.value, AuditRecord)
+                if (clean := remasked(record)) != record:  # to seal it would mask it too
+                    await self._mirror.commit(Change({key: stored.revision}, {key: encode(clean)}))
+        while key := next((key for key, each in self._sealed.items() if not each.is_masked), ""):
+            expect = {each: revision_of(view, each) for each in (FENCE, key)}
+            segment = replace(self._sealed[key], is_masked=True)
+            with suppress(NotFound):
+                records = unsealed(await self._blobs.get(segment.blob))
+                rows = await asyncio.to_thread(_rows, map(remasked, records))
+                blob = await self._blobs.put(await asyncio.to_thread(_parquet, rows), OWNER)
+                segment = replace(segment, blob=blob)
+            if not await self._mirror.commit(Change(expect, {key: encode(segment)})):
+                await self._mirror.sync()
+
     async def read(self, wanted: AuditFilter) -> pa.Table:
         """Newest first. It has every record whose call was answered before this one."""
         await self._mirror.sync()
         values = [value for value, _ in self._open.values()]
         segments = sorted(self._sealed.items(), key=lambda item: -item[1].last)
-        found = await asyncio.to_thread(lambda: _newest(_rows(values), wanted))
+        found = await asyncio.to_thread(lambda: _newest(_rows(_decoded(values)), wanted))
         for key, segment in segments:
             is_full = len(found) == wanted.limit and found["time"][-1].as_py() > segment.last
             if is_full or (wanted.since is not None and segment.last < wanted.since):
@@ -109,8 +130,7 @@ class Archive:
         self, found: pa.Table, key: str, segment: Segment, wanted: AuditFilter
     ) -> pa.Table:
         def merged(data: bytes) -> pa.Table:
-            rows = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
-            return _newest(pa.concat_tables([found, rows.cast(SCHEMA)]), wanted)
+            return _newest(pa.concat_tables([found, _read(data)]), wanted)
 
         with suppress(NotFound):
             return await asyncio.to_thread(merged, await self._blobs.get(segment.blob))
@@ -135,13 +155,27 @@ class Archive:
                 self._open.pop(key, None)
                 self._sealed.pop(key, None)
             elif key.startswith(OPEN):
-                self._open.setdefault(key, (record.value, time.monotonic()))
+                _, seen = self._open.get(key, (b"", time.monotonic()))
+                self._open[key] = record.value, seen
             elif key.startswith(SEALED):
                 self._sealed[key] = decode(record.value, Segment)
 
 
-def _rows(values: list[bytes]) -> pa.Table:
-    return pa.Table.from_pylist([asdict(decode(value, AuditRecord)) for value in values], SCHEMA)
+def unsealed(data: bytes | memoryview) -> list[AuditRecord]:
+    """The records in a segment's blob."""
+    return convert(_read(data).to_pylist(), list[AuditRecord])
+
+
+def _read(data: bytes | memoryview) -> pa.Table:
+    return pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False).cast(SCHEMA)
+
+
+def _decoded(values: Iterable[bytes]) -> Iterable[AuditRecord]:
+    return (decode(value, AuditRecord) for value in values)
+
+
+def _rows(records: Iterable[AuditRecord]) -> pa.Table:
+    return pa.Table.from_pylist(list(map(asdict, records)), SCHEMA)
 
 
 def _parquet(rows: pa.Table) -> bytes:

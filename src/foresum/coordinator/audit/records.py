@@ -135,6 +135,12 @@ def masked(sql: str, names: Iterable[str] = ()) -> str:
     return " ".join(PIECE.sub(mask, sql).split())
 
 
+def remasked(record: AuditRecord) -> AuditRecord:
+    """Without the short numbers and quoted words that 0.2.0 kept in a record's SQL."""
+    columns = (each.removeprefix(f"{table}.") for table in record.tables for each in record.columns)
+    return replace(record, sql=masked(record.sql, chain(record.tables, columns)))
+
+
 @cache
 def _action_of(kind: type) -> str:
     if issubclass(kind, service.AboutJob) and kind.action == "read":

@@ -8,6 +8,7 @@ from typing import Any
 
 import click
 
+from simulation import exchanges
 from simulation.prices import measure_prices
 from simulation.scale import KINDS, Setting, run_at_scale
 from simulation.schedule import play
@@ -68,6 +69,18 @@ def scale(seconds: float, **options: Any) -> None:
     prices = measure_prices(setting.chunks)
     click.echo(f"{setting}\nprices: {prices}")
     for line in run_at_scale(setting, prices, seconds):
+        click.echo(line)
+
+
+@main.command()
+@click.option("--workers", default=3000)
+@click.option("--chunks", default=20_000)
+@click.option("--chunk-mb", default=64)
+@click.option("--loss-gap", default=0.0, help="Seconds between lost workers; 0 is none.")
+@click.option("--seed", default=0)
+def exchange(**options: Any) -> None:
+    """Measure the scheduling of one large shuffle."""
+    for line in exchanges.measure(**options):
         click.echo(line)
 
 

@@ -20,6 +20,7 @@ os.environ.setdefault("DUCKDB_JE_MALLOC_CONF", "retain:false")
 
 import duckdb
 import pyarrow as pa
+from duckdb._sources import ArrowScanSource
 
 from foresum.model import macros, moments
 from foresum.model.crossing import Crossing, stored_types, with_variants
@@ -49,6 +50,43 @@ def quote(name: str) -> str:
 def literal(text: str) -> str:
     """An SQL string."""
     return "'" + text.replace("'", "''") + "'"
+
+
+class Batches(ArrowScanSource):
+    """Rows that need not fit in memory, for `Engine.stream`. A query may read them many times.
+
+    DuckDB's public way to read a stream takes no row count, and would join on the wrong side.
+    """
+
+    schema_is_stable = True
+
+    def __init__(
+        self, schema: pa.Schema, rows: int, read: Callable[[], Iterable[pa.RecordBatch]]
+    ) -> None:
+        """`rows` is an estimate."""
+        super().__init__(read)
+        self._schema, self._rows = schema, rows
+        self.error: Exception | None = None
+        """What `read` raised, of which DuckDB keeps only the text."""
+
+    def rows(self) -> int:
+        return self._rows
+
+    def __arrow_c_schema__(self) -> object:
+        return self._schema.__arrow_c_schema__()
+
+    def __arrow_c_stream__(self, _: object = None) -> object:
+        return pa.RecordBatchReader.from_batches(self._schema, self._read()).__arrow_c_stream__()
+
+    def stream(self, columns: object, filters: object) -> tuple[object, bool]:
+        return self.__arrow_c_stream__(), False
+
+    def _read(self) -> Iterator[pa.RecordBatch]:
+        try:
+            yield from self.obj()
+        except Exception as error:
+            self.error = error
+            raise
 
 
 class Engine:
@@ -119,6 +157,8 @@ class Engine:
         self._db.execute("SET enable_progress_bar = false; SET TimeZone = 'UTC'")
         # Several writers have made page indexes that hide rows, and a footer does not tell which.
         self._db.execute("SET GLOBAL parquet_use_page_index = false")
+        # DuckDB takes a filtered input for one row, and would then join by a nested loop.
+        self._db.execute("SET GLOBAL asof_loop_join_threshold = 0")
         self._db.create_function(macros.SUM_TERM, macros.sum_term, ["DOUBLE[]", "INT"], "DOUBLE")
         self._db.create_function(macros.PARTS_TERM, macros.parts_term, ["TEXT", "INT"], "DOUBLE")
         self._db.create_function(
@@ -191,12 +231,24 @@ class Engine:
         with self._session({}):
             return str(self._db.execute(f"SELECT {expression}").fetchall()[0][0])
 
-    def stream(self, sql: str, rows: int, /, **tables: pa.Table) -> Iterator[pa.Table]:
+    def stream(self, sql: str, rows: int, /, **tables: "pa.Table | Batches") -> Iterator[pa.Table]:
         """As `query`, in at least one piece of up to `rows`. Other queries may run between them."""
+        try:
+            yield from self._stream(sql, rows, tables)
+        except QueryError:
+            for table in tables.values():
+                if isinstance(table, Batches) and table.error:
+                    raise table.error from None
+            raise
+
+    def _stream(self, sql: str, rows: int, tables: dict[str, Any]) -> Iterator[pa.Table]:
         with self._session({}), self._db.cursor() as cursor:
             cursor.execute(f"SET TimeZone = {literal(self._time_zone)}")
             for name, table in tables.items():
-                _register(cursor, name, table)
+                if isinstance(table, Batches):
+                    cursor.register(name, table)
+                else:
+                    _register(cursor, name, table)
             relation = cursor.sql(sql)
             crossing = Crossing(relation.columns, relation.types)
             changed = crossing.sql(sql)

@@ -19,6 +19,7 @@ from foresum.model.plan import Plan
 from foresum.model.sealing import seal
 from foresum.model.snapshot import Answer
 from foresum.model.tasks import Reduced
+from foresum.pieces.room import Room
 
 PAGE_BYTES = 16 << 20
 _ROW = "_row"
@@ -66,11 +67,17 @@ class Pager:
 
     def _write(self) -> None:
         rows, self._waiting = pa.concat_tables(self._waiting or [pa.table({})]), []
-        length = ceil(len(rows) / ceil((rows.nbytes + 1) / PAGE_BYTES))
-        for start in range(0, len(rows), length or 1):
-            page, path = rows.slice(start, length), self._spill.create()
-            self._spill.append(path, [data := table_to_bytes(page), seal(data)])
-            self._pages.append((path, len(page)))
+        self._pages += write_pages(rows, self._spill)
+
+
+def write_pages(rows: pa.Table, room: Room) -> list[tuple[Path, int]]:
+    """Cut the rows into pages. Returns each one's sealed file and number of rows."""
+    length, pages = ceil(len(rows) / ceil((rows.nbytes + 1) / PAGE_BYTES)), []
+    for start in range(0, len(rows), length or 1):
+        page, path = rows.slice(start, length), room.create()
+        room.append(path, [data := table_to_bytes(page), seal(data)])
+        pages.append((path, len(page)))
+    return pages
 
 
 def paged_answer(plan: Plan, parts: list[Reduced], request: Request, *, is_ordered: bool) -> Answer:

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import Hashing
+from foresum.model.exchange import FragmentTask, TaskOutput
 from foresum.model.plan import Plan
 from foresum.model.rollup import Derivation, Rollup
 from foresum.model.snapshot import Page, Run
@@ -49,6 +50,12 @@ class Brief(Struct, frozen=True):
     """How many key partitions a held run has."""
     cells: dict[str, ChunkSet] = {}
     """By layout, those that the filter meets."""
+
+
+def fragment_brief(user: str, submitted: float, time_zone: str) -> Brief:
+    """For a job of fragments. It has no plan or layout, as each task brings its own SQL."""
+    plan = Plan("", (), None, (), (), (), time_zone=time_zone)
+    return Brief(user, submitted, plan, Layout("parquet", ()), {}, 1)
 
 
 class Scan(Struct, frozen=True, tag=True):
@@ -237,7 +244,7 @@ class Merge(Gather, frozen=True, kw_only=True):
 
 Repeatable = Scan | Measure
 """What a snapshot is verified with."""
-Task = Repeatable | RollupRead | Merge | Gather | Reduce
+Task = Repeatable | RollupRead | Merge | Gather | Reduce | FragmentTask
 
 
 class Assign(Struct, frozen=True, tag=True):
@@ -363,7 +370,7 @@ class Gathered(Outcome, frozen=True):
 
 
 class Reduced(Outcome, frozen=True):
-    """What a `Reduce` made."""
+    """What a `Reduce` made, or a task of a graph's last fragment."""
 
     digest: pa.Table | None
     """What the planner needs of it to finish the answer, unless that is too large."""
@@ -374,6 +381,12 @@ class Reduced(Outcome, frozen=True):
     marks: tuple[bytes, ...] = ()
     """Evenly spaced sort keys of `held`, if the answer can be sorted in ranges."""
     stage: Stage = "finish"
+
+
+class Produced(Outcome, frozen=True):
+    """The output that a `RunFragment` has left on its worker, or all that `FindOutputs` found."""
+
+    outputs: list[TaskOutput]
 
 
 class Failed(Outcome, frozen=True):
@@ -393,7 +406,9 @@ class Failed(Outcome, frozen=True):
 class Report(Struct, frozen=True):
     """Also the heartbeat: sent each quarter second while the link has work, else each second."""
 
-    outcomes: list[Scanned | Released | Measured | RolledUp | Merged | Gathered | Reduced | Failed]
+    outcomes: list[
+        Scanned | Released | Measured | RolledUp | Merged | Gathered | Reduced | Produced | Failed
+    ]
     early_backlog: float
     sweep_backlog: float
     """These two are the predicted seconds of queued work, from all planners: what a new small job

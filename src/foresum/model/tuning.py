@@ -5,6 +5,8 @@ cores as an argument, so a test or an experiment sets one without patching a mod
 seconds. A value that follows from others is a property, which says how.
 """
 
+from math import sqrt
+
 from msgspec import Struct
 
 
@@ -314,6 +316,27 @@ class StateTuning(Section, frozen=True):
         return min(max(self.least_partitions, 1 << wanted.bit_length()), self.most_partitions)
 
 
+class ExchangeTuning(Section, frozen=True):
+    """For jobs that run as fragments. See docs/exchange.md."""
+
+    task_bytes: int = 48 << 20
+    """About the most that one task reads. It fits in a worker of 512 MB."""
+    grain_bytes: int = 512 << 10
+    """The bytes whose work is worth a task's fixed cost."""
+    most_partitions: int = 256
+    """That one task writes."""
+    most_sources: int = 256
+    """That one task reads from. Past this, an exchange has a second level."""
+    broadcast_bytes: int = 256 << 20
+    one_node_bytes: int = 2 << 30
+    """A job is refused if it has no way but to give more than these to every task, or to one."""
+
+    def task_size(self, size: float) -> float:
+        """The bytes for each task of a fragment that reads `size` in all. The square root balances
+        the tasks' fixed costs against the time of the last one."""
+        return min(self.task_bytes, max(self.grain_bytes, sqrt(size * self.grain_bytes)))
+
+
 class RollupTuning(Section, frozen=True):
     total_budget: float = 0.5
     """The most that all of a table's synopses may take, as a share of its bytes. The layout has
@@ -347,3 +370,4 @@ class Tuning(Section, frozen=True):
     state: StateTuning = StateTuning()
     rollups: RollupTuning = RollupTuning()
     groups: GroupTuning = GroupTuning()
+    exchange: ExchangeTuning = ExchangeTuning()

@@ -11,6 +11,7 @@ from functools import partial
 
 from foresum.model.disks import OutOfDisk
 from foresum.model.errors import ChunkError, Crashed, Error, OutOfMemory, QueryError
+from foresum.model.pieces import PiecesMissing
 from foresum.model.tasks import Failed, Outcome
 from foresum.worker.kinds import kind_of
 from foresum.worker.work import Missing, Slice, Work
@@ -46,7 +47,7 @@ def narrow(work: Work, failed: Slice, error: Exception, tries: int) -> Exception
 
 def outcome_of(work: Work, error: Exception) -> Callable[..., Outcome]:
     """For an error that ends the task."""
-    if isinstance(error, Missing):
+    if isinstance(error, Missing | PiecesMissing):
         return partial(Failed, "missing", str(error), missing=error.ids, unreached=error.unreached)
     if isinstance(error, ChunkError) and not work.is_scan:
         return partial(Failed, "chunk", str(error), error.chunk)

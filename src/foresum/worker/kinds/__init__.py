@@ -3,6 +3,7 @@
 from typing import Any
 
 from foresum.engine import Engine
+from foresum.model.exchange import CopyOutput, FindOutputs, RunFragment
 from foresum.model.tasks import (
     CoverRead,
     ExtremesRead,
@@ -21,6 +22,7 @@ from foresum.synopses.samples.loan import Decoded
 from foresum.worker.kinds.base import Context, Kind, Order
 from foresum.worker.kinds.excerpts import ExcerptKind, KeyProbeKind
 from foresum.worker.kinds.folds import GatherKind, ReduceKind
+from foresum.worker.kinds.fragments import CopyKind, FindingKind, FragmentKind
 from foresum.worker.kinds.merges import MergeKind
 from foresum.worker.kinds.rollups import CoverKind, RollupKind
 from foresum.worker.kinds.samples import ProbeKind, ReadKind
@@ -41,6 +43,9 @@ KINDS: dict[type, Kind[Any]] = {
     Merge: MergeKind(),
     Gather: GatherKind(),
     Reduce: ReduceKind(),
+    RunFragment: FragmentKind(),
+    FindOutputs: FindingKind(),
+    CopyOutput: CopyKind(),
 }
 
 

@@ -1,6 +1,7 @@
 """What a kind of task tells the worker, and what it is given in an executor."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Generic, TypeVar
@@ -12,7 +13,7 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Pack
-from foresum.model.table import Chunk
+from foresum.model.table import Chunk, Layout
 from foresum.model.tasks import Brief, Held, Outcome, weight
 from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
@@ -20,6 +21,8 @@ from foresum.synopses.samples.loan import PackLoan
 from foresum.worker.work import Inputs, Job, Product
 
 T = TypeVar("T")
+
+PROCESS_IO = Path("/proc/self/io")
 
 
 @dataclass
@@ -33,6 +36,22 @@ class Context:
     packs: PackLoan
     bytes_read: int = 0
     """A kind adds what it reads from storage, and the throttle bills it."""
+
+    @contextmanager
+    def reading(
+        self,
+        layout: Layout,
+        chunks: list[Chunk],
+        columns: Collection[str],
+        ahead: Sequence[Chunk] = (),
+    ) -> Iterator[ChunkSource]:
+        """A source for these chunks, whose bytes are then added to `bytes_read`."""
+        size = sum(self.source.stored_bytes(layout, chunk, columns) for chunk in chunks)
+        before = _bytes_read()
+        with self.source.reading(chunks, ahead) as source:
+            yield source
+        # A scan skips the columns of a row group that footers or earlier conditions settle.
+        self.bytes_read += min(size, _bytes_read() - before or size)
 
 
 @dataclass(frozen=True)
@@ -109,3 +128,8 @@ def send_or_hold(
         return shuffle.hold(made)
     shuffle.spill.append(path := shuffle.spill.create(), fold.Block("table", made).encode())
     return shuffle.spill.commit(Held(path.name, context.name, ChunkSet(), len(made), made.nbytes))
+
+
+def _bytes_read() -> int:
+    """By this process so far, from the page cache or not. Only Linux counts them."""
+    return int(PROCESS_IO.read_bytes().split()[1]) if PROCESS_IO.exists() else 0

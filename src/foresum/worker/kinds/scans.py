@@ -1,10 +1,9 @@
 """Counting chunks in full, for one job or for several at once."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, suppress
 from dataclasses import replace
 from functools import partial
-from pathlib import Path
 from typing import TypeVar
 
 import pyarrow as pa
@@ -26,8 +25,6 @@ from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffl
 from foresum.worker.work import Product
 
 T = TypeVar("T")
-
-PROCESS_IO = Path("/proc/self/io")
 
 
 class ScanKind(Kind[Scan]):
@@ -96,18 +93,12 @@ def _list(engine: Engine, context: Context, order: Order[Scan]) -> Product:
     return open_and_cut(list(order.brief.cells), [])
 
 
-@contextmanager
 def _reading(
     context: Context, orders: list[Order[Scan]], chunks: list[Chunk]
-) -> Iterator[ChunkSource]:
-    layout = orders[0].brief.layout
+) -> AbstractContextManager[ChunkSource]:
     columns = {name for order in orders for name in order.brief.plan.columns}
-    size = sum(context.source.stored_bytes(layout, chunk, columns) for chunk in chunks)
-    before, ahead = _bytes_read(), [chunk for chunk in orders[0].ahead if not chunk.block]
-    with context.source.reading(chunks, ahead) as source:
-        yield source
-    # A scan skips the columns of a row group that footers or earlier conditions settle.
-    context.bytes_read += min(size, _bytes_read() - before or size)
+    ahead = [chunk for chunk in orders[0].ahead if not chunk.block]
+    return context.reading(orders[0].brief.layout, chunks, columns, ahead)
 
 
 def _from_blocks(
@@ -148,8 +139,3 @@ def _combine(engine: Engine, context: Context, order: Order[Scan], run: Run) -> 
         run = fold.merge(engine, order.brief.plan, [order.run, run])
     is_kept = fits(len(run.state), run.state.nbytes, order.task.kept_rows)
     return run if is_kept else send_or_hold(engine, context, order, run)
-
-
-def _bytes_read() -> int:
-    """By this process so far, from the page cache or not. Only Linux counts them."""
-    return int(PROCESS_IO.read_bytes().split()[1]) if PROCESS_IO.exists() else 0

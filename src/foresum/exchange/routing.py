@@ -1,0 +1,69 @@
+"""Which partition a row belongs to, and which keys have many of the rows.
+
+DuckDB hashes the keys, as its hash agrees with its `=` for every type: both zeros, every NaN,
+a month and 30 days. The plan has given the keys one type on all sides of a join.
+"""
+
+from collections.abc import Iterator, Sequence
+from zlib import crc32
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from foresum.engine import quote
+from foresum.fold.cutting import Places
+from foresum.model.exchange import ByHash, ByRange, Partitioner
+
+Positions = npt.NDArray[np.uint32]
+
+_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+"""DuckDB's own tables use the top bits of the same hash, which must still vary in a partition."""
+_SAMPLED_ROWS, _HOT_SHARE = 1024, 1 / 64
+
+
+def hash_sql(keys: Sequence[str]) -> str:
+    return f"hash({', '.join(map(quote, keys))})"
+
+
+def routing_sql(route: Partitioner) -> str | None:
+    """The hash of a row's keys, if the route has any. It is null for a row that may go anywhere."""
+    if not isinstance(route, ByHash):
+        return hash_sql([route.key]) if isinstance(route, ByRange) else None
+    if not route.spreads_nulls:
+        return hash_sql(route.keys)
+    is_known = " AND ".join(f"{quote(key)} IS NOT NULL" for key in route.keys)
+    return f"CASE WHEN {is_known} THEN {hash_sql(route.keys)} END"
+
+
+def by_hash(route: ByHash, hashes: pa.ChunkedArray, task: str) -> tuple[Positions, Places]:
+    """Each row's position and partition."""
+    mixed = (hashes.fill_null(0) if hashes.null_count else hashes).to_numpy() * _MULTIPLIER
+    mixed >>= 32
+    width = route.high - route.low
+    if hashes.null_count:
+        mixed[hashes.is_null().to_numpy()] = route.low + crc32(task.encode()) % width
+    positions = mixed.astype(np.uint32)
+    mixed -= route.low
+    if mixed.max() >= width:  # the compiled loops that take these check no index
+        raise ValueError("a row is outside the range of hashes that its task was given")
+    mixed *= route.count
+    mixed //= width
+    return positions, mixed.astype(np.uint16)
+
+
+def by_range(route: ByRange, keys: pa.ChunkedArray) -> Places:
+    found = pc.search_sorted(pa.array(route.cuts, keys.type), keys, side="right")
+    places: Places = found.to_numpy().astype(np.uint16)
+    return places
+
+
+def hot_rows(positions: Positions) -> Iterator[tuple[int, int]]:
+    """For each position that a sample finds common: a row that has it, and how many do."""
+    sample = positions[np.random.default_rng(0).integers(len(positions), size=_SAMPLED_ROWS)]
+    values, counts = np.unique(sample, return_counts=True)
+    for position in values[counts >= _SAMPLED_ROWS * _HOT_SHARE]:
+        has_it = positions == position
+        if (count := int(np.count_nonzero(has_it))) > 1 / _HOT_SHARE:
+            yield int(has_it.argmax()), count

@@ -1,0 +1,132 @@
+"""One task of a fragment: its relations are put in place, its SQL runs, and its rows are routed."""
+
+from collections.abc import Generator, Iterable, Mapping
+from contextlib import ExitStack, closing, suppress
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.engine import Batches, Engine
+from foresum.exchange import bloom, routing
+from foresum.exchange.encoding import schema_of, typed
+from foresum.exchange.reader import read_batches
+from foresum.exchange.writer import PartitionWriter
+from foresum.fold import Partition
+from foresum.fold.paging import PAGE_BYTES, write_pages
+from foresum.model.codec import decode, encode
+from foresum.model.exchange import (
+    OUTPUT_PREFIX,
+    Partitioner,
+    RunFragment,
+    TaskOutput,
+    ToAnswer,
+    ToFilter,
+    over,
+)
+from foresum.model.pieces import Parts, PiecesMissing
+from foresum.pieces import Draft, LeasedPieces, LocalPiece
+from foresum.scan.source import ChunkSource
+
+BATCH_ROWS = 32_768
+"""Their hashes and places stay in the CPU's cache."""
+_ROUTE, _TEST = "_route_hash", "_test_hash"
+
+
+@dataclass(frozen=True)
+class Workspace:
+    """What a worker gives one task."""
+
+    pieces: LeasedPieces
+    """The job's pieces on this worker."""
+    fetched: Mapping[tuple[str, str], LocalPiece]
+    """By relation and id, the parts that were fetched of the sources that are not among those."""
+    lookups: Mapping[str, pa.Table]
+    source: ChunkSource
+    buffer_bytes: int
+
+
+def run_fragment(engine: Engine, task: RunFragment, space: Workspace) -> TaskOutput | Partition:
+    """Nothing is committed until every chunk has been found unchanged after its last row."""
+    if isinstance(route := task.route, ToAnswer):
+        select = ", ".join(f"#{n + 1} AS v{n}" for n in range(len(task.columns)))
+        with closing(_rows(engine, task, space, select)) as rows:
+            return _answer(rows, route, space.pieces)
+    with suppress(PiecesMissing):
+        return decode(space.pieces.open(task.id).piece.label, TaskOutput)
+    with space.pieces.draft() as draft:
+        if isinstance(route, ToFilter):
+            output = _build_filter(engine, task, route, space, draft)
+        else:
+            output = _partition(engine, task, route, space, draft)
+        return decode(draft.commit(task.id, encode(output)).label, TaskOutput)
+
+
+def find_outputs(pieces: LeasedPieces) -> list[TaskOutput]:
+    return [decode(p.label, TaskOutput) for p in pieces.list() if p.id.startswith(OUTPUT_PREFIX)]
+
+
+def _partition(
+    engine: Engine, task: RunFragment, route: Partitioner, space: Workspace, draft: Draft
+) -> TaskOutput:
+    select, width = typed(task.columns), len(task.columns)
+    if hashed := routing.routing_sql(route):
+        select += f", {hashed} AS {_ROUTE}"
+    if test := task.test:
+        select += f", {routing.hash_sql(test.keys)} AS {_TEST}"
+        ((_, data),) = space.pieces.open(test.source.id).parts()
+        words = np.frombuffer(data, np.uint64)
+    writer = PartitionWriter(task.id, route, draft, space.buffer_bytes)
+    with closing(_rows(engine, task, space, select)) as batches:
+        for batch in batches:
+            rows = batch.filter(bloom.may_have(words, batch[_TEST].to_numpy())) if test else batch
+            writer.add(rows.select(range(width)), rows[_ROUTE] if hashed else None)
+    return writer.close()
+
+
+def _build_filter(
+    engine: Engine, task: RunFragment, route: ToFilter, space: Workspace, draft: Draft
+) -> TaskOutput:
+    words = np.zeros(route.words, np.uint64)
+    for rows in _rows(engine, task, space, routing.hash_sql(route.keys)):
+        bloom.add(words, rows[0].to_numpy())
+    draft.append(0, words.data)
+    offsets = np.array([0, words.nbytes], np.uint64).tobytes()
+    return TaskOutput(task.id, route.words, int(words.sum()), offsets)
+
+
+def _answer(batches: Iterable[pa.Table], route: ToAnswer, pieces: LeasedPieces) -> Partition:
+    """Its digest has all of the rows, or else none."""
+    pages, waiting, size = [], [], 0
+    for rows in batches:
+        waiting.append(rows)
+        if (size := size + rows.nbytes) > PAGE_BYTES / 2:
+            pages += write_pages(pa.concat_tables(waiting), pieces)
+            waiting, size = [rows[:0]], 0
+    rest = pa.concat_tables(waiting)
+    if not pages and size <= route.inline_bytes:
+        return Partition(rest, [])
+    return Partition(pa.Table.from_batches([], rest.schema), pages + write_pages(rest, pieces))
+
+
+def _rows(
+    engine: Engine, task: RunFragment, space: Workspace, select: str
+) -> Generator[pa.Table, None, None]:
+    """What the select list makes of the task's rows, in at least one batch."""
+    tables: dict[str, pa.Table | Batches] = dict(space.lookups)
+    relations = {}
+    for read in task.reads:
+        parts, schema = Parts(read.first, read.end), schema_of(engine, read.columns)
+        pieces = [
+            space.fetched.get((read.relation, each.id)) or space.pieces.open(each.id).select(parts)
+            for each in read.sources
+        ]
+        name = f"{read.relation}_batches"
+        tables[name] = Batches(schema, read.rows, partial(read_batches, pieces, schema))
+        relations[read.relation] = f"SELECT {typed(read.columns)} FROM {name}"
+    with ExitStack() as stack:
+        if scan := task.scan:
+            chunks = space.source.open(engine, scan.layout, scan.chunks, scan.columns)
+            relations[scan.relation] = f"FROM {stack.enter_context(chunks).sql}"
+        yield from engine.stream(over(relations, task.sql, select), BATCH_ROWS, **tables)

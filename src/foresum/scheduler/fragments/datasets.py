@@ -1,0 +1,109 @@
+"""The outputs of many tasks as one relation, with what has been measured of it."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from operator import itemgetter
+
+import numpy as np
+
+from foresum.model.exchange import AnyRoute, ByHash, HotKey, TaskOutput
+from foresum.model.table import Column
+from foresum.scheduler.fragments.lineage import Bundle, Output
+
+Order = tuple[int, ...]
+"""Sorts the splits of a fragment by their partitions."""
+MOST_SAMPLES = 4096
+
+
+class Dataset:
+    """Outputs that are cut into partitions alike. Each counts once, however often it is made."""
+
+    def __init__(self, route: AnyRoute) -> None:
+        self.route = route
+        self.sizes = np.zeros(route.count, np.int64)
+        """The bytes of each partition."""
+        self.rows = self.size = 0
+        self.hottest: dict[int, HotKey] = {}
+        """By partition, its largest key that is known."""
+        self.is_closed = False
+        """Whether it has all its splits."""
+        self._members: list[tuple[Order, Output]] = []
+        self._unmeasured = 0
+        self._hot = Counter[int]()
+
+    @property
+    def is_measured(self) -> bool:
+        return self.is_closed and not self._unmeasured
+
+    def outputs(self) -> list[Output]:
+        """They are in an order that does not depend on when any task ended."""
+        self._members.sort(key=itemgetter(0))
+        return [output for _, output in self._members]
+
+    def expect(self, order: Order, output: Output) -> None:
+        self._members.append((order, output))
+        self._unmeasured += 1
+
+    def measure(self, output: Output, measured: TaskOutput) -> None:
+        output.measured, output.offsets = measured, memoryview(measured.offsets).cast("q")
+        self._unmeasured -= 1
+        offsets = np.frombuffer(measured.offsets, np.int64)
+        self.sizes += offsets[1:] - offsets[:-1]
+        self.rows, self.size = self.rows + measured.rows, self.size + output.size()
+        for key in measured.hot:
+            assert isinstance(self.route, ByHash)
+            self._hot[key.position] += key.size
+            partition, size = self.route.partition(key.position), self._hot[key.position]
+            if size >= self.hottest.get(partition, key).size:
+                self.hottest[partition] = HotKey(key.position, size, key.text)
+
+
+@dataclass(frozen=True, slots=True)
+class Read:
+    """What one split takes of a relation: partitions `first` up to `end` of some outputs."""
+
+    relation: "Relation"
+    bundle: Bundle
+    size: int
+    first: int = 0
+    end: int = -1
+    """By default, each output's last."""
+    is_broadcast: bool = False
+
+
+class Relation:
+    """Measured datasets, under the name by which some SQL reads them."""
+
+    def __init__(self, name: str, columns: tuple[Column, ...], datasets: Sequence[Dataset]) -> None:
+        self.name, self.columns, self.datasets = name, columns, datasets
+        self.outputs = [each for dataset in datasets for each in dataset.outputs() if each.size()]
+        self.rows = sum(dataset.rows for dataset in datasets)
+        self.size = sum(dataset.size for dataset in datasets)
+        self._bundles: dict[tuple[int, int], Bundle] = {}
+
+    def bundle(self, start: int = 0, stop: int | None = None) -> Bundle:
+        """The outputs from `start` up to `stop`."""
+        span = start, len(self.outputs) if stop is None else min(stop, len(self.outputs))
+        if span not in self._bundles:
+            self._bundles[span] = Bundle(self.outputs[start:stop])
+        return self._bundles[span]
+
+    def size_of(self, first: int, end: int) -> int:
+        return sum(int(dataset.sizes[first:end].sum()) for dataset in self.datasets)
+
+    def whole(self, *, is_broadcast: bool = False) -> Read:
+        return Read(self, self.bundle(), self.size, is_broadcast=is_broadcast)
+
+    def partitions(self, first: int, end: int) -> Read:
+        return Read(self, self.bundle(), self.size_of(first, end), first, end)
+
+    def samples(self) -> list[tuple[bytes, float]]:
+        """Some keys of a range's rows, each with about how many bytes it stands for."""
+        stride = len(self.outputs) // MOST_SAMPLES + 1
+        return [
+            (key, stride * output.size() / len(output.measured.samples))
+            for output in self.outputs[::stride]
+            if output.measured
+            for key in output.measured.samples
+        ]

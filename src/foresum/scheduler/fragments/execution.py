@@ -1,0 +1,321 @@
+"""Runs a graph of fragments, and decides each one's shape once its inputs have been measured.
+
+A fragment's width follows the bytes that it reads, and never the pool. So the same job has the same
+splits under any owner, and a new owner takes over the outputs that the workers still hold.
+
+The large side of a join waits until the other side has been measured. If that is small, it is
+broadcast, and the join runs inside the large side's own tasks, whose rows then never move.
+"""
+
+from collections import deque
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass, replace
+from math import inf
+
+import pyarrow as pa
+
+from foresum.model.errors import QueryError
+from foresum.model.exchange import (
+    AnyRoute,
+    ByHash,
+    ByRange,
+    ChunkRead,
+    ToAnswer,
+    ToFilter,
+    Together,
+    over,
+)
+from foresum.model.fragments import Fragment, FragmentGraph, Input, KeyFilter, TableRead
+from foresum.model.snapshot import Answer
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.fragments.copying import Copies
+from foresum.scheduler.fragments.datasets import Dataset, Read, Relation
+from foresum.scheduler.fragments.forecast import Forecast, TableScan
+from foresum.scheduler.fragments.inheriting import Inheritance
+from foresum.scheduler.fragments.shuffling import (
+    Consumer,
+    Planning,
+    Relays,
+    Shuffle,
+    in_mb,
+    measured,
+    samples_for,
+)
+from foresum.scheduler.fragments.stage import Outputs, Program, Stage
+from foresum.scheduler.pool import Machine
+
+MOVES = 48
+"""The most that planning advances in one step. A move makes about one split."""
+INLINE_BYTES = 1 << 20
+"""An answer that one task makes is sent in its outcome, up to this size."""
+FILTER_BITS, LEAST_FILTER_BITS, MOST_FILTER_BYTES = 16, 6, 16 << 20
+"""A Bloom filter's bits for each key, the fewest with which it is of use, and its largest size."""
+FILTERED_BYTES = 64
+"""A filter is built only if so many bytes would pass it for each of its keys."""
+
+
+@dataclass(frozen=True)
+class Pipeline:
+    """One or more fragments that run in the same tasks, and the rows that those tasks share out."""
+
+    program: Program
+    size: float
+    scan: TableScan | None = None
+    sides: Sequence[Relation] = ()
+    splittable: frozenset[str] = frozenset()
+    key: str = ""
+
+
+class FragmentExecution:
+    """An `Execution`. It has no I/O and no clock. A refusal is a `QueryError` from `step`."""
+
+    def __init__(
+        self,
+        dispatcher: Dispatcher,
+        graph: FragmentGraph,
+        scans: Mapping[int, TableScan],
+        lookups: Mapping[str, str],
+        lookup_bytes: int,
+        finish: Callable[[Answer], None],
+        is_resumed: bool = False,
+    ) -> None:
+        """`scans` are by fragment, and `lookups` has each small table's blob id, by its name.
+
+        Nothing over `lookup_bytes` is broadcast by choice. `finish` is called once, with no
+        headline rows. A job that `is_resumed` first asks the workers what they hold of it.
+        """
+        self._dispatcher, self._graph, self._scans = dispatcher, graph, scans
+        self._lookups, self._lookup_bytes, self._finish = lookups, lookup_bytes, finish
+        self._tuning = dispatcher.tuning.exchange
+        self._forecast = Forecast(graph, scans, self._tuning)
+        self._outputs = Outputs()
+        self._inheritance = Inheritance(dispatcher, self._outputs) if is_resumed else None
+        self._copies = Copies(dispatcher, self._outputs.lineage)
+        self._stages: list[Stage] = []
+        self._datasets: dict[int, Dataset] = {}
+        """The output of each fragment that has begun."""
+        fused = self._forecast.large_sides.values()
+        waiting = {each.fragments[0] for each in fused}
+        self._active = deque(self._run(f) for f in graph.fragments if f.id not in waiting)
+        self._asleep: list[Planning[None]] = [self._conclude()]
+        self.skew: list[str] = []
+        """In words, each key that could not be split."""
+
+    @property
+    def scanned(self) -> tuple[int, int]:
+        """How many chunks have been read, and how many must be. Each counts once for each scan."""
+        return self._outputs.chunks_read, sum(len(scan.chunks) for scan in self._scans.values())
+
+    def step(self, now: float) -> float:
+        if self._inheritance and not self._inheritance.is_settled(now):
+            return inf
+        self._plan()
+        if not (self._active or self._asleep):  # the answer has been given
+            return inf
+        self._dispatcher.need = self._outputs.cpu_left / max(1, len(self._dispatcher.machines))
+        for stage in self._stages:
+            stage.schedule(now)
+        return now if self._copies.step(now) or self._active else inf
+
+    def lose(self, machine: Machine, now: float) -> None:
+        self._outputs.lineage.lose(machine.name)
+
+    def progress(self) -> str:
+        busy = [stage for stage in self._stages if not stage.is_done]
+        if not busy:
+            return ""
+        if files := [path for stage in busy for path in stage.stranded_files()]:
+            return f"waiting for a worker that can read {files[0]}"
+        done, wanted = sum(len(s.done) for s in busy), sum(len(s.wanted) for s in busy)
+        number, count = busy[-1].program.fragment + 1, len(self._graph.fragments)
+        setbacks = [f"trying again: {stage.setback}" for stage in busy if stage.setback]
+        state = f"fragment {number} of {count}: {done:,} of {wanted:,} tasks are done"
+        return "; ".join([state, *self.skew[:3], *setbacks[:1]])
+
+    def _plan(self) -> None:
+        """Whatever one generator does may wake the others."""
+        self._active += self._asleep
+        self._asleep, moves, has_moved = [], 0, False
+        while self._active and moves < MOVES:
+            is_active = next(self._active[0], None)
+            if is_active is not False:
+                moves, has_moved = moves + 1, True
+            if not is_active:
+                planning = self._active.popleft()
+                self._asleep += [planning] * (is_active is False)
+        if has_moved and not self._active:
+            self._active, self._asleep = deque(self._asleep), []
+
+    def _new_stage(self, program: Program) -> Stage:
+        self._stages.append(Stage(self._dispatcher, self._outputs, program))
+        return self._stages[-1]
+
+    def _relays(self, fragment: Fragment) -> Relays:
+        return Relays(fragment.id, self._tuning, self._new_stage)
+
+    def _conclude(self) -> Planning[None]:
+        last = self._graph.fragments[-1]
+        (dataset,) = yield from self._measured([last.id])
+        parts = [self._outputs.answers[output] for output in dataset.outputs()]
+        cells = pa.concat_tables(
+            [part.digest for part in parts if part.digest] or [parts[0].digest]
+        )
+        self._finish(Answer(cells, [], True, [page for part in parts for page in part.pages]))
+
+    def _run(self, fragment: Fragment) -> Planning[None]:
+        pipeline = yield from self._pipeline(fragment)
+        yield from self._launch(fragment, pipeline)
+
+    def _measured(
+        self, fragments: Collection[int], most: float = inf, refusal: str = ""
+    ) -> Planning[list[Dataset]]:
+        """Waits for the fragments' outputs. It refuses the job once they pass `most` bytes."""
+        while True:
+            begun = [self._datasets[id] for id in fragments if id in self._datasets]
+            if sum(dataset.size for dataset in begun) > most:
+                raise QueryError(refusal)
+            if len(begun) == len(fragments) and all(dataset.is_measured for dataset in begun):
+                return begun
+            yield False
+
+    def _relation(
+        self, fragment: Fragment, read: Input, most: float = inf, refusal: str = ""
+    ) -> Planning[Relation]:
+        datasets = yield from self._measured(read.fragments, most, refusal)
+        columns = self._graph.fragments[read.fragments[0]].columns
+        return Relation(_name(fragment, read.relation), columns, datasets)
+
+    def _pipeline(self, fragment: Fragment) -> Planning[Pipeline]:
+        """Waits until the fragment can run, or until it is known to run in its input's tasks."""
+        large, wholes, sides = self._forecast.large_sides.get(fragment.id), [], []
+        for read in fragment.inputs:
+            if read.is_whole:
+                wholes.append((yield from self._relation(fragment, read, *self._cap(fragment))))
+        for read in fragment.inputs:
+            if not read.is_whole and read is not large:
+                sides.append((yield from self._relation(fragment, read)))
+        if large:
+            producer = self._graph.fragments[large.fragments[0]]
+            below = yield from self._pipeline(producer)
+            # Each task builds the small side's table, which costs about twice what moving it does.
+            worth = min(self._lookup_bytes, self._tuning.task_size(below.size) / 2)
+            if sum(side.size for side in sides) <= worth:
+                inner = {large.relation: below.program}
+                program = yield from self._program(fragment, [*wholes, *sides], below.size, inner)
+                return replace(below, program=program)
+            yield from self._launch(producer, below)
+            sides.append((yield from self._relation(fragment, large)))
+        scan = self._scans[fragment.id] if fragment.scan else None
+        size = self._forecast.sizes[fragment.id] if scan else sum(side.size for side in sides)
+        program = yield from self._program(fragment, wholes, size, {})
+        hashed = [read for read in fragment.inputs if not read.is_whole]
+        splittable = frozenset(_name(fragment, read.relation) for read in hashed if read.may_split)
+        labels = (self._graph.fragments[read.fragments[0]].output.labels for read in hashed)
+        key = ", ".join(next(filter(None, labels), ["its keys"]))
+        return Pipeline(program, size, scan, sides, splittable, key)
+
+    def _cap(self, fragment: Fragment) -> tuple[int, str]:
+        """The most bytes that each whole input may have, and the words of the refusal."""
+        most, where = max(self._tuning.broadcast_bytes, self._lookup_bytes), "to every worker"
+        if fragment.is_single:
+            most, where = self._tuning.one_node_bytes, "to one worker"
+        why = f"{fragment.last_resort or 'the query'} must bring over {in_mb(most)} of rows {where}"
+        return most, f"{why}, which is the limit. Filter or aggregate the rows first"
+
+    def _program(
+        self, fragment: Fragment, wholes: list[Relation], size: float, inner: dict[str, Program]
+    ) -> Planning[Program]:
+        """The tasks share out `size` bytes. `inner` has the inputs that they compute themselves."""
+        tasks, relays, reads = size / self._tuning.task_size(size), self._relays(fragment), []
+        for whole in wholes:
+            is_shared = tasks > 1 and tasks * len(whole.outputs) > self._tuning.most_sources / 8
+            merged = yield from relays.merged(whole, 1 if is_shared else self._tuning.most_sources)
+            reads.append(merged.whole(is_broadcast=tasks > 1 and len(merged.outputs) == 1))
+        named: list[Input | TableRead] = [*fragment.inputs, *fragment.lookups]
+        lookups = {_name(fragment, r.relation): self._lookups[r.table] for r in fragment.lookups}
+        scan = None
+        if read := fragment.scan:
+            named.append(read)
+            columns, layout = tuple(c.name for c in read.columns), self._scans[fragment.id].layout
+            scan = ChunkRead(_name(fragment, read.relation), columns, layout, [])
+        relations = {each.relation: f"FROM {_name(fragment, each.relation)}" for each in named}
+        for name, program in inner.items():
+            relations[name], scan = program.sql, program.scan
+            reads += program.wholes
+            lookups |= program.lookups
+        sql = over(relations, fragment.sql)
+        return Program(fragment.id, sql, fragment.columns, scan, tuple(reads), lookups)
+
+    def _launch(self, fragment: Fragment, pipeline: Pipeline) -> Planning[None]:
+        """Ends once the fragment has all its splits."""
+        program, target = pipeline.program, self._tuning.task_size(pipeline.size)
+        if (keys := fragment.output.filter) and pipeline.size > 2 * target:
+            bloom = yield from self._filter(fragment, keys, pipeline.size)
+            program = replace(program, test=(keys.keys, bloom) if bloom else None)
+        stage = self._new_stage(program)
+        tasks = pipeline.size / target
+        into = self._datasets[fragment.id] = Dataset(self._route(fragment, tasks))
+        if pipeline.scan:
+            assert program.scan
+            stage.version = pipeline.scan.version
+            splits = pipeline.scan.splits(program.scan.columns, target)
+            for number, (chunks, size) in enumerate(splits):
+                stage.add_split(into, (number,), size, chunks=chunks)
+                yield True
+        elif pipeline.sides:
+            consumer = Consumer(
+                stage,
+                into,
+                target,
+                pipeline.splittable,
+                pipeline.key,
+                self._relays(fragment),
+                self._spawn,
+                self._name_skew,
+            )
+            yield from Shuffle(consumer, pipeline.sides).divide()
+        else:
+            stage.add_split(into, (), 0)
+        into.is_closed = True
+        if isinstance(into.route, ToAnswer) and len(stage.wanted) == 1:
+            into.route = ToAnswer(INLINE_BYTES)
+        yield True
+
+    def _route(self, fragment: Fragment, tasks: float) -> AnyRoute:
+        output = fragment.output
+        if fragment is self._graph.fragments[-1]:
+            return ToAnswer()
+        if output.kind == "hash":
+            return ByHash(output.keys, self._forecast.partitions[fragment.id], output.spreads_nulls)
+        if output.kind == "range":
+            return ByRange(output.keys[0], (), samples_for(tasks))
+        return Together()
+
+    def _filter(self, fragment: Fragment, keys: KeyFilter, size: float) -> Planning[Read | None]:
+        """A Bloom filter of the rare side's keys, if they are few enough to make one pay."""
+        rare = yield from self._relation(fragment, Input("rare_side", keys.fragments, True))
+        room = 8 * min(self._lookup_bytes, MOST_FILTER_BYTES)
+        if rare.rows * FILTERED_BYTES > size or rare.rows * LEAST_FILTER_BITS > room:
+            return None
+        if rare.size > 4 * self._tuning.task_bytes:
+            return None
+        rare = yield from self._relays(fragment).merged(rare, self._tuning.most_sources)
+        words = max(1, min(rare.rows * FILTER_BITS, room) // 64)
+        into = Dataset(ToFilter(keys.their_keys, words))
+        stage = self._new_stage(Program(fragment.id, f"FROM {rare.name}", rare.columns))
+        stage.add_split(into, (), rare.size, [rare.whole()])
+        into.is_closed = True
+        yield from measured(into)
+        return Relation("filter", (), [into]).whole(is_broadcast=True)
+
+    def _spawn(self, planning: Planning[None]) -> None:
+        self._active.append(planning)
+
+    def _name_skew(self, words: str) -> None:
+        self.skew.append(words)
+        self._dispatcher.note(words)
+
+
+def _name(fragment: Fragment, relation: str) -> str:
+    """A name that no other fragment in the same task has."""
+    return f"_f{fragment.id}_{relation}"

@@ -1,0 +1,71 @@
+"""What must be settled about a graph before any of it has been measured."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from foresum.model.fragments import FragmentGraph, Input
+from foresum.model.table import Chunk, Layout
+from foresum.model.tuning import ExchangeTuning
+from foresum.scheduler.fragments.shuffling import partitions_for, runs_of
+
+EXPANSION = 2
+"""Rows are taken to have so many bytes in memory for each that is stored."""
+CHUNK_BYTES = 64 << 10
+"""Opening a chunk costs about as much as so many bytes of rows."""
+
+
+class TableScan(NamedTuple):
+    """The chunks of a table that a fragment reads."""
+
+    layout: Layout
+    chunks: Sequence[Chunk]
+    version: str = ""
+    """Names the table's version in a `ChunkError`."""
+
+    def sizes(self, columns: Collection[str], chunks: Sequence[Chunk]) -> list[int]:
+        """About how many bytes of rows each of some of its chunks gives."""
+        share = EXPANSION * self.layout.share(columns)
+        return [int(chunk.size * share) + CHUNK_BYTES for chunk in chunks]
+
+    def splits(self, columns: Collection[str], size: float) -> Iterator[tuple[list[Chunk], int]]:
+        """Sets of chunks that have the same holders, and about so many bytes. One may be empty."""
+        by_holders = defaultdict[tuple[str, ...], list[Chunk]](list)
+        for chunk in self.chunks:
+            by_holders[chunk.holders].append(chunk)
+        for chunks in by_holders.values() or [[]]:
+            for first, end, total in runs_of(self.sizes(columns, chunks), size):
+                yield chunks[first:end], total
+
+
+class Forecast:
+    def __init__(
+        self, graph: FragmentGraph, scans: Mapping[int, TableScan], tuning: ExchangeTuning
+    ) -> None:
+        self.sizes: dict[int, int] = {}
+        """By fragment, the bytes that its tasks share out, if no earlier one drops or adds rows."""
+        self.large_sides: dict[int, Input] = {}
+        """By fragment, the input that may be left where it is, if the others prove small."""
+        readers = Counter[int]()
+        for fragment in graph.fragments:
+            readers.update(id for read in fragment.inputs for id in read.fragments)
+            readers.update(fragment.output.filter.fragments if fragment.output.filter else ())
+        alike = {fragment.id: {fragment.id} for fragment in graph.fragments}
+        for fragment in graph.fragments:
+            hashed = [read for read in fragment.inputs if not read.is_whole]
+            ids = [id for read in hashed for id in read.fragments]
+            self.sizes[fragment.id] = sum(self.sizes[id] for id in ids)
+            if fragment.scan:
+                scan, columns = scans[fragment.id], [c.name for c in fragment.scan.columns]
+                self.sizes[fragment.id] = sum(scan.sizes(columns, scan.chunks))
+            together = set[int]().union(*(alike[id] for id in ids))
+            alike |= dict.fromkeys(together, together)
+            free = [r for r in hashed if r.may_split and [readers[i] for i in r.fragments] == [1]]
+            if free:
+                self.large_sides[fragment.id] = max(free, key=lambda r: self.sizes[r.fragments[0]])
+        totals = {id: sum(self.sizes[other] for other in ids) for id, ids in alike.items()}
+        self.partitions = {
+            id: partitions_for(size / tuning.task_size(size), tuning) for id, size in totals.items()
+        }
+        """By fragment. Outputs that some fragment reads together have equally many. Too few cost
+        only time, as a partition that proves too large is cut again."""

@@ -1,0 +1,250 @@
+"""The task set that runs one SQL text over each of its splits."""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+
+from msgspec.structs import replace
+from pyroaring import AbstractBitMap, BitMap
+
+from foresum.model.errors import ChunkError, QueryError
+from foresum.model.exchange import (
+    OUTPUT_PREFIX,
+    ChunkRead,
+    ExchangeRead,
+    KeyTest,
+    RunFragment,
+    Source,
+    TaskOutput,
+)
+from foresum.model.pieces import MOST_PARTS
+from foresum.model.table import Chunk, Column
+from foresum.model.tasks import Failed, Outcome, Produced, Reduced
+from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.fragments.datasets import Dataset, Order, Read
+from foresum.scheduler.fragments.lineage import Lineage, Output, digest_of
+from foresum.scheduler.pool import Machine
+from foresum.scheduler.tasks import Policy, TaskSet
+
+TASK_CPU, BYTE_CPU = 0.01, 8e-9
+"""The seconds that any task is expected to take, and those for each byte that it reads."""
+SERVED_BYTES, LEAST_FAN_OUT = 128 << 20, 4
+"""Each holder of a broadcast is asked for about so many bytes at once, or for so many copies."""
+_NO_BYTES = bytes(16)
+
+
+@dataclass(frozen=True)
+class Program:
+    """What all the tasks of a stage have in common."""
+
+    fragment: int
+    sql: str
+    columns: tuple[Column, ...]
+    scan: ChunkRead | None = None
+    """It has no chunks."""
+    wholes: tuple[Read, ...] = ()
+    lookups: Mapping[str, str] = field(default_factory=dict)
+    test: tuple[tuple[str, ...], Read] | None = None
+    """The keys to test, and the Bloom filter."""
+
+
+@dataclass
+class Outputs:
+    """What all the stages of a job share."""
+
+    lineage: Lineage = field(default_factory=Lineage)
+    inherited: dict[str, tuple[TaskOutput, list[str]]] = field(default_factory=dict)
+    """By id, what the job's earlier owners had made, and its holders."""
+    answers: dict[Output, Reduced] = field(default_factory=dict)
+    chunks_read: int = 0
+    cpu_left: float = 0.0
+    """The predicted seconds of the splits that have never been done."""
+
+
+@dataclass(slots=True, eq=False)
+class Split:
+    output: Output
+    into: Dataset
+    chunks: Sequence[Chunk]
+    reads: Sequence[Read]
+    cpu: float
+    skew: str
+    """Names the key that makes it too large, if one does."""
+    asked: dict[str, dict[Output, str]] = field(default_factory=dict)
+    """By the worker of each attempt, the holder that it was sent to for each input."""
+
+
+class Stage(TaskSet):
+    def __init__(self, dispatcher: Dispatcher, outputs: Outputs, program: Program) -> None:
+        super().__init__(dispatcher, Policy(depth=2))
+        self.program, self._outputs, self._lineage = program, outputs, outputs.lineage
+        self.blocked = BitMap()
+        self.version = ""
+        """Names the version of the table that it scans."""
+        self._splits: list[Split] = []
+        self._shared = [*program.wholes, *([program.test[1]] if program.test else [])]
+        self._broadcasts = [o for r in self._shared if r.is_broadcast for o in r.bundle.outputs]
+        self._digest = digest_of(
+            program.fragment,
+            program.sql,
+            program.scan,
+            sorted(program.lookups.items()),
+            [read.bundle.digest for read in self._shared],
+        )
+        self._asked: dict[Output, str] = {}
+        """The holders for the attempt that is being sent or heard."""
+        self._spares = set[str]()
+
+    def add_split(
+        self,
+        into: Dataset,
+        order: Order,
+        size: float,
+        reads: Sequence[Read] = (),
+        chunks: Sequence[Chunk] = (),
+        skew: str = "",
+    ) -> None:
+        """`size` is the bytes of its own reads or chunks."""
+        id = OUTPUT_PREFIX + digest_of(
+            self._digest,
+            into.route,
+            order,
+            [(read.bundle.digest, read.first, read.end) for read in reads],
+            [(chunk.path, chunk.fingerprint, chunk.shape) for chunk in chunks],
+        )
+        output = Output(id, self, len(self._splits), [r.bundle for r in (*reads, *self._shared)])
+        cpu = TASK_CPU + BYTE_CPU * (size + sum(read.size for read in self.program.wholes))
+        self._splits.append(split := Split(output, into, chunks, reads, cpu, skew))
+        into.expect(order, output)
+        self._outputs.cpu_left += cpu
+        self.add([output.number])
+        measured, holders = self._outputs.inherited.pop(id, (None, []))
+        if measured:
+            self._measure(split, measured)
+        for name in filter(self.dispatcher.machines.__contains__, holders):
+            self._lineage.add_holder(output, name)
+        if output.holders:
+            self.done.add(output.number)
+            self.waiting.remove(output.number)
+        else:
+            self._lineage.want(output)
+
+    def hear(self, outcome: Outcome, now: float) -> None:
+        attempt = self.attempts[outcome.number]
+        split = self._splits[attempt.left.min()]
+        self._asked = split.asked.pop(attempt.machine.name, {})
+        if split.skew and isinstance(outcome, Failed) and outcome.kind in ("query", "disk"):
+            outcome = replace(
+                outcome, message=f"{split.skew}, and its task failed: {outcome.message}"
+            )
+        try:
+            super().hear(outcome, now)
+        except ChunkError as error:
+            error.version = self.version
+            raise
+
+    def stranded_files(self) -> list[str]:
+        """The first few of the files that wait, as none of their holders is up."""
+        splits = islice(self.stranded & self.waiting, 3)
+        return [chunk.path for split in splits for chunk in self._splits[split].chunks[:1]]
+
+    # The hooks of a task set
+
+    def cost(self, split: int) -> float:
+        return self._splits[split].cpu
+
+    def holders(self, split: int) -> Collection[str]:
+        return chunks[0].holders if (chunks := self._splits[split].chunks) else ()
+
+    def runnable(self, splits: AbstractBitMap) -> Iterator[int]:
+        """A broadcast spreads as a tree: each worker that ends a task then serves it too."""
+        can_make = self._lineage.can_make
+        ready = (n for n in splits - self.blocked if can_make(self._splits[n].output))
+        if not self._broadcasts:
+            return ready
+        served = min(
+            len(output.holders) * max(LEAST_FAN_OUT, SERVED_BYTES // output.size())
+            for output in self._broadcasts
+        )
+        if served >= len(self._splits) or not splits <= self.waiting:  # a duplicate never waits
+            return ready
+        trusted = sum(attempt.is_trusted for attempt in self.attempts.values())
+        return islice(ready, max(0, served - trusted))
+
+    def task(self, splits: list[int], machine: Machine) -> RunFragment:
+        (number,), program, asked = splits, self.program, dict[Output, str]()
+        split = self._splits[number]
+        self._asked = split.asked[machine.name] = asked
+        self._spares.clear()
+
+        def sources(read: Read) -> list[Source]:
+            found, first, end = [], read.first, read.end
+            for output in read.bundle.outputs:
+                if size := output.offsets[end] - output.offsets[first]:
+                    holder, spare = output.holders[0], ""
+                    if (count := len(output.holders)) > 1:
+                        holder, spare = (output.holders[(number + n) % count] for n in (0, 1))
+                        if self._lineage.holds(machine.name, output):
+                            holder = machine.name
+                        self._spares.add(spare)
+                    asked[output] = holder
+                    found.append(Source(output.id, holder, size, spare))
+            return found
+
+        def message(read: Read) -> ExchangeRead:
+            of, end = read.relation, MOST_PARTS if read.end < 0 else read.end
+            rows = of.rows * read.size // max(1, of.size)
+            return ExchangeRead(
+                of.name, of.columns, sources(read), rows, read.first, end, read.is_broadcast
+            )
+
+        return RunFragment(
+            split.output.id,
+            program.sql,
+            program.columns,
+            split.into.route,
+            replace(program.scan, chunks=list(split.chunks)) if program.scan else None,
+            [message(read) for read in (*split.reads, *program.wholes)],
+            dict(program.lookups),
+            KeyTest(program.test[0], *sources(program.test[1])) if program.test else None,
+            split.cpu,
+        )
+
+    def inputs(self, split: int) -> Mapping[str, str]:
+        """A copy that has been written off since the attempt was sent is left out."""
+        holds = self._lineage.holds
+        return {output.id: name for output, name in self._asked.items() if holds(name, output)}
+
+    def _peers(self, splits: Iterable[int]) -> set[str]:
+        return self._spares.union(self._asked.values())
+
+    def lose_inputs(self, ids: set[str], outcome: Failed, now: float) -> None:
+        for output, name in self._asked.items():
+            if output.id in ids:
+                self._lineage.drop_holder(output, name)
+
+    def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
+        split = self._splits[splits.min()]
+        output = split.output
+        if isinstance(outcome, Reduced):
+            self._outputs.answers[output] = outcome
+            measured = TaskOutput(output.id, 0, 0, _NO_BYTES)
+        else:
+            assert isinstance(outcome, Produced)
+            (measured,) = outcome.outputs
+        if (first := output.measured) is None:
+            self._measure(split, measured)
+        elif (first.rows, first.digest) != (measured.rows, measured.digest):
+            raise QueryError(
+                "a worker was lost, and its part of the query gave other rows when it ran again, "
+                "as one with random() does. Submit the query again"
+            )
+        split.asked.clear()
+        self._lineage.made(output)
+        for kept in (output, *self._broadcasts):
+            self._lineage.add_holder(kept, worker)
+
+    def _measure(self, split: Split, measured: TaskOutput) -> None:
+        split.into.measure(split.output, measured)
+        self._outputs.chunks_read += len(split.chunks)
+        self._outputs.cpu_left -= split.cpu

@@ -1,0 +1,242 @@
+"""Graphs of fragments, run by the real scheduler over the real exchange, against DuckDB."""
+
+from collections import Counter
+from functools import partial
+from itertools import count
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from foresum.model.errors import QueryError
+from foresum.model.exchange import ByHash
+from foresum.model.fragments import Input
+from foresum.model.tuning import Tuning
+from simulation.exchanges import Play, keep_every_byte, sessions, sources_of
+from tests.exchange.graphs import (
+    BOT,
+    GATHER,
+    SMALL,
+    Logs,
+    join,
+    rows_of,
+    scan,
+    sort,
+    totals,
+    window,
+)
+from tests.exchange.rig import Rig
+
+TWO_LEVELS = replace(SMALL, most_sources=8, task_bytes=100_000, grain_bytes=20_000)
+
+
+@pytest.fixture(scope="module")
+def logs(tmp_path_factory):
+    return Logs(tmp_path_factory.mktemp("logs"))
+
+
+@pytest.fixture
+def rig(tmp_path):
+    engine, numbers = Engine(), count()
+
+    def make(job, tuning=SMALL, **options):
+        return Rig(engine, tmp_path / str(next(numbers)), job, tuning, **options)
+
+    return make
+
+
+@pytest.fixture
+def check(rig):
+    def run(case, tuning=SMALL, **options):
+        played = rig(case[0], tuning, **options)
+        assert rows_of(played.result()) == case[1]
+        return played
+
+    return run
+
+
+def read_sizes(played):
+    return [sum(source.size for source in sources_of(task)) for _, task in played.ran]
+
+
+@pytest.mark.parametrize("kind", ["INNER", "LEFT", "FULL"])
+def test_two_large_tables_join(logs, check, kind):
+    assert max(read_sizes(check(join(logs, "views", "clicks", kind)))) < 2.5 * SMALL.task_bytes
+
+
+def test_the_tasks_are_the_same_on_any_pool(logs, check):
+    few, many = (check(window(logs, "clicks"), workers=n) for n in (1, 50))
+    assert {task.id for _, task in few.ran} == {task.id for _, task in many.ran}
+
+
+def test_a_small_side_is_broadcast_and_the_large_one_does_not_move(logs, check):
+    job, truth = join(logs, "views", "rare")
+    tuning = replace(SMALL, most_partitions=4, most_sources=64, task_bytes=80_000)
+    played = check((job, truth), tuning)
+    views = [t for _, t in played.ran if t.scan and "views" in t.scan.chunks[0].path]
+    assert len(views) == 12
+    assert not any(isinstance(task.route, ByHash) for task in views)
+    fetchers = [w for w, t in played.ran for source in t.broadcasts if source.holder != w]
+    assert 0 < len(fetchers) < len(views)
+
+    job.lookup_bytes = 1000
+    assert not any(task.broadcasts for _, task in check((job, truth), tuning).ran)
+
+
+def test_a_rare_side_thins_the_large_one_before_it_moves(logs, check):
+    tuning = replace(SMALL, most_partitions=4, task_bytes=400_000)
+    plain, thinned = (
+        sum(read_sizes(check(join(logs, "views", "rare", "RIGHT", filters=filters), tuning)))
+        for filters in (False, True)
+    )
+    assert thinned < plain / 8
+
+
+@pytest.mark.parametrize("table", ["bots", "nulls"])
+def test_no_task_of_a_join_gets_all_of_a_hot_key(logs, check, table):
+    played = check(join(logs, table, "clicks", "LEFT" if table == "bots" else "FULL"))
+    assert max(read_sizes(played)) < 36_000 * 26 / 4
+    assert not played.execution.skew
+
+
+@pytest.mark.parametrize(("table", "key"), [("bots", BOT), ("nulls", "NULL")])
+def test_a_hot_key_that_cannot_be_split_is_named(logs, rig, check, table, key):
+    (words,) = check(case := window(logs, table)).execution.skew
+    assert f"the key log.id = {key} has 0.9" in words
+    with pytest.raises(QueryError, match=f"log.id = {key} .* Filter it out"):
+        rig(case[0], replace(SMALL, one_node_bytes=500_000)).run()
+
+
+@pytest.mark.parametrize("tuning", [SMALL, TWO_LEVELS])
+def test_a_sort_is_cut_into_even_ranges(logs, check, tuning):
+    played = check(sort(logs, "bots"), tuning)
+    assert max(read_sizes(played)) < 400_000
+
+
+def test_a_sort_whose_keys_are_mostly_equal_ends(logs, check):
+    check(sort(logs, "bots", "create_sort_key(id, 'DESC NULLS LAST')"))
+
+
+def test_a_union_of_tables_meets_by_key_in_two_levels(logs, check):
+    played = check(window(logs, "views", "clicks"), TWO_LEVELS)
+    assert played.seen["most sources"] <= TWO_LEVELS.most_sources
+
+
+def test_partitions_that_prove_too_large_are_cut_again(logs, check):
+    played = check(join(logs, "nulls", "clicks", "FULL"), replace(SMALL, most_partitions=3))
+    assert max(read_sizes(played)) < 200_000
+
+
+def test_a_job_whose_chunks_are_all_pruned_has_an_answer(logs, rig):
+    for (job, _), truth in (
+        (join(logs, "views", "clicks", "FULL"), [(0, None)]),
+        (sort(logs, "views"), []),
+    ):
+        job.scans = {id: table._replace(chunks=[]) for id, table in job.scans.items()}
+        assert rows_of(rig(job).result()) == truth
+
+
+def test_too_much_for_one_node_is_refused_before_the_scan_ends(logs, rig):
+    first, last = totals(1, "SELECT lag(n) OVER (ORDER BY n) AS h FROM a", Input("a", (0,), True))
+    first = replace(first, last_resort="a window with no PARTITION BY")
+    job = logs.job(scan(0, "views", GATHER), first, last)
+    played = rig(job, replace(SMALL, one_node_bytes=300_000), workers=1)
+    with pytest.raises(QueryError, match=r"a window with no PARTITION BY must bring over 0\.29 MB"):
+        played.run()
+    assert len(played.ran) == 3
+
+
+def test_a_lost_worker_costs_only_what_it_held(logs, rig):
+    job, truth = window(logs, "views")
+    played, lost = rig(job), {}
+
+    def kill(worker, task):
+        if task.reads and not lost:
+            lost.update(played.workers[worker].held)
+            played.replace(worker)
+
+    played.after_task = kill
+    assert rows_of(played.result()) == truth
+    times = Counter(task.id for _, task in played.ran)
+    assert {id for id, n in times.items() if n > 1} == set(lost)
+    assert 0 < len(lost) < 8
+
+
+def test_an_output_that_nobody_needs_is_not_made_again(logs, rig):
+    job = logs.job(
+        scan(0, "rare", GATHER), *totals(1, "SELECT 1 AS h FROM a", Input("a", (0,), True))
+    )
+    played = rig(job)
+
+    def kill_the_scanners(worker, task):
+        for name in played.workers.keys() - {worker} if task.reads else ():
+            played.replace(name)
+
+    played.after_task = kill_the_scanners
+    assert rows_of(played.result()) == [(240, "240")]
+    assert played.seen["outputs lost"] == 9
+    assert len(played.ran) == 14
+
+
+def test_a_damaged_piece_is_made_again(logs, rig):
+    job, truth = window(logs, "clicks")
+    played = rig(job)
+
+    def damage(worker, task):
+        played.after_task = lambda *_: None
+        data = bytearray((path := played.pieces(worker).path(task.id)).read_bytes())
+        data[len(data) // 2] ^= 1
+        path.write_bytes(data)
+
+    played.after_task = damage
+    assert rows_of(played.result()) == truth
+    assert sum(bool(task.scan) for _, task in played.ran) == 13
+
+
+def test_rows_that_change_when_they_are_made_again_fail_the_job(logs, rig):
+    played = rig(sort(logs, "views", "create_sort_key(random(), 'ASC NULLS LAST')")[0])
+    played.at(0.02, played.replace)
+    with pytest.raises(QueryError, match="gave other rows"):
+        played.run()
+
+
+def test_a_new_owner_takes_over_what_the_workers_hold(logs, rig, check):
+    calm = check(case := join(logs, "bots", "clicks"), TWO_LEVELS)
+    played = rig(case[0], TWO_LEVELS)
+    played.at(0.8 * calm.now, played.change_owner)
+    assert rows_of(played.result()) == case[1]
+    assert len(played.ran) == len(calm.ran)
+
+
+CASES = [
+    partial(join, left="bots", right="clicks"),
+    partial(join, left="nulls", right="clicks", kind="FULL"),
+    partial(join, left="clicks", right="rare"),
+    partial(join, left="clicks", right="rare", kind="RIGHT", filters=True),
+    partial(sort, table="clicks"),
+    lambda logs: window(logs, "bots"),
+]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_answers_are_right_while_workers_and_owners_are_lost(logs, rig, seed):
+    job, truth = CASES[seed % len(CASES)](logs)
+    played = rig(job, TWO_LEVELS if seed // len(CASES) % 2 else SMALL, workers=8, seed=seed)
+    played.every(0.04, played.replace)
+    played.at(played.random.uniform(0, 0.3), played.change_owner)
+    assert rows_of(played.result()) == truth
+    assert played.seen["outputs lost"]
+
+
+def modelled(workers, chunks, loss_gap=0.0):
+    played = Play(sessions(chunks, 64), workers, keep_every_byte, Tuning())
+    if loss_gap:
+        played.every(loss_gap, played.replace)
+    played.run()
+    return played
+
+
+def test_fetches_grow_far_slower_than_the_square_of_a_table():
+    small, large = modelled(40, 400).seen, modelled(160, 1600).seen
+    assert large["fetches"] < 9 * small["fetches"]
+    assert large["fetches"] < 1600**2 / 20

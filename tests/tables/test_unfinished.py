@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 import foresum
-from foresum.coordinator.catalog import surveying
+from foresum.coordinator.catalog import losses, surveying
 from foresum.coordinator.catalog.looking import Looks
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.model.entry import Entry, Places
@@ -65,6 +65,7 @@ def take(engine, tmp_path, monkeypatch):
         time.sleep(inspection.CLOCK_TICK)
         after_listing()
         refresher = Refresher(Mock(), Mock(workers=Mock(live={})), Mock())
+        refresher.histories.last_purge = AsyncMock(return_value=None)
         refresher.table = AsyncMock(return_value=table)
         refresher.places = AsyncMock(return_value=Places())
         refresher._commit = AsyncMock(side_effect=lambda _, found, __: found)
@@ -75,7 +76,7 @@ def take(engine, tmp_path, monkeypatch):
         return [inspection.inspect(engine, order, Path()) for order, *_ in orders]
 
     monkeypatch.setattr(surveying, "ask_each", ask_each)
-    monkeypatch.setattr(surveying, "check_folders", AsyncMock(return_value={}))
+    monkeypatch.setattr(losses, "check_folders", AsyncMock(return_value=losses.Checked({}, {}, {})))
     monkeypatch.setattr(surveying, "SETTLING_SECONDS", 3600)
     monkeypatch.setattr(unfinished, "CLOSED_SECONDS", 0)
     return take

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import uuid
+from contextlib import nullcontext
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
@@ -90,6 +91,20 @@ def hinted(table):
     folder, _, name = table.metadata_location.removeprefix("file://").rpartition("/")
     Path(folder, "version-hint.text").write_text(name.removesuffix(".metadata.json") + "\n")
     return table.location()
+
+
+def commit_file(own, tmp_path, content, format):
+    file = manifest.DataFile.from_args(
+        content=manifest.DataFileContent(content),
+        file_path=str(write(tmp_path / "deletes.parquet", {"x": [1]})),
+        file_format=manifest.FileFormat(format),
+        partition=manifest.Record(),
+        record_count=1,
+        file_size_in_bytes=1,
+    )
+    file.spec_id = 0
+    with own.transaction() as changes, changes.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
 
 
 def test_delta_counts_only_the_files_of_its_newest_commit(engine, tmp_path):
@@ -180,21 +195,9 @@ def test_delta_refuses_by_name_what_it_does_not_apply(engine, tmp_path):
     )
     table = add(engine, own)
     file, metadata = action(own, "add"), action(own, "metaData")
-    vector = {"storageType": "u", "pathOrInlineDv": "ab^-aqEH.-t@S}K{vb[*k^", "offset": 1}
-    deleted = file | {"deletionVector": vector | {"sizeInBytes": 34, "cardinality": 1}}
-    schema = json.loads(metadata["schemaString"])
-    mapping = {"delta.columnMapping.id": 1, "delta.columnMapping.physicalName": "x"}
-    schema["fields"][0] |= {"name": "renamed", "metadata": mapping}
-    mapped = {
-        "schemaString": json.dumps(schema),
-        "configuration": {"delta.columnMapping.mode": "name"},
-    }
+    metadata["schemaString"] = metadata["schemaString"].replace("long", "variant")
     for name, actions in {
-        "deletion vectors": [
-            {"remove": {"path": file["path"], "dataChange": True}},
-            {"add": deleted},
-        ],
-        "column mapping": [protocol("columnMapping"), {"metaData": metadata | mapped}],
+        "variantType": [protocol("variantType"), {"metaData": metadata}],
         "timeTravelToTheFuture": [protocol("timeTravelToTheFuture")],
         "gone.parquet is missing": [{"add": file | {"path": "gone.parquet"}}],
     }.items():
@@ -273,16 +276,25 @@ def test_iceberg_follows_its_snapshots_and_its_schema(engine, catalog):
 @pytest.mark.parametrize(
     ("change", "name"),
     [
-        (lambda s: s.rename_column("y", "z"), "renamed field z"),
-        (lambda s: s.rename_column("p.a", "c"), r"renamed field p\.c"),
-        (lambda s: s.rename_column("x", "y").rename_column("y", "x"), "renamed field"),
-        (lambda s: s.delete_column("y").add_column("y", types.LongType()), "dropped field, y"),
+        (lambda s: s.rename_column("y", "z"), None),
+        (lambda s: s.rename_column("p.a", "c"), None),
+        (lambda s: s.rename_column("x", "y").rename_column("y", "x"), None),
+        (lambda s: s.delete_column("y").add_column("y", types.LongType()), None),
+        (lambda s: s.rename_column("p.a", "b").rename_column("p.b", "a"), None),
+        (lambda s: s.rename_column("l.element.a", 'a "b"').rename_column("m.value.a", "c"), None),
+        (lambda s: s.delete_column("p.a").add_column(("p", "a"), types.LongType()), None),
         (lambda s: s.add_column("z", types.LongType(), default_value=5), "default value"),
     ],
 )
 @pytest.mark.parametrize("has_ids", [True, False])
-def test_iceberg_refuses_what_names_cannot_tell(engine, catalog, tmp_path, change, name, has_ids):
-    given = rows(1, y=[2], p=[{"a": 3}])
+def test_iceberg_knows_a_field_by_its_id(engine, catalog, tmp_path, change, name, has_ids):
+    given = rows(
+        1,
+        y=[2],
+        p=[{"a": 3, "b": 4}],
+        l=[[{"a": 5}, None]],
+        m=pa.array([[("k", {"a": 6})]], pa.map_(pa.string(), pa.struct({"a": pa.int64()}))),
+    )
     own = catalog.create_table("n.t", given.schema)
     if has_ids:
         own.append(given)
@@ -291,35 +303,24 @@ def test_iceberg_refuses_what_names_cannot_tell(engine, catalog, tmp_path, chang
     table = add(engine, hinted(own))
     assert read(engine, table) == given.to_pylist()
     change(own.update_schema()).commit()
-    if not has_ids and name in (
-        "renamed field",
-        "dropped field, y",
-    ):  # the mapping moves with names
-        assert read(engine, add(engine, hinted(own), table)) == own.scan().to_arrow().to_pylist()
-        return
     for previous in None, table:
-        with pytest.raises(TableError, match=name):
-            add(engine, hinted(own), previous)
+        with pytest.raises(TableError, match=name) if name else nullcontext():
+            after = add(engine, hinted(own), previous)
+            truth = own.scan().to_arrow().to_pylist()
+            assert read(engine, after) == truth
+            assert truth == given.to_pylist() or not previous or after.ids[0] != table.ids[0]
 
 
 @pytest.mark.parametrize(
     ("content", "format", "name"),
-    [(1, "PARQUET", "position delete files"), (2, "PARQUET", "equality delete files"),
-     (1, "PUFFIN", "deletion vectors"), (0, "ORC", "ORC files")],
+    [(1, "PARQUET", "not a position delete file"), (2, "PARQUET", "equality delete files"),
+     (1, "PUFFIN", "does not say where"), (1, "ORC", "ORC delete"), (0, "ORC", "ORC files")],
 )  # fmt: skip
-def test_iceberg_refuses_delete_files(engine, catalog, tmp_path, content, format, name):
+def test_iceberg_refuses_files_that_it_cannot_apply(
+    engine, catalog, tmp_path, content, format, name
+):
     own = iceberg(catalog, rows(1, 2))
-    file = manifest.DataFile.from_args(
-        content=manifest.DataFileContent(content),
-        file_path=str(write(tmp_path / "deletes.parquet", {"x": [1]})),
-        file_format=manifest.FileFormat(format),
-        partition=manifest.Record(),
-        record_count=1,
-        file_size_in_bytes=1,
-    )
-    file.spec_id = 0
-    with own.transaction() as changes, changes.update_snapshot().fast_append() as append:
-        append.append_data_file(file)
+    commit_file(own, tmp_path, content, format)
     with pytest.raises(TableError, match=name):
         add(engine, hinted(own))
 
@@ -425,8 +426,8 @@ def test_jobs_see_whole_commits_as_a_table_is_rewritten(lake, tmp_path, format):
     assert db.submit(f"SELECT sum(y) FROM {format} WHERE k = 'b'").result()[0][0].as_py() == 2000
     if format == "iceberg":
         own.update_schema().rename_column("y", "z").commit()
-        eventually(lambda: "renamed field z" in db.table(format).info.stale)
-        assert "renamed field z" in db.query("SELECT sum(y) FROM iceberg").stale[0]
+        eventually(lambda: "z" in db.table(format).columns())
+        assert db.submit("SELECT sum(z) FROM iceberg").result()[0][0].as_py() == 6000
         own.update_schema().delete_column("z").commit()
         assert list(table.refresh().columns()) == ["x", "k"]
         assert seen() == 16 and not table.info.stale

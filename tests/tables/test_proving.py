@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
-from deltalake import write_deltalake
 
 import foresum
 from foresum.coordinator.catalog import upkeep
@@ -20,7 +19,7 @@ from foresum.synopses.samples.calls import Reading
 from foresum.tables import Survey, proving, storage
 from tests.tables.rig import PLAIN, SOURCE, add, ask, flip, summary, write
 from tests.tables.test_freshness import answer
-from tests.tables.test_lakes import action, commit, rows
+from tests.tables.test_lakes import catalog_in, commit_file, hinted, iceberg, rows
 from tests.tables.test_versions import as_of_the_first_release, survey
 from tests.waiting import eventually
 
@@ -169,26 +168,25 @@ def test_checksums_are_verified_at_every_read(engine, tmp_path):
 
 
 @pytest.mark.parametrize("is_refreshed", [False, True])
-def test_a_lake_that_gains_deletes_takes_no_job(db, tmp_path, is_refreshed):
+def test_a_lake_that_gains_equality_deletes_takes_no_job(db, tmp_path, is_refreshed):
     def outcome(name="deleting"):
         try:
             return answer(db, f"SELECT count(*) FROM {name}")[0]
         except TableError as error:
             return str(error)
 
-    write_deltalake(tmp_path, rows(1, 2), configuration={"delta.enableDeletionVectors": "true"})
-    table = db.add_table("deleting", tmp_path, samples=False)
-    pinned = db.add_table("undeleted", tmp_path, samples=False, pinned=True)
-    file = action(tmp_path, "add")
-    vector = {"storageType": "u", "pathOrInlineDv": "ab^-aqEH.-t@S}K{vb[*k^", "offset": 1}
-    deleted = file | {"deletionVector": vector | {"sizeInBytes": 34, "cardinality": 1}}
-    commit(tmp_path, {"remove": {"path": file["path"], "dataChange": True}}, {"add": deleted})
+    own = iceberg(catalog_in(tmp_path), rows(1, 2))
+    table, first = db.add_table("deleting", hinted(own), samples=False), own.current_snapshot()
+    pinned = db.add_table("undeleted", hinted(own), samples=False, pinned=True)
+    commit_file(own, tmp_path, 2, "PARQUET")
+    hinted(own)
     if is_refreshed:
-        with pytest.raises(TableError, match="deletion vectors"):
+        with pytest.raises(TableError, match="equality delete"):
             table.refresh()
     eventually(lambda: "would count rows that are deleted" in str(outcome()))
-    assert "deletion vectors" in outcome() and outcome("undeleted") == 2
-    (tmp_path / f"_delta_log/{1:020}.json").unlink()
+    assert "equality delete" in outcome() and outcome("undeleted") == 2
+    own.manage_snapshots().rollback_to_snapshot(first.snapshot_id).commit()
+    hinted(own)
     table.refresh()
     assert outcome() == 2
     table.drop(), pinned.drop()

@@ -73,19 +73,34 @@ PartitionValues = tuple[tuple[str, str | None], ...]
 """Columns, each with its value as text."""
 
 
-class Logged(Struct, frozen=True, array_like=True):
+class Deletes(Struct, frozen=True, array_like=True, omit_defaults=True, order=True):
+    """Where some deleted rows of a data file are marked: a deletion vector, or a list of rows."""
+
+    path: str
+    size: int
+    offset: int = 0
+    count: int = 0
+    """These two are of a vector: where its bytes begin, and how many rows it deletes."""
+    target: str = ""
+    """Of a position delete file: the URL by which that names the data file."""
+    inline: bytes = b""
+    """A vector that lies in the log itself, and so has no path."""
+
+
+class Logged(Struct, frozen=True, array_like=True, omit_defaults=True, repr_omit_defaults=True):
     """What the log of a Delta Lake or Iceberg table says of one of its files."""
 
     schema: str
     """A digest of the table's schema. When that changes, the file must be held to it again."""
     values: PartitionValues
+    deletes: tuple[Deletes, ...] = ()
 
 
 class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     """One file. It carries all that a worker needs to read it, so workers keep no catalog."""
 
     id: int
-    """Stays with this path and fingerprint across refreshes, and is never used again."""
+    """Stays with this path, fingerprint and deletes across refreshes, and is never used again."""
     path: str
     fingerprint: str
     size: int
@@ -205,6 +220,10 @@ class Shape(Struct, frozen=True, array_like=True):
     has_units: bool = False
     """Of Parquet: whether `quirks` has the units of any durations, and a small file's footer has
     been held to its rows. 0.2.0 did neither."""
+    written: tuple[Column, ...] = ()
+    """The columns under the files' own names, if a log has given `columns` other ones."""
+    has_deletes: bool = False
+    """Whether a log has deleted some of the files' rows."""
 
     def quirks_of(self, column: str) -> set[Quirk]:
         return {quirk for name, quirk in self.quirks or () if name == column}
@@ -233,7 +252,8 @@ class Layout(Struct, frozen=True):
         """
         files = self.shapes[shape]
         by_folder = {key.lower() for key in files.partitions}
-        return (self.format == "parquet" and files.quirks is not None) and all(
+        is_whole = self.format == "parquet" and files.quirks is not None and not files.has_deletes
+        return is_whole and all(
             c in files.columns
             and files.quirks_of(c.name) <= handled
             and c.name.lower() not in by_folder

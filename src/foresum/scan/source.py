@@ -20,6 +20,7 @@ from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
 from foresum.tables import copies, parquet, s3, splitting, storage
 from foresum.tables.downloads import Window
+from foresum.tables.lakes.deletes import positions
 from foresum.tables.parquet import Wanted
 from foresum.tables.relation import ROW_NUMBER, Part, hides, relation
 
@@ -77,6 +78,8 @@ class ChunkSource:
                     if chosen == {}:
                         continue
                     part, shape = Part(chunk, path, chosen), layout.shapes[chunk.shape]
+                    if shape.has_deletes and chunk.logged:
+                        part = part._replace(deleted=positions(chunk.logged.deletes))
                     if is_copied(chunk.shape) and layout.format == "parquet":
                         part = kept.enter_context(splitting.readable(engine, part, shape, types))
                     elif is_copied(chunk.shape):

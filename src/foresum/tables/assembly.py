@@ -194,10 +194,11 @@ class Survey:
         return copy._replace(row=None) if was and was.stamp == copy.stamp else copy
 
     def _logged_anew(self, old: Chunk, copy: _Copy, shape: Shape) -> _Copy:
-        """Under another schema, it keeps them unless it shows values that it did not before."""
+        """It keeps them unless it has other rows, or shows values that it did not before."""
         assert self._previous and self._declared and copy.logged
         layout = self._previous.layout
-        is_alike = old.logged and old.logged.values == copy.logged.values
+        is_alike = old.logged and replace(old.logged, schema=copy.logged.schema) == copy.logged
+        is_alike = is_alike and layout.shapes[old.shape].columns == shape.columns
         is_alike = is_alike and (old.fingerprint, *old.stamps) == (copy.fingerprint, copy.stamp)
         is_alike = is_alike and not was_misread(layout, layout.shapes[old.shape], is_logged=True)
         if is_alike and not uncovered(self._declared, layout.columns, shape.columns):

@@ -172,7 +172,7 @@ def field_paths(path: str, kind: str) -> Iterator[str]:
         yield from field_paths(f"{path}.element", kind[:-2])
     elif kind.startswith(("MAP(", "STRUCT(")):
         for name, inner in fields_of(_entries(kind)[:-2] if kind.startswith("MAP(") else kind):
-            yield from field_paths(f"{path}.{_unquoted(name)}", inner)
+            yield from field_paths(f"{path}.{unquoted(name)}", inner)
 
 
 @lru_cache(maxsize=4096)
@@ -183,7 +183,7 @@ def inner_types(kind: str) -> dict[str | None, str]:
     if kind.startswith("MAP("):
         return {None: members_of(kind)[1]}
     is_struct = kind.startswith("STRUCT(")
-    return {_unquoted(name).lower(): inner for name, inner in fields_of(kind)} if is_struct else {}
+    return {unquoted(name).lower(): inner for name, inner in fields_of(kind)} if is_struct else {}
 
 
 def with_open_gaps(stored: str, kind: str) -> str:
@@ -201,7 +201,7 @@ def with_open_gaps(stored: str, kind: str) -> str:
         return f"MAP(VARCHAR, {'JSON' if len(opened) > 1 else min(opened, default=value)})"
     if kind.startswith("STRUCT("):
         fields = (
-            f"{name} {with_open_gaps(had.get(_unquoted(name).lower(), ''), inner)}"
+            f"{name} {with_open_gaps(had.get(unquoted(name).lower(), ''), inner)}"
             for name, inner in fields_of(kind)
         )
         return f"STRUCT({', '.join(fields)})"
@@ -214,11 +214,11 @@ def _nested(value: str, stored: str, kind: str, depth: int) -> str:
 
 def _fitted_struct(value: str, stored: str, kind: str, depth: int) -> str:
     had = {
-        _unquoted(name).lower(): (f"({value}).{name}", inner) for name, inner in fields_of(stored)
+        unquoted(name).lower(): (f"({value}).{name}", inner) for name, inner in fields_of(stored)
     }
     fields, plain = {}, set()
     for name, inner in fields_of(kind):
-        if found := had.get(_unquoted(name).lower()):
+        if found := had.get(unquoted(name).lower()):
             fields[name] = _nested(*found, inner, depth)
             plain.add(found[0])
     if fields and plain.issuperset(fields.values()):
@@ -298,7 +298,7 @@ def fields_of(kind: str) -> list[tuple[str, str]]:
     return [(NAME.findall(m)[0], NAME.sub("", m, count=1).lstrip()) for m in members_of(kind)]
 
 
-def _unquoted(name: str) -> str:
+def unquoted(name: str) -> str:
     return name[1:-1].replace('""', '"') if name.startswith('"') else name
 
 

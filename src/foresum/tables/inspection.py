@@ -40,7 +40,8 @@ from foresum.tables import (
 from foresum.tables.dialect import verify_archive
 from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
-from foresum.tables.lakes.evolution import check_fields, given_keys
+from foresum.tables.lakes.deletes import positions
+from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
 from foresum.tables.listing import Listed, kind_of, of_status
 from foresum.tables.partitions import partition_keys, quirks_of
 from foresum.tables.quirks import OldFields, find_quirks, is_from_spark, with_instants
@@ -249,10 +250,7 @@ def _read_footer(
     order: Inspect,
     listed: str,
 ) -> tuple[Shape, dict[str, Any]]:
-    declared = order.declared
     footer = parquet.read_footer(path)
-    if declared:
-        check_fields(declared, footer.schema.to_arrow_schema())
     schema = repr(footer.schema).partition("\n")[2]  # the first line is the object's address
     has_instants = " int96 " in schema and is_from_spark(footer)
     schema += "instants" * has_instants
@@ -275,7 +273,32 @@ def _read_footer(
     row = parquet.summarise(footer, stored, shape)
     if hides(columns, ROW_NUMBER):
         row |= {"blocks": 1, "block_rows": row["rows"]}
-    return shape, row
+    if order.declared is None:
+        return shape, row
+    if (key := f"{schema} renamed") not in described:
+        described[key] = renamed(engine, order.declared, footer.schema.to_arrow_schema(), columns)
+    require_nested_keys(order.declared, order.logged[listed], described[key])
+    return _as_logged(shape, row, described[key], order.logged[listed])
+
+
+def _as_logged(
+    shape: Shape, row: dict[str, Any], columns: tuple[Column, ...], logged: Logged
+) -> tuple[Shape, dict[str, Any]]:
+    """With the present names of its `columns`, and without its deleted rows."""
+    if columns != shape.columns:
+        names = {old.name: new.name for old, new in zip(shape.columns, columns, strict=True)}
+        quirks = tuple((names[name], quirk) for name, quirk in shape.quirks or ())
+        shape = replace(shape, columns=columns, written=shape.columns, quirks=quirks)
+    deleted, stored = positions(logged.deletes), row["rows"]
+    if (deleted or shape.written) and hides((*columns, *shape.written), ROW_NUMBER):
+        raise ValueError(f"it has deleted rows or renamed fields, and a column named {ROW_NUMBER}")
+    if not deleted:
+        return shape, row
+    if deleted.max() >= stored:
+        raise ValueError(f"its log deletes row {deleted.max()}, but it has only {stored} rows")
+    live = stored - len(deleted)
+    nulls = {name: {0: 0, stored: live}.get(row[name]) for name in row if name.startswith("nulls")}
+    return replace(shape, has_deletes=True), row | nulls | {"rows": live}
 
 
 def _array(values: list[Any]) -> pa.Array:

@@ -14,11 +14,13 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from foresum.engine import literal, quote
 from foresum.model.table import Chunk, Column, Dialect, FileFormat, Layout, Shape
 from foresum.tables import spelling
 from foresum.tables.conversion import converted, given, with_open_gaps
+from foresum.tables.lakes.deletes import is_live
 from foresum.tables.partitions import folders
 from foresum.tables.schema import UNTYPED, is_temporal
 
@@ -40,6 +42,8 @@ class Part(NamedTuple):
     """The rows of each, in order, or None for a file's only block."""
     is_copy: bool = False
     """Whether `path` is that of a plain copy."""
+    deleted: BitMap | None = None
+    """The numbers of the rows that do not count. It must be given if its shape has deletes."""
 
 
 def hides(columns: Sequence[Column], virtual: str) -> bool:
@@ -52,10 +56,10 @@ def file_list(paths: Sequence[str]) -> str:
 
 
 def as_copied(shape: Shape) -> Shape:
-    """The shape of a text file's plain copy: see `tables.copies`."""
+    """The shape of a file's plain copy: see `tables.copies` and `tables.splitting`."""
     plain = {"separator": ",", "encoding": "utf-8", "skip": 0, "quoting": "double"}
     dialect = replace(shape.dialect, compression="none", has_header=True, **plain)
-    return replace(shape, dialect=dialect)
+    return replace(shape, dialect=dialect, written=())
 
 
 def json_rows(path: str, compression: str) -> str:
@@ -75,7 +79,8 @@ def reader(
     """
     files = f"{file_list(paths)}, hive_partitioning = false"
     if form == "parquet":  # without can_have_nan, `x > 5` skips row groups that hold a NaN
-        return f"read_parquet({files}, can_have_nan = true)"
+        names = ", ".join(quote(column.name) for column in shape.columns) if shape.written else ""
+        return f"read_parquet({files}, can_have_nan = true)" + (names and f" AS renamed({names})")
     dialect, fields = shape.dialect, []
     for column in shape.columns:
         kind = types.get(column.name.lower(), column.type)
@@ -127,16 +132,17 @@ def relation(layout: Layout, parts: Sequence[Part], columns: Sequence[str]) -> s
     types = {column.name.lower(): column.type for column in layout.columns}
     as_text = {name.lower() for name in layout.stated if types[name.lower()] == "VARCHAR"}
     batches: dict[object, list[Part]] = {}
-    hidden = {
-        number: hides(layout.shapes[number].columns, FILE_NUMBER)
+    apart = {
+        number: shape.has_deletes or hides(shape.columns + shape.written, FILE_NUMBER)
         for number in {part.chunk.shape for part in parts}
+        for shape in [layout.shapes[number]]
     }
     for number, part in enumerate(parts):
         chunk = part.chunk
         if not layout.shapes[chunk.shape].columns:
             continue  # an empty text file
         values = folders(chunk, layout.shapes[chunk.shape], as_text)
-        is_alone = part.blocks is not None or hidden[chunk.shape]
+        is_alone = part.blocks is not None or apart[chunk.shape]
         alike = chunk.shape, part.is_copy, *values.values()
         batches.setdefault(number if is_alone else alike, []).append(part)
     selects = [_select(layout, batch, columns, types, as_text) for batch in batches.values()]
@@ -158,10 +164,11 @@ def _select(
     shape = layout.shapes[first.chunk.shape]
     wanted, stated = {name.lower() for name in columns}, {name.lower() for name in layout.stated}
     stored = {c.name.lower(): c for c in shape.columns if c.name.lower() in wanted}
-    values = {}
+    values, originals = {}, dict(zip(shape.columns, shape.written, strict=False))
     for key, column in stored.items():
         if layout.format == "parquet":
-            values[key] = converted(column, shape.quirks_of(column.name), types[key], key in stated)
+            quirks, own = shape.quirks_of(column.name), originals.get(column, column)
+            values[key] = converted(column, quirks, types[key], key in stated, own.type)
         else:
             values[key] = _parsed(column, layout.format, shape.dialect, types[key])
     for key, value in folders(first.chunk, shape, as_text).items():
@@ -180,7 +187,11 @@ def _select(
     written = as_copied(shape) if first.is_copy else shape
     files = reader(layout.format, [part.path for part in batch], written, types)
     within = (f"{ROW_NUMBER} >= {r.start} AND {ROW_NUMBER} < {r.stop}" for r in spans.values())
-    files += f" WHERE {' OR '.join(within)}" if spans else ""
+    conditions = [f"({' OR '.join(within)})"] if spans else []
+    if shape.has_deletes:
+        assert first.deleted
+        conditions.append(is_live(ROW_NUMBER, first.deleted))
+    files += f" WHERE {' AND '.join(conditions)}" if conditions else ""
     doubted = {c.name for c in stored.values() if "statistics" in shape.quirks_of(c.name)}
     if doubted:
         inner = [

@@ -17,7 +17,7 @@ from foresum.engine import Engine, quote
 from foresum.model.table import Shape
 from foresum.tables.parquet import Stored, leaves, read_footer, stored_columns
 from foresum.tables.proving import BATCH_ROWS
-from foresum.tables.relation import Part, reader
+from foresum.tables.relation import Part, as_copied, reader
 
 
 def is_split(stored: list[Stored]) -> bool:
@@ -36,13 +36,14 @@ def readable(engine: Engine, part: Part, shape: Shape, wanted: Collection[str]) 
         yield part
         return
     spans = {block: rows for block, rows in (part.blocks or {}).items() if rows is not None}
+    spans = {} if part.deleted else spans  # so that each row keeps its number
     with tempfile.NamedTemporaryFile(prefix="foresum-") as copy:
         _write(part.path, copy.name, list(spans or range(footer.num_row_groups)), numbers, columns)
         engine.allow([part.path, copy.name])
         select = f"SELECT {', '.join(map(quote, columns))} FROM "
         own, copied = (
-            engine.describe(select + reader("parquet", [path], shape))
-            for path in (part.path, copy.name)
+            engine.describe(select + reader("parquet", [path], each))
+            for path, each in ((part.path, shape), (copy.name, as_copied(shape)))
         )
         if changed := [column.name for column in own if column not in copied]:
             raise ValueError(
@@ -51,7 +52,7 @@ def readable(engine: Engine, part: Part, shape: Shape, wanted: Collection[str]) 
             )
         ends = pairwise(accumulate(map(len, spans.values()), initial=0))
         blocks = {block: range(*pair) for block, pair in zip(spans, ends, strict=True)}
-        yield Part(part.chunk, copy.name, blocks or part.blocks, is_copy=True)
+        yield part._replace(path=copy.name, blocks=blocks or part.blocks, is_copy=True)
 
 
 def _write(

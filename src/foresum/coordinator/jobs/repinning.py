@@ -54,7 +54,7 @@ class Repinning:
         if entry is None or entry.table == pin.table:
             return False
         old, new = await self._table(pin.table), await self._table(entry.table)
-        files = [{(c.path, c.fingerprint) for c in table.chunks} for table in (old, new)]
+        files = [{(c.path, c.fingerprint, c.logged) for c in table.chunks} for table in (old, new)]
         are_absent = self._catalog.are_absent
         needed = {c.path for c in new.chunks if are_absent(c.holders)}
         kept = {(c.path, holder) for c in new.chunks for holder in c.holders}

@@ -45,19 +45,23 @@ def find_columns(footer: pq.FileMetaData, shape: Shape, kinds: dict[str, str]) -
     is_flat = footer.num_columns == len(shape.columns)
     places = [range(i, i + 1) for i in range(footer.num_columns)] if is_flat else leaves(footer)
     found, schema = {}, footer.schema
-    for column, numbers in zip(shape.columns, places, strict=False):
+    for column, own, numbers in zip(
+        shape.columns, shape.written or shape.columns, places, strict=False
+    ):
         if column.name in kinds:
             leaf = schema.column(numbers[0])
-            if len(places) == len(shape.columns) and leaf.path == leaf.name == column.name:
-                found[column.name] = _describe(numbers[0], leaf, kinds[column.name], shape)
+            if len(places) == len(shape.columns) and leaf.path == leaf.name == own.name:
+                found[column.name] = _describe(
+                    numbers[0], leaf, kinds[column.name], shape.quirks_of(column.name)
+                )
     if found.keys() != kinds.keys():
         raise Unsupported("a column that is stored under another name")
     return found
 
 
-def _describe(number: int, leaf: pq.ColumnSchema, kind: str, shape: Shape) -> Stored:
+def _describe(number: int, leaf: pq.ColumnSchema, kind: str, quirks: set[Quirk]) -> Stored:
     physical, logical = leaf.physical_type, json.loads(leaf.logical_type.to_json())
-    quirks, levels = shape.quirks_of(leaf.name), leaf.max_definition_level
+    levels = leaf.max_definition_level
     if not _is_allowed(kind, physical, logical) or leaf.max_repetition_level or levels > 1:
         raise Unsupported(f"{kind} stored as {physical}")
     width = leaf.length if physical == "FIXED_LEN_BYTE_ARRAY" else _WIDTHS.get(physical, 0)

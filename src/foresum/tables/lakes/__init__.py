@@ -4,6 +4,6 @@ A log takes the place of a folder's listing, and nothing else changes: the files
 commit are Parquet chunks like any others. `finding` knows a log and keeps up with it, `delta` and
 `iceberg` read one through the formats' own libraries, and `evolution` holds files to its schema.
 
-Columns are matched by name, and every row of a file counts. A table that needs more than that is
-refused whole, by the name of what it needs.
+`deletes` reads which rows of a file no longer count. A table that needs more than these is refused
+whole, by the name of what it needs.
 """

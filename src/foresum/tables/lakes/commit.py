@@ -4,14 +4,14 @@ import hashlib
 import re
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import pyarrow as pa
 from msgspec import Struct
 
 from foresum.model.codec import encode
 from foresum.model.errors import HasDeletes, TableError
-from foresum.model.table import PartitionValues
+from foresum.model.table import Deletes, PartitionValues
 from foresum.tables import s3
 
 SCHEMES = {"file": "", "s3": "s3:/", "s3a": "s3:/", "s3n": "s3:/"}
@@ -30,16 +30,27 @@ class Declared(Struct, frozen=True):
     """Whether a stored field is known by its id. Then it also outranks a partition's value."""
     aliases: dict[str, int] = {}
     """The ids of the fields of files that have none, by path."""
+    mapping: Literal["none", "name", "id"] = "none"
+    """Delta Lake's column mapping, which knows a stored field by its physical name or its id."""
 
     @property
     def digest(self) -> str:
-        return hashlib.sha256(encode(self)).hexdigest()[:16]
+        """With no mapping it is as 0.3.0 had it, since stored chunks hold it."""
+        facts = {"columns": self.columns, "has_ids": self.has_ids, "aliases": self.aliases}
+        facts |= {} if self.mapping == "none" else {"mapping": self.mapping}
+        return hashlib.sha256(encode(facts)).hexdigest()[:16]
+
+
+class DataFile(NamedTuple):
+    path: str
+    """Or its `s3://` URL."""
+    values: PartitionValues
+    deletes: tuple[Deletes, ...]
 
 
 class Commit(NamedTuple):
     declared: Declared
-    files: list[tuple[str, PartitionValues]]
-    """Each by its path or `s3://` URL."""
+    files: list[DataFile]
     folder: str
     """Where most of them lie."""
     doubt: str = ""

@@ -1,21 +1,27 @@
 """The newest commit of a Delta Lake table, through deltalake."""
 
+import base64
 import json
 import re
+import string
+import uuid
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 from urllib.parse import unquote
 
 import pyarrow as pa
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
+from foresum.model.errors import TableError
+from foresum.model.table import Deletes
 from foresum.tables import s3
 from foresum.tables.lakes.commit import (
     Commit,
+    DataFile,
     Declared,
     contents,
-    deletes,
     located,
     partition_texts,
     unsupported,
@@ -23,40 +29,71 @@ from foresum.tables.lakes.commit import (
 
 FEATURES = {
     *("timestampNtz", "typeWidening", "v2Checkpoint", "vacuumProtocolCheck"),
-    *("columnMapping", "deletionVectors"),
+    *("columnMapping", "deletionVectors", "variantType", "variantShredding"),
 }
-"""What a protocol may ask of readers. The last two are refused where they are in use."""
+"""What a protocol may ask of readers. The last two are refused if a column is a variant."""
+FROM_Z85 = str.maketrans(
+    f"{string.digits}{string.ascii_letters}.-:+=^!/*?&<>()[]{{}}@%$#",
+    f"{string.digits}{string.ascii_letters.swapcase()}!#$%&()*+-;<=>?@^_`{{|}}~",
+)
+"""To the alphabet of Python's base 85."""
 WIDENED = re.compile(r"partition value .\d{4}-\d\d-\d\d. to timestamp_ntz")
 
 
 def read(root: str) -> Commit:
     table = DeltaTable(root, storage_options=_options() if s3.is_url(root) else None)
     metadata, features = table.metadata(), set(table.protocol().reader_features or ())
+    if unknown := sorted(f for f in features if f.removesuffix("-preview") not in FEATURES):
+        raise unsupported(f"the reader feature {unknown[0]}")
+    if re.search(r'[tT]ype":"variant"', table.schema().to_json()):
+        raise unsupported("a column of the variantType")
     try:
         adds = pa.table(table.get_add_actions())
     except DeltaError as error:
         if not WIDENED.search(str(error)):
             raise
         adds = _adds_with_times_as_text(table, root)
-    if "deletionVectors" in features and adds["deletion_vector"].null_count < len(adds):
-        raise deletes("deletion vectors", "Remove them with REORG TABLE ... APPLY (PURGE)")
-    if unknown := sorted(features - FEATURES):
-        raise unsupported(f"the reader feature {unknown[0]}")
-    if metadata.configuration.get("delta.columnMapping.mode", "none").lower() != "none":
-        raise unsupported("column mapping")
+    mapping: Any = metadata.configuration.get("delta.columnMapping.mode", "none").lower()
+    if "columnMapping" not in features and table.protocol().min_reader_version != 2:
+        mapping = "none"  # the setting counts only where the protocol allows for it
     columns = pa.schema(table.schema().to_arrow()).empty_table()
-    paths = [
-        located(unquote(path)) if re.match(r"/|\w+:/", path) else f"{root}/{unquote(path)}"
-        for path in adds["path"].to_pylist()
-    ]
+    paths = [_located(path, root) for path in adds["path"].to_pylist()]
     keys = [
         partition_texts(
             field, adds["partition"].combine_chunks().field(field.name).cast(field.type)
         )
         for field in map(columns.field, metadata.partition_columns if paths else ())
     ]
-    files = [(path, tuple(values)) for path, *values in zip(paths, *keys, strict=True)]
-    return Commit(Declared(columns), files, root)
+    has_vectors = "deletion_vector" in adds.column_names
+    vectors = adds["deletion_vector"].to_pylist() if has_vectors else [None] * len(paths)
+    if "deletionVectors" in features and paths and not has_vectors:
+        raise TableError("this release of deltalake does not give the files' deletion vectors")
+    files = [
+        DataFile(path, tuple(values), (_deletes(vector, root),) if vector else ())
+        for path, vector, *values in zip(paths, vectors, *keys, strict=True)
+    ]
+    return Commit(Declared(columns, mapping=mapping), files, root)
+
+
+def _located(url: str, root: str) -> str:
+    return located(unquote(url)) if re.match(r"/|\w+:/", url) else f"{root}/{unquote(url)}"
+
+
+def _deletes(vector: dict[str, Any], root: str) -> Deletes:
+    """In a file, a vector's bytes lie between their length and their checksum."""
+    kind, text, size = vector["storageType"], vector["pathOrInlineDv"], vector["sizeInBytes"]
+    if kind == "i":
+        return Deletes("", size, count=vector["cardinality"], inline=_from_z85(text)[:size])
+    if kind == "u":
+        name = f"deletion_vector_{uuid.UUID(bytes=_from_z85(text[-20:]))}.bin"
+        path = "/".join(filter(None, [root, text[:-20], name]))
+    else:
+        path = _located(text, root)
+    return Deletes(path, size + 8, vector["offset"] or 1, vector["cardinality"])
+
+
+def _from_z85(text: str) -> bytes:
+    return base64.b85decode(text.translate(FROM_Z85))
 
 
 def _adds_with_times_as_text(table: DeltaTable, root: str) -> pa.Table:

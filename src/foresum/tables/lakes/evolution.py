@@ -1,8 +1,8 @@
 """Holds a table's files to the schema in its log, which may have changed since they were written.
 
-The log gives the columns and their types. A file gives its values by name, so an added column is
-null in it, a dropped one is not seen, and a widened one is cast. Iceberg knows fields by id. That
-comes to the same until a field is renamed or a dropped name is used again, and both are refused.
+The log gives the columns and their types. An added column is null in an older file, a dropped one
+is not seen, and a widened one is cast. Iceberg, and Delta Lake with column mapping, know a field by
+an id or a physical name that outlasts renames. So a file's shape has its fields' present names.
 """
 
 import re
@@ -10,13 +10,19 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import pyarrow as pa
 
-from foresum.engine import Engine
+from foresum.engine import Engine, quote
 from foresum.model.errors import TableError
 from foresum.model.table import Column, Logged, Shape
-from foresum.tables.conversion import field_paths
+from foresum.tables.conversion import field_paths, fields_of, members_of, unquoted
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.schema import RESERVED, UNTYPED_PART, is_temporal
 
+KEYS = {
+    "none": b"PARQUET:field_id",
+    "id": b"delta.columnMapping.id",
+    "name": b"delta.columnMapping.physicalName",
+}
+"""By a table's mapping, where the metadata of a declared field has what it is known by."""
 ZONELESS = re.compile(r"TIMESTAMP(?!TZ| WITH)")
 
 
@@ -59,7 +65,22 @@ def zoneless(declared: Declared) -> set[str]:
 def given_keys(declared: Declared, logged: Logged, stored: Iterable[Column]) -> tuple[str, ...]:
     """The columns whose values a file takes from the log."""
     own = {column.name.lower() for column in stored if declared.has_ids}
-    return tuple(key for key, _ in logged.values if key.lower() not in own)
+    names = declared.columns.column_names
+    return tuple(key for key, _ in logged.values if key in names and key.lower() not in own)
+
+
+def require_nested_keys(declared: Declared, logged: Logged, stored: Iterable[Column]) -> None:
+    """Raises `ValueError` if only the file's partition has the value of a struct's field."""
+    for key, value in logged.values:
+        if (
+            value is not None
+            and key not in declared.columns.column_names
+            and not any(key.lower() in field_paths(c.name, c.type) for c in stored)
+        ):
+            raise ValueError(
+                f"it lacks the field {key}, and Foresum does not fill in a struct's field "
+                "from a partition. Rewrite the file"
+            )
 
 
 def uncovered(declared: Declared, before: Iterable[Column], stored: Iterable[Column]) -> set[str]:
@@ -67,32 +88,77 @@ def uncovered(declared: Declared, before: Iterable[Column], stored: Iterable[Col
     shown, own = (
         {p for c in each for p in field_paths(c.name, c.type)} for each in (before, stored)
     )
-    return own.intersection(dict(_fields(declared.columns.schema, ""))) - shown
+    return own.intersection(_paths(declared.columns.schema, "")) - shown
 
 
-def check_fields(declared: Declared, stored: pa.Schema) -> None:
-    """Raises `ValueError` unless each stored field has the name that its id has now, or is gone."""
-    ids = dict(_fields(declared.columns.schema, "")) if declared.has_ids else {}
-    paths = {id: path for path, id in ids.items()}
-    for path, own in _fields(stored, "") if ids else ():
-        id = declared.aliases.get(path) if own is None else own
-        if paths.get(id, path) != path:
-            why = f"the renamed field {paths[id]}, which it stores as {path}"
-        elif ids.get(path, id) == id:
-            continue
-        elif id is None:
-            why = f"the field {path}, which has no id and is not in the table's name mapping"
-        else:
-            why = f"a dropped field, {path}, whose name has been used again"
-        raise ValueError(f"it has {why}. Foresum matches by name, so rewrite the table's files")
+def renamed(
+    engine: Engine, declared: Declared, stored: pa.Schema, columns: tuple[Column, ...]
+) -> tuple[Column, ...]:
+    """A file's columns, with the names that its fields have now, at every depth."""
+
+    def named(
+        fields: Iterable[pa.Field], present: Iterable[pa.Field], own: Iterable[Column], parent: str
+    ) -> Iterator[Column]:
+        by_key = {_declared_key(declared, field): field for field in present}
+        taken = {field.name.lower() for field in present}
+        physical = {(field.metadata or {}).get(KEYS["name"]) for field in present}
+        for field, column in zip(fields, own, strict=True):
+            path, is_taken = parent + field.name.lower(), column.name.lower() in taken
+            key = _stored_key(declared, field, path)
+            if key is None and (is_taken or field.name.encode() in physical):
+                raise ValueError(f"its field {path} has no id, and is in no name mapping")
+            if (now := by_key.get(key or "")) is None:
+                yield Column(f"{column.name} (dropped {key})", column.type) if is_taken else column
+            else:
+                name = column.name if column.name.lower() == now.name.lower() else now.name
+                yield Column(name, typed(field.type, now.type, column.type, f"{path}."))
+
+    def typed(was: pa.DataType, now: pa.DataType, kind: str, parent: str) -> str:
+        if not (_members(was) and _members(now)):
+            return kind
+        if any(is_a(was) != is_a(now) for is_a in (pa.types.is_struct, pa.types.is_map)):
+            raise ValueError(
+                f"its field {parent[:-1]} is {kind}, which the log's type does not fit"
+            )
+        if pa.types.is_struct(was):
+            own = [Column(unquoted(name), inner) for name, inner in fields_of(kind)]
+            fields = list(named(was, now, own, parent))
+            spelt = ", ".join(f"{quote(field.name)} {field.type}" for field in fields)
+            return kind if fields == own else f"STRUCT({spelt})"
+        kinds = [kind[:-2]] if kind.endswith("[]") else members_of(kind)
+        triples = zip(_members(was), _members(now), kinds, strict=True)
+        inner = ", ".join(typed(a.type, b.type, k, f"{parent}{a.name}.") for a, b, k in triples)
+        return f"{inner}[]" if kind.endswith("[]") else f"MAP({inner})"
+
+    if not declared.has_ids and declared.mapping == "none":
+        return columns
+    return tuple(
+        Column(new.name, engine.describe(f"SELECT NULL::{new.type}")[0].type)
+        if new.type != old.type
+        else new
+        for old, new in zip(
+            columns, named(stored, declared.columns.schema, columns, ""), strict=True
+        )
+    )
 
 
-def _fields(fields: Iterable[pa.Field], parent: str) -> Iterator[tuple[str, int | None]]:
-    """At every depth: a path in lower case, and the field's id."""
+def _declared_key(declared: Declared, field: pa.Field) -> str:
+    return str(field.metadata[KEYS[declared.mapping]].decode().lower())
+
+
+def _stored_key(declared: Declared, field: pa.Field, path: str) -> str | None:
+    if declared.mapping == "name":
+        return str(field.name.lower())
+    id = int((field.metadata or {}).get(KEYS["none"], -1))
+    id = declared.aliases.get(path, -1) if id < 0 else id
+    return None if id < 0 else str(id)
+
+
+def _paths(fields: Iterable[pa.Field], parent: str) -> Iterator[str]:
+    """At every depth, in lower case."""
     for field in fields:
-        path, id = parent + field.name.lower(), (field.metadata or {}).get(b"PARQUET:field_id")
-        yield path, None if id is None or int(id) < 0 else int(id)
-        yield from _fields(_members(field.type), f"{path}.")
+        yield (path := parent + field.name.lower())
+        yield from _paths(_members(field.type), f"{path}.")
 
 
 def _members(kind: pa.DataType) -> list[pa.Field]:

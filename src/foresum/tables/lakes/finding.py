@@ -77,7 +77,9 @@ class Source:
         return (None if files else self._by_log()) or Listing(files)
 
     def _names_metadata(self) -> bool:
-        return bool(METADATA.fullmatch(self._root.rpartition("/")[2]))
+        folder, _, name = self._root.rpartition("/")
+        is_placed = folder.endswith("/metadata") and name.endswith(".metadata.json")
+        return is_placed or bool(METADATA.fullmatch(name))
 
     def _by_log(self) -> Listing | None:
         self.log_folder = None
@@ -134,14 +136,14 @@ def _module(format: str) -> Any:
 
 
 def _looked_at(commit: Commit) -> Listing:
-    counts = Counter(path for path, _ in commit.files)
+    counts = Counter(file.path for file in commit.files)
     if twice := [path for path, count in counts.items() if count > 1]:
         raise TableError(f"its log lists {twice[0]} more than once")
     below = s3.walk(commit.folder) if s3.is_url(commit.folder) else ()
     known, digest = {entry[0]: Listed(*entry) for entry in below}, commit.declared.digest
     files = [
-        replace(known.get(path) or _describe(path), logged=Logged(digest, values))
-        for path, values in commit.files
+        replace(known.get(path) or _describe(path), logged=Logged(digest, values, deletes))
+        for path, values, deletes in commit.files
     ]
     return Listing(sorted(files, key=lambda file: file.path), commit.declared, commit.doubt)
 

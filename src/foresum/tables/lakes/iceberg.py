@@ -11,9 +11,12 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, wait
 from functools import cache
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from cachetools import LRUCache, cached
+from msgspec.structs import replace
+from pyiceberg import manifest as manifests
+from pyiceberg.avro.file import AvroFile
 from pyiceberg.catalog import Catalog, load_catalog
 from pyiceberg.io import PY_IO_IMPL, FileIO, InputFile
 from pyiceberg.io.pyarrow import schema_to_pyarrow
@@ -24,10 +27,12 @@ from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.transforms import IdentityTransform
 
 from foresum.model.errors import TableError, Unavailable
-from foresum.model.table import PartitionValues
+from foresum.model.table import Deletes
 from foresum.tables import s3
+from foresum.tables.downloads import SmallThreads
 from foresum.tables.lakes.commit import (
     Commit,
+    DataFile,
     Declared,
     contents,
     deletes,
@@ -35,18 +40,33 @@ from foresum.tables.lakes.commit import (
     partition_texts,
     unsupported,
 )
+from foresum.tables.lakes.deletes import listed_in
 
 KEPT_ENTRIES = 200_000
 CATALOG_STALLS = 3
 """A catalog is given so many times as long to answer as S3 is."""
-COMPACT = "Apply them with rewrite_data_files, and then rewrite_position_delete_files"
+COMPACT = "Apply them with rewrite_data_files"
 HINT = "version-hint.text"
 GZIPPED = re.compile(r"\.(gz|gzip)\.metadata\.json$|\.gz$")
 NAME_IT = "Name it in its catalog, as iceberg://CATALOG/NAMESPACE.TABLE, or name one metadata file"
-Entry = tuple[str, tuple[Any, ...]]
-"""A data file's path, and its partition."""
+FILE_PATH = 2147483546
+"""The id of the column in which a position delete file names its data files."""
+ANY_FILE = "*"
+"""The target of a position delete file, until it is matched to a data file."""
+_PLACES = {field.name: n for n, field in enumerate(manifests.DATA_FILE_TYPE[3].fields)}
 _calls: dict[tuple[str, str], set[Future[str]]] = defaultdict(set)
 """By catalog and table, those that have no reply yet."""
+
+
+class Entry(NamedTuple):
+    """A file that a manifest lists."""
+
+    url: str
+    sequence: int
+    """Deletes apply only to the data files whose number is no higher."""
+    partition: tuple[Any, ...] = ()
+    deletes: Deletes | None = None
+    """Of a delete file. Its `url` is then that of its data file, or empty if it has several."""
 
 
 def current(catalog: str, table: str) -> str:
@@ -112,23 +132,52 @@ def read_folder(files: list[str]) -> Commit:
 def read(path: str) -> Commit:
     metadata = _metadata(path)
     schema, snapshot = metadata.schema(), metadata.current_snapshot()
-    manifests = [(m, _entries(m)) for m in snapshot.manifests(_Files())] if snapshot else []
+    with SmallThreads() as threads:
+        parts = snapshot.manifests(_Files()) if snapshot else []
+        listed = list(threads.map(_entries, parts))
+        marks = [entry for entries in listed for entry in entries if entry.deletes]
+        marked = defaultdict[str, list[Entry]](list)
+        shared = [mark for mark in marks if not mark.url]
+        targets = dict(zip(shared, threads.map(_targets, shared), strict=True))
+    for mark in marks:
+        for url in targets.get(mark, [mark.url]):
+            marked[url].append(mark)
     for field in index_by_id(schema).values():
         if field.initial_default is not None:
             raise unsupported(f"a default value for the old rows of {field.name}")
     columns = schema_to_pyarrow(schema).empty_table()
     by_id = dict(zip((field.field_id for field in schema.fields), columns.schema, strict=True))
-    files: list[tuple[str, PartitionValues]] = []
-    for manifest, entries in manifests:
-        spec = metadata.specs()[manifest.partition_spec_id]
-        keys = [
-            partition_texts(by_id[field.source_id], [values[n] for _, values in entries])
-            for n, field in enumerate(spec.fields)
-            if isinstance(field.transform, IdentityTransform) and field.source_id in by_id
+    files: list[DataFile] = []
+    for manifest, everything in zip(parts, listed, strict=True):
+        entries, keys = [entry for entry in everything if not entry.deletes], []
+        for n, key in enumerate(metadata.specs()[manifest.partition_spec_id].fields):
+            name = schema.find_column_name(key.source_id)
+            if entries and name and isinstance(key.transform, IdentityTransform):
+                given = [entry.partition[n] for entry in entries]
+                if key.source_id in by_id:
+                    keys.append(partition_texts(by_id[key.source_id], given))
+                else:  # a struct's field, which the files must store
+                    keys.append([(name, None if value is None else "") for value in given])
+        files += [
+            DataFile(located(entry.url), tuple(values), _deletes(entry, marked.get(entry.url, [])))
+            for entry, *values in zip(entries, *keys, strict=True)
         ]
-        files += [(entry[0], tuple(values)) for entry, *values in zip(entries, *keys, strict=True)]
     aliases = dict(_aliases(metadata.name_mapping() or (), ""))
     return Commit(Declared(columns, True, aliases), files, located(metadata.location))
+
+
+def _deletes(file: Entry, marks: list[Entry]) -> tuple[Deletes, ...]:
+    """A vector holds all the earlier deletes of its file too."""
+    found = {mark.deletes for mark in marks if mark.deletes and mark.sequence >= file.sequence}
+    vectors = [each for each in found if not each.target]
+    return tuple(sorted(vectors or (replace(each, target=file.url) for each in found)))
+
+
+@cached(LRUCache(KEPT_ENTRIES, lambda urls: len(urls) + 1), lock=threading.Lock())
+def _targets(mark: Entry) -> list[str]:
+    """Only the data files that a delete file names become new chunks."""
+    assert mark.deletes
+    return list(listed_in(mark.deletes.path, mark.deletes.size))
 
 
 def _metadata(path: str) -> Any:
@@ -142,18 +191,48 @@ def _metadata(path: str) -> Any:
     threading.Lock(),
 )
 def _entries(manifest: ManifestFile) -> list[Entry]:
-    entries = []
-    for file in (entry.data_file for entry in manifest.fetch_manifest_entry(_Files())):
-        if file.content == DataFileContent.EQUALITY_DELETES:
-            raise deletes("equality delete files", COMPACT)
+    """pyiceberg's own call reads them as format 2, which does not say where a vector lies."""
+    kinds: Any = {-1: manifests.ManifestEntry, 2: manifests.DataFile}
+    enums: Any = {0: manifests.ManifestEntryStatus, 101: FileFormat, 134: DataFileContent}
+    file, schema = _File(manifest.manifest_path), manifests.MANIFEST_ENTRY_SCHEMAS[3]
+    try:
+        with AvroFile[Any](file, schema, kinds, enums) as reader:
+            entries = [e for e in reader if e.status != manifests.ManifestEntryStatus.DELETED]
+    except (TypeError, ValueError, LookupError, EOFError) as error:
+        raise TableError(f"its manifest {file.location} cannot be read: {error!r}") from error
+    own = manifest.sequence_number  # which new entries inherit
+    return [
+        _entry(e.data_file, own if e.sequence_number is None else e.sequence_number)
+        for e in entries
+    ]
+
+
+def _entry(file: manifests.DataFile, sequence: int) -> Entry:
+    if file.content == DataFileContent.EQUALITY_DELETES:
+        raise deletes("equality delete files", COMPACT)
+    names = "referenced_data_file", "content_offset", "content_size_in_bytes"
+    url, offset, size = (file[_PLACES[name]] for name in names)
+    if file.content != DataFileContent.DATA and file.file_format == FileFormat.PUFFIN:
+        if None in (url, offset, size):
+            raise deletes("a deletion vector that does not say where it lies", COMPACT)
+        return Entry(
+            url, sequence, (), Deletes(located(file.file_path), size, offset, file.record_count)
+        )
+    if file.file_format != FileFormat.PARQUET:
         if file.content != DataFileContent.DATA:
-            is_vector = file.file_format == FileFormat.PUFFIN
-            raise deletes("deletion vectors" if is_vector else "position delete files", COMPACT)
-        if file.file_format != FileFormat.PARQUET:
-            raise TableError(f"it has {file.file_format.name} files, and only Parquet is read")
+            raise deletes(f"{file.file_format.name} delete files", COMPACT)
+        raise TableError(f"it has {file.file_format.name} files, and only Parquet is read")
+    if file.content == DataFileContent.DATA:
         values = tuple(file.partition[n] for n in range(len(file.partition)))
-        entries.append((located(file.file_path), values))
-    return entries
+        return Entry(file.file_path, sequence, values)
+    low, high = ((ends or {}).get(FILE_PATH) for ends in (file.lower_bounds, file.upper_bounds))
+    url = url or (low.decode() if low and low == high else "")
+    return Entry(
+        url,
+        sequence,
+        (),
+        Deletes(located(file.file_path), file.file_size_in_bytes, target=ANY_FILE),
+    )
 
 
 def _aliases(fields: Iterable[MappedField], parent: str) -> Iterator[tuple[str, int]]:

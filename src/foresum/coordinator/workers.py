@@ -10,6 +10,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import cycle, islice
 
+from cachetools import LRUCache
+
 from foresum.model.machine import Hello
 from foresum.synopses.samples.calls import Stock
 from foresum.wire import Link, Ping
@@ -20,6 +22,7 @@ PING_SECONDS = 1.0
 TURNS = 10
 """A large pool is pinged a part at a time, so as not to hold up the event loop."""
 MOST_MISSED = 8
+REMEMBERED = 10_000
 log = logging.getLogger(__name__)
 
 
@@ -40,6 +43,8 @@ class Worker:
 class Workers:
     def __init__(self) -> None:
         self.live: dict[str, Worker] = {}
+        self.left = LRUCache[str, float](REMEMBERED)
+        """When each worker that has left did so."""
         self.on_join: list[Callable[[Worker], object]] = []
         self._heard = 0.0
 
@@ -80,3 +85,4 @@ class Workers:
     def _leave(self, worker: Worker) -> None:
         if self.live.get(worker.hello.name) is worker:
             del self.live[worker.hello.name]
+            self.left[worker.hello.name] = time.monotonic()

@@ -61,7 +61,7 @@ class Pack(Struct, frozen=True, array_like=True):
 
     @property
     def is_block(self) -> bool:
-        """Whether it is one chunk's part of a layout. That has one holder, and is never moved."""
+        """Whether it is one chunk's part of a layout. That has one holder."""
         return self.part.startswith(PREFIX)
 
 

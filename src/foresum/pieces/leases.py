@@ -42,7 +42,8 @@ class JobLeases:
         self.tidy(lease)
 
     def disconnect(self, origin: int) -> None:
-        for job in [job for users in self._users.values() for at, job in users if at == origin]:
+        jobs = (job for users in self._users.values() for at, job in users if at == origin)
+        for job in sorted(jobs):
             self.give_up(origin, job, is_over=False)
 
     def renew(self, lease: Lease) -> None:

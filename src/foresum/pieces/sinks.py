@@ -10,7 +10,7 @@ import numpy as np
 
 from foresum.model.pieces import Fetched, Piece, PiecesMissing, Section
 from foresum.pieces.extents import EXTENT, Extents, LocalPiece
-from foresum.pieces.room import Room
+from foresum.pieces.room import Room, require_room
 from foresum.pieces.store import Draft
 
 SPOOLED_BYTES = 2 << 20
@@ -74,6 +74,27 @@ class Buffer:
     def finish(self) -> bytes:
         data, self._data = self._data, []
         return b"".join(data)
+
+
+class File:
+    """Writes one whole piece to a plain file, outside the store's folders. Raises `DiskFull`."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    async def take(self, reply: Fetched) -> None:
+        for section, data in zip(reply.sections, reply.data, strict=True):
+            if section.is_first:
+                self._path.unlink(missing_ok=True)
+            await self.append(data)
+
+    async def append(self, data: bytes | memoryview) -> None:
+        def write() -> None:
+            require_room(self._path.parent, len(data))
+            with self._path.open("ab") as file:
+                file.write(data)
+
+        await asyncio.to_thread(write)
 
 
 class Copy:

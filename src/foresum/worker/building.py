@@ -14,9 +14,18 @@ from typing import TypeVar
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import ChunkError, Crashed, NotFound, Unavailable
+from foresum.model.errors import ChunkError, Crashed, DiskFull, NotFound, Unavailable
 from foresum.model.layout import TreeLayout
-from foresum.model.pieces import Fetch, Fetched, FetchStaged, Lease, PiecesMissing, StagedRows
+from foresum.model.pieces import (
+    SYNOPSES,
+    Fetch,
+    Fetched,
+    FetchStaged,
+    Lease,
+    PiecesMissing,
+    Replicate,
+    StagedRows,
+)
 from foresum.model.synopsis import Pack, View
 from foresum.model.table import Layout
 from foresum.pieces.fetching import FETCHED_BYTES, Caller, Wanted
@@ -31,7 +40,7 @@ from foresum.synopses.samples.packfile import conformed
 from foresum.synopses.samples.staging import Staging, unpack
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
-from foresum.worker.packs import Holder, download
+from foresum.worker.packs import Holder, download, keep
 
 T = TypeVar("T")
 Made = tuple[int, memoryview]
@@ -300,9 +309,8 @@ class _Builder:
         return await self._write(call.build, written, call.order.id, _merge, call, parts)
 
     async def adopt(self, link: Link, call: calls.Adopt) -> None:
-        written = self._join(link, call.build)
-        data = await asyncio.to_thread(self._host.packs.fetch_bytes, call.id)
-        await self._save(call.build, written, call.id, data)
+        with self._adding(call.build, self._join(link, call.build), call.id):
+            await keep(self._host, Replicate(SYNOPSES, call.id, call.holders))
 
     async def hold(self, link: Link, call: calls.Hold) -> None:
         if call.build:
@@ -348,7 +356,7 @@ class _Builder:
         try:
             yield
         except OSError as error:
-            raise Unavailable(f"{self._host.name} cannot store samples: {error}") from error
+            raise DiskFull(f"{self._host.name} cannot store samples: {error}") from error
 
     def _join(self, link: Link, build: str, has_staging: bool = True) -> set[str]:
         if link not in self._begun_on:

@@ -10,18 +10,20 @@ import logging
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from time import monotonic
 from weakref import WeakValueDictionary
 
 from foresum.engine import Engine
 from foresum.model.errors import Error, NotFound, Unavailable
+from foresum.model.layout import PREFIX
 from foresum.model.pieces import SYNOPSES, FetchBackground, FetchShared, Piece, Replicate
 from foresum.model.synopsis import Pack
 from foresum.pieces.fetching import Caller
-from foresum.pieces.sinks import Buffer
+from foresum.pieces.sinks import Buffer, File
 from foresum.synopses.samples import calls, holders
 from foresum.synopses.samples.loan import Decoded, PackLoan, UnreadablePack
-from foresum.synopses.samples.store import checked
+from foresum.synopses.samples.packfile import PackFile, filed, unfiled
 from foresum.system import Background
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
@@ -64,9 +66,11 @@ async def keep(host: WorkerHost, call: Replicate) -> Piece:
     """Carry out that call, for a pack or a block of a layout."""
     store = host.packs
     async with _fetching.setdefault((host.name, call.id, call.to_disk), asyncio.Lock()):
-        if not (store.path(call.id).exists() if call.to_disk else store.has(call.id)):
-            data = await _download(host, call)
-            await asyncio.to_thread(store.save_copy if call.to_disk else store.keep, call.id, data)
+        if not call.to_disk and not store.has(call.id):
+            await asyncio.to_thread(store.keep, call.id, await _download(host, call))
+        elif call.to_disk and not store.path(call.id).exists():
+            with store.receiving(call.id) as draft:
+                await _download_to(draft, host, call)
     return store.piece(call.id).piece
 
 
@@ -77,15 +81,27 @@ def _call_for(host: WorkerHost, pack: Pack, peers: Mapping[str, str]) -> Replica
 
 
 async def _download(host: WorkerHost, call: Replicate) -> bytes:
-    async def check() -> bytes:
-        return await asyncio.to_thread(lambda: checked(call.id, buffer.finish()))
+    def check() -> bytes:
+        PackFile(data := unfiled(call.id, buffer.finish()))
+        return data
 
     if host.packs.has(call.id):
         with suppress(NotFound):
             return bytes(await asyncio.to_thread(host.packs.fetch_bytes, call.id))
     kind, buffer = FetchBackground if call.to_disk else FetchShared, Buffer()
     caller = Caller(call.holders, kind, tries=1, patience=PATIENCE)
-    return await host.pieces.fetch_whole(caller, call, buffer.take, check)
+    return await host.pieces.fetch_whole(
+        caller, call, buffer.take, partial(asyncio.to_thread, check)
+    )
+
+
+async def _download_to(draft: Path, host: WorkerHost, call: Replicate) -> None:
+    """A block may be too large for memory. Its pages are checked whenever they are read."""
+    if call.id.startswith(PREFIX):
+        caller, file = Caller(call.holders, FetchBackground), File(draft)
+        await host.pieces.fetch_whole(caller, call, file.take, partial(asyncio.sleep, 0))
+    else:
+        await File(draft).append(filed(call.id, await _download(host, call)))
 
 
 def _warm(_: Engine, loan: PackLoan, pack: Pack, room: int) -> Decoded:

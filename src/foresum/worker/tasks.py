@@ -249,10 +249,9 @@ class Tasks:
         job.is_forgotten = True
         for work in list(job.works.values()):
             self.end(work)
-        self.discard(job)
 
     def discard(self, job: Job) -> None:
-        """Its held runs, unless the job lives on through another link, such as a scheduler's."""
+        """Delete what an executor wrote too late, unless another link still has the job."""
         if not self.knows(job.name):
             self._out.append(Discard(job))
 

@@ -50,12 +50,14 @@ async def sweep_packs(workers: Workers, wanted: Callable[[], Awaitable[list[Pack
 def mismatches(
     stocks: Mapping[str, calls.Stock], packs: list[Pack]
 ) -> tuple[dict[str, calls.Remove], list[tuple[str, Pack]]]:
+    """A copy on another disk is spared while the disk that should have the pack does not."""
+    scarce = unstored(stocks, packs)
     ids, saved = {pack.id for pack in packs}, defaultdict(set)
     for pack in packs:
         saved[pack.holders[0]].add(pack.id)
     removals = {}
     for name, stock in stocks.items():
-        if unwanted := ((stock.met - ids) | (stock.on_disk - saved[name])) - stock.fresh:
+        if unwanted := ((stock.met - ids) | (stock.on_disk - saved[name] - scarce)) - stock.fresh:
             removals[name] = calls.Remove(unwanted, stock.version)
     cold = [
         (name, pack)

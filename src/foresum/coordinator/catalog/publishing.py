@@ -53,6 +53,7 @@ class Publication:
 
         recovered = await asyncio.gather(*(recover(pack) for pack in packs if pack.id in lost))
         moved = {pack.id: pack for pack in recovered if pack}
+        self.written.update(moved)  # a holder with a new disk has the same name, and must keep them
         return [moved.get(p.id, p) for p in packs if p.id in moved or p.id not in lost]
 
     async def hand_over(self, synopsis: Synopsis, commit: Commit, is_final: bool) -> Synopsis:

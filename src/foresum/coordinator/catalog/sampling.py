@@ -95,8 +95,12 @@ async def build_synopsis(
 
 async def _await_holders(workers: Workers, packs: list[Pack]) -> None:
     """Absent workers get a moment to come back, as after a restart, before they are replaced."""
-    names, patience = {pack.holders[0] for pack in packs}, monotonic() + NO_WORKER_SECONDS
-    while names - workers.live.keys() and monotonic() < patience:
+    names, began = {pack.holders[0] for pack in packs}, monotonic()
+
+    def may_return(name: str) -> bool:
+        return monotonic() < min(workers.left.get(name, inf), began) + NO_WORKER_SECONDS
+
+    while any(map(may_return, names - workers.live.keys())):
         await asyncio.sleep(TICK)
 
 

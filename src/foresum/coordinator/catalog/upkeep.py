@@ -18,7 +18,7 @@ builder's own. They are two keys so that a beat cannot fence the builder's own c
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Set
 from contextlib import contextmanager, suppress
 from functools import partial
 from math import inf
@@ -31,7 +31,13 @@ from msgspec.structs import replace
 from foresum.coordinator.catalog.assigning import NO_WORKER_SECONDS
 from foresum.coordinator.catalog.crew import Troubles
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.holding import follow_stock, stocks_for, sweep_packs, unstored
+from foresum.coordinator.catalog.holding import (
+    follow_stock,
+    known_stocks,
+    stocks_for,
+    sweep_packs,
+    unstored,
+)
 from foresum.coordinator.catalog.sampling import build_synopsis
 from foresum.coordinator.catalog.traffic import Traffic, settled_until
 from foresum.coordinator.workers import Workers
@@ -54,6 +60,7 @@ SWEEP_SECONDS = 5.0
 GRACE_SECONDS = 15.0
 """How long samples may be missing before they are rebuilt. It doubles while that does not help."""
 LONGEST_GRACE_SECONDS = 3600.0
+UNREAD = "unread files"
 RETRY_SECONDS = 30.0
 """After a failure that waiting is unlikely to cure. After others, the pause rises to this."""
 PATIENCE_SECONDS = 60.0
@@ -63,6 +70,37 @@ of a growing table are taken many at a time."""
 TRIES = 8
 """Of a write to an entry, as refreshes may come between it and its read."""
 log = logging.getLogger(__name__)
+
+
+class _Lack:
+    """Times the builds that are to make good what a table lacks.
+
+    Each lost pack has its own clock, and the unread files have another. So one that cannot be
+    made good delays no other.
+    """
+
+    def __init__(self) -> None:
+        self._since: dict[str, float] = {}
+        """Since when each thing has been lacking, or was last built for."""
+        self._grace: dict[str, float] = {}
+        """For each that a build has not made good, how long the next one waits."""
+
+    def note(self, lacking: Set[str], since: float = inf) -> None:
+        now = min(time.monotonic(), since)
+        self._since = {id: min(self._since.get(id, now), now) for id in lacking}
+        self._grace = {id: grace for id, grace in self._grace.items() if id in lacking}
+
+    def due(self) -> set[str]:
+        now, grace = time.monotonic(), self._grace
+        return {id for id, at in self._since.items() if now - at >= grace.get(id, GRACE_SECONDS)}
+
+    def note_build(self, began: float) -> None:
+        """A build that began then has ended. It may not have seen what was lost since."""
+        for id in [id for id, since in self._since.items() if since <= began]:
+            grace = self._grace.get(id, GRACE_SECONDS)
+            if began - self._since[id] >= grace:
+                self._grace[id] = min(2 * grace, LONGEST_GRACE_SECONDS)
+            self._since[id] = time.monotonic()
 
 
 class _Watch:
@@ -75,8 +113,7 @@ class _Watch:
         self.beat = 0, 0.0
         """The revision of another's beat, and when it was first seen."""
         self.claimed_since: float | None = None
-        self.lacking_since: float | None = None
-        self.grace = GRACE_SECONDS
+        self.lack = _Lack()
         self.built = 0, -inf
         """The version that was last built, and when that was first seen."""
         self.awaited = 0
@@ -97,8 +134,7 @@ class _Watch:
             return False
         if (self.failing_since or entry.table == self.retry[0]) and now < self.retry[1]:
             return False
-        is_lacking = now - (self.lacking_since or now) >= self.grace
-        return not entry.sampled or is_lacking or traffic.is_due(entry)
+        return not entry.sampled or bool(self.lack.due()) or traffic.is_due(entry)
 
 
 class _Contents(NamedTuple):
@@ -118,6 +154,18 @@ def _why_unsampled(table: Table, synopsis: Synopsis, troubles: Troubles, now: Ta
     first = table.chunks[unread[0]]
     why = f": {troubles.unread[first.id]}" if first.id in troubles.unread else ""
     return f"{len(unread)} of its files could not be sampled, first of them {first.path}{why}"
+
+
+def _with_moves(made: Synopsis, base: list[Pack], stored: Synopsis | None) -> Synopsis:
+    """A build's synopsis, with the holders that repairs have given packs since it knew `base`."""
+    was, now = ({p.id: p.holders for p in ps} for ps in (base, stored.packs if stored else []))
+    moved = {id: names for id, names in now.items() if names != was.get(id, names)}
+
+    def placed(pack: Pack) -> Pack:
+        is_moved = pack.id in moved and pack.holders[0] in (was[pack.id][0], moved[pack.id][0])
+        return replace(pack, holders=moved[pack.id]) if is_moved else pack
+
+    return replace(made, packs=list(map(placed, made.packs))) if moved else made
 
 
 @contextmanager
@@ -174,7 +222,7 @@ class Upkeep:
         """Whether the workers have all its packs. If not, its repair is due at once."""
         packs = (await self._contents(entry.synopsis)).packs if entry.synopsis else []
         if lost := unstored(await stocks_for(self._workers, packs), packs):
-            self._watches.setdefault(entry.lineage, _Watch()).lacking_since = -inf
+            self._watches.setdefault(entry.lineage, _Watch()).lack.note(lost, since=-inf)
         return not lost
 
     def stop(self) -> None:
@@ -207,10 +255,8 @@ class Upkeep:
                 for entry in entries:
                     if entry.synopsis and (watch := self._watches.get(entry.lineage)):
                         packs, is_whole = contents[entry.synopsis]
-                        if is_whole and missing.isdisjoint(pack.id for pack in packs):
-                            watch.lacking_since, watch.grace = None, GRACE_SECONDS
-                        else:
-                            watch.lacking_since = watch.lacking_since or time.monotonic()
+                        lost = unstored(known_stocks(self._workers), packs) & missing
+                        watch.lack.note(lost if is_whole else lost | {UNREAD})
 
     async def _load_contents(self, blob: str) -> _Contents:
         synopsis = await self._entries.load(blob, Synopsis)
@@ -230,7 +276,7 @@ class Upkeep:
             if (claim := await self._ledger.commit(seen, {key: b"1", beat: b"1"})) is None:
                 return
             fence, watch.claimed_since = {key: claim}, None
-            troubles, said = Troubles(), None
+            troubles, said, began = Troubles(), None, time.monotonic()
             work = asyncio.create_task(self._build_and_commit(entry, fence, watch, troubles))
             try:
                 while not (await asyncio.wait([work], timeout=BEAT_SECONDS))[0]:
@@ -241,9 +287,7 @@ class Upkeep:
                             await self._note(entry, fence, delay=delay)
                             said = delay
                 if work.result():
-                    if watch.lacking_since and entry.sampled:
-                        watch.grace = min(2 * watch.grace, LONGEST_GRACE_SECONDS)
-                    watch.lacking_since = None
+                    watch.lack.note_build(began)
             finally:
                 work.cancel()
                 await self._ledger.commit(fence, {}, [key, beat])
@@ -263,13 +307,15 @@ class Upkeep:
         is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
         wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning)
         built = replace(entry, reviewed=newest) if wanted.review else entry
+        base = previous.packs if previous else []
 
         async def commit(synopsis: Synopsis, is_final: bool = False) -> None:
+            nonlocal base
             done = built
             if is_final and wanted.review and demands and entry.built:
                 done = replace(built, settled_until=settled_until(time.monotonic() - began))
-            await self._commit(done, table, fence, synopsis, is_final, troubles, cleared)
-            watch.failing_since = None
+            await self._commit(done, table, fence, synopsis, base, is_final, troubles, cleared)
+            base, watch.failing_since = synopsis.packs, None
 
         conclude = partial(commit, is_final=True)
         await build_synopsis(
@@ -330,7 +376,8 @@ class Upkeep:
         built: Entry,
         table: Table,
         fence: dict[str, int],
-        synopsis: Synopsis,
+        made: Synopsis,
+        base: list[Pack],
         is_final: bool,
         troubles: Troubles,
         cleared: int,
@@ -341,6 +388,7 @@ class Upkeep:
             if entry is None or not entry.chunks or entry.lineage != built.lineage:
                 break
             newer = await self._entries.load(entry.table, Table)
+            synopsis = _with_moves(made, base, await self._entries.synopsis_of(entry))
             problem = _why_unsampled(table, synopsis, troubles, newer) if is_final else None
             if is_current := entry.table == built.table:
                 blob = await self._entries.store_synopsis(synopsis, table, entry.synopsis)

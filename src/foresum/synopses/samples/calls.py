@@ -126,10 +126,12 @@ class MergePacks(Struct, frozen=True):
 
 
 class Adopt(Struct, frozen=True):
-    """Put a pack that is in memory on disk."""
+    """Put a pack or a block on disk, from this worker's memory or else from one of its holders."""
 
     build: str
     id: str
+    holders: dict[str, str] = {}
+    """Addresses by name."""
 
 
 class Written(Struct, frozen=True):

@@ -7,7 +7,7 @@ that finds no holder of a deep pack must scan most of that pack's chunks instead
 
 A large view has many packs, a job reads few of them, and a scan can stand in for one. So those have
 two holders, from the whole pool. A small or merged view has few, which all its jobs read, so they
-are spread like a shallow layer. A block of a layout stays where it was written.
+are spread like a shallow layer. A block of a layout has one holder.
 
 A pack's holders form a tree, in their order, and each fetches it from its parent.
 """
@@ -71,10 +71,10 @@ def spread(packs: list[Pack], speeds: Mapping[str, float]) -> list[Pack]:
         return min(max(even, LEAST_HOLDERS), MOST_HOLDERS)
 
     packs = _add(packs, faster, copies)
-    return _add(packs, speeds, _least_copies)
+    return _add(packs, speeds, least_copies)
 
 
-def _least_copies(pack: Pack) -> int:
+def least_copies(pack: Pack) -> int:
     return 0 if pack.is_block else LEAST_COPIES if pack.part in SAMPLES else VIEW_COPIES
 
 

@@ -22,10 +22,9 @@ from foresum.model.pieces import Piece, PiecesMissing
 from foresum.model.rows import Rows
 from foresum.model.synopsis import Pack
 from foresum.pieces.extents import mapped
-from foresum.pieces.room import require_room
 from foresum.pieces.serving import PlainPiece
 from foresum.synopses.samples.loan import Decoded, Outline, PackLoan, UnreadablePack, load, with_own
-from foresum.synopses.samples.packfile import PackFile, filed, unfiled
+from foresum.synopses.samples.packfile import PackFile, filed
 from foresum.system import DRAFT, drafted
 
 SUFFIX = ".pack"
@@ -33,16 +32,6 @@ END_BYTES = 16
 """A pack has its checksum within so many bytes of its start, and a block of its end."""
 MOST_COLUMNS = 8192
 """That are kept decoded. Each takes a file descriptor."""
-
-
-def checked(pack_id: str, stored: bytes) -> bytes:
-    """What to keep of the bytes that a holder has served. Raises `NotFound` if they are damaged.
-
-    A block of a layout is checked a page at a time, whenever it is read.
-    """
-    if not pack_id.startswith(PREFIX):
-        PackFile(stored := unfiled(pack_id, stored))
-    return stored
 
 
 class _Cache:
@@ -137,13 +126,16 @@ class PackStore:
         ends = zlib.crc32(data[:END_BYTES], zlib.crc32(data[-END_BYTES:]))
         return PlainPiece(Piece(pack_id, len(data), ends), read)
 
-    def save_copy(self, pack_id: str, data: bytes) -> None:
-        """As `save`, for a `checked` pack or block of another worker's. Raises `DiskFull`."""
+    @contextmanager
+    def receiving(self, pack_id: str) -> Iterator[Path]:
+        """A path at which to write another worker's pack or block. Raises `DiskFull`."""
         try:
-            require_room(self._folder.parent, len(data))
-            self.save(pack_id, data)
+            self._folder.mkdir(exist_ok=True)
+            with drafted(self.path(pack_id)) as draft:
+                yield draft
         except OSError as error:
             raise DiskFull(f"a worker cannot store a pack: {error}") from error
+        self.register(pack_id)
 
     def keep(self, pack_id: str, data: bytes | memoryview) -> None:
         """Hold a pack in memory. Raises `NotFound` if the bytes are damaged."""
@@ -158,7 +150,7 @@ class PackStore:
         """Hold a pack on disk. It is not synced: a torn one fails its checksum and is rebuilt."""
         self._folder.mkdir(exist_ok=True)
         with drafted(self.path(pack_id)) as draft:
-            draft.write_bytes(data if pack_id.startswith(PREFIX) else filed(pack_id, data))
+            draft.write_bytes(filed(pack_id, data))
         self.register(pack_id)
 
     def register(self, pack_id: str) -> None:

@@ -105,7 +105,7 @@ class Handle:
 
     def __init__(self, callback: Act, args: Details, context: Context | None) -> None:
         self.callback: Act | None = callback
-        self.args, self.context = args, context or copy_context()
+        self.args, self.context = args, copy_context() if context is None else context
 
     def cancel(self) -> None:
         self.callback, self.args = None, ()

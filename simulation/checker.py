@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import cast
 
 from pyroaring import BitMap
 
@@ -16,7 +17,9 @@ from foresum.model.snapshot import Manifest
 from foresum.model.tasks import Failed, Gathered, Released, Report, Scanned
 from foresum.planner import Planner
 from foresum.planner.job import AggregateJob
+from foresum.planner.scans import Scans
 from foresum.planner.stage import RunningStage
+from foresum.scheduler import Dispatcher, TaskSet
 from simulation.workload import Workload
 from simulation.world import World, require
 
@@ -51,7 +54,10 @@ class Checker:
         tasks = Counter[object]()
         for job in planner.jobs.values():
             tasks.update(job.dispatcher.open.values())
-            if isinstance(job, AggregateJob) and not job.life.is_in("stopping", "over"):
+            if job.life.is_in("stopping", "over"):
+                continue
+            _inspect_tasks(job.dispatcher, job.inputs.key)
+            if isinstance(job, AggregateJob):
                 _inspect_stage(job.output, job.inputs.key)
         for machine in (*planner.pool.machines.values(), *planner.pool.groups.values()):
             require(machine.tasks == tasks.pop(machine, 0), "{} has a wrong task count", machine)
@@ -151,8 +157,10 @@ class Checker:
 
 
 def _fate(stage: RunningStage, outcome: Gathered) -> str:
-    if (task := stage.finishing.gathering.open.get(outcome.number)) is None:
+    gathering = stage.finishing.gathering
+    if (attempt := gathering.attempts.get(outcome.number)) is None:
         return "came too late"
+    task = gathering.task(list(attempt.left), attempt.machine)
     if any(run.id not in stage.accumulator.held for run in task.held):
         return "outlived a part"
     if task.sketch_rows or task.brackets:
@@ -175,6 +183,25 @@ def _inspect_stage(stage: RunningStage, key: str) -> None:
         if grant.is_trusted:
             runs |= grant.left
     require(runs == stage.wanted, "some chunks of {} are neither waiting nor granted", key)
-    tasks = len(scans.grants) + len(stage.pack_tasks.open) + len(stage.merges.open)
-    tasks += len(stage.finishing.gathering.open) + len(stage.finishing.reduction.open)
-    require(tasks == len(stage.dispatcher.open), "{} has lost track of a task", key)
+    finishing = stage.finishing
+    for each in (finishing.gathering, *finishing.reduction.stages):
+        _inspect_task_set(each, key)
+    for each in (scans, finishing.gathering, *finishing.reduction.stages):
+        require(
+            each.attempts.keys() <= stage.dispatcher.open.keys(), "{} awaits a closed task", key
+        )
+
+
+def _inspect_tasks(dispatcher: Dispatcher, key: str) -> None:
+    sets = cast(list[TaskSet], list(dict.fromkeys(dispatcher.owners.values())))
+    tasks = sum(len(each.attempts) for each in sets)
+    require(tasks == len(dispatcher.open), "{} has lost track of a task", key)
+    for each in sets:
+        if not isinstance(each, Scans):  # whose chunks may also be coming from rollups
+            _inspect_task_set(each, key)
+
+
+def _inspect_task_set(tasks: TaskSet, key: str) -> None:
+    trusted = (attempt.left for attempt in tasks.attempts.values() if attempt.is_trusted)
+    require(tasks.done.union(tasks.waiting, *trusted) == tasks.wanted, "{} forgot a split", key)
+    require(not tasks.done.intersect(tasks.waiting), "splits of {} that are done are waiting", key)

@@ -14,10 +14,9 @@ from foresum.coordinator.jobs import rules
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.finishing import Finishing
 from foresum.planner.gathering import Gathering
-from foresum.planner.pack_tasks import Piece
 from foresum.planner.publisher import Publisher
 from foresum.planner.reduction import Reduction
-from foresum.planner.scans import Scans
+from foresum.scheduler import TaskSet
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.worker.tasks import Tasks
 from simulation.patching import patched
@@ -48,21 +47,22 @@ PLANTS = {
         Accumulator, "swap", "self.held.pop(part.id)", "self.held[part.id]"
     ),
     "a reducer fetches a merged run and its parts": Plant(
-        Gathering, "sources", "del runs[part.id]", "pass"
+        Gathering, "_stand_ins", "del runs[id]", "pass"
     ),
     "a merged run is fetched for partitions that it lacks": Plant(
-        Gathering, "sources", "has_partition and ", ""
+        Gathering, "sources", "partition - partition % self.span", "0"
     ),
     "a stage begins before the last is whole": Plant(
-        Reduction, "_current", "not self._is_whole(stage - 1)", "False"
+        Reduction,
+        "_is_whole",
+        "self.stages[stage].is_done",
+        "stage + 1 < len(self.stages) or self.stages[stage].is_done",
     ),
     "brackets rest on some of the runs": Plant(Gathering, "sketches", "is_all and ", ""),
-    "a lost worker keeps its grants": Plant(Scans, "lose", "grant.machine is machine", "False"),
-    "a missing run is asked for again": Plant(
-        Finishing, "hear", "run.id in outcome.missing", "False"
-    ),
+    "a lost worker keeps its attempts": Plant(TaskSet, "lose", "a.machine is machine", "False"),
+    "a missing run is asked for again": Plant(Finishing, "_lose_runs", "r.id in ids", "False"),
     "a late read and its duplicate both count": Plant(
-        Piece, "results", "else:", "if self.duplicates:"
+        TaskSet, "_claim", "self.done |= splits", "self.done |= splits - self._doubled"
     ),
     "a new owner publishes fewer chunks": Plant(
         Publisher, "offer", "not self.floor <= manifest.scanned", "False"

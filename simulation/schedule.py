@@ -41,6 +41,8 @@ STAGES: tuple[tuple[Stage, ...], ...] = (("finish",),) * 3 + (
     ("total", "finish", "answer"),
 )
 """Also taken in turn. One job in seven has a quantile."""
+BURSTS = (32, 32, 32, 32, 32, 32, 32, 1, 1, 2, 2)
+"""So that some schedules spread their planning over many steps, as a large pool does."""
 DURATIONS = (0.05, 0.05, 0.3, 0.3, 1.0, 1.0, 1.0, 2.5, 2.5, 13.0)
 SETTLE_SECONDS = 120.0
 """The seconds after the last fault within which every job must end."""
@@ -94,6 +96,8 @@ def play(
     world.tuning = replace(world.tuning, state=state)
     if grouped:
         world.tuning = _with_groups(world.tuning, chance)
+    planner = replace(world.tuning.planner, burst=BURSTS[seed % len(BURSTS)])
+    world.tuning = replace(world.tuning, planner=planner)
     if grouped and isinstance(load, Counting) and not covered and seed % 3 == 0:
         _add_rollup(load, chance, [machine.name for machine in machines])
     tables = Tables(seed, world.trace)
@@ -201,5 +205,6 @@ def _is_holding(cluster: Cluster) -> bool:
     """Whether some job has held runs, and none is gathering or reducing."""
     planners = [cluster.world.nodes[name].planner for name in cluster.planners]
     jobs = [job.output for planner in planners for job in planner.jobs.values()]
-    is_folding = any(j.finishing.gathering.open or j.finishing.reduction.open for j in jobs)
+    folds = (s for j in jobs for s in (j.finishing.gathering, *j.finishing.reduction.stages))
+    is_folding = any(each.attempts for each in folds)
     return any(j.accumulator.held for j in jobs) and not is_folding

@@ -88,7 +88,7 @@ def test_the_less_state_the_workers_have_the_fewer_reduces_fetch_it(groups, redu
     jobs = []
     query = Query(cpu=0.002, share=0.0, needs=None, rows=groups, groups=groups)
     assert last(run(query, keep_job, Tuning(PlannerTuning(sent_rows=4 * 50_000)))).exact
-    assert sum(map(len, jobs[0].output.finishing.reduction.stages)) == reduces
+    assert sum(len(stage.splits) for stage in jobs[0].output.finishing.reduction.stages) == reduces
 
 
 def test_a_loose_deadline_is_met_for_at_least_a_third_less():

@@ -11,7 +11,7 @@ from foresum.model.job import Request
 from foresum.model.machine import CLASSES
 from foresum.model.plan import Listing
 from foresum.model.tasks import Failed, Gather, Reduce, Scan
-from foresum.planner.reduction import Reduction
+from foresum.planner.reduction import ReduceStage, Reduction
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.worker.work import Result
 from simulation.cluster import Cluster, table_of
@@ -79,8 +79,8 @@ def failures(monkeypatch):
         kinds.extend([outcome.kind] if isinstance(outcome, Failed) else [])
         usual(self, outcome, now)
 
-    kinds, usual = [], Reduction.hear
-    monkeypatch.setattr(Reduction, "hear", hear)
+    kinds, usual = [], ReduceStage.hear
+    monkeypatch.setattr(ReduceStage, "hear", hear)
     return kinds
 
 
@@ -249,18 +249,18 @@ def test_a_stage_begins_again_if_its_input_may_have_come_out_otherwise(
 
 
 def test_rows_in_no_order_are_never_put_together_from_different_scans(play, monkeypatch):
-    def start(self, dispatcher, gathering, plan, note):
-        usual(self, dispatcher, gathering, replace(plan, listing=Listing()), note)
+    def start(self, dispatcher, gathering, plan, on_missing):
+        usual(self, dispatcher, gathering, replace(plan, listing=Listing()), on_missing)
 
     def hear(self, outcome, now):
         heard(self, outcome, now)
-        if self.outcomes() and not self.is_done() and not killed:
+        if self.outcomes and not self.is_done and not killed:
             killed.append(len(sent))
             clusters[0].world.after(0, None, clusters[0].world.nodes["w3"].kill)
 
-    usual, heard, killed, sent, clusters = Reduction.__init__, Reduction.hear, [], [], []
+    usual, heard, killed, sent, clusters = Reduction.__init__, ReduceStage.hear, [], [], []
     monkeypatch.setattr(Reduction, "__init__", start)
-    monkeypatch.setattr(Reduction, "hear", hear)
+    monkeypatch.setattr(ReduceStage, "hear", hear)
     progress, _, tasks = play(
         Query(**WIDE), lambda c, _, task: (clusters.append(c), sent.append(task))
     )

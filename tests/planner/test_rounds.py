@@ -8,8 +8,6 @@ from foresum.model.synopsis import Pack
 from foresum.model.tasks import Failed, Read
 from foresum.model.tuning import Tuning
 from foresum.planner.computations import Progress
-from foresum.planner.merging import Merges
-from foresum.planner.pack_tasks import PackTasks
 from foresum.planner.rounds import EstimationRounds
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Pool
@@ -20,11 +18,9 @@ def test_a_lost_pack_is_regained_once_and_only_when_an_absent_holder_returns():
     context.shared = Mock(pool=pool, tuning=Tuning(), clock=lambda: 0.0)
     context.life.age = 0.0
     context.dispatcher = Dispatcher("j/1", Mock(), pool, Mock(), Tuning())
-    tasks = PackTasks(context.dispatcher)
     read = Read([Pack("p", "estimate", 0, ChunkSet([0]), 1, 1, ("down", "empty"))], 1, ChunkSet())
     first, runs = Progress(b"", [read], False, False), Mock(parts=[], inline=ChunkSet(), rows=0)
-    merges = Merges(context.dispatcher)
-    rounds = EstimationRounds(context, runs, tasks, merges, Mock(), Mock(), first)
+    rounds = EstimationRounds(context, runs, Mock(), Mock(), first)
 
     def end_round():
         rounds.estimate(0.0, may_rank=False)
@@ -39,7 +35,9 @@ def test_a_lost_pack_is_regained_once_and_only_when_an_absent_holder_returns():
 
     pool.join(Hello("empty", "empty", UNTHROTTLED), 0.0)
     rounds.read(0.0)
-    tasks.hear(Failed("missing", "no such pack", job="j/1", number=0), 0.0)
+    context.dispatcher.hear(
+        pool.machines["empty"], Failed("missing", "no such pack", job="j/1", number=0), 0.0
+    )
     assert end_round().results == [(read, None)]
     regains = map(regains_after_joining, ["empty", "stranger", "down", "down"])
     assert list(regains) == [False, False, True, False]
@@ -51,7 +49,7 @@ def test_deferred_reads_are_made_after_all_once_the_exact_answer_is_late():
     context.life.age, context.dispatcher.need, context.plan.listing = 0.0, 0.0, None
     context.dispatcher.machines = {}
     first, runs = Progress(b"", [], False, False), Mock(parts=[], inline=ChunkSet(), rows=0)
-    rounds = EstimationRounds(context, runs, Mock(), Mock(), Mock(is_set=False), Mock(), first)
+    rounds = EstimationRounds(context, runs, Mock(is_set=False), Mock(), first)
 
     def end_round(progress):
         rounds.estimate(0.0, may_rank=False, coming=[7])

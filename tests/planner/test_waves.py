@@ -22,7 +22,7 @@ def test_it_counts_all_that_was_listed_as_scanned_though_fewer_would_do(most, fi
 
     runs = SimpleNamespace(counted=BitMap(), parts=[], held={}, rows=0, size=0)
     scans, context = Mock(waiting=BitMap()), Mock()
-    scans.want, scans.prune = scans.waiting.update, scans.waiting.difference_update
+    scans.add, scans.withdraw = scans.waiting.update, scans.waiting.difference_update
     context.plan.listing.most, context.shared.limits.result_mb = most, 1
     context.compute.call = judge
     lineup, floor = Lineup(list(range(8)), first_wave), ChunkSet([2, 5, 9])

@@ -31,6 +31,8 @@ class Accumulator:
         self._fresh_rows = 0
         self._is_merging = False
         self.held: dict[str, Held] = {}
+        self.revision = 0
+        """It rises with each change to `held`."""
         self.on_held: Callable[[Held], None] = lambda _: None
         self.on_inline: Callable[[Run], None] = lambda _: None
         self.inline = BitMap(resume.chunks if resume else ())
@@ -43,7 +45,7 @@ class Accumulator:
             return False
         self.counted |= run.chunks
         if isinstance(run, Held):
-            self.held[run.id] = run
+            self.held[run.id], self.revision = run, self.revision + 1
             self.on_held(run)
             return True
         self.inline |= run.chunks
@@ -60,6 +62,7 @@ class Accumulator:
         if all(part.id in self.held for part in parts):
             for part in parts:
                 self.counted -= self.held.pop(part.id).chunks
+            self.revision += 1
             self.take(whole)
 
     def drop(self, is_lost: Callable[[Held], bool]) -> ChunkSet:
@@ -67,6 +70,7 @@ class Accumulator:
         lost = [self.held.pop(run.id).chunks for run in list(self.held.values()) if is_lost(run)]
         chunks = ChunkSet.union(ChunkSet(), *lost)
         self.counted -= chunks
+        self.revision += bool(lost)
         return chunks
 
     @property

@@ -12,8 +12,8 @@ import pyarrow as pa
 from foresum.model.snapshot import Run
 from foresum.model.tasks import ALL_ROWS, Held, Measure, Measured
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.merging import Merges, Partial, Tree
-from foresum.planner.pack_tasks import PackTasks, items_of, part_of
+from foresum.planner.merging import MergeTree, Partial
+from foresum.planner.pack_tasks import Reads, items_of, part_of
 from foresum.scheduler.dispatch import Dispatcher
 
 Then = Callable[[Measure, pa.Table | None], None]
@@ -22,12 +22,12 @@ Then = Callable[[Measure, pa.Table | None], None]
 class RunCollector:
     """A run that cannot be collected stays held, and counts only towards the exact answer."""
 
-    def __init__(self, dispatcher: Dispatcher, merges: Merges, accumulator: Accumulator) -> None:
-        self._dispatcher, self._merges, self._accumulator = dispatcher, merges, accumulator
+    def __init__(self, dispatcher: Dispatcher, accumulator: Accumulator) -> None:
+        self._dispatcher, self._accumulator = dispatcher, accumulator
         self._most = dispatcher.tuning.planner.merged_rows
         accumulator.on_held = self._offer
         self._fresh: list[Held] = []
-        self._tree: Tree | None = None
+        self._tree: MergeTree | None = None
         self._is_over = False
         self.chunks = 0
         """How many are in the runs that wait to be collected."""
@@ -56,31 +56,29 @@ class RunCollector:
 
         held, self._fresh, self.chunks = self._fresh, [], 0
         parts = [Partial(run, [run]) for run in held if run.id in self._accumulator.held]
-        self._tree = Tree(None, self._most, take, parts, self._most)
-        self._merges.start(self._tree, now)
+        self._tree = MergeTree(self._dispatcher, None, self._most, take, self._most)
+        self._tree.start(parts, now)
 
     def stop(self) -> None:
         """The state is too large to estimate from, or the exact answer has need of it."""
         tree, self._fresh, self.chunks, self._is_over = self._tree, [], 0, True
         if tree is not None:
-            self._merges.cancel(tree)
+            tree.cancel()
             tree.then([], [])
 
 
 class MergedRead:
     """A read or a probe. Each item is settled once: with a table that holds it, or with none."""
 
-    def __init__(
-        self, pack_tasks: PackTasks, merges: Merges, clock: Callable[[], float], then: Then
-    ) -> None:
-        self._pack_tasks, self._merges, self._clock, self._then = pack_tasks, merges, clock, then
+    def __init__(self, dispatcher: Dispatcher, clock: Callable[[], float], then: Then) -> None:
+        self._dispatcher, self._clock, self._then = dispatcher, clock, then
         self._held: list[Partial] = []
         self._awaited = self._starts = 0
 
     def start(self, task: Measure) -> None:
         self._task, self._awaited = task, len(items_of(task))
         self._starts += 1
-        self._pack_tasks.start(task, self._settle, self._clock())
+        Reads(self._dispatcher, task, self._settle).start(self._clock())
 
     def _settle(self, part: Measure, outcome: Measured | None) -> None:
         self._awaited -= len(items_of(part))
@@ -90,8 +88,8 @@ class MergedRead:
             self._then(part, outcome.moments if outcome else None)
         if self._held and not self._awaited:
             held, self._held = self._held, []
-            tree = Tree(part_of(self._task, []), ALL_ROWS, self._take, held)
-            self._merges.start(tree, self._clock())
+            tree = MergeTree(self._dispatcher, part_of(self._task, []), ALL_ROWS, self._take)
+            tree.start(held, self._clock())
 
     def _take(self, results: list[Partial], lost: list[Partial]) -> None:
         """What was read and then lost is read once more."""

@@ -24,15 +24,14 @@ from foresum.model.tasks import (
     Failed,
     Held,
     Measured,
-    Outcome,
     Released,
     RolledUp,
     RollupRead,
     Scan,
     Scanned,
 )
-from foresum.planner.merging import Merges, Partial, Tree
-from foresum.planner.pack_tasks import PackTask, PackTasks, items_of, part_of
+from foresum.planner.merging import MergeTree, Partial, Then
+from foresum.planner.pack_tasks import PackTask, Reads, items_of, part_of
 from foresum.planner.scans import Reporting, Scans
 from foresum.planner.stragglers import Stragglers
 from foresum.scheduler.dispatch import Dispatcher
@@ -44,16 +43,13 @@ class Site:
     """What the tasks of one job share at a scheduler."""
 
     dispatcher: Dispatcher
-    merges: Merges
     clock: Callable[[], float]
     report: Callable[[Callable[..., GroupOutcome]], None]
     """Takes an outcome that lacks only its job and its cost."""
     is_large: bool = False
     """Whether the job's runs have proved too large to merge here."""
 
-    def merge_runs(
-        self, parts: list[Partial], rows: int, then: Callable[[list[Partial], list[Partial]], None]
-    ) -> Tree:
+    def merge_runs(self, parts: list[Partial], rows: int, then: Then) -> MergeTree:
         """Large runs are passed on as they are: they are reduced by key when the job finishes."""
         most = self.dispatcher.tuning.planner.merged_rows
 
@@ -61,39 +57,37 @@ class Site:
             return isinstance(part.value, Held) and (self.is_large or part.value.rows > most)
 
         def take(results: list[Partial], lost: list[Partial]) -> None:
-            self.is_large = any(map(is_large, results))
-            then(results, lost)
+            self.is_large = any(map(is_large, large + results))
+            then(large + results, lost)
 
         small, large = [p for p in parts if not is_large(p)], list(filter(is_large, parts))
-        return Tree(None, rows, take, small, most, large)
+        tree = MergeTree(self.dispatcher, None, rows, take, most)
+        tree.start(small, self.clock())
+        return tree
 
 
-class DelegatedScan:
-    """Also the `RunSink` of its scans."""
+class DelegatedScan(Scans):
+    """It is its own `RunSink`."""
 
     def __init__(
         self, site: Site, order: Assign, delegation: Delegation, chunks: dict[int, Chunk]
     ) -> None:
         task, dispatcher, now = cast(Scan, order.task), site.dispatcher, site.clock()
-        self._site, self._number, self._task, self._chunks = site, order.number, task, chunks
-        self._left = BitMap(chunks)
-        """Neither reported nor handed back."""
-        self._is_local = any(chunks[chunk].holders for chunk in self._left)
-        self.counted = BitMap()
-        self._scans = scans = Scans(
-            dispatcher, chunks, self._left, self, lambda _: None, is_local=self._is_local
-        )
-        scans.pace, self._stragglers = delegation.pace, Stragglers(scans, self._help_beyond)
+        self._site, self._number, self._task = site, order.number, task
+        self._left, self.counted = BitMap(chunks), BitMap()
+        """The first are neither reported nor handed back."""
+        is_local = any(chunk.holders for chunk in chunks.values())
+        super().__init__(dispatcher, chunks, self._left, self, is_local=is_local)
+        self.pace, self._stragglers = delegation.pace, Stragglers(self, self._help_beyond)
         rows = dispatcher.tuning.groups.member_rows if task.inline_rows else 0
         self._reporting = Reporting(order.lane, task.report_every, rows, task.kept_rows)
         self._pending: list[Partial] = []
-        self._tree: Tree | None = None
+        self._tree: MergeTree | None = None
         self._flushed, self._flush_at = now - task.report_every / 2, inf
         self._is_recalled = False
-        self._recalled = BitMap()
-        usable = scans.machines(now)
+        usable = self.machines(now)
         shares = {name: share for name, share in delegation.shares.items() if name in usable}
-        scans.grant(shares, self._reporting, now)
+        self.grant(shares, self._reporting, now)
 
     @property
     def is_over(self) -> bool:
@@ -110,57 +104,41 @@ class DelegatedScan:
         self._flush_at = min(self._flush_at, due)
         return True
 
-    def hear(self, machine: Machine, outcome: Outcome, now: float) -> bool:
-        """False if it is not this task's."""
-        if (grant := self._scans.grants.get(outcome.number)) is None:
-            return False
-        if isinstance(outcome, Failed):  # the planner meets the same fault, and judges it
-            failed = BitMap(grant.left if outcome.chunk is None else [outcome.chunk])
-            self._scans.give_up(outcome.number, failed)
-            self._hand_back(failed & self._scans.waiting)
-        elif isinstance(outcome, Scanned | Released):
-            self._scans.hear(machine, outcome, now)
-        return True
-
-    def lose(self, machine: Machine, _: float) -> None:
-        self._scans.lose(machine)
-
-    def recall(self, count: int, _: float) -> None:
+    def give_back(self, count: int) -> None:
         self._is_recalled = True
-        self._scans.recall(self._reporting.lane, count / max(1, len(self._left)))
+        self.recall(self._reporting.lane, count / max(1, len(self._left)))
 
-    def check_stragglers(self, now: float) -> None:
+    def check(self, now: float) -> None:
+        super().check(now)
         is_sweep = self._reporting.lane == "sweep" and not self._is_recalled
-        self._stragglers.check(self._scans.machines(now) if is_sweep else {}, now)
+        self._stragglers.check(self.machines(now) if is_sweep else {}, now)
 
     def step(self, now: float) -> float:
         if self._is_recalled:
             self._answer_recall()
-        elif self._scans.waiting:
-            self._place(now)
+        elif self.waiting:
+            self._grant_waiting(now)
         if (
             self._pending
-            and not self._tree
-            and (now >= self._flush_at or not self._scans.uncounted)
+            and not _is_merging(self._tree)
+            and (now >= self._flush_at or not self.uncounted)
         ):
             parts, self._pending, self._flushed, self._flush_at = self._pending, [], now, inf
             self._tree = self._site.merge_runs(parts, self._task.inline_rows, self._deliver)
-            self._site.merges.start(self._tree, now)
-        if self.is_over:
-            self._scans.dismiss()
-        return inf if self._tree else self._flush_at
+        if self.waiting and not self._is_recalled:  # a merge has just lost them
+            return now
+        return inf if _is_merging(self._tree) else self._flush_at
 
-    def _place(self, now: float) -> None:
+    def _fail(self, worker: str, splits: BitMap, outcome: Failed, now: float) -> None:
+        """The planner will meet the same fault, and judge it."""
+        self._hand_back(splits & self.waiting)
+
+    def _grant_waiting(self, now: float) -> None:
         """The planner chooses among a chunk's copies, as only it sees them all."""
-        scans, members = self._scans, self._site.dispatcher.machines
-        beyond = (
-            c for c in scans.waiting if any(n not in members for n in self._chunks[c].holders)
-        )
-        self._hand_back(BitMap(beyond))
-        placement = scans.assign(
-            list(scans.waiting), scans.machines(now), self._reporting.lane, now
-        )
-        scans.grant(placement.assignments, self._reporting, now)
+        members = self.dispatcher.machines.keys()
+        self._hand_back(BitMap(c for c in self.waiting if not members >= set(self.holders(c))))
+        placement = self.assign(list(self.waiting), self.machines(now), self._reporting.lane, now)
+        self.grant(placement.assignments, self._reporting, now)
         self._hand_back(BitMap(placement.stranded))
 
     def _help_beyond(self, chunks: AbstractBitMap, idle: dict[str, Machine]) -> float:
@@ -171,32 +149,31 @@ class DelegatedScan:
 
     def _hand_back(self, chunks: AbstractBitMap) -> None:
         if chunks:
-            self._release(chunks, late=self._scans.laggards(self._site.clock()))
+            self._release(chunks, late=self.laggards(self._site.clock()))
 
     def _answer_recall(self) -> None:
-        if not any(grant.asked and grant.is_trusted for grant in self._scans.grants.values()):
+        if not any(grant.asked and grant.is_trusted for grant in self.grants.values()):
             self._is_recalled = False
-            self._release(self._scans.waiting, late=None)
+            self._release(self.waiting, late=None)
 
     def _release(self, chunks: AbstractBitMap, late: list[str] | None) -> None:
         released = ChunkSet(chunks)
-        self._scans.prune(released)
+        self.withdraw(released)
         self._left -= released
         self._site.report(partial(Released, released, late, number=self._number))
 
     def _deliver(self, results: list[Partial], lost: list[Partial]) -> None:
-        self._tree = None
         for run, _ in results:
             self._left -= run.chunks
-            classes = {k: ChunkSet(own & run.chunks) for k, own in self._scans.scanners.items()}
+            classes = {k: ChunkSet(own & run.chunks) for k, own in self.scanners.items()}
             sent, held = (None, run) if isinstance(run, Held) else (run, None)
-            seconds = self._scans.work(run.chunks)
+            seconds = self.work(run.chunks)
             self._site.report(
                 partial(Scanned, sent, held, classes, number=self._number, seconds=seconds)
             )
         again = BitMap().union(*(chunks for part in lost for chunks in part.of))
         self.counted -= again
-        self._scans.requeue(again)
+        self.reopen(again)
 
 
 class DelegatedRead:
@@ -205,45 +182,37 @@ class DelegatedRead:
 
     def __init__(self, site: Site, order: Assign, shares: dict[str, list[int]]) -> None:
         self._site, self._number, self._task = site, order.number, cast(PackTask, order.task)
-        self._pack_tasks, items = PackTasks(site.dispatcher), items_of(self._task)
+        items = items_of(self._task)
         self._awaited = len(items)
         """The items that are being read."""
         self._unreported = len(items)
         self._pending: list[Partial] = []
-        self._tree: Tree | None = None
+        self._tree: MergeTree | None = None
         self.is_over = False
         task = replace(self._task, inline_rows=site.dispatcher.tuning.groups.member_rows)
-        placed = {name: [items[place] for place in places] for name, places in shares.items()}
-        self._pack_tasks.start_placed(task, placed, self._settle, site.clock())
-        self._late_at = max((piece.due for piece in self._pack_tasks.open.values()), default=inf)
+        self._reads = Reads(site.dispatcher, task, self._settle)
+        self._reads.start_placed(shares, site.clock())
+        self._late_at = max((each.due for each in self._reads.attempts.values()), default=inf)
 
-    def hear(self, _: Machine, outcome: Outcome, now: float) -> bool:
-        if is_own := outcome.number in self._pack_tasks.open:
-            self._pack_tasks.hear(outcome, now)
-        return is_own
-
-    def lose(self, machine: Machine, now: float) -> None:
-        self._pack_tasks.lose(machine, now)
-
-    def recall(self, _: int, __: float) -> None:
+    def give_back(self, _: int) -> None:
         self.is_over = True
-        self._pack_tasks.dismiss()
+        self._reads.cancel()
         if self._tree:
-            self._site.merges.cancel(self._tree)
-
-    def check_stragglers(self, now: float) -> None:
-        self._pack_tasks.check_stragglers(now)
+            self._tree.cancel()
 
     def step(self, now: float) -> float:
-        if not (self.is_over or self._tree) and (now >= self._late_at or not self._awaited):
+        if self.is_over or _is_merging(self._tree):
+            return inf
+        if now >= self._late_at or not self._awaited:
             parts, self._pending, self._late_at = self._pending, [], inf
             task, rows = self._task, self._task.inline_rows
             if isinstance(task, RollupRead):
                 self._tree = self._site.merge_runs(parts, rows, self._deliver)
             else:
-                self._tree = Tree(part_of(task, []), rows, self._deliver, parts)
-            self._site.merges.start(self._tree, now)
-        return inf if self._tree else self._late_at
+                like = part_of(task, [])
+                self._tree = MergeTree(self._site.dispatcher, like, rows, self._deliver)
+                self._tree.start(parts, now)
+        return self._late_at
 
     def _settle(self, part: PackTask, outcome: Measured | RolledUp | None) -> None:
         ids = [item.id for item in items_of(part)]
@@ -253,7 +222,7 @@ class DelegatedRead:
             self._pending.append(Partial(outcome.held or made, ids))
 
     def _deliver(self, results: list[Partial], _: list[Partial]) -> None:
-        self._tree, report = None, self._site.report
+        report = self._site.report
         kind = RolledUp if isinstance(self._task, RollupRead) else Measured
         for made, ids in results:
             self._unreported -= len(ids)
@@ -265,3 +234,7 @@ class DelegatedRead:
             report(partial(Failed, "missing", why, number=self._number))
         elif not (self.is_over or results):
             report(partial(kind, None, None, [], number=self._number))
+
+
+def _is_merging(tree: MergeTree | None) -> bool:
+    return tree is not None and not tree.is_done

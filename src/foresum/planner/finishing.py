@@ -2,21 +2,23 @@
 
 Small state is finished in an executor. Large state stays on the workers, where it is gathered and
 then reduced stage by stage, and an executor only puts the partitions' digests together.
+
+A run that is lost meanwhile is made again only if a task still needs it. All else goes on.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from foresum import fold
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Answer
-from foresum.model.tasks import Failed, Gathered, Held, Outcome, Reduced
+from foresum.model.tasks import Held
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
-from foresum.planner.blame import Blame
 from foresum.planner.context import Context
 from foresum.planner.gathering import Gathering, Sketches
 from foresum.planner.reduction import Reduction
 from foresum.planner.scans import Scans
+from foresum.scheduler.placement import without
 from foresum.scheduler.pool import Machine
 
 
@@ -30,11 +32,9 @@ class Finishing:
     ) -> None:
         self._context, self._tuning = context, context.shared.tuning.planner
         self._accumulator, self._scans, self._on_answer = accumulator, scans, on_answer
-        self.gathering = Gathering(context.dispatcher, accumulator, context.plan, context.life.note)
-        self.reduction = Reduction(
-            context.dispatcher, self.gathering, context.plan, context.life.note
-        )
-        self._blame = Blame(context, scans)
+        dispatcher, plan = context.dispatcher, context.plan
+        self.gathering = Gathering(dispatcher, accumulator, plan, self._lose_runs)
+        self.reduction = Reduction(dispatcher, self.gathering, plan, self._lose_runs)
         self._split: list[fold.Block] = []
         self._split_chunks = ChunkSet()
         """The inline state, by partition, and the chunks that are in that."""
@@ -45,45 +45,41 @@ class Finishing:
         """Whether the answer will come even if held runs are lost."""
         return self._is_answering or self.reduction.is_done()
 
+    @property
+    def needs_scans(self) -> bool:
+        """Whether the answer waits for chunks that are not counted."""
+        return not (self._is_answering or self.reduction.current or not self._scans.uncounted)
+
     def progress(self) -> str:
         """For the job's message, while its state is being reduced."""
         if self._is_answering:
             return ""
-        if count := len(self.gathering.open):
+        if self.needs_scans and self._context.life.is_in("finishing"):
+            return f"scanning {len(self._scans.uncounted)} chunks again, as their state was lost"
+        if count := len(self.gathering.wanted - self.gathering.done):
             return f"shrinking the state on the workers: {count} parts are left"
         return self.reduction.progress() if self.reduction.stages else ""
 
-    def hear(self, outcome: Outcome, now: float) -> bool:
-        """False if the task is none of these stages'."""
-        if isinstance(outcome, Failed):
-            is_gone = self._lay_blame(outcome, now)
-        if isinstance(outcome, Gathered | Failed) and outcome.number in self.gathering.open:
-            self.gathering.hear(outcome, now)
-        elif isinstance(outcome, Reduced | Failed) and outcome.number in self.reduction.open:
-            self.reduction.hear(outcome, now)
-        else:
-            return False
-        if isinstance(outcome, Failed):
-            self._forget(lambda run: run.id in outcome.missing and is_gone(run))
-        return True
-
     def lose(self, machine: Machine) -> None:
-        """Call it after the machine's grants have been dropped."""
-        self._blame.lose(machine.name, self._context.shared.clock())
-        self.gathering.lose(machine)
-        self.reduction.lose(machine)
+        """Call it after the machine's attempts have been dropped."""
         self._forget(lambda run: machine.keeps(run.worker))
 
     def advance(self, now: float) -> None:
-        """Call it while every chunk is counted, or no run is needed."""
+        """Call it once every chunk has been counted."""
         if self._is_answering or self._is_computing:
             return
         if self.reduction.is_done():
             self._answer(fold.finish_digests, self.reduction.outcomes(), self.reduction.step)
-            return
-        accumulator, machines = self._accumulator, self._scans.machines(now)
-        self.gathering.advance(machines, now)
-        if self.gathering.open:
+        elif self.reduction.has_inputs(self.reduction.current):
+            self.reduction.advance(now)
+        elif not self.needs_scans:
+            self._prepare(now)
+
+    def _prepare(self, now: float) -> None:
+        """Shrink the runs, and then finish them here or give them to the reducers."""
+        accumulator = self._accumulator
+        self.gathering.advance(now)
+        if not self.gathering.is_done:
             return
         is_small = not accumulator.held and accumulator.rows <= self._tuning.planner_rows
         if is_small and not self.reduction.stages:
@@ -92,30 +88,30 @@ class Finishing:
             return
         elif (sketches := self.gathering.sketches()) is not None:
             self._find_brackets(sketches)
+        elif self.gathering.has_gathered:
+            self.reduction.inline = self._split
+            self.reduction.advance(now)
         else:
-            self.reduction.advance(self._split, machines, now)
+            self._context.dispatcher.is_behind = True
 
-    def _lay_blame(self, outcome: Failed, now: float) -> Callable[[Held], bool]:
-        """Gives whether a run that the task lacked is to be made again."""
-        number, machine = outcome.number, self._context.dispatcher.open.get(outcome.number)
-        attempt, inputs = self.reduction.open.get(number), list[Held]()
-        if machine is None:
-            return lambda _: False
-        if attempt:
-            inputs = self.reduction.inputs(attempt.part)
-        elif gather := self.gathering.open.get(number):
-            inputs = [run for run in gather.held if run.id in self._accumulator.held]
-        if outcome.kind == "disk":
-            tried = len(attempt.part.outgrown | {machine.name}) if attempt else 1
-            self._blame.heed_disk(machine.name, outcome, tried, now)
-        return self._blame.heed_fetch(machine.name, inputs, outcome, now)
+    def _lose_runs(self, ids: set[str], unreached: Container[str] = ()) -> None:
+        self._forget(lambda r: r.id in ids and (r.worker not in unreached or self._can_move(r)))
+
+    def _can_move(self, run: Held) -> bool:
+        """If only barred workers can read its chunks, it stays until it can be fetched."""
+        if not (self._scans.is_local and run.chunks):
+            return True
+        dispatcher, now = self._context.dispatcher, self._context.shared.clock()
+        others = without(dispatcher.usable(now), dispatcher.bars.at(now)).keys()
+        return any(not others.isdisjoint(self._scans.holders(chunk)) for chunk in run.chunks)
 
     def _forget(self, is_lost: Callable[[Held], bool]) -> None:
         self.gathering.forget(is_lost)
         self.reduction.forget(is_lost)
         if chunks := self._accumulator.drop(is_lost):
+            self.reduction.inline = None
             self.reduction.expect_rescans()
-        self._scans.requeue(chunks)
+        self._scans.reopen(chunks)
 
     def _answer(self, function: Callable[..., Answer], state: object, *more: object) -> None:
         context, source, self._is_answering = self._context, self._context.source, True

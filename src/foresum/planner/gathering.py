@@ -18,20 +18,22 @@ place of its parts for as long as those are. So whatever goes wrong leaves them 
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 from functools import cached_property
-from math import ceil, inf, sqrt
-from statistics import median
+from math import ceil, sqrt
 
 import pyarrow as pa
 from msgspec.structs import replace
+from pyroaring import AbstractBitMap
 
 from foresum import fold
 from foresum.model.costs import FETCH_BYTE_SECONDS, STATE_ROW_CPU
 from foresum.model.plan import Plan
-from foresum.model.tasks import Failed, Gather, Gathered, Held
+from foresum.model.tasks import Failed, Gather, Gathered, Held, Outcome
 from foresum.planner.accumulator import Accumulator
+from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.placement import assign
+from foresum.scheduler.placement import without
 from foresum.scheduler.pool import Machine
 
 Sketches = dict[str, pa.Table]
@@ -57,46 +59,79 @@ def holders_of(held: Iterable[Held]) -> set[str]:
     return {run.worker for run in held}
 
 
-class Gathering:
+@dataclass(eq=False)
+class Batch:
+    """Some runs that are made into one: by one task, or by one for each range of partitions."""
+
+    like: Gather
+    """The task for its first partitions."""
+    made: dict[int, Held] = field(default_factory=dict)
+    """By first partition."""
+
+    @cached_property
+    def inputs(self) -> dict[str, str]:
+        return {run.id: run.worker for run in self.like.held}
+
+    @cached_property
+    def holders(self) -> list[str]:
+        return sorted(holders_of(self.like.held))
+
+    @cached_property
+    def rows(self) -> int:
+        return sum(run.rows for run in self.like.held)
+
+
+class Gathering(TaskSet):
+    """A split is a range of one batch's partitions."""
+
     def __init__(
         self,
         dispatcher: Dispatcher,
         accumulator: Accumulator,
         plan: Plan,
-        note: Callable[[str], None],
+        on_missing: Callable[[set[str]], None],
     ) -> None:
-        self._note = note
-        self._dispatcher, self._accumulator, self._plan = dispatcher, accumulator, plan
+        """`on_missing` takes the ids of runs that their holders no longer have."""
+        super().__init__(dispatcher, Policy(tries=1))
+        self._accumulator, self._plan, self._on_missing = accumulator, plan, on_missing
         self._tuning = dispatcher.tuning.state
         self._began: float | None = None
         """When the neighbours began to gather."""
         self._durations: list[float] = []
-        self._merged: list[tuple[Gather, Held]] = []
+        self._batches: list[Batch] = []
+        self._splits: list[tuple[Batch, int]] = []
+        self._sources: tuple[int, list[Held], list[Batch]] | None = None
+        """As of a revision of the accumulator: the runs with every partition, and the batches that
+        are merged by range."""
         self._sketched: list[tuple[Gather, Sketches]] = []
         self._tried: set[str] = set()
         """The runs that have been sent to be sketched, or later to be thinned."""
         self._brackets: Sketches | None = None
         """By section, once they have been looked for."""
-        self.open: dict[int, Gather] = {}
-        self._stuck_at: dict[int, float] = {}
-        self.shunned: set[str] = set()
-        """The workers whose task failed or was given up. They may fare no better as reducers."""
+        self._row_bytes = 0.0
         self.span = dispatcher.partitions
         """The partitions in each task."""
 
-    def advance(self, machines: dict[str, Machine], now: float) -> None:
-        """Call it while every chunk is counted. It is done when none is left `open`, unless it
-        then has `sketches`."""
-        self._give_up_late(now)
-        if self._began is None and not self.open:
-            unfit = self.shunned | self._dispatcher.bars.at(now)
-            machines = {name: m for name, m in machines.items() if name not in unfit}
-            tasks = self._thinning_tasks(machines)
+    @property
+    def shunned(self) -> set[str]:
+        """The workers whose task failed or was given up. They may fare no better as reducers."""
+        return {name for history in self._histories.values() for name in history.tried}
+
+    @property
+    def has_gathered(self) -> bool:
+        return self._began is not None and self.is_done
+
+    def advance(self, now: float) -> None:
+        """Call it while every chunk is counted. If it then `is_done` it is over, unless it has
+        `sketches`."""
+        if self._began is None and self.is_done:
+            tasks = self._thinning_tasks(self.machines(now))
             if not tasks and self.sketches() is None:
                 self._began, tasks = now, self._gathering_tasks()
             if tasks:
-                self._note(f"shrinking the state on the workers, in {len(tasks)} parts")
-                self._send(tasks, machines, now)
+                self._add_batches(list(map(Batch, tasks)))
+        else:
+            self.schedule(now)
 
     def sketches(self) -> list[Sketches] | None:
         """Those of all the held runs, if it waits to be told their brackets."""
@@ -118,48 +153,79 @@ class Gathering:
     def take_brackets(self, brackets: Sketches) -> None:
         self._brackets, self._sketched, self._tried = brackets, [], set()
 
-    def hear(self, outcome: Gathered | Failed, now: float) -> None:
-        task, machine = self.open.pop(outcome.number), self._dispatcher.open[outcome.number]
-        self._dispatcher.close(outcome.number)
-        if isinstance(outcome, Failed):
-            self.shunned.add(machine.name)
-            return
+    def cost(self, split: int) -> float:
+        batch, _ = self._splits[split]
+        return STATE_ROW_CPU * batch.rows * batch.like.span / self.dispatcher.partitions
+
+    def speed(self, machine: Machine) -> float:
+        return 1 / (1 / machine.speed + FETCH_BYTE_SECONDS * self._row_bytes / STATE_ROW_CPU)
+
+    def machines(self, now: float) -> dict[str, Machine]:
+        return without(self.dispatcher.usable(now), self.shunned | self.dispatcher.bars.at(now))
+
+    def holders(self, split: int) -> list[str]:
+        return self._splits[split][0].holders
+
+    def inputs(self, split: int) -> dict[str, str]:
+        return self._splits[split][0].inputs
+
+    def task(self, splits: list[int], machine: Machine) -> Gather:
+        batch, first = self._splits[splits[0]]
+        return replace(batch.like, partition=first)
+
+    def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
+        assert isinstance(outcome, Gathered)
+        batch, first = self._splits[splits.min()]
         if self._began is not None:
             self._durations.append(now - self._began)
         if outcome.run is not None:
-            self._accumulator.swap(task.held, outcome.run)
-        elif outcome.held is not None:
-            whole, held = self._dispatcher.partitions // task.span, outcome.held
-            self._merged.append(
-                (task, replace(held, rows=held.rows * whole, size=held.size * whole))
-            )
+            self._accumulator.swap(batch.like.held, outcome.run)
+        elif (held := outcome.held) is not None:
+            whole, self._sources = self.dispatcher.partitions // batch.like.span, None
+            batch.made[first] = replace(held, rows=held.rows * whole, size=held.size * whole)
         elif self._brackets is None:
-            self._sketched.append((task, outcome.sketches))
+            self._sketched.append((batch.like, outcome.sketches))
 
-    def lose(self, machine: Machine) -> None:
-        for number in [n for n in self.open if self._dispatcher.open[n] is machine]:
-            self._abandon(number)
+    def lose_inputs(self, ids: set[str], outcome: Failed, now: float) -> None:
+        """Whether a holder that did not answer is at fault is left to the reducers to find."""
+        held = self._accumulator.held
+        self._on_missing(
+            {id for id in ids & held.keys() if held[id].worker not in outcome.unreached}
+        )
 
     def forget(self, is_lost: Callable[[Held], bool]) -> None:
-        self._merged = [(task, run) for task, run in self._merged if not is_lost(run)]
+        self._sources = None
+        for batch in self._batches:
+            batch.made = {first: run for first, run in batch.made.items() if not is_lost(run)}
 
     def sources(self, partition: int) -> list[Held]:
         """The runs to fetch this partition from, and any other in the same `span`.
 
         Their rows and sizes are as if they had every partition.
         """
-        runs = dict(self._accumulator.held)
-        for task, merged in self._merged:
-            has_partition = task.partition <= partition < task.partition + task.span
-            if has_partition and all(part.id in runs for part in task.held):
-                for part in task.held:
-                    del runs[part.id]
-                runs[merged.id] = merged
-        return list(runs.values())
+        if self._sources is None or self._sources[0] != self._accumulator.revision:
+            self._sources = self._accumulator.revision, *self._stand_ins()
+        _, whole, ranged = self._sources
+        runs, first = list(whole), partition - partition % self.span
+        for batch in ranged:
+            runs += [batch.made[first]] if first in batch.made else batch.like.held
+        return runs
+
+    def _stand_ins(self) -> tuple[list[Held], list[Batch]]:
+        runs, ranged = dict(self._accumulator.held), []
+        for batch in self._batches:
+            if batch.made and batch.inputs.keys() <= runs.keys():
+                for id in batch.inputs:
+                    del runs[id]
+                if batch.like.span < self.dispatcher.partitions:
+                    ranged.append(batch)
+                else:
+                    runs[batch.made[0].id] = batch.made[0]
+        return list(runs.values()), ranged
 
     def _thinning_tasks(self, machines: dict[str, Machine]) -> list[Gather]:
         """To sketch the runs that have not had their try, or once there are brackets, thin them."""
-        held, count = self._accumulator.held.values(), self._dispatcher.partitions
+        held, count = self._accumulator.held.values(), self.dispatcher.partitions
         if not (self._brackets or (self._brackets is None and self._may_thin(len(machines)))):
             return []
         fresh = [run for run in held if run.id not in self._tried and run.worker in machines]
@@ -167,7 +233,7 @@ class Gathering:
         batches = _batches(fresh, 4 * self._tuning.task_bytes)
         if self._brackets:
             return [Gather(runs, 0, count, brackets=self._brackets) for runs in batches]
-        rows = self._dispatcher.tuning.planner.digest_rows
+        rows = self.dispatcher.tuning.planner.digest_rows
         return [
             Gather(runs, 0, count, sketch_rows=rows * len(runs) // len(held) + 1)
             for runs in batches
@@ -187,7 +253,7 @@ class Gathering:
         return is_late or peak * size > self._tuning.task_bytes * rows
 
     def _gathering_tasks(self) -> list[Gather]:
-        count, held, tuning = self._dispatcher.partitions, self.sources(0), self._tuning
+        count, held, tuning = self.dispatcher.partitions, self.sources(0), self._tuning
         holders, size = len(holders_of(held)), sum(run.size for run in held)
         is_vast = holders <= tuning.many_holders and size >= tuning.dial_bytes * holders**2
         if holders <= tuning.few_holders or is_vast:
@@ -195,7 +261,7 @@ class Gathering:
             large = (runs for runs in own if sum(run.size for run in runs) > tuning.task_bytes)
             return [Gather(runs, 0, count) for runs in large]
         groups = groups_of(held)
-        sent = -1 if self._brackets else self._dispatcher.tuning.planner.digest_rows // len(groups)
+        sent = -1 if self._brackets else self.dispatcher.tuning.planner.digest_rows // len(groups)
         largest = max(sum(run.size for run in group) for group in groups)
         pieces = 1
         if max(run.rows for run in held) > sent:  # as only a run of all partitions can be sent
@@ -205,50 +271,33 @@ class Gathering:
             2 * count <= pieces * self.span or largest * self.span > tuning.task_bytes * count
         ):
             self.span //= 2
-        firsts, sent = range(0, count, self.span), sent if self.span == count else -1
-        return [Gather(group, first, self.span, sent) for group in groups for first in firsts]
+        return [Gather(group, 0, self.span, sent if self.span == count else -1) for group in groups]
 
-    def _send(self, tasks: list[Gather], machines: dict[str, Machine], now: float) -> None:
-        count = self._dispatcher.partitions
+    def _add_batches(self, batches: list[Batch]) -> None:
+        held, count = self._accumulator.held.values(), self.dispatcher.partitions
+        self._row_bytes = sum(run.size for run in held) / max(1, sum(run.rows for run in held))
+        firsts = range(0, count, batches[0].like.span)
+        self._batches += batches
+        self._splits += [(batch, first) for batch in batches for first in firsts]
+        self.add(range(len(self._splits) - len(batches) * len(firsts), len(self._splits)))
+        self.dispatcher.note(f"shrinking the state on the workers, in {len(self.waiting)} parts")
+        self.dispatcher.is_behind = True
 
-        def cost(task: Gather) -> float:
-            return STATE_ROW_CPU * sum(run.rows for run in task.held) * task.span / count
-
-        held = self._accumulator.held.values()
-        width = sum(run.size for run in held) / max(1, sum(run.rows for run in held))
-        placement = assign(
-            tasks,
-            cost,
-            machines,
-            lambda m: self._dispatcher.wait(m, "sweep", now),
-            lambda t: holders_of(t.held),
-            speed=lambda m: 1 / (1 / m.speed + FETCH_BYTE_SECONDS * width / STATE_ROW_CPU),
-        )
-        for name, assignment in placement.assignments.items():
-            for task in assignment:
-                machine, peers = machines[name], holders_of(task.held)
-                machine.book(self._dispatcher.queue("sweep"), cost(task) / machine.speed, now)
-                self.open[number := self._dispatcher.send(machine, "sweep", task, now, peers)] = (
-                    task
-                )
-                self._stuck_at[number] = now + STUCK_TIMES * placement.finish[name] + STUCK_SECONDS
-
-    def _give_up_late(self, now: float) -> None:
+    def _due(self, attempt: Attempt) -> float:
         """Each gather that is given up costs the reducers about as long as one takes.
 
         Thinning saves far more, so it is waited for until its holder seems stuck. The holder's own
         process may still serve its runs.
         """
-        usual = median(self._durations) + GATHER_SLACK if self._durations else inf
-        are_late = self._began is not None and now - self._began > (1 + len(self.open)) * usual
-        for number in list(self.open):
-            if are_late or now > self._stuck_at[number]:
-                self.shunned.add(self._dispatcher.open[number].name)
-                self._abandon(number)
+        stuck = attempt.began + STUCK_TIMES * attempt.predicted + STUCK_SECONDS
+        if self._began is None or not self._durations:
+            return stuck
+        usual = self._durations[len(self._durations) // 2] + GATHER_SLACK
+        return min(stuck, self._began + (1 + len(self.attempts)) * usual)
 
-    def _abandon(self, number: int) -> None:
-        del self.open[number]
-        self._dispatcher.abandon(number)
+    def _speculate(self, late: list[Attempt], now: float) -> None:
+        for attempt in late:
+            self._write_off(attempt)
 
 
 def _by_worker(held: Iterable[Held]) -> dict[str, list[Held]]:

@@ -135,11 +135,6 @@ class AggregateJob(RunningJob):
 
     # Events
 
-    def hear(self, machine: Machine, outcome: Outcome) -> None:
-        self.wake = 0.0
-        self.budget.spent += machine.cost_of(outcome)
-        self.output.hear(machine, outcome)
-
     def lose(self, machine: Machine) -> None:
         self.wake = 0.0
         self.output.lose(machine)

@@ -1,6 +1,6 @@
 """The states of a job's stage, the moves between them, and a bounded log of what happened to it.
 
-    direct ──▶ sampling ──▶ ranked ──▶ queued ──▶ sweeping ◀──▶ finishing ──▶ over
+    direct ──▶ sampling ──▶ ranked ──▶ queued ──▶ sweeping ──▶ finishing ──▶ over
        └───────────┴──────────────────────▲
 
 Any state that scans moves to `finishing` once every chunk is counted, and to `stopping` at a limit.
@@ -29,8 +29,8 @@ MOVES: dict[State, set[State]] = {
     "queued": {"sweeping", "finishing", "stopping", "over"},
     # Every chunk that is left has been granted, or waits for a worker that can read it.
     "sweeping": {"finishing", "stopping", "over"},
-    # The runs are folded into the exact answer. If one is lost, its chunks are swept again.
-    "finishing": {"sweeping", "stopping", "over"},
+    # The runs are folded into the exact answer. If one is lost, it is made again meanwhile.
+    "finishing": {"stopping", "over"},
     # A deadline or a cost has been reached. One last estimate may still be on its way.
     "stopping": {"over"},
     # Its workers and executors are free. Its last snapshot may not yet be acknowledged.

@@ -39,7 +39,7 @@ class Waves:
         self._wanted, self._unwanted = BitMap(floor), BitMap(lineup.chunks) - floor
         self._floor = floor
         self._first_wave = len(floor | ChunkSet(lineup.chunks[: lineup.first_wave]))
-        scans.want(floor - accumulator.counted)
+        scans.add(floor)
         listing = context.plan.listing
         self._most = inf if listing is None or listing.most is None else listing.most
         self._outranked = ChunkSet()
@@ -55,11 +55,9 @@ class Waves:
         left = self._wanted - runs.counted
         is_done = not self._unwanted and left <= self._outranked
         if dropped := left if is_done else scans.waiting & self._outranked:
-            scans.prune(dropped)
+            scans.withdraw(dropped)
             self._wanted -= dropped
-        if is_done:
-            scans.dismiss()
-        elif not self._is_judging:
+        if not (is_done or self._is_judging):
             self._widen()
             if self._most < inf and len(runs.counted) != self._judged:
                 self._judge()
@@ -73,7 +71,7 @@ class Waves:
             wave = BitMap(islice(filter(self._unwanted.__contains__, self._lineup.chunks), room))
             self._wanted |= wave
             self._unwanted -= wave
-            self._scans.want(wave)
+            self._scans.add(wave)
             self._context.dispatcher.need = self._sweep.need(self._context.shared.clock())
 
     def _judge(self) -> None:

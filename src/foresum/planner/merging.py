@@ -8,18 +8,17 @@ ends up in exactly one of the results, or among the lost.
 """
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
 from math import inf
 from typing import Any, NamedTuple
 
 import pyarrow as pa
-from pyroaring import BitMap
+from pyroaring import AbstractBitMap
 
 from foresum.model import costs
 from foresum.model.snapshot import Run
 from foresum.model.tasks import Failed, Held, Measure, Merge, Merged, Outcome
+from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.placement import assign
 from foresum.scheduler.pool import Machine
 
 LEAST_BATCH, MOST_BATCH = 4, 64
@@ -38,93 +37,102 @@ class Partial(NamedTuple):
         return int((value.state if isinstance(value, Run) else value).nbytes)
 
 
-@dataclass(eq=False)
-class Tree:
-    like: Measure | None
-    """The task that made the tables. None for runs."""
-    inline_rows: int
-    """The last result is held if it has more."""
-    then: Callable[[list[Partial], list[Partial]], None]
-    """Takes the results, and the partials that were lost. It may be called at once."""
-    waiting: list[Partial]
-    most_rows: float = inf
-    """A held result with more is merged no further."""
-    results: list[Partial] = field(default_factory=list)
-    lost: list[Partial] = field(default_factory=list)
-    batches: "list[MergeBatch]" = field(default_factory=list)
-    """Of the level in hand."""
+Then = Callable[[list[Partial], list[Partial]], None]
 
 
-@dataclass(eq=False)
-class MergeBatch:
-    tree: Tree
-    parts: list[Partial]
-    is_last: bool
-    tried: set[str] = field(default_factory=set)
-    numbers: list[int] = field(default_factory=list)
-    """Of its attempts that are awaited."""
-    due: float = inf
+class MergeTree(TaskSet):
+    """A split is one batch."""
 
-    @property
-    def held(self) -> list[Held]:
-        return [part.value for part in self.parts if isinstance(part.value, Held)]
+    def __init__(
+        self,
+        dispatcher: Dispatcher,
+        like: Measure | None,
+        inline_rows: int,
+        then: Then,
+        most_rows: float = inf,
+    ) -> None:
+        """`like` is the task that made the tables, or None for runs. The last result is held if it
+        has over `inline_rows`, and a held one with over `most_rows` is merged no further.
 
+        `then` takes the results, and the partials that were lost. `start` may call it at once.
+        """
+        self._tuning = dispatcher.tuning.planner
+        super().__init__(dispatcher, Policy("early", self._tuning.tries))
+        self._like, self._inline_rows, self._most_rows, self.then = (
+            like,
+            inline_rows,
+            most_rows,
+            then,
+        )
+        self._batches: list[list[Partial]] = []
+        self._is_last = False
+        """Whether the level in hand has one batch."""
+        self._next: list[Partial] = []
+        self._results: list[Partial] = []
+        self._lost: list[Partial] = []
 
-class Merges:
-    """The trees of one stage."""
-
-    def __init__(self, dispatcher: Dispatcher) -> None:
-        self._dispatcher, self._tuning = dispatcher, dispatcher.tuning.planner
-        self.open: dict[int, MergeBatch] = {}
-        self.sent = BitMap()
-        """The numbers of its tasks, awaited or not."""
-
-    def start(self, tree: Tree, now: float) -> None:
-        is_done = len(tree.waiting) == 1 and not isinstance(tree.waiting[0].value, Held)
-        if is_done or not tree.waiting:
-            tree.then(tree.results + tree.waiting, tree.lost)
+    def start(self, parts: list[Partial], now: float) -> None:
+        if not parts or (len(parts) == 1 and not isinstance(parts[0].value, Held)):
+            self.then(self._results + parts, self._lost)
             return
-        cut, tree.waiting = list(self._cut(tree.waiting)), []
-        tree.batches = [MergeBatch(tree, parts, is_last=len(cut) == 1) for parts in cut]
-        for batch in list(tree.batches):
-            self._retry(batch, now)
+        first = len(self._batches)
+        self._batches += self._cut(parts)
+        self._is_last = len(self._batches) == first + 1
+        self.add(range(first, len(self._batches)))
+        self.schedule(now)
 
-    def cancel(self, tree: Tree) -> None:
-        for batch in tree.batches:
-            self._abandon(batch, list(batch.numbers))
-        tree.batches = []
+    def cost(self, split: int) -> float:
+        return costs.merging_cpu(self._size(split), len(self._batches[split]))
 
-    def hear(self, outcome: Outcome, now: float) -> None:
-        batch = self.open.pop(outcome.number)
-        batch.numbers.remove(outcome.number)
-        self._dispatcher.close(outcome.number)
-        if isinstance(outcome, Merged):
-            made = Partial(outcome.value, [each for part in batch.parts for each in part.of])
-            is_large = isinstance(made.value, Held) and made.value.rows > batch.tree.most_rows
-            (batch.tree.results if batch.is_last or is_large else batch.tree.waiting).append(made)
-            self._end(batch, now)
-        elif isinstance(outcome, Failed):
-            self._do_without(batch, lambda run: run.id in outcome.missing, now)
+    def inputs(self, split: int) -> dict[str, str]:
+        return {run.id: run.worker for run in self._held(split)}
+
+    def preferred(self, split: int) -> list[str]:
+        return sorted(self._peers([split]))
+
+    def task(self, splits: list[int], machine: Machine) -> Merge:
+        [split], like = splits, self._like
+        here = [part.value for part in self._batches[split] if not isinstance(part.value, Held)]
+        runs, tables = ([], here) if like else (here, [])
+        rows, partitions = self._inline_rows if self._is_last else 0, self.dispatcher.partitions
+        return Merge(self._held(split), 0, partitions, rows, runs=runs, tables=tables, like=like)
+
+    def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
+        assert isinstance(outcome, Merged)
+        made = Partial(outcome.value, [x for part in self._batches[splits.min()] for x in part.of])
+        is_large = isinstance(made.value, Held) and made.value.rows > self._most_rows
+        (self._results if self._is_last or is_large else self._next).append(made)
+        self._go_on(now)
+
+    def give_up(self, splits: AbstractBitMap, now: float) -> None:
+        self._results += [part for split in splits for part in self._batches[split]]
+        self._go_on(now)
+
+    def lose_inputs(self, ids: set[str], outcome: Failed, now: float) -> None:
+        self._do_without(lambda run: run.id in ids, now)
 
     def lose(self, machine: Machine, now: float) -> None:
-        for batch in dict.fromkeys(self.open.values()):
-            self._abandon(batch, [n for n in batch.numbers if self._dispatcher.open[n] is machine])
-            self._do_without(batch, lambda run: machine.keeps(run.worker), now)
+        self._do_without(lambda run: machine.keeps(run.worker), now)
+        super().lose(machine, now)
 
-    def check_stragglers(self, now: float) -> None:
-        dispatcher = self._dispatcher
-        for batch in dict.fromkeys(self.open.values()):
-            self._abandon(batch, [n for n in batch.numbers if dispatcher.open[n].is_silent(now)])
-            self._do_without(batch, lambda run: self._is_away(run, now), now)
-            if batch.numbers and now > batch.due:
-                helpers = dispatcher.speculation.helpers(dispatcher.usable(now), now)
-                batch.due = now + self._tuning.longest_pause
-                if dispatcher.pool.duplicates.has_room(now) and self._send(batch, helpers, now):
-                    dispatcher.pool.duplicates.spend(1)
+    def check(self, now: float) -> None:
+        def is_away(run: Held) -> bool:
+            holder = self.dispatcher.machines.get(run.worker)
+            return holder is None or holder.is_silent(now)
 
-    def _is_away(self, run: Held, now: float) -> bool:
-        holder = self._dispatcher.machines.get(run.worker)
-        return holder is None or holder.is_silent(now)
+        self._do_without(is_away, now)
+        super().check(now)
+
+    def _due(self, attempt: Attempt) -> float:
+        moving = self._size(attempt.left.min()) * costs.FETCH_BYTE_SECONDS
+        moving += len(self._peers(attempt.left)) * costs.FETCH_SECONDS
+        return attempt.due + self._tuning.straggler_factor * moving
+
+    def _held(self, split: int) -> list[Held]:
+        return [part.value for part in self._batches[split] if isinstance(part.value, Held)]
+
+    def _size(self, split: int) -> int:
+        return sum(part.size for part in self._batches[split])
 
     def _cut(self, parts: list[Partial]) -> Iterator[list[Partial]]:
         """Into batches of about one size. A worker's partials stay together."""
@@ -134,60 +142,25 @@ class Merges:
         for number in range(count):
             yield parts[len(parts) * number // count : len(parts) * (number + 1) // count]
 
-    def _do_without(self, batch: MergeBatch, is_lost: Callable[[Held], bool], now: float) -> None:
-        """Go on with the batch, but for these runs."""
-        if batch not in batch.tree.batches:
+    def _do_without(self, is_lost: Callable[[Held], bool], now: float) -> None:
+        """Each batch that has any of these runs is replaced by one of its other parts."""
+        hurt = [split for split in self.wanted - self.done if any(map(is_lost, self._held(split)))]
+        if not hurt:
             return
-        gone = {run.id for run in batch.held if is_lost(run)}
-        if gone:
-            self._abandon(batch, list(batch.numbers))
-            parts, batch.parts, batch.tried = batch.parts, [], set()
-            for part in parts:
-                is_gone = isinstance(part.value, Held) and part.value.id in gone
-                (batch.tree.lost if is_gone else batch.parts).append(part)
-        if not batch.numbers:
-            self._retry(batch, now)
+        self.withdraw(hurt)
+        for split in hurt:
+            rest: list[Partial] = []
+            for part in self._batches[split]:
+                is_gone = isinstance(part.value, Held) and is_lost(part.value)
+                (self._lost if is_gone else rest).append(part)
+            if rest:
+                self.add([len(self._batches)])
+                self._batches.append(rest)
+        self._go_on(now)
 
-    def _retry(self, batch: MergeBatch, now: float) -> None:
-        if not (batch.parts and self._send(batch, self._dispatcher.usable(now), now)):
-            batch.tree.results += batch.parts
-            self._end(batch, now)
-
-    def _send(self, batch: MergeBatch, among: dict[str, Machine], now: float) -> bool:
-        """To one of its holders, if any will do. False if no machine is left to try."""
-        if len(batch.tried) >= self._tuning.tries:
-            return False
-        tree, held, size = batch.tree, batch.held, sum(part.size for part in batch.parts)
-        holders = {run.worker for run in held}
-        names = [name for name in sorted(holders - batch.tried) if name in among]
-        machines = {name: among[name] for name in names or among if name not in batch.tried}
-        cpu = costs.merging_cpu(size, len(batch.parts))
-        placement = assign([batch], lambda _: cpu, machines, lambda m: m.read_wait(now))
-        if placement.stranded:
-            return False
-        [(name, finish)] = placement.finish.items()
-        here = [part.value for part in batch.parts if not isinstance(part.value, Held)]
-        runs, tables = ([], here) if tree.like else (here, [])
-        rows, partitions = tree.inline_rows if batch.is_last else 0, self._dispatcher.partitions
-        task = Merge(held, 0, partitions, rows, runs=runs, tables=tables, like=tree.like)
-        machines[name].book_read(finish, now)
-        number = self._dispatcher.send(machines[name], "early", task, now, holders)
-        moving = size * costs.FETCH_BYTE_SECONDS + len(holders) * costs.FETCH_SECONDS
-        batch.due = now + self._dispatcher.speculation.allowance(finish + moving)
-        batch.tried.add(name)
-        batch.numbers.append(number)
-        self.open[number] = batch
-        self.sent.add(number)
-        return True
-
-    def _abandon(self, batch: MergeBatch, numbers: list[int]) -> None:
-        for number in numbers:
-            del self.open[number]
-            batch.numbers.remove(number)
-            self._dispatcher.abandon(number)
-
-    def _end(self, batch: MergeBatch, now: float) -> None:
-        self._abandon(batch, list(batch.numbers))
-        batch.tree.batches.remove(batch)
-        if not batch.tree.batches:
-            self.start(batch.tree, now)
+    def _go_on(self, now: float) -> None:
+        if self.is_done:
+            parts, self._next = self._next, []
+            self.start(parts, now)
+        else:
+            self.schedule(now)

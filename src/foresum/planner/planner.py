@@ -138,8 +138,11 @@ class Planner:
         due = [job for job in self.jobs.values() if job.wake <= began]
         for job in sorted(due, key=lambda job: self._priority(job, began)):
             self._served[job.inputs.job.user] = clock()
+            job.dispatcher.is_behind = False
             with self._turn(job):
                 job.step()
+            if job.dispatcher.is_behind and _is_working(job):
+                job.wake = 0.0
             if clock() - began > self._tuning.step:
                 break
         for job in [job for job in self.jobs.values() if job.wake == inf]:

@@ -30,7 +30,7 @@ class PriorityScan:
         # A job that has outrun its forecast once will again, so the margin grows with it.
         margin = 0 if self._is_crowded else scanned // 4
         self._best = ranking.order[: int(1.15 * ranking.needed) + 2 + margin].tolist()
-        most = self._tuning.priority_share * (len(self._scans.uncounted) + len(self._scans.counted))
+        most = self._tuning.priority_share * (len(self._scans.wanted))
         is_near = (self._is_begun or ranking.needed <= most) and scanned <= 2 * most
         self._is_begun |= not ranking.has_unsampled  # as in any job of a table that grows
         self._needed = ranking.needed

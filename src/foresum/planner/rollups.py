@@ -13,7 +13,7 @@ from foresum.model.table import Chunk
 from foresum.model.tasks import RolledUp, RollupRead
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.context import Context
-from foresum.planner.pack_tasks import PackTasks
+from foresum.planner.pack_tasks import Reads
 from foresum.planner.scans import Scans
 from foresum.tables.s3 import is_url
 
@@ -27,12 +27,11 @@ class RollupReads:
         context: Context,
         accumulator: Accumulator,
         scans: Scans,
-        pack_tasks: PackTasks,
         reads: list[RollupRead],
         last: Manifest | None,
     ) -> None:
         self._context, self._accumulator, self._scans = context, accumulator, scans
-        self._pack_tasks, self._unsent = pack_tasks, reads
+        self._unsent = reads
         self.awaited = BitMap().union(*(read.chunks for read in reads))
         self.chunks = self.awaited | (last.rolled & accumulator.inline if last else BitMap())
         """Those that are counted this way, or are about to be."""
@@ -45,7 +44,7 @@ class RollupReads:
         reads, self._unsent = self._unsent, []
         for read in reads:
             task = replace(read, files=self._files(read))
-            self._pack_tasks.start(task, self._settle, now)
+            Reads(self._context.dispatcher, task, self._settle).start(now)
             self._context.life.note(f"reading {len(read.chunks)} chunks from {read.rollup.title}")
 
     def _files(self, read: RollupRead) -> dict[str, list[Chunk]]:
@@ -62,5 +61,5 @@ class RollupReads:
         run = outcome and (outcome.run or outcome.held)
         if not (run and self._accumulator.take(run)):
             self._context.life.note(f"scanning {len(chunks)} chunks, as their rollup was not read")
-            self._scans.requeue(chunks)
+            self._scans.reopen(chunks)
             self.chunks -= chunks

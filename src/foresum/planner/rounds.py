@@ -36,8 +36,6 @@ from foresum.planner.checkpoint import Checkpoint
 from foresum.planner.collecting import MergedRead, RunCollector
 from foresum.planner.computations import Progress, Round
 from foresum.planner.context import Context
-from foresum.planner.merging import Merges
-from foresum.planner.pack_tasks import PackTasks
 
 GOAL_MARGIN = 1.15
 
@@ -57,16 +55,14 @@ class EstimationRounds:
         self,
         context: Context,
         accumulator: Accumulator,
-        pack_tasks: PackTasks,
-        merges: Merges,
         allotment: Allotment,
         listener: Listener,
         first: Progress,
     ) -> None:
         """`first` is how far the first round has got, if it has begun."""
         self._context, self._tuning = context, context.shared.tuning.planner
-        self._accumulator, self._pack_tasks = accumulator, pack_tasks
-        self._merges, self.collector = merges, RunCollector(context.dispatcher, merges, accumulator)
+        self._accumulator = accumulator
+        self.collector = RunCollector(context.dispatcher, accumulator)
         self._is_collecting = False
         self._goal = inf
         """How many scanned chunks should make the job ready, by its last ranking."""
@@ -166,7 +162,7 @@ class EstimationRounds:
             if isinstance(task, Probe) and not self._allotment.can_probe(task, now):
                 self._settle(task, None)
                 continue
-            MergedRead(self._pack_tasks, self._merges, clock, self._settle).start(task)
+            MergedRead(self._context.dispatcher, clock, self._settle).start(task)
             if type(task) is Read and task.predict is None:
                 self._must_reread = not task.by_chunk
         self._context.life.note("; ".join(map(_describe, tasks)))

@@ -8,8 +8,7 @@ A chunk whose block will do goes to the block's home. It is scanned elsewhere, f
 if the home is away or so late that this costs no more than has been waited.
 """
 
-from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from functools import cached_property
 from math import inf
 from operator import attrgetter
@@ -19,25 +18,26 @@ from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.costs import SHARE_READ, machine_seconds
 from foresum.model.table import BYTE_SECONDS, Chunk, bulk
-from foresum.model.tasks import Lane
+from foresum.model.tasks import Lane, Outcome
+from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.placement import Placement, assign
+from foresum.scheduler.placement import Placement, assign, without
 from foresum.scheduler.pool import Group, Machine
 
 MEASURED = 4
 """The reports after which a job's pace is taken as known."""
-REREAD_SECONDS = 5.0
 
 
-class ScanPlacer:
+class ScanPlacer(TaskSet):
+    """A split is a chunk, by its id."""
+
     def __init__(self, dispatcher: Dispatcher, chunks: dict[int, Chunk], *, is_local: bool) -> None:
         """`is_local`: the chunks are on workers' disks."""
-        self.dispatcher, self.is_local, self._chunks = dispatcher, is_local, chunks
+        super().__init__(dispatcher, Policy(is_batched=True))
+        self.is_local, self._chunks = is_local, chunks
         self._tuning = dispatcher.tuning.planner
         self.pace, self._paces = BYTE_SECONDS, 0
         """Seconds a byte at full speed, and how many reports it rests on."""
-        self._unreadable: dict[int, dict[str, float]] = defaultdict(dict)
-        """By chunk, when each machine last failed to read it."""
         self._stolen = BitMap()
         """Taken from a machine that was behind with them. They need not go to their homes."""
         self._resting: dict[str, float] = {}
@@ -55,6 +55,9 @@ class ScanPlacer:
     def cost(self, chunk: int) -> float:
         return bulk(self._chunks[chunk]) * self.pace
 
+    def holders(self, chunk: int) -> tuple[str, ...]:
+        return self._chunks[chunk].holders
+
     def work(self, chunks: AbstractBitMap) -> float:
         """About how many seconds these take at full speed."""
         some = list(chunks[:: len(chunks) // 16 + 1])
@@ -63,11 +66,8 @@ class ScanPlacer:
     def machines(self, now: float) -> dict[str, Machine]:
         usable = self.dispatcher.usable(now)
         self._resting = {name: until for name, until in self._resting.items() if now < until}
-        if self._resting:
-            usable = {name: m for name, m in usable.items() if name not in self._resting}
-        if not self.is_local and (barred := self.dispatcher.bars.at(now)):
-            return {name: m for name, m in usable.items() if name not in barred} or usable
-        return usable
+        usable = without(usable, self._resting)
+        return usable if self.is_local else without(usable, self.dispatcher.bars.at(now)) or usable
 
     def assign(
         self,
@@ -82,12 +82,10 @@ class ScanPlacer:
         """A rescue passes over a chunk's home, if that is not among the machines."""
 
         def takers(chunk: int) -> Iterable[str]:
-            failed = self._passed_over(chunk, now) if chunk in self._unreadable else ()
-            able = (name for name in self._chunks[chunk].holders or machines if name not in failed)
-            if not barred:
-                return able
-            names, usable = list(able), self.dispatcher.usable(now)
-            return [name for name in names if name in usable and name not in barred] or names
+            usable = self.dispatcher.usable(now) if barred or chunk in failed else {}
+            names = self._takers(chunk, usable, now) if chunk in failed else None
+            able = self.holders(chunk) or machines if names is None else names
+            return (barred and [n for n in able if n in usable and n not in barred]) or able
 
         def wait(machine: Machine) -> float:
             own = machine.wait(queue, now) if is_moved else self.dispatcher.wait(machine, lane, now)
@@ -100,7 +98,7 @@ class ScanPlacer:
             return self.cost(chunk) / self.effort(chunk)
 
         queue, homes = self.dispatcher.queue(lane), machines if is_rescue else self.machines(now)
-        barred = self.dispatcher.bars.at(now)
+        barred, failed = self.dispatcher.bars.at(now), self._histories.keys()
         is_moved = not is_rescue and self._stolen.intersect(BitMap(chunks))
         blocked = [c for c in chunks if c not in self._stolen] if self._has_blocks else []
         at_home = {chunk: [name] for chunk in blocked if (name := self.home(chunk)) in homes}
@@ -108,7 +106,7 @@ class ScanPlacer:
             at_home = {chunk: names for chunk, names in at_home.items() if names[0] not in barred}
         homed = assign(at_home, self.cost, machines, wait, at_home.__getitem__, horizon=horizon)
         chunks = [chunk for chunk in chunks if chunk not in at_home]
-        is_choosy = self.is_local or not self._unreadable.keys().isdisjoint(chunks)
+        is_choosy = self.is_local or not failed.isdisjoint(chunks)
         choose = takers if is_choosy else None
         cost = file_cost if self._has_blocks else self.cost
         placement = assign(chunks, cost, machines, wait_after_blocks, choose, horizon=horizon)
@@ -132,11 +130,13 @@ class ScanPlacer:
         reading = machine_seconds(kind, 0.0, size) * kind.cpu
         return min(block.effort, self.cost(chunk) / reading) if reading else block.effort
 
-    def holders(self, chunks: AbstractBitMap, among: dict[str, Machine]) -> dict[str, Machine]:
+    def holders_among(
+        self, chunks: AbstractBitMap, among: dict[str, Machine]
+    ) -> dict[str, Machine]:
         return {n: among[n] for chunk in chunks for n in self._chunks[chunk].holders if n in among}
 
     def has_never_failed(self, chunk: int) -> bool:
-        return chunk not in self._unreadable
+        return chunk not in self._histories
 
     def laggards(self, now: float) -> list[str]:
         return [machine.name for machine, until in self._lags.items() if until > now]
@@ -145,8 +145,9 @@ class ScanPlacer:
         for chunk in filter(self.home, chunks):
             self._chunks[chunk] = structs.replace(self._chunks[chunk], block=None)
 
-    def _learn(self, machine: Machine, chunks: AbstractBitMap, seconds: float) -> None:
-        if seconds > 0 and chunks:
+    def _learn(self, attempt: Attempt, chunks: BitMap, outcome: Outcome, now: float) -> None:
+        machine, seconds = attempt.machine, outcome.seconds
+        if seconds > 0:
             is_group = isinstance(machine, Group)
             slowdown = seconds * (1.0 if is_group else machine.speed) / self.work(chunks)
             self._paces += 1
@@ -154,17 +155,3 @@ class ScanPlacer:
                 machine.observe(machine.speed_ratio / slowdown)
                 slowdown = min(slowdown, 2.0)  # or a straggler would excuse the next one
             self.pace *= 1 + (slowdown - 1) / min(self._paces, 8)
-
-    def _passed_over(self, chunk: int, now: float) -> Container[str]:
-        failed, usable = self._unreadable[chunk], self.dispatcher.usable(now)
-        if any(n in usable and n not in failed for n in self._chunks[chunk].holders or usable):
-            return failed
-        return [name for name, when in failed.items() if now < when + REREAD_SECONDS]
-
-    def _note_unreadable(self, machine: Machine, chunk: int, now: float) -> bool:
-        """False once no machine is left to try."""
-        failed, holders = self._unreadable[chunk], self._chunks[chunk].holders
-        failed[machine.name] = now
-        self._leave_home([chunk])
-        is_tried = not holders and len(failed) >= self._tuning.tries
-        return not (is_tried or failed.keys() >= set(holders or self.dispatcher.machines))

@@ -1,31 +1,31 @@
 """Getting each of a job's chunks scanned: who has been granted it, and what comes back.
 
-A chunk that is not yet counted is either `waiting` or in a trusted grant. Work moves in two steps,
-a recall and then a new grant, so the runs of trusted grants never overlap. A grant that
-`stragglers` finds silent or overdue loses that trust: its chunks are duplicated, each as a run of
-its own. If the original then reports an overlapping run, the accumulator refuses it, and the
-duplicates still cover the rest.
+A *grant* is an attempt at many chunks, which reports them a few at a time and can give back those
+that it has not begun. Work moves in two steps, a recall and then a new grant, so the runs of
+trusted grants never overlap. The chunks of a grant that has lost that trust are duplicated, each as
+a run of its own. If the original then reports an overlapping run, the accumulator refuses it, and
+the duplicates still cover the rest.
 
 Grants for many workers at once go through their groups, each as one grant. What a group hands back
 is granted to single workers from then on.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import chain
 from math import ceil, inf
-from typing import Protocol
+from typing import Protocol, cast
 
 from pyroaring import AbstractBitMap, BitMap
 
-from foresum.model.errors import ChunkError
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk
-from foresum.model.tasks import Failed, Held, Lane, Released, Scan, Scanned
+from foresum.model.tasks import Failed, Held, Lane, Outcome, Released, Scan, Scanned
 from foresum.planner.scan_placer import ScanPlacer
+from foresum.scheduler import Attempt
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pool import Group, Machine
+from foresum.scheduler.pool import Group
 
 BEGUN_SHARE = 0.75
 """Of a batch that is found to have begun, about so much is taken to be left."""
@@ -52,24 +52,17 @@ class Reporting:
     """Whether it must not go through a group."""
 
 
-@dataclass(slots=True)
-class Grant:
-    machine: Machine
+@dataclass(slots=True, eq=False, kw_only=True)
+class Grant(Attempt):
     reporting: Reporting
-    left: BitMap
-    """Neither reported nor released."""
-    due: float
     calm_until: float
     """It is not recalled before this."""
     heard: float
     """When it was made, or last gave a run."""
-    weighed_again: float = 0.0
-    """No rescue of it is considered before this."""
     asked: int = 0
     """The chunks asked for by a recall that has no answer yet."""
     is_begun: bool = False
     """Whether all that is left has been started."""
-    is_trusted: bool = True
     is_stolen: bool = False
     """Whether its last recall was to give chunks to others."""
 
@@ -81,35 +74,27 @@ class Scans(ScanPlacer):
         chunks: dict[int, Chunk],
         wanted: AbstractBitMap,
         accumulator: RunSink,
-        note: Callable[[str], None],
         *,
         is_local: bool,
     ) -> None:
-        """`note` takes a line for the job's log."""
         super().__init__(dispatcher, chunks, is_local=is_local)
-        self._speculation, self._accumulator, self._note = dispatcher.speculation, accumulator, note
-        self._doubled, self._handed_back = BitMap(), BitMap()
-        self._wanted, self._is_holding = BitMap(wanted), False
-        self.waiting = self.uncounted
-        self.grants: dict[int, Grant] = {}
-        self.watched: dict[int, Grant] = {}
-        """The few grants that can be late or be outrun: early, begun, or sharing doubled chunks."""
+        self._speculation, self._accumulator = dispatcher.speculation, accumulator
+        self.done = accumulator.counted
+        self._handed_back, self._is_holding = BitMap(), False
+        self.grants = cast(dict[int, Grant], self.attempts)
         self.scanners: dict[str, BitMap] = defaultdict(BitMap)
         """The chunks that each class has scanned."""
         self.tranches: Sequence[AbstractBitMap] = ()
         """Sets of chunks that the sweep grants apart, so that no run mixes them."""
+        self.failing_since = inf
+        """When a scan first failed for a passing reason, if none has succeeded since."""
         self.obstacle = ""
         """Why some chunks cannot be granted now."""
-        self.setback = inf, ""
-        """When and why a scan first failed for a passing reason, if none has succeeded since."""
-
-    @property
-    def counted(self) -> BitMap:
-        return self._accumulator.counted
+        self.add(wanted)
 
     @property
     def uncounted(self) -> BitMap:
-        return self._wanted - self._accumulator.counted
+        return self.wanted - self.done
 
     def grant(self, assignments: dict[str, list[int]], reporting: Reporting, now: float) -> None:
         if self._is_holding and reporting.inline_rows:
@@ -134,12 +119,12 @@ class Scans(ScanPlacer):
             task = Scan(chunks, reporting.report_every, reporting.inline_rows, reporting.kept_rows)
             number = dispatcher.send(machine, reporting.lane, task, now)
             work = sum(map(self.cost, assignment))
-            self._open(number, reporting, BitMap(assignment), work, now)
+            self._open_grant(number, reporting, BitMap(assignment), work, now)
         for group, shares in bundles.items():
             self._delegate(group, shares, reporting, now)
         if bundles:
             first, count = next(iter(bundles)).scheduler, len(bundles)
-            self._note(f"granted through {count} groups, the first scheduled by {first}")
+            self.dispatcher.note(f"granted through {count} groups, the first scheduled by {first}")
 
     def _delegate(
         self, group: Group, shares: dict[str, list[int]], reporting: Reporting, now: float
@@ -159,104 +144,59 @@ class Scans(ScanPlacer):
         number = dispatcher.delegate(
             group, reporting.lane, task, shares, now, pace=self.pace, blocks=blocks
         )
-        self._open(number, reporting, left, work, now)
+        self._open_grant(number, reporting, left, work, now)
 
-    def _open(
+    def _open_grant(
         self, number: int, reporting: Reporting, left: BitMap, work: float, now: float
     ) -> None:
         machine, queue = self.dispatcher.open[number], self.dispatcher.queue(reporting.lane)
         machine.book(queue, seconds := work / machine.speed, now)
         due = now + self._speculation.allowance(machine.wait(queue, now))
-        grant = self.grants[number] = Grant(machine, reporting, left, due, now + seconds / 4, now)
-        is_watched = reporting.lane == "early" or left.intersect(self._doubled)
-        if is_watched and not isinstance(machine, Group):
-            self.watched[number] = grant
-        self.waiting -= left
+        calm = now + seconds / 4
+        self._open(
+            Grant(
+                number, machine, left, now, 0, due, reporting=reporting, calm_until=calm, heard=now
+            )
+        )
         if reporting.report_every:
             self.dispatcher.pool.duplicates.earn(len(left), now)
 
-    def hear(self, machine: Machine, outcome: Scanned | Released | Failed, now: float) -> None:
-        """Raises `ChunkError` once a chunk has failed on every copy."""
-        grant = self.grants.get(outcome.number)
-        if isinstance(outcome, Scanned):
-            run = outcome.run or outcome.held
-            assert run is not None
-            self.setback = inf, ""
-            done: AbstractBitMap = run.chunks
-            if done <= self._wanted and self._accumulator.take(run):
-                self.waiting -= done
-                for kind, own in (
-                    outcome.classes or {machine.hello.machine.name: run.chunks}
-                ).items():
-                    self.scanners[kind] |= own
-            self._learn(machine, done, outcome.seconds)
-            if grant is not None:
-                grant.heard = now
-        elif grant is None:
-            return
-        elif isinstance(outcome, Released) and isinstance(machine, Group):
-            done = outcome.chunks
+    def hear(self, outcome: Outcome, now: float) -> None:
+        grant = self.grants[outcome.number]
+        if isinstance(outcome, Released):
             self._take_back(grant, outcome, now)
-        elif isinstance(outcome, Released):
-            done = outcome.chunks
-            self._note_lag(grant, now)
-            self._stolen.update(done if grant.is_stolen else ())
-            if len(done) < grant.asked:
-                grant.is_begun, self.watched[outcome.number] = True, grant
-                usual = self.work(grant.left - done) / machine.hello.machine.cpu
-                grant.due = now + self._speculation.allowance(BEGUN_SHARE * usual)
-            grant.asked, grant.is_stolen = 0, False
-        elif outcome.chunk is not None:
-            done = BitMap([outcome.chunk])
-            has_hope = self._note_unreadable(machine, outcome.chunk, now)
-            if not has_hope and outcome.chunk not in self.counted:
-                raise ChunkError(outcome.message, outcome.chunk)
-            self.obstacle = outcome.message
+            self._strike(grant, outcome.chunks)
         else:
-            done = BitMap(grant.left)
-            self._resting[machine.name] = now + self._tuning.failure_rest
-            self.setback = min(self.setback, (now, outcome.message))
-            self.obstacle = outcome.message
-        if grant is not None:
-            self._strike(outcome.number, done)
+            grant.heard = now
+            super().hear(outcome, now)
+        if outcome.number in self.grants and not self._is_of_use(grant):
+            self._abandon(grant)
 
-    def lose(self, machine: Machine) -> None:
-        for number, grant in list(self.grants.items()):
-            if grant.machine is machine:
-                self._strike(number, BitMap(grant.left))
+    def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
+        assert isinstance(outcome, Scanned)
+        self.failing_since, classes = inf, outcome.classes
+        if machine := self.dispatcher.machines.get(worker):
+            self.scanners[machine.hello.machine.name] |= splits
+        for kind, own in classes.items():
+            self.scanners[kind] |= own
 
-    def give_up(self, number: int, chunks: AbstractBitMap) -> None:
-        """A grant has failed on these, and they wait again. No fault is noted."""
-        self._strike(number, chunks)
+    def check(self, now: float) -> None:
+        """Duplicate the grants of silent workers. Late ones are left to `Stragglers`."""
+        silent: dict[Reporting, BitMap] = defaultdict(BitMap)
+        for attempt in self._heed_silence(now):
+            silent[self.grants[attempt.number].reporting] |= attempt.left
+        for reporting, chunks in silent.items():
+            waiting = list(chunks & self.waiting)
+            placement = self.assign(waiting, self.machines(now), reporting.lane, now)
+            self.grant(placement.assignments, replace(reporting, report_every=0.0), now)
 
-    def dismiss(self) -> None:
-        for number, grant in self.grants.items():
-            self.dispatcher.abandon(number, len(grant.left))
-        self.grants.clear()
-        self.watched.clear()
+    def duplicate(self, grant: Grant, assignments: dict[str, list[int]], now: float) -> None:
+        self.distrust(grant, now)
+        self.grant(assignments, replace(grant.reporting, report_every=0.0), now)
 
-    def drop_outrun(self) -> None:
-        """Stop waiting for the grants whose chunks others have counted."""
-        for number in [n for n, g in self.watched.items() if g.left <= self.counted]:
-            del self.watched[number]
-            self.dispatcher.abandon(number, len(self.grants.pop(number).left))
-
-    def requeue(self, chunks: AbstractBitMap) -> None:
-        missing = (self._wanted & chunks) - self._accumulator.counted
-        if missing.intersect(self._doubled):
-            for grant in self.watched.values():
-                if grant.is_trusted:
-                    missing -= grant.left
-        self.waiting |= missing
-
-    def want(self, chunks: AbstractBitMap) -> None:
-        self._wanted |= chunks
-        self.waiting |= chunks
-
-    def prune(self, chunks: AbstractBitMap) -> None:
-        """Want these no more. They are waiting, though a distrusted grant may yet report some."""
-        self._wanted -= chunks
-        self.waiting -= chunks
+    def reopen(self, splits: Iterable[int]) -> None:
+        """Those of the chunks that the accumulator no longer counts wait again."""
+        self._requeue(BitMap(splits))
 
     def recall(self, lane: Lane, share: float = 1.0) -> None:
         """Take back from a lane all that has not begun, or this share of each grant."""
@@ -275,41 +215,76 @@ class Scans(ScanPlacer):
         self.grants[number].asked = count
         self.dispatcher.recall(number, count)
 
-    def distrust(self, number: int, now: float) -> BitMap:
-        """Stop counting on a grant. Returns its chunks, which are waiting again."""
-        grant = self.grants[number]
-        chunks = grant.left - self._accumulator.counted
-        grant.is_trusted, self.watched[number] = False, grant
+    def distrust(self, attempt: Attempt, now: float) -> None:
+        super().distrust(attempt, now)
+        grant, machine = self.grants[attempt.number], attempt.machine
         self._note_lag(grant, now)
-        why = "silent" if grant.machine.is_silent(now) else "late"
-        self._note(f"{grant.machine.name} is {why}: duplicating {len(chunks)} chunks")
-        self._doubled |= chunks
-        self.dispatcher.pool.duplicates.spend(len(chunks))
-        self.waiting |= chunks
+        why, count = "silent" if machine.is_silent(now) else "late", len(grant.left - self.done)
+        self.dispatcher.note(f"{machine.name} is {why}: duplicating {count} chunks")
         if not (grant.asked or grant.is_begun):
-            self.recall_from(number, len(grant.left))
-        return chunks
+            self.recall_from(grant.number, len(grant.left))
+
+    def _reported(self, attempt: Attempt, outcome: Outcome) -> BitMap:
+        if isinstance(outcome, Failed):
+            return BitMap(attempt.left if outcome.chunk is None else [outcome.chunk])
+        return BitMap(_run_of(outcome).chunks)
+
+    def _claim(self, splits: BitMap, outcome: Outcome) -> bool:
+        return self._accumulator.take(_run_of(outcome))
+
+    def _is_of_use(self, attempt: Attempt) -> bool:
+        return not attempt.left & self.wanted <= self.done
+
+    def _silent(self, now: float) -> list[Attempt]:
+        """A silent group is given another scheduler."""
+        return [each for each in super()._silent(now) if not isinstance(each.machine, Group)]
+
+    def _due(self, attempt: Attempt) -> float:
+        """A grant that may not have begun is stolen from, and is never late. Nor is a group."""
+        grant = self.grants[attempt.number]
+        can_be_late = grant.is_begun or grant.reporting.lane == "early"
+        return grant.due if can_be_late and not isinstance(grant.machine, Group) else inf
+
+    def _fail(self, worker: str, splits: BitMap, outcome: Failed, now: float) -> None:
+        """A whole grant fails for no fault of its chunks, so its worker rests from them all."""
+        self.obstacle, blame = outcome.message, self.dispatcher.blame
+        if outcome.chunk is not None:
+            self._leave_home(splits)
+            super()._fail(worker, splits, outcome, now)
+            return
+        blame.judge_fault(outcome, now)
+        self._resting[worker] = now + self._tuning.failure_rest
+        self.failing_since = min(self.failing_since, now)
+        if outcome.kind == "disk":
+            for able in set(map(self.holders, self.uncounted)):
+                blame.judge_disk(worker, outcome, able or self.dispatcher.machines, 1, now)
 
     def _take_back(self, grant: Grant, outcome: Released, now: float) -> None:
-        """From a group."""
-        if outcome.late is None:
-            self._stolen.update(outcome.chunks if grant.is_stolen else ())
-            grant.is_begun, grant.asked, grant.is_stolen = not outcome.chunks, 0, False
+        chunks, machine = outcome.chunks, grant.machine
+        if outcome.late is not None:  # a group has handed them back unasked
+            self._handed_back |= chunks
+            for member in filter(None, map(self.dispatcher.machines.get, outcome.late)):
+                self._lags[member] = now + self._tuning.failure_rest
             return
-        self._handed_back |= outcome.chunks
-        for machine in filter(None, map(self.dispatcher.machines.get, outcome.late)):
-            self._lags[machine] = now + self._tuning.failure_rest
+        self._stolen.update(chunks if grant.is_stolen else ())
+        if isinstance(machine, Group):
+            grant.is_begun = not chunks
+        else:
+            self._note_lag(grant, now)
+            if len(chunks) < grant.asked:
+                usual = self.work(grant.left - chunks) / machine.hello.machine.cpu
+                grant.due = now + self._speculation.allowance(BEGUN_SHARE * usual)
+                grant.is_begun = True
+        grant.asked, grant.is_stolen = 0, False
 
     def _note_lag(self, grant: Grant, now: float) -> None:
         """A machine that has slowed still reports a short queue, and would win its chunks back."""
         if now > grant.due:
             self._lags[grant.machine] = now + self._speculation.horizon(grant.due, now)
 
-    def _strike(self, number: int, chunks: AbstractBitMap) -> None:
-        grant = self.grants[number]
-        grant.left -= chunks
-        if not grant.left:
-            del self.grants[number]
-            self.watched.pop(number, None)
-            self.dispatcher.close(number)
-        self.requeue(chunks)
+
+def _run_of(outcome: Outcome) -> Run | Held:
+    assert isinstance(outcome, Scanned)
+    run = outcome.run or outcome.held
+    assert run is not None
+    return run

@@ -1,7 +1,7 @@
 """The scheduler of a group: a planner's stand-in among some tens of workers.
 
 It is given a scan or a read that is already shared out among its members. It passes each its share,
-looks after them with the planner's own `Scans` and `PackTasks`, and has their results merged. So
+looks after them with the planner's own `Scans` and `Reads`, and has their results merged. So
 the planner hears once from a group where it would have heard from every member.
 
 It keeps nothing durable and decides nothing about a job. Like the planner it has no sockets and no
@@ -22,7 +22,6 @@ from foresum.model.table import Chunk
 from foresum.model.tasks import Assign, Brief, Outcome, Recall, Released, Report, Scan, Urgency
 from foresum.model.tuning import Tuning
 from foresum.planner.delegated import DelegatedRead, DelegatedScan, Site
-from foresum.planner.merging import Merges
 from foresum.scheduler.dispatch import Dispatcher, WorkerOutlet
 from foresum.scheduler.pacing import Pace
 from foresum.scheduler.pool import Machine, Pool
@@ -43,8 +42,7 @@ class GroupJob:
         self.dispatcher = Dispatcher(
             name, brief, scheduler.pool, scheduler.outlet, scheduler.tuning
         )
-        self._merges = Merges(self.dispatcher)
-        self.site = Site(self.dispatcher, self._merges, scheduler.clock, self._report)
+        self.site = Site(self.dispatcher, scheduler.clock, self._report)
         self.tasks: dict[int, DelegatedScan | DelegatedRead] = {}
         """By the planner's number."""
         self._unbilled = 0.0
@@ -54,26 +52,17 @@ class GroupJob:
     def hear(self, machine: Machine, outcome: Outcome, now: float) -> None:
         self.wake = 0.0
         self._unbilled += machine.cost_of(outcome)
-        if outcome.number in self._merges.open:
-            self._merges.hear(outcome, now)
-            return
-        for task in self.tasks.values():
-            if task.hear(machine, outcome, now):
-                return
+        self.dispatcher.hear(machine, outcome, now)
 
     def lose(self, machine: Machine, now: float) -> None:
         self.wake = 0.0
-        for task in self.tasks.values():
-            task.lose(machine, now)
-        self._merges.lose(machine, now)
+        self.dispatcher.lose(machine, now)
 
     def step(self, now: float) -> None:
         tuning = self._scheduler.tuning.planner
         if now >= self._checking.next:
             with self._checking.spending():
-                self._merges.check_stragglers(now)
-                for task in self.tasks.values():
-                    task.check_stragglers(now)
+                self.dispatcher.check(now)
             gap = min(tuning.check_gap * (now - self._born), tuning.longest_check_gap)
             self._checking.keep_within(max(gap, 4 * tuning.least_check_gap), tuning.longest_pause)
         wakes = [task.step(now) for task in self.tasks.values()]
@@ -103,7 +92,7 @@ class Scheduler:
         return any(job.tasks for job in self.jobs.values())
 
     def receive(self, delegation: Delegation) -> None:
-        order, now = delegation.order, self.clock()
+        order = delegation.order
         if isinstance(order, Assign) and order.brief is not None:
             self.jobs[order.job] = GroupJob(self, order.job, order.brief)
         job = self.jobs[order.job]
@@ -113,7 +102,7 @@ class Scheduler:
             job.tasks[order.number] = self._begin(job.site, order, delegation)
         elif isinstance(order, Recall):
             if task := job.tasks.get(order.number):
-                task.recall(order.count, now)
+                task.give_back(order.count)
             else:
                 self.outlet.to_planner(Released(ChunkSet(), job=order.job, number=order.number))
         elif isinstance(order, Urgency):

@@ -16,9 +16,8 @@ from typing import Protocol
 
 from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import Error, QueryError
 from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import Brief, Failed, Outcome, Reduced, Released, Scanned
+from foresum.model.tasks import Brief
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.allotment import Allotment
 from foresum.planner.budget import Budget
@@ -29,8 +28,6 @@ from foresum.planner.finishing import Finishing
 from foresum.planner.inputs import Inputs
 from foresum.planner.lifecycle import Lifecycle, State
 from foresum.planner.listing import Waves
-from foresum.planner.merging import Merges
-from foresum.planner.pack_tasks import PackTasks
 from foresum.planner.priority import PriorityScan
 from foresum.planner.publisher import Publisher
 from foresum.planner.rollups import RollupReads
@@ -80,7 +77,7 @@ class RunningStage:
         cells = {each.layout: each.cells for each in self.leaves}
         brief = Brief(job.user, job.submitted, plan, table.layout, job.lookups, partitions, cells)
         self.dispatcher = Dispatcher(
-            name, brief, shared.pool, shared.outlet, shared.tuning, job.table
+            name, brief, shared.pool, shared.outlet, shared.tuning, job.table, life.note
         )
         context = Context(shared, inputs.source, plan, life, self.dispatcher, owner.compute)
 
@@ -99,18 +96,12 @@ class RunningStage:
                 life.note(f"took {len(runs.counted)} chunks from the last job that asked this")
         chunks = chunks_to_scan(table, inputs.synopsis, self.leaves)
         at_once = ChunkSet() if prepared.lineup else self.wanted
-        self.scans = scans = Scans(
-            self.dispatcher, chunks, at_once, runs, life.note, is_local=table.is_local
-        )
+        self.scans = scans = Scans(self.dispatcher, chunks, at_once, runs, is_local=table.is_local)
         scans.tranches = recorder.taken.tranches if recorder else []
         self._stragglers = Stragglers(scans)
-        self.pack_tasks = packs = PackTasks(self.dispatcher)
-        self.rollups = RollupReads(context, runs, scans, packs, prepared.paths.reads, last)
+        self.rollups = RollupReads(context, runs, scans, prepared.paths.reads, last)
         self._allotment = allotment = Allotment(owner.budget, scans, self._tuning)
-        self.merges = merges = Merges(self.dispatcher)
-        self._rounds = EstimationRounds(
-            context, runs, packs, merges, allotment, self, prepared.progress
-        )
+        self._rounds = EstimationRounds(context, runs, allotment, self, prepared.progress)
         self._priority_scan = PriorityScan(context, scans, allotment)
         self._sweep = Sweep(context, scans, allotment, self._rounds, owner.publisher)
         lineup, floor = prepared.lineup, owner.publisher.floor
@@ -120,7 +111,6 @@ class RunningStage:
 
         self._placing = Pace(shared, 1 - self._tuning.checking_part)
         self._checking = Pace(shared, self._tuning.checking_part)
-        self._first_bug = inf
         self._was_complete = False
         """From then on nothing is pruned: a finished part of the answer may list any chunk."""
         self._patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
@@ -136,27 +126,10 @@ class RunningStage:
 
     # Events
 
-    def hear(self, machine: Machine, outcome: Outcome) -> None:
-        now = self._shared.clock()
-        if isinstance(outcome, Failed):
-            self._judge_failure(machine, outcome, now)
-        elif isinstance(outcome, Scanned | Reduced):
-            self._first_bug = inf
-        if outcome.number in self.pack_tasks.open:
-            self.pack_tasks.hear(outcome, now)
-        elif outcome.number in self.merges.open:
-            self.merges.hear(outcome, now)
-        elif not self.finishing.hear(outcome, now) and isinstance(
-            outcome, Scanned | Released | Failed
-        ):
-            self.scans.hear(machine, outcome, now)
-
     def lose(self, machine: Machine) -> None:
         counted = len(self.accumulator.counted)
         had_tasks = machine in self.dispatcher.open.values()
-        self.pack_tasks.lose(machine, self._shared.clock())
-        self.merges.lose(machine, self._shared.clock())
-        self.scans.lose(machine)
+        self.dispatcher.lose(machine, self._shared.clock())
         self.finishing.lose(machine)
         if (lost := counted - len(self.accumulator.counted)) or had_tasks:
             self.life.note(f"lost {machine.name}, with its tasks and the state of {lost} chunks")
@@ -203,18 +176,6 @@ class RunningStage:
             self._recorder.add_answer(self.wanted, answer)
         self._owner.on_answer(answer)
 
-    def _judge_failure(self, machine: Machine, outcome: Failed, now: float) -> None:
-        """A pack can be done without, and may hold rows that no scan would evaluate."""
-        self.life.note(f"a task failed on {machine.name} ({outcome.kind}): {outcome.message}")
-        if self.pack_tasks.has_sent(outcome.number) or outcome.number in self.merges.sent:
-            return
-        if outcome.kind == "query":
-            raise QueryError(outcome.message)
-        if outcome.kind == "internal":
-            self._first_bug = min(self._first_bug, now)
-            if now > self._first_bug + self._tuning.bug_seconds:
-                raise Error(f"internal error on a worker: {outcome.message}")
-
     # Turns
 
     def take_stock(self) -> None:
@@ -223,12 +184,10 @@ class RunningStage:
         self.scans.hold_runs(self.accumulator.is_full(self._tuning))
         if self._waves and not self._was_complete:
             self.wanted = self._waves.review()
-        if self.finishing.needs_no_runs or len(self.accumulator.counted) == len(self.wanted):
+        if len(self.accumulator.counted) == len(self.wanted):
             self.life.move("finishing", "every chunk is counted")
             self._rounds.collector.stop()
             self._was_complete = True
-        elif self.life.is_in("finishing"):
-            self.life.move("sweeping", "some state was lost, and is scanned again")
 
     def step(self, now: float) -> float:
         """Returns when it next has something to do."""
@@ -247,12 +206,15 @@ class RunningStage:
 
     @property
     def costs_no_more(self) -> bool:
-        return self.life.is_in("finishing") and not self.accumulator.held
+        is_whole = self.life.is_in("finishing") and not self.finishing.needs_scans
+        return is_whole and not self.accumulator.held
 
     def lack_of_money(self, now: float) -> str:
         """Why the job must stop now, if the money does not cover this stage."""
-        is_ready, is_published = self._publisher.is_ready, self._rounds.is_caught_up
-        return self._allotment.excuse(now, is_ready=is_ready, is_published=is_published)
+        is_published = self._rounds.is_caught_up or self.life.is_in("finishing")
+        return self._allotment.excuse(
+            now, is_ready=self._publisher.is_ready, is_published=is_published
+        )
 
     def wind_down(self, now: float) -> bool:
         """Estimate what has been scanned since the last round, if that needs no reading.
@@ -281,7 +243,7 @@ class RunningStage:
 
     def _prune(self) -> None:
         if not self._was_complete and (chunks := self.empty & self.scans.waiting):
-            self.scans.prune(chunks)
+            self.scans.withdraw(chunks)
             self.pruned, self.wanted = self.pruned | chunks, self.wanted - chunks
 
     def _go_direct(self, now: float) -> None:
@@ -334,7 +296,7 @@ class RunningStage:
         life, tuning, rounds = self.life, self._tuning, self._rounds
         is_check_due = now >= self._checking.next
         is_unplaced = self.scans.waiting and (is_check_due or not self.status.stranded)
-        wants_placement = life.is_in("ranked") or (life.is_in("sweeping") and is_unplaced)
+        wants_placement = life.is_in("ranked") or (is_unplaced and self._is_sweeping)
         is_put_off = wants_placement and now < self._placing.next
         if life.is_in("queued") and not self._is_answer_on_its_way(now):
             life.move("sweeping", f"sweeping {len(self.scans.waiting)} chunks")
@@ -344,7 +306,7 @@ class RunningStage:
             with self._placing.spending():
                 self._place(now)
             # To place stranded chunks again and again would leave no time to accept their holders.
-            is_stranded = life.is_in("sweeping") and self.scans.waiting
+            is_stranded = self._is_sweeping and self.scans.waiting
             most = tuning.give_up if is_stranded else tuning.longest_placement_pause
             self._placing.keep_within(0.0, most)
         if is_check_due:
@@ -375,17 +337,21 @@ class RunningStage:
     def _head_start(self) -> float:
         return self._patience if self._rounds.is_pruning else self._tuning.head_start
 
+    @property
+    def _is_sweeping(self) -> bool:
+        is_mending = self.life.is_in("finishing") and self.finishing.needs_scans
+        return is_mending or self.life.is_in("sweeping")
+
     def _place(self, now: float) -> None:
-        if self.life.is_in("sweeping"):
+        if self._is_sweeping:
             self.status.stranded = self._sweep.spread(now)
         elif not self._priority_scan.push(now, is_estimated=self._rounds.is_current):
             self.life.move("queued", "its ranked chunks are used up, or out of reach")
 
     def _check_stragglers(self, now: float) -> None:
         is_reading = self._rounds.is_reading
-        self.pack_tasks.check_stragglers(now)
-        self.merges.check_stragglers(now)
-        helpers = self._allotment.sweepers(now) if self.life.is_in("sweeping") else {}
+        self.dispatcher.check(now)
+        helpers = self._allotment.sweepers(now) if self._is_sweeping else {}
         self._stragglers.check(helpers, now)
         if is_reading and not self.life.is_in("finishing"):  # the last read may have been given up
             self._estimate(now)

@@ -63,8 +63,8 @@ class Status:
             note = f"{note if chunk.holders else 'waiting for a worker'} to read {chunk.path}"
             note += f" and {len(stranded) - 1} more chunks" if len(stranded) > 1 else ""
             return note + (f" ({scans.obstacle})" if scans.obstacle else "")
-        if now > scans.setback[0] + self._tuning.failure_rest:
-            return f"trying again: {scans.setback[1]}"
+        if now > scans.failing_since + self._tuning.failure_rest:
+            return f"trying again: {scans.obstacle}"
         return ""
 
     def _describe_progress(self, now: float, long: float) -> str:

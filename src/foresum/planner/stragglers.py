@@ -1,7 +1,7 @@
 """The grants that hold a job up: their unstarted chunks are stolen, and the others duplicated.
 
-Work is stolen for machines that have run dry, from the grants that would end last. A grant that is
-silent, or has begun and is overdue, is duplicated as `speculation` allows.
+Work is stolen for machines that have run dry, from the grants that would end last. A grant that has
+begun and is overdue is duplicated as `speculation` allows.
 
 On a busy pool no machine runs dry, and a job that is not ready would wait for the longest queue.
 So its last grants are *rescued* by machines that have done their own part of it.
@@ -13,17 +13,14 @@ only stolen from it, by groups that have none.
 import heapq
 from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import replace
 from math import ceil, inf
 
-from pyroaring import AbstractBitMap, BitMap
+from pyroaring import AbstractBitMap
 
 from foresum.model.tasks import Lane
-from foresum.planner.scans import Reporting, Scans
+from foresum.planner.scans import Scans
 from foresum.scheduler.pool import NEARLY_IDLE, Group, Machine
-
-SHORTLIST = 64
-"""A check weighs at most so many grants to steal from, and machines to take a duplicate."""
+from foresum.scheduler.tasks import SHORTLIST
 
 Help = Callable[[AbstractBitMap, dict[str, Machine]], float]
 
@@ -51,25 +48,9 @@ class Stragglers:
             self._steal_from_groups(grouped, now)
         free = pool.idle(queue, now) if helpers and len(grouped) < len(self._grants) else []
         idle = {m.name: m for m in free if helpers.get(m.name) is m}
-        self._scans.drop_outrun()
-        silent: dict[Reporting, list[int]] = defaultdict(list)
         late: dict[Lane, list[int]] = defaultdict(list)
-        do_all_answer = len(pool.usable(now)) == len(pool.machines)
-        for number, grant in (self._scans.watched if do_all_answer else self._grants).items():
-            if not grant.is_trusted or isinstance(grant.machine, Group):
-                continue
-            if now > grant.machine.expected:
-                silent[grant.reporting].append(number)
-            elif now > grant.due and (grant.is_begun or grant.reporting.lane == "early"):
-                late[grant.reporting.lane].append(number)
-                self._speculation.note_late(grant.machine, now)
-        for reporting, numbers in silent.items():
-            paid = (number for number in numbers if self._duplicates.has_room(now))
-            chunks = [chunk for number in paid for chunk in self._scans.distrust(number, now)]
-            placement = self._scans.assign(
-                list(BitMap(chunks)), self._scans.machines(now), reporting.lane, now
-            )
-            self._scans.grant(placement.assignments, replace(reporting, report_every=0.0), now)
+        for attempt in self._scans.late(now):
+            late[self._grants[attempt.number].reporting.lane].append(attempt.number)
         for lane, numbers in late.items():
             able = idle
             if lane == "early":
@@ -93,12 +74,12 @@ class Stragglers:
         for number in heapq.nsmallest(SHORTLIST, quiet, key=lambda n: grants[n].heard):
             if not (spare and self._duplicates.has_room(now)):
                 return
-            grant, chunks = grants[number], grants[number].left - scans.counted
+            grant, chunks = grants[number], grants[number].left - scans.done
             work, grant.weighed_again = scans.work(chunks), now + (now - grant.heard) / 4
             overdue = now - grant.heard - self._speculation.allowance(work / grant.machine.speed)
             if not chunks or overdue * len(spare) < work / scans.effort(chunks.min()):
                 continue
-            able = scans.holders(chunks, spare) if scans.is_local else spare
+            able = scans.holders_among(chunks, spare) if scans.is_local else spare
             placement = scans.assign(list(chunks), able, "sweep", now, is_rescue=True)
             ends = list(placement.finish.values())
             if stranded := placement.stranded:
@@ -106,8 +87,7 @@ class Stragglers:
                 ends.append(work / speed if (speed := self._help_beyond(chunks, spare)) else inf)
             if max(ends) <= overdue:
                 grant.is_begun |= any(map(scans.home, chunks))  # so its blocks stay in the race
-                scans.distrust(number, now)
-                scans.grant(placement.assignments, replace(grant.reporting, report_every=0.0), now)
+                scans.duplicate(grant, placement.assignments, now)
                 spare = {n: m for n, m in spare.items() if n not in placement.assignments}
 
     def _steal_from_latest(self, idle: dict[str, Machine], now: float) -> None:
@@ -156,7 +136,7 @@ class Stragglers:
         if grant.asked or grant.is_begun or now < grant.calm_until:
             return False
         if self._scans.is_local:
-            idle = self._scans.holders(grant.left, idle)
+            idle = self._scans.holders_among(grant.left, idle)
             help_ = sum(machine.speed for machine in idle.values())
             help_ += self._help_beyond(grant.left, idle)
         wait, last = grant.machine.wait(self._dispatcher.queue("sweep"), now), grant.left.max()
@@ -196,18 +176,15 @@ class Stragglers:
             if not self._duplicates.has_room(now):
                 return
             grant = self._grants[number]
-            chunks = grant.left - self._scans.counted
-            able = self._scans.holders(chunks, machines) if self._scans.is_local else machines
+            chunks = grant.left - self._scans.done
+            able = self._scans.holders_among(chunks, machines) if self._scans.is_local else machines
             others = {name: m for name, m in able.items() if m is not grant.machine}
             horizon = self._speculation.horizon(grant.due, now)
             placement = self._scans.assign(list(chunks), others, lane, now, horizon, is_rescue=True)
             is_early = max(placement.finish.values(), default=0) > now - grant.due
             if is_early and any(map(self._scans.home, chunks)):
                 continue
-            if sum(map(len, placement.assignments.values())) == len(chunks):
-                self._scans.distrust(number, now)
-                self._scans.grant(
-                    placement.assignments, replace(grant.reporting, report_every=0.0), now
-                )
+            if placement.count == len(chunks):
+                self._scans.duplicate(grant, placement.assignments, now)
             elif self._help_beyond(chunks, machines):
-                self._scans.distrust(number, now)
+                self._scans.distrust(grant, now)

@@ -7,7 +7,7 @@ query, for a bug that every worker meets, or for state that has outgrown every d
 from collections.abc import Callable, Collection, Mapping
 from math import inf
 
-from foresum.model.errors import QueryError
+from foresum.model.errors import Error, QueryError
 from foresum.model.tasks import Failed
 from foresum.model.tuning import Tuning
 from foresum.scheduler.bars import Bars
@@ -19,6 +19,8 @@ MOST_DISKS = 16
 class Blame:
     def __init__(self, tuning: Tuning, note: Callable[[str], None]) -> None:
         self._patience, self._note = tuning.state.reduce_patience, note
+        self._bug_seconds, self._first_bug = tuning.planner.bug_seconds, inf
+        """The second is when a task first met a bug, if none has succeeded since."""
         self.bars = Bars()
         self.began = inf
         """When the job sent its first task."""
@@ -32,6 +34,18 @@ class Blame:
     def lose(self, name: str, now: float) -> None:
         if name not in self.cramped:
             self._awaited_until = now + self._patience
+
+    def note_success(self) -> None:
+        self._first_bug = inf
+
+    def judge_fault(self, outcome: Failed, now: float) -> None:
+        """Raises if the fault is the query's, or the job's tasks meet nothing but bugs."""
+        if outcome.kind == "query":
+            raise QueryError(outcome.message)
+        if outcome.kind == "internal":
+            self._first_bug = min(self._first_bug, now)
+            if now > self._first_bug + self._bug_seconds:
+                raise Error(f"internal error on a worker: {outcome.message}")
 
     def judge_disk(
         self, worker: str, outcome: Failed, able: Collection[str], outgrown: int, now: float

@@ -72,6 +72,8 @@ class Dispatcher:
         self.open: dict[int, Machine] = {}
         """The machine of each task that is still awaited."""
         self.owners: dict[int, Owner] = {}
+        self.is_behind = False
+        """Whether work was put off to keep a step short, so that the next is due at once."""
         self.blame = Blame(tuning, note)
         self.bars = self.blame.bars
 
@@ -102,8 +104,7 @@ class Dispatcher:
 
     def lose(self, machine: Machine, now: float) -> None:
         self.blame.lose(machine.name, now)
-        owners = (owner for number, owner in self.owners.items() if self.open[number] is machine)
-        for owner in dict.fromkeys(owners):
+        for owner in dict.fromkeys(self.owners.values()):
             owner.lose(machine, now)
 
     def check(self, now: float) -> None:
@@ -125,6 +126,11 @@ class Dispatcher:
         for group in [group for group, bundle in bundles.items() if len(bundle) == 1]:
             direct |= bundles.pop(group)
         return direct, cast(dict[Group, dict[str, T]], bundles)
+
+    def enlist(self, machine: Machine) -> int:
+        """Await a new task from a machine, and return its number."""
+        self.open[number := next(self._numbers)] = machine
+        return number
 
     def send(
         self, machine: Machine, lane: Lane, task: Task, now: float, peers: Iterable[str] = ()
@@ -183,14 +189,13 @@ class Dispatcher:
         self._briefed.clear()
 
     def _assign(self, machine: Machine, lane: Lane, task: Task, peers: Iterable[str]) -> Assign:
-        number, known = next(self._numbers), self.pool.machines
+        number, known = self.enlist(machine), self.pool.machines
         brief = None if machine in self._briefed else self._brief
         found = (
             (n, known[n].hello.address if n in known else self.addresses.get(n)) for n in peers
         )
         addresses = dict(sorted((name, address) for name, address in found if address is not None))
         self._briefed.add(machine)
-        self.open[number] = machine
         stretch = self.pool.stretch
         return Assign(
             self._key, number, lane, task, brief, addresses, stretch, self.is_urgent, self.need

@@ -4,6 +4,7 @@ import heapq
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 from math import inf
 from typing import Generic, TypeVar
 
@@ -21,11 +22,32 @@ class Placement(Generic[T]):
     stranded: list[T] = field(default_factory=list)
     """What none of the machines may take."""
 
+    @property
+    def count(self) -> int:
+        return sum(map(len, self.assignments.values()))
+
     def extend(self, later: "Placement[T]") -> None:
         for name, items in later.assignments.items():
             self.assignments[name] += items
         self.finish |= later.finish
         self.stranded += later.stranded
+
+
+def without(machines: dict[str, Machine], names: Iterable[str]) -> dict[str, Machine]:
+    """It may be the very same dict, so never change it."""
+    rest = machines
+    for name in names:
+        if name in rest:
+            rest = machines.copy() if rest is machines else rest
+            del rest[name]
+    return rest
+
+
+def sample(machines: dict[str, Machine], least: int, turn: int) -> dict[str, Machine]:
+    """An even share of the machines, of so many or more. Each turn has the next share."""
+    if (stride := len(machines) // least) < 2:
+        return machines
+    return dict(islice(machines.items(), turn % stride, None, stride))
 
 
 def assign(

@@ -169,6 +169,7 @@ class Pool:
         self.recruits = Recruits()
         self.duplicates = DuplicateBudget(tuning, self.machines)
         self._usable: dict[str, Machine] = {}
+        self._speed: tuple[object, float] = None, 0.0
         self._idle: dict[Queue, tuple[float, list[Machine]]] = {}
         """When to search again, and the machines that were last found idle."""
         self._usable_until = -inf
@@ -256,6 +257,12 @@ class Pool:
             expected = (machine.expected for machine in self._usable.values())
             self._usable_until = min([now + self.silence, *expected])
         return self._usable
+
+    def speed(self, now: float) -> float:
+        """Of the usable machines together, as of when those were last listed."""
+        if self._speed[0] is not (usable := self.usable(now)):
+            self._speed = usable, sum(machine.speed for machine in usable.values())
+        return self._speed[1]
 
     def _excuse_correlated_silence(self, now: float) -> None:
         """To duplicate the work of all that a full network keeps quiet would only fill it more."""

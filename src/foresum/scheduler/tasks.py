@@ -9,17 +9,22 @@ from bisect import insort
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
+from heapq import nsmallest
 from math import inf
 
 from pyroaring import AbstractBitMap, BitMap
 
-from foresum.model.errors import ChunkError, Error, QueryError
+from foresum.model.errors import ChunkError, Error
 from foresum.model.tasks import Failed, Lane, Outcome, Task
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.placement import Placement, assign
+from foresum.scheduler.placement import Placement, assign, sample, without
 from foresum.scheduler.pool import Machine
 
-FIRST_BACKOFF = 0.125
+FIRST_BACKOFF, REREAD_SECONDS = 0.125, 5.0
+"""The second is for a worker that could not read a chunk: the file may be back by then."""
+SHORTLIST = 64
+"""A check weighs at most so many attempts to help, and machines to take a duplicate."""
 UNMEASURED = 2.0
 """A long task is expected to take so many times its prediction, until half of its set are done."""
 
@@ -51,14 +56,18 @@ class Attempt:
     """It is late after this."""
     is_trusted: bool = True
     """Whether it is counted on. One that is late or silent is not, but may still win."""
+    weighed_again: float = 0.0
+    """No duplicate is looked for before this, as the last search found none."""
+    work: float = 0.0
+    """Its part of its machine's load."""
 
 
 @dataclass
 class History:
     """What has gone wrong with one split."""
 
-    tried: set[str] = field(default_factory=set)
-    """The workers that failed at it or were late with it, since it last had been round all."""
+    tried: dict[str, float] = field(default_factory=dict)
+    """The workers that have failed at it. Each may try again at its time, if no other is left."""
     failures: int = 0
     retry_at: float = 0.0
     bugs: list[float] = field(default_factory=list)
@@ -84,7 +93,7 @@ class TaskSet(ABC):
     5. **Blame.** A split that fails goes round the other workers, with growing pauses, for as long
        as it takes. A worker that cannot keep or serve data gets only what no other can do. The job
        fails, by an `Error` from `hear`, only for its query, for a chunk that no holder can read,
-       for a split that fits on no disk, or for one that keeps meeting a bug.
+       for a split that fits on no disk, or for a bug that keeps coming.
     6. **Optional work** blames nobody and fails no job. It is tried again at once, and a split that
        no worker is left to try is passed to `give_up` in place of `accept`.
 
@@ -106,6 +115,10 @@ class TaskSet(ABC):
         """The splits that may be in several attempts."""
         self._slowness: list[float] = []
         """Of each attempt that has won, its time over its prediction. They are sorted."""
+        self._distrusted: dict[int, Attempt] = {}
+        self._loads: dict[Machine, float] = defaultdict(float)
+        """The cost of each machine's attempts."""
+        self._turn = 0
 
     # Hooks
 
@@ -113,9 +126,12 @@ class TaskSet(ABC):
     def cost(self, split: int) -> float:
         """About how many seconds of a full core the split takes."""
 
-    @abstractmethod
     def task(self, splits: list[int], machine: Machine) -> Task:
-        """The message of a new attempt. It is made as it is sent, so its inputs are current."""
+        """The message of a new attempt. It is made as it is sent, so its inputs are current.
+
+        Only a subclass that starts its attempts by other means does without it.
+        """
+        raise NotImplementedError
 
     @abstractmethod
     def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
@@ -176,22 +192,48 @@ class TaskSet(ABC):
         self.waiting -= unwanted
         self._drop_needless(unwanted)
 
+    def cancel(self) -> None:
+        """Withdraw all that is not done."""
+        self.withdraw(self.wanted - self.done)
+
     def schedule(self, now: float) -> None:
-        """Send the splits that wait and can run, each to the worker that should end it soonest."""
+        """Send the splits that wait and can run, each to the worker that should end it soonest.
+
+        Long tasks go a burst at a time, each burst to a sample of a large pool, so that a call is
+        short however many there are. If any are left over, the job is given another step at once.
+        """
         if not self.waiting:
             return
-        machines, room = self.machines(now), inf
-        if machines and self.policy.depth < inf:
-            trusted = sum(attempt.is_trusted for attempt in self.attempts.values())
-            if (room := self.policy.depth * len(machines) - trusted) <= 0:
+        machines, burst, room = self.machines(now), self.dispatcher.tuning.planner.burst, inf
+        if machines and self.policy.lane == "sweep":
+            trusted = len(self.attempts) - len(self._distrusted)
+            if (room := min(burst, self.policy.depth * len(machines) - trusted)) <= 0:
                 return
         resting = BitMap(split for split, h in self._histories.items() if now < h.retry_at)
         placement = self._place(self.runnable(self.waiting - resting), machines, now, room)
-        before, self.stranded = self.waiting - self._doubled, BitMap(placement.stranded)
+        self.stranded, count = BitMap(placement.stranded), placement.count
         self._launch(placement, now)
-        self.dispatcher.pool.duplicates.earn(len(before - self.waiting), now)
+        self.dispatcher.pool.duplicates.earn(count, now)
+        self.dispatcher.is_behind |= count == room == burst
         if self._is_optional and self.stranded:
-            self._give_up(self.stranded.difference(*(a.left for a in self.attempts.values())), now)
+            self._give_up(
+                self.stranded.difference(*(a.left for a in self._distrusted.values())), now
+            )
+
+    def late(self, now: float) -> list[Attempt]:
+        """The trusted attempts that are overdue. Their workers are marked as late."""
+        late = [a for a in self.attempts.values() if a.is_trusted and now > self._due(a)]
+        for attempt in late:
+            self.dispatcher.speculation.note_late(attempt.machine, now)
+        return late
+
+    def distrust(self, attempt: Attempt, now: float) -> None:
+        """Stop counting on an attempt, so that its splits wait for a duplicate."""
+        attempt.is_trusted, self._distrusted[attempt.number] = False, attempt
+        splits = attempt.left - self.done
+        self.dispatcher.pool.duplicates.spend(len(splits))
+        self._requeue(splits)
+        self._doubled |= splits
 
     # For the dispatcher
 
@@ -201,14 +243,14 @@ class TaskSet(ABC):
         if isinstance(outcome, Failed):
             self._strike(attempt, splits)
             self._fail(attempt.machine.name, (splits & self.wanted) - self.done, outcome, now)
-        elif splits and splits <= self.wanted and not splits.intersect(self.done):
-            self.done |= splits
+        elif splits and splits <= self.wanted and self._claim(splits, outcome):
             self.waiting -= splits
             self._strike(attempt, splits)
             self._drop_needless(splits & self._doubled)
-            if self.policy.lane == "sweep" and attempt.predicted and not attempt.left:
-                insort(self._slowness, (now - attempt.began) / attempt.predicted)
+            self._learn(attempt, splits, outcome, now)
             self.setback = ""
+            if not self._is_optional:
+                self.dispatcher.blame.note_success()
             self.accept(splits, outcome, attempt.machine.name, now)
         else:
             self._strike(attempt, splits)
@@ -221,20 +263,8 @@ class TaskSet(ABC):
 
     def check(self, now: float) -> None:
         """Look for attempts that are silent or late."""
-        late = []
-        for attempt in list(self.attempts.values()):
-            if not attempt.machine.is_silent(now):
-                if not attempt.is_trusted and attempt.left <= self.waiting:  # it has no duplicate
-                    self.waiting -= attempt.left
-                    attempt.is_trusted = True
-                if attempt.is_trusted and now > self._due(attempt):
-                    self.dispatcher.speculation.note_late(attempt.machine, now)
-                    late.append(attempt)
-            elif self._is_optional:
-                self._write_off(attempt)
-            elif attempt.is_trusted:
-                self._distrust(attempt, now)
-        if late:
+        self._heed_silence(now)
+        if late := [attempt for attempt in self.late(now) if now >= attempt.weighed_again]:
             self._speculate(late, now)
         self._retry(now)
 
@@ -243,82 +273,84 @@ class TaskSet(ABC):
     def _wait(self, machine: Machine, now: float) -> float:
         if self.policy.lane == "early":
             return machine.read_wait(now)
-        return self.dispatcher.wait(machine, "sweep", now)
+        own = self._loads.get(machine, 0.0) / self.speed(machine)
+        return max(self.dispatcher.wait(machine, "sweep", now), own)
 
     def _shunned(self, now: float) -> set[str]:
         """The workers that get only what no other can do."""
-        late = {a.machine.name for a in self.attempts.values() if not a.is_trusted}
+        late = {a.machine.name for a in self._distrusted.values()}
         return late | self.dispatcher.bars.at(now)
 
     def _place(
         self, splits: Iterable[int], machines: dict[str, Machine], now: float, room: float = inf
     ) -> Placement[int]:
         """The splits that only some workers may take are placed first. `room` is the most."""
-        sound = machines
-        if shunned := self._shunned(now):
-            sound = {name: m for name, m in machines.items() if name not in shunned} or machines
+        sound = without(machines, self._shunned(now)) or machines
         choosy: dict[int, list[str]] = {}
-        free, stranded = [], []
+        free, stranded, avoided = [], [], set[str]()
         for split in splits:
-            if (takers := self._takers(split, machines, sound)) is None:
+            tried = self._passed_over(split)
+            if len(tried) >= self.policy.tries:
+                stranded.append(split)
+            elif names := [n for n in self.preferred(split) if n in sound and n not in tried]:
+                choosy[split] = names
+            elif not self.holders(split) and 2 * len(avoided | tried) < len(sound):
                 free.append(split)
-            elif takers:
-                choosy[split] = takers
+                avoided |= tried
+            elif names := self._takers(split, machines, now):
+                choosy[split] = [name for name in names if name in sound] or names
             else:
                 stranded.append(split)
             if len(free) + len(choosy) >= room:
                 break
-        loads: dict[Machine, float] = defaultdict(float)
-        for attempt in self.attempts.values() if self.policy.lane == "sweep" else ():
-            loads[attempt.machine] += sum(map(self.cost, attempt.left))
 
         def wait(machine: Machine) -> float:
-            own = loads.get(machine, 0.0) / self.speed(machine)
-            return finish.get(machine.name) or max(self._wait(machine, now), own)
+            return result.finish.get(machine.name) or self._wait(machine, now)
 
-        finish: dict[str, float] = {}
-        cost, setup = self.cost, self.policy.setup
-        first = assign(
-            choosy, cost, machines, wait, choosy.__getitem__, setup=setup, speed=self.speed
-        )
-        finish = first.finish
-        first.extend(assign(free, cost, sound, wait, setup=setup, speed=self.speed))
-        first.stranded += stranded
-        return first
+        result = Placement(stranded=stranded)
+        place = partial(assign, setup=self.policy.setup, speed=self.speed)
+        result.extend(place(choosy, self.cost, machines, wait, choosy.__getitem__))
+        if free:
+            self._turn += 1
+            among = sample(without(sound, avoided), max(len(free), SHORTLIST) * 4, self._turn)
+            result.extend(place(free, self.cost, among, wait))
+        return result
 
-    def _takers(
-        self, split: int, machines: dict[str, Machine], sound: dict[str, Machine]
-    ) -> list[str] | None:
-        """The likeliest workers for a split. None stands for all the `sound`."""
-        tried = self._histories[split].tried if split in self._histories else set()
-        if len(tried) >= self.policy.tries:
-            return []
-        if names := [n for n in self.preferred(split) if n in sound and n not in tried]:
-            return names
-        holders = self.holders(split)
-        if not (holders or tried or split in self._doubled):
-            return None
-        rivals = self.attempts.values() if split in self._doubled else ()
-        busy = {attempt.machine.name for attempt in rivals if split in attempt.left}
-        able = [name for name in holders or machines if name in machines and name not in busy]
-        if able and tried.issuperset(able) and not self._is_optional:
-            tried.clear()
-        fresh = [name for name in able if name not in tried]
-        return [name for name in fresh if name in sound] or fresh
+    def _passed_over(self, split: int) -> set[str]:
+        """The workers that have failed at a split, or are at it now."""
+        tried = self._histories[split].tried if split in self._histories else ()
+        return self._busy_with(split).union(tried)
+
+    def _busy_with(self, split: int) -> set[str]:
+        rivals = (a.machine.name for a in self._distrusted.values() if split in a.left)
+        return {self._worker(name, split) for name in rivals}
+
+    def _takers(self, split: int, machines: Collection[str], now: float) -> list[str]:
+        """The workers that may take a split now. Once all have failed at it, they take turns."""
+        busy = self._busy_with(split)
+        able = [n for n in self.holders(split) or machines if n in machines and n not in busy]
+        tried = self._histories[split].tried if split in self._histories else {}
+        if fresh := [name for name in able if name not in tried]:
+            return fresh
+        return [name for name in nsmallest(1, able, key=tried.__getitem__) if now >= tried[name]]
 
     def _launch(self, placement: Placement[int], now: float) -> None:
-        dispatcher, lane = self.dispatcher, self.policy.lane
+        dispatcher = self.dispatcher
         for name, own in placement.assignments.items():
             machine, finish = dispatcher.machines[name], placement.finish[name]
-            if lane == "early":
+            due = now + dispatcher.speculation.allowance(finish)
+            if self.policy.lane == "early":
                 machine.book_read(finish, now)
-            else:
-                machine.book(dispatcher.queue(lane), sum(map(self.cost, own)) / machine.speed, now)
             for splits in [own] if self.policy.is_batched else ([split] for split in own):
-                task, peers = self.task(splits, machine), self._peers(splits)
-                number = dispatcher.send(machine, lane, task, now, peers)
-                due = now + dispatcher.speculation.allowance(finish)
-                self._open(Attempt(number, machine, BitMap(splits), now, finish, due))
+                work = sum(map(self.cost, splits))
+                if self.policy.lane == "sweep":
+                    machine.book(dispatcher.queue("sweep"), work / machine.speed, now)
+                number = self._send(splits, machine, now)
+                self._open(Attempt(number, machine, BitMap(splits), now, finish, due, work=work))
+
+    def _send(self, splits: list[int], machine: Machine, now: float) -> int:
+        task, peers = self.task(splits, machine), self._peers(splits)
+        return self.dispatcher.send(machine, self.policy.lane, task, now, peers)
 
     def _peers(self, splits: Iterable[int]) -> set[str]:
         return set().union(*(self.inputs(split).values() for split in splits))
@@ -326,6 +358,7 @@ class TaskSet(ABC):
     def _open(self, attempt: Attempt) -> None:
         self.attempts[attempt.number] = attempt
         self.dispatcher.owners[attempt.number] = self
+        self._loads[attempt.machine] += attempt.work
         self.waiting -= attempt.left
 
     def _retry(self, now: float) -> None:
@@ -333,6 +366,24 @@ class TaskSet(ABC):
             self.schedule(now)
 
     # Lateness
+
+    def _silent(self, now: float) -> list[Attempt]:
+        return [attempt for attempt in self.attempts.values() if now > attempt.machine.expected]
+
+    def _heed_silence(self, now: float) -> list[Attempt]:
+        """Returns the attempts that it has distrusted."""
+        for attempt in list(self._distrusted.values()):
+            if attempt.left <= self.waiting and not attempt.machine.is_silent(now):
+                self.waiting -= attempt.left  # it has no duplicate, so it is counted on again
+                self._distrusted.pop(attempt.number).is_trusted = True
+        distrusted = []
+        for attempt in self._silent(now):
+            if self._is_optional:
+                self._write_off(attempt)
+            elif attempt.is_trusted and self.dispatcher.pool.duplicates.has_room(now):
+                self.distrust(attempt, now)
+                distrusted.append(attempt)
+        return distrusted
 
     def _due(self, attempt: Attempt) -> float:
         """A long task's cost is only a guess, so it is judged by the others of its set."""
@@ -342,38 +393,33 @@ class TaskSet(ABC):
         slowness = ratios[len(ratios) // 2] if len(ratios) >= len(self.attempts) else UNMEASURED
         return attempt.began + self.dispatcher.speculation.allowance(slowness * attempt.predicted)
 
+    def _learn(self, attempt: Attempt, splits: BitMap, outcome: Outcome, now: float) -> None:
+        if attempt.predicted:
+            insort(self._slowness, (now - attempt.began) / attempt.predicted)
+
     def _speculate(self, late: list[Attempt], now: float) -> None:
         """Only a worker that has done its own long tasks takes the duplicate of one."""
         speculation, budget = self.dispatcher.speculation, self.dispatcher.pool.duplicates
         helpers, is_long = speculation.helpers(self.machines(now), now), self.policy.lane == "sweep"
         for attempt in self.attempts.values() if is_long else ():
             helpers.pop(attempt.machine.name, None)
-        for due, attempt in sorted(((self._due(a), a) for a in late), key=lambda pair: pair[0]):
+        for attempt in nsmallest(SHORTLIST, late, key=self._due):
             if not (helpers and budget.has_room(now)):
                 return
-            known = (self._histories[split] for split in attempt.left if split in self._histories)
-            splits = list(self.runnable(attempt.left))
+            due, splits = self._due(attempt), list(self.runnable(attempt.left))
+            known = (self._histories[split] for split in splits if split in self._histories)
             if len(splits) < len(attempt.left) or any(now < each.retry_at for each in known):
                 continue
-            placement = self._place(splits, helpers, now)
-            if placement.stranded:
-                continue
-            if max(placement.finish.values()) > speculation.horizon(due, now):
-                if self.holders(splits[0]):
-                    continue
-                return  # the others have the same helpers, and are less late
-            budget.spend(len(splits))
-            self._distrust(attempt, now)
-            self._launch(placement, now)
-            for name in placement.assignments if is_long else ():
-                del helpers[name]
-
-    def _distrust(self, attempt: Attempt, now: float) -> None:
-        """Stop counting on an attempt, so that its splits wait."""
-        attempt.is_trusted = False
-        self._doubled |= attempt.left
-        self._note_tried(attempt)
-        self._requeue(attempt.left)
+            pause = min((now - due) / 2, self.dispatcher.tuning.planner.longest_pause)
+            attempt.weighed_again, self._distrusted[attempt.number] = now + pause, attempt
+            placement = self._place(splits, helpers, now)  # as if it were distrusted
+            del self._distrusted[attempt.number]
+            horizon = speculation.horizon(due, now)
+            if not placement.stranded and max(placement.finish.values()) < horizon:
+                self.distrust(attempt, now)
+                self._launch(placement, now)
+                for name in placement.assignments if is_long else ():
+                    del helpers[name]
 
     # Ends
 
@@ -381,38 +427,49 @@ class TaskSet(ABC):
         """The splits that an outcome ends."""
         return BitMap(attempt.left)
 
+    def _claim(self, splits: BitMap, outcome: Outcome) -> bool:
+        """Count the splits as done, unless any is already."""
+        if splits.intersect(self.done):
+            return False
+        self.done |= splits
+        return True
+
     def _strike(self, attempt: Attempt, splits: AbstractBitMap) -> None:
         attempt.left -= splits
         if not attempt.left:
-            del self.attempts[attempt.number]
+            self._close(attempt)
             self.dispatcher.close(attempt.number)
         self._requeue(splits)
 
     def _abandon(self, attempt: Attempt) -> None:
-        del self.attempts[attempt.number]
+        self._close(attempt)
         self.dispatcher.abandon(attempt.number, len(attempt.left))
         self._requeue(attempt.left)
 
-    def _write_off(self, attempt: Attempt) -> None:
-        self._note_tried(attempt)
-        self._abandon(attempt)
+    def _close(self, attempt: Attempt) -> None:
+        del self.attempts[attempt.number]
+        self._distrusted.pop(attempt.number, None)
+        self._loads[attempt.machine] -= attempt.work
 
-    def _note_tried(self, attempt: Attempt) -> None:
+    def _write_off(self, attempt: Attempt) -> None:
+        """Its worker has left, or is not worth waiting for."""
         for split in attempt.left if self._is_optional else ():
-            self._histories[split].tried.add(self._worker(attempt.machine.name, split))
+            self._histories[split].tried[self._worker(attempt.machine.name, split)] = inf
+        self._abandon(attempt)
 
     def _worker(self, machine: str, split: int) -> str:
         """The worker that did a split for a machine, which may be a group."""
         return machine
 
     def _drop_needless(self, splits: AbstractBitMap) -> None:
-        """Recall the attempts that have any of these, as their outputs can no longer be taken."""
-        for attempt in (
-            [a for a in self.attempts.values() if a.left.intersect(splits)] if splits else ()
-        ):
-            self._abandon(attempt)
-            for split in filter(self._histories.__contains__, attempt.left):  # it may try again
-                self._histories[split].tried.discard(self._worker(attempt.machine.name, split))
+        """These splits are done or unwanted, which may leave some attempts with nothing to give."""
+        for attempt in list(self.attempts.values()) if splits else ():
+            if attempt.left.intersect(splits) and not self._is_of_use(attempt):
+                self._abandon(attempt)
+
+    def _is_of_use(self, attempt: Attempt) -> bool:
+        """Whether an output of the attempt could still be accepted."""
+        return attempt.left <= self.wanted and not attempt.left.intersect(self.done)
 
     def _requeue(self, splits: AbstractBitMap) -> None:
         missing = (self.wanted & splits) - self.done
@@ -433,16 +490,16 @@ class TaskSet(ABC):
         """An input that is already being made again is no news, and is nobody's failure."""
         inputs = {id: name for split in splits for id, name in self.inputs(split).items()}
         lost = inputs.keys() & outcome.missing
-        if not self._is_optional and outcome.missing and not lost:
-            return
-        for split in splits:
-            self._histories[split].tried.add(self._worker(worker, split))
-            if not self._is_optional:
+        if self._is_optional:
+            for split in splits:
+                self._histories[split].tried[self._worker(worker, split)] = inf
+            if outcome.kind == "query":  # it would fail anywhere
+                self._give_up(splits, now)
+        elif lost or not outcome.missing:
+            self.dispatcher.blame.judge_fault(outcome, now)
+            for split in splits:
                 self._judge(worker, split, outcome, now)
-        if not self._is_optional:
             lost = self.dispatcher.blame.judge_fetch(worker, inputs, outcome, now)
-        elif outcome.kind == "query":  # it would fail anywhere
-            self._give_up(splits, now)
         if lost:
             self.lose_inputs(lost, outcome, now)
 
@@ -451,11 +508,12 @@ class TaskSet(ABC):
         dispatcher, history, holders = self.dispatcher, self._histories[split], self.holders(split)
         tuning, able = dispatcher.tuning.state, holders or dispatcher.machines
         self.setback, history.failures = f"{outcome.message}, on {worker}", history.failures + 1
-        pause = FIRST_BACKOFF * 2 ** min(history.failures, 16)
-        history.retry_at = now + min(pause, tuning.reduce_patience / 8)
+        if outcome.kind == "chunk":
+            history.tried[worker] = now + REREAD_SECONDS
+        else:
+            pause = min(FIRST_BACKOFF * 2 ** min(history.failures, 16), tuning.reduce_patience / 8)
+            history.tried[worker] = history.retry_at = now + pause
         (failed := history.workers[outcome.kind]).add(worker)
-        if outcome.kind == "query":
-            raise QueryError(outcome.message)
         if outcome.kind == "disk":
             dispatcher.blame.judge_disk(worker, outcome, able, len(failed), now)
         elif outcome.kind == "chunk":

@@ -3,7 +3,8 @@
 import runpy
 from pathlib import Path
 
+from foresum.planner.scans import Scans
 from foresum.planner.stragglers import Stragglers
 
 runpy.run_path(str(Path(__file__).parents[2] / "tables/hasty/sitecustomize.py"))
-Stragglers.check = lambda *_: None
+Scans.check = Stragglers.check = lambda *_: None

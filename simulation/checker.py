@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import cast
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from foresum.coordinator.jobs import rules
@@ -141,6 +142,10 @@ class Checker:
         history, request = self.jobs[id], self.jobs[id].job.request
         old, history.progress = history.progress, new
         if old is not None:
+            require((old.cost or 0) <= (new.cost or 0), "the cost of {} fell", id)
+            if old.state != "running" and replace(new, cost=old.cost, bills=old.bills) == old:
+                require(new.bills != old.bills, "{} was rewritten after it ended", id)
+                return
             require(old.state == "running", "{} changed after it ended", id)
             require(old.version <= new.version and old.epoch <= new.epoch, "{} went back", id)
             if new.epoch > old.epoch:

@@ -8,7 +8,6 @@ as durable once it is put.
 import asyncio
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from contextlib import suppress
-from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, cast
 
@@ -32,7 +31,6 @@ from simulation.world import World
 
 LEDGER = "ledger"
 RECONNECT = 0.25
-_epoch = ContextVar[int]("epoch")
 
 
 class Quorum:
@@ -121,11 +119,13 @@ class Way:
 class Manifests:
     def __init__(self, quorum: Quorum, store: JobStore) -> None:
         self._quorum, self._store, self._world = quorum, store, quorum.world
+        self.orders: dict[int, control.Publish] = {}
+        """What planners have sent, by the identity of its answer."""
 
     async def put(self, manifest: Manifest) -> tuple[str, bytes]:
         await asyncio.sleep(3 * self._world.latency())
         blob = f"blob-{next(self._world.numbers)}"
-        self._quorum.blobs[blob] = control.Publish(_epoch.get(), manifest)
+        self._quorum.blobs[blob] = control.Publish(self.orders[id(manifest.answer)].epoch, manifest)
         return blob, b""
 
     async def get(self, job: str, version: int) -> Manifest:
@@ -176,7 +176,7 @@ class Coordinator(Process):
         self._workers, self._planners = Workers(), Planners(config, me, Path())
         self._store = store = JobStore(Mirror(way))
         self._detector = FailureDetector(config, me, way, store.mirror, self._workers)
-        manifests = cast(Any, Manifests(self._quorum, store))
+        manifests = self._manifests = cast(Any, Manifests(self._quorum, store))
         self._ownership = Ownership(config, me, store, manifests, self._planners, self._detector)
         store.listeners.append(self._offer)
         self.create_task(self._run())
@@ -187,6 +187,7 @@ class Coordinator(Process):
             control.Attach: lambda link, attach: self._planners.attach(link, attach.number),
             control.Publish: self._publish,
             control.Conclude: lambda _, order: self._ownership.conclude(order),
+            control.Bill: lambda _, bill: self._ownership.bill(bill),
         }
         await listen(self._me.address, handlers, None)
         for part in (self._planners, self._workers, self._store.mirror):
@@ -201,7 +202,7 @@ class Coordinator(Process):
         return control.Planners(list(map(self._me.planner_address, range(self._config.planners))))
 
     async def _publish(self, _: Link, order: control.Publish) -> None:
-        _epoch.set(order.epoch)
+        self._manifests.orders[id(order.manifest.answer)] = order
         await self._ownership.publish(order)
 
     def _offer(self, id: str) -> None:

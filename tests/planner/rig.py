@@ -27,6 +27,7 @@ class Rig:
         self.sent: list[tuple[str, object]] = []
         self.computations: list[Computation] = []
         self.told: list[Publish | Conclude] = []
+        self.bills = []
         self.planner = Planner(self, lambda: self.now, Tuning(), Limits())
         for name, kind in workers.items():
             self.planner.join(Hello(name, name, CLASSES[kind]))
@@ -39,6 +40,9 @@ class Rig:
 
     def to_executor(self, computation) -> None:
         self.computations.append(computation)
+
+    def bill(self, bill) -> None:
+        self.bills.append(bill)
 
     def withdraw(self, job) -> None:
         self.computations.clear()

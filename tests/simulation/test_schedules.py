@@ -94,8 +94,8 @@ print([zlib.crc32(str(play(seed, traced=True).trace).encode()) for seed in range
 @pytest.mark.parametrize("seconds", [600, 86_400])
 def test_a_job_that_a_clock_makes_seem_old_still_ends(monkeypatch, seconds):
     def aged(job, *rest):
-        *rest, age = rest
-        return Inputs(job, *rest, age if job.request.deadline else age + seconds)
+        *rest, age, spent = rest
+        return Inputs(job, *rest, age if job.request.deadline else age + seconds, spent)
 
     monkeypatch.setattr("foresum.coordinator.planners.process.Inputs", aged)
     outcomes = [play(seed) for seed in COUNTING_SEEDS[:100]]

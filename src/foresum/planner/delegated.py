@@ -45,7 +45,7 @@ class Site:
     dispatcher: Dispatcher
     clock: Callable[[], float]
     report: Callable[[Callable[..., GroupOutcome]], None]
-    """Takes an outcome that lacks only its job and its cost."""
+    """Takes an outcome that lacks only its job."""
     is_large: bool = False
     """Whether the job's runs have proved too large to merge here."""
 

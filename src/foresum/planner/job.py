@@ -17,6 +17,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.control import Conclude, Loss
 from foresum.model.snapshot import Answer, Manifest, Run
 from foresum.model.tasks import Brief, Outcome
+from foresum.planner.billing import Account
 from foresum.planner.budget import Budget
 from foresum.planner.computations import Prepared
 from foresum.planner.compute import Compute
@@ -39,7 +40,9 @@ class RunningJob(ABC):
         self.inputs, self._shared, self._tuning = inputs, shared, shared.tuning.planner
         self.compute = Compute(inputs, time_zone, shared.outlet, shared.clock)
         self.publisher = Publisher(shared.outlet, inputs.epoch, last, self._tuning)
-        self.budget = Budget(job.request, shared.clock() - inputs.age, last.cost if last else 0.0)
+        spent = max(inputs.spent, last.cost if last else 0.0)
+        self.budget = Budget(job.request, shared.clock() - inputs.age, spent)
+        self.account = Account(shared, job.id, inputs.epoch)
         self.wake = 0.0
         """When `step` next has something to do. Never, once the job is over."""
         self.stepped = shared.clock()
@@ -52,8 +55,11 @@ class RunningJob(ABC):
 
     def hear(self, machine: Machine, outcome: Outcome) -> None:
         self.wake = 0.0
-        self.budget.spent += machine.cost_of(outcome)
         self.dispatcher.hear(machine, outcome, self._shared.clock())
+
+    def charge(self, cost: float) -> None:
+        self.budget.spent += cost
+        self.account.spent += cost
 
     def on_message(self, message: str) -> None:
         self._shared.outlet.to_coordinator(
@@ -64,6 +70,7 @@ class RunningJob(ABC):
         self, state: Literal["stopped", "failed"], message: str, loss: Loss | None = None
     ) -> None:
         self.release(f"{state}: {message}")
+        self.account.settle()
         self.publisher.end(Conclude(self.inputs.job.id, self.inputs.epoch, state, message, loss))
 
     def release(self, why: str) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Protocol
 
-from foresum.model.control import Conclude, Publish
+from foresum.model.control import Bill, Conclude, Publish
 from foresum.scheduler.dispatch import WorkerOrder as WorkerOrder
 from foresum.scheduler.dispatch import WorkerOutlet
 
@@ -34,6 +34,9 @@ class SnapshotOutlet(Protocol):
 class Outlet(WorkerOutlet, SnapshotOutlet, Protocol):
     def to_executor(self, computation: Computation) -> None:
         """It is answered by `Planner.computed`, unless it is withdrawn."""
+
+    def bill(self, bill: Bill) -> None:
+        """It reaches the coordinator before any later `Conclude`."""
 
     def withdraw(self, job: str) -> None:
         """Drop the computations of a job, running or not."""

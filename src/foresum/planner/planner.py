@@ -11,16 +11,17 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from math import inf
 
-from cachetools import TTLCache
+from cachetools import LRUCache, TTLCache
 
 from foresum.model.config import Limits
 from foresum.model.control import Loss, Story
 from foresum.model.errors import ChunkError, Error, NotFound
 from foresum.model.groups import GroupReport
 from foresum.model.machine import Hello
-from foresum.model.tasks import Brief, Outcome, Report
+from foresum.model.tasks import Brief, Report
 from foresum.model.tuning import Tuning
 from foresum.planner.affinity import Affinity
+from foresum.planner.billing import Account, payer_of
 from foresum.planner.computations import Prepared, Quick
 from foresum.planner.context import Shared
 from foresum.planner.groups import Groups
@@ -32,7 +33,7 @@ from foresum.planner.sweep import quick_bulk
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.pool import Machine, Pool
 
-ENDED_KEPT = 128
+ENDED_KEPT, ACCOUNTS_KEPT = 128, 8192
 PASSED_SECONDS = 60.0
 log = logging.getLogger(__name__)
 
@@ -55,6 +56,10 @@ class Planner:
         self._shared = Shared(
             tuning, limits, self.pool, Affinity(), outlet, clock, lambda: len(self.jobs)
         )
+        self._accounts = LRUCache[tuple[str, int], Account](ACCOUNTS_KEPT)
+        """Of the jobs that were cut up, by id and epoch."""
+        self._closing: dict[str, tuple[float, Account]] = {}
+        """For each job that was cut short: when its workers will have reported all that it cost."""
         self._ended: OrderedDict[str, Record] = OrderedDict()
         self._served: dict[str, float] = {}
         """When each analyst last had a turn."""
@@ -67,7 +72,9 @@ class Planner:
     def start(self, inputs: Inputs, prepared: Prepared) -> None:
         """`prepared` is what `prepare` gave for the job, in an executor."""
         if inputs.key not in self.jobs:
-            self.jobs[inputs.key] = AggregateJob(self._shared, inputs, prepared)
+            job = self.jobs[inputs.key] = AggregateJob(self._shared, inputs, prepared)
+            if (payer := payer_of(inputs.job.id)) != inputs.job.id:
+                job.account = self._accounts.setdefault((payer, inputs.epoch), job.account)
 
     def host(self, inputs: Inputs, brief: Brief | None, make: Callable[[Host], Execution]) -> None:
         """Start a job that brings its own task sets. Each worker gets `brief` with its first."""
@@ -78,11 +85,19 @@ class Planner:
         """Drop a job that was cancelled or fenced."""
         if running := self.jobs.get(f"{job}/{epoch}"):
             running.release("it was cancelled, or has another owner")
+            running.account.settle()
             self._retire(running)
+
+    def settle(self, job: str, epoch: int) -> None:
+        """Bill for the stages of a job that was cut up, which is about to be concluded."""
+        if account := self._accounts.get((job, epoch)):
+            account.settle()
 
     def acknowledge(self, job: str, epoch: int) -> None:
         if running := self.jobs.get(f"{job}/{epoch}"):
             running.publisher.acknowledge()
+            if payer_of(job) == job:
+                running.account.recorded_at = self._shared.clock()
             if running.life.is_in("queued"):
                 running.wake = 0.0
 
@@ -112,13 +127,13 @@ class Planner:
             self._lose([machine, *self._groups.leave(name)])
 
     def hear(self, name: str, report: Report) -> None:
-        self._hand_out(self.pool.machines[name], report.outcomes)
+        self._hand_out(self.pool.machines[name], report)
         self.pool.hear(name, report, self._shared.clock())
 
     def hear_group(self, report: GroupReport) -> None:
         if group := self.pool.groups.get(report.group):
             self._groups.take_loads(report, self._shared.clock())
-            self._hand_out(group, report.outcomes)
+            self._hand_out(group, report)
             self._groups.take_beat(group, self._shared.clock())
 
     def story(self, job_id: str) -> Story:
@@ -143,12 +158,17 @@ class Planner:
                 job.step()
             if job.dispatcher.is_behind and _is_working(job):
                 job.wake = 0.0
+            if _is_working(job) and job.publisher.is_idle():
+                job.account.settle_if_due(began)
             if clock() - began > self._tuning.step:
                 break
         for job in [job for job in self.jobs.values() if job.wake == inf]:
             if job.life.is_in("over") and job.publisher.is_idle():
                 self._retire(job)
-        return min([self._groups.due, *(job.wake for job in self.jobs.values())])
+        for key in [key for key, (due, _) in self._closing.items() if due <= began]:
+            self._closing.pop(key)[1].settle()
+        closings = (due for due, _ in self._closing.values())
+        return min([self._groups.due, *closings, *(job.wake for job in self.jobs.values())])
 
     def _lose(self, machines: Sequence[Machine]) -> None:
         for machine in machines:
@@ -156,8 +176,13 @@ class Planner:
                 with self._turn(job):
                     job.lose(machine)
 
-    def _hand_out(self, machine: Machine, outcomes: Sequence[Outcome]) -> None:
-        for outcome in outcomes:
+    def _hand_out(self, machine: Machine, report: Report | GroupReport) -> None:
+        for key, cost in report.spent.items():
+            if job := self.jobs.get(key):
+                job.charge(cost)
+            elif key in self._closing:
+                self._closing[key][1].spent += cost
+        for outcome in report.outcomes:
             if (job := self.jobs.get(outcome.job)) and _is_working(job):
                 with self._turn(job):
                     job.hear(machine, outcome)
@@ -168,6 +193,8 @@ class Planner:
 
     def _retire(self, job: RunningJob) -> None:
         del self.jobs[job.inputs.key]
+        if not job.publisher.is_exact:
+            self._closing[job.inputs.key] = self._shared.clock() + self.pool.silence, job.account
         self._served.pop(job.inputs.job.user, None)
         self._ended[job.inputs.job.id] = Record.of(job)
         if len(self._ended) > ENDED_KEPT:

@@ -29,7 +29,7 @@ class Publisher:
         """Every later snapshot has scanned at least these."""
         self.is_ready = bool(last and last.answer.ready)
         self.is_enough = bool(last and last.is_enough)
-        self.is_blank = last is None
+        self.is_blank, self.is_exact = last is None, False
         self.due = 0.0
         """The age of the job at which an ordinary snapshot is next worth publishing."""
 
@@ -45,7 +45,7 @@ class Publisher:
             self._withheld = manifest
             return
         self.floor, self.is_ready, self.is_blank = manifest.scanned, ready, False
-        self.is_enough, tuning = manifest.is_enough, self._tuning
+        self.is_enough, self.is_exact, tuning = manifest.is_enough, manifest.exact, self._tuning
         gap = max(tuning.least_snapshot_gap, tuning.snapshot_gap * manifest.elapsed)
         self.due = manifest.elapsed + min(gap, tuning.longest_snapshot_gap)
         self._next, self._withheld = manifest, None

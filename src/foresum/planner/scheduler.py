@@ -16,7 +16,14 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.groups import KNOWN_TABLES, Delegation, GroupLoad, GroupOutcome, MemberLoad
+from foresum.model.groups import (
+    KNOWN_TABLES,
+    Delegation,
+    GroupLoad,
+    GroupOutcome,
+    GroupReport,
+    MemberLoad,
+)
 from foresum.model.machine import Hello
 from foresum.model.table import Chunk
 from foresum.model.tasks import Assign, Brief, Outcome, Recall, Released, Report, Scan, Urgency
@@ -45,13 +52,11 @@ class GroupJob:
         self.site = Site(self.dispatcher, scheduler.clock, self._report)
         self.tasks: dict[int, DelegatedScan | DelegatedRead] = {}
         """By the planner's number."""
-        self._unbilled = 0.0
         self._checking = Pace(scheduler, 1.0)
         self.wake = 0.0
 
     def hear(self, machine: Machine, outcome: Outcome, now: float) -> None:
         self.wake = 0.0
-        self._unbilled += machine.cost_of(outcome)
         self.dispatcher.hear(machine, outcome, now)
 
     def lose(self, machine: Machine, now: float) -> None:
@@ -70,8 +75,7 @@ class GroupJob:
         self.wake = min([self._checking.next, *wakes]) if self.tasks else inf
 
     def _report(self, outcome: Callable[..., GroupOutcome]) -> None:
-        cost, self._unbilled = self._unbilled, 0.0
-        self._scheduler.outlet.to_planner(outcome(job=self._name, cost=cost))
+        self._scheduler.outlet.to_planner(outcome(job=self._name))
 
 
 class Scheduler:
@@ -83,6 +87,7 @@ class Scheduler:
         self._told: dict[str, tuple[float, float, float]] = {}
         """By member that answers: when the planner was last told that its queues will be empty."""
         self._revision = 0
+        self._spent: dict[str, float] = {}
 
     def crowd(self) -> int:
         return len(self.jobs)
@@ -116,6 +121,8 @@ class Scheduler:
         if hello.name not in self.pool.machines:
             self.pool.join(hello, now)
         machine = self.pool.machines[hello.name]
+        for name, cost in report.spent.items():
+            self._spent[name] = self._spent.get(name, 0.0) + cost
         for outcome in report.outcomes:
             if job := self.jobs.get(outcome.job):
                 job.hear(machine, outcome, now)
@@ -126,8 +133,12 @@ class Scheduler:
             for job in self.jobs.values():
                 job.lose(machine, self.clock())
 
-    def loads(self) -> GroupLoad:
-        """For the next report, which must be sent."""
+    def report(self, group: int, outcomes: list[GroupOutcome]) -> GroupReport:
+        """The next one, which must be sent."""
+        spent, self._spent = self._spent, {}
+        return GroupReport(group, outcomes, self._loads(), spent)
+
+    def _loads(self) -> GroupLoad:
         now, surprises = self.clock(), []
         usable, told, self._told = self.pool.usable(now), self._told, {}
         speed = early = sweep = urgent = 0.0

@@ -16,7 +16,7 @@ from pyroaring import BitMap
 
 from foresum.model.groups import KNOWN_TABLES, MemberLoad
 from foresum.model.machine import Hello
-from foresum.model.tasks import Outcome, Report
+from foresum.model.tasks import Report
 from foresum.model.tuning import PlannerTuning
 from foresum.scheduler.recruits import Recruits
 
@@ -97,10 +97,6 @@ class Machine:
     def keeps(self, worker: str) -> bool:
         """Whether the runs held on that worker are lost with this machine."""
         return worker == self.name
-
-    def cost_of(self, outcome: Outcome) -> float:
-        own = outcome.seconds * self.hello.machine.price / 3600
-        return own if outcome.cost is None else outcome.cost
 
     def take_load(self, load: Report | MemberLoad, now: float) -> None:
         self.early_free = now + load.early_backlog

@@ -11,9 +11,8 @@ import time
 from functools import partial
 from itertools import count
 from math import inf
-from typing import Any
 
-from foresum.model.groups import Delegation, GroupOutcome, GroupReport, Lead, Roster
+from foresum.model.groups import Delegation, GroupOutcome, Lead, Roster
 from foresum.model.machine import Hello
 from foresum.model.tasks import Report
 from foresum.model.tuning import Tuning
@@ -36,7 +35,8 @@ class Appointment:
         self._planner = planner
         self._links: dict[str, Link] = {}
         self._dialling: dict[Hello, asyncio.Task[None]] = {}
-        self._reporter = Reporter(planner, self._build_report, lambda: scheduler.is_busy)
+        report = partial(scheduler.report, group)
+        self._reporter = Reporter(planner, report, lambda: scheduler.is_busy)
         self._stepper = Stepper(self._step, scheduler.pool, self._links)
         self._pulse = asyncio.create_task(self._stepper.run())
 
@@ -105,6 +105,3 @@ class Appointment:
             self._scheduler.hear(hello, report)
             if report.outcomes:
                 self._stepper.wake()
-
-    def _build_report(self, outcomes: list[Any]) -> GroupReport:
-        return GroupReport(self.group, outcomes, self._scheduler.loads())

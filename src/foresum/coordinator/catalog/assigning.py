@@ -31,6 +31,7 @@ from foresum.scheduler import Policy, TaskSet, WorkerOrder
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.placement import Placement
 from foresum.scheduler.pool import Machine, Pool
+from foresum.scheduler.tasks import REREAD_SECONDS
 from foresum.system import wait_for
 
 TICK = 0.1
@@ -58,6 +59,8 @@ class Errand:
     """In words that follow "has not finished"."""
     error: Error | None = None
     """Why it was given up, if it was."""
+    refusals: int = 0
+    """Its failures that may not have been the worker's fault."""
 
 
 async def assign(
@@ -235,15 +238,16 @@ class _Batch(TaskSet):
 
     def _fail(self, worker: str, splits: BitMap, outcome: Failed, now: float) -> None:
         """No errand fails the batch. One that keeps failing is given up, with its error."""
+        is_refusal = outcome.kind == "chunk"
         for split in splits:
-            history, is_refusal = self._histories[split], outcome.kind == "chunk"
+            history, errand = self._histories[split], self._errands[split]
             history.tried[worker] = now + REREAD_SECONDS * is_refusal
-            history.failures += is_refusal
+            errand.refusals += is_refusal
             self._reserved.discard(split)
             failing = {n for n, line in self._lines.items() if line.failures > 1}
-            able = self._errands[split].only or self._lines
+            able = errand.only or self._lines
             is_spent = failing.union(history.tried).issuperset(able)
-            if is_spent or len(history.tried) >= MOST_FAILURES or history.failures >= MOST_REFUSALS:
+            if is_spent or len(history.tried) >= MOST_FAILURES or errand.refusals >= MOST_REFUSALS:
                 self.withdraw([split])
 
     def _tick(self, now: float) -> None:

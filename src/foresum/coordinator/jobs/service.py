@@ -121,7 +121,11 @@ class Jobs:
             change = None if is_done else rules.cancel(view, id, time.time())
             return change and change._replace(put={**change.put, **beside})
 
+        running = self._store.running.get(id)
         await self._end(id, rule, require_caller)
+        ended = self._store.jobs.get(id)
+        if running and ended and ended.progress.bills == running.progress.bills:
+            await self._store.await_bill(id)
 
     async def delete(self, id: str, require_caller: Check = assume_waiting) -> None:
         await self._end(id, lambda view: rules.delete(view, id), require_caller)

@@ -17,6 +17,7 @@ from foresum.model.job import Job, Progress
 
 COMMIT_SECONDS = 1.0
 """A commit in flight when etcd's leader dies is never answered, so it is soon tried again."""
+BILL_SECONDS = 0.15
 
 
 class Status(NamedTuple):
@@ -47,6 +48,14 @@ class JobStore:
     async def change(self, id: str) -> None:
         """Wait for the next change to a job that is running."""
         await self._changed.setdefault(id, asyncio.Event()).wait()
+
+    async def await_bill(self, id: str) -> None:
+        """Give the planner of a job that has just been cancelled a moment to record its cost."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(BILL_SECONDS):
+                await self.change(id)
+        if id not in self.running:
+            self._changed.pop(id, None)
 
     async def settle(self, rule: Callable[[View], Change | None]) -> None:
         """Apply a rule until its work is done and this store shows it.

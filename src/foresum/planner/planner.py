@@ -207,11 +207,8 @@ class Planner:
             yield
         except Error as error:
             cause, _, _ = str(error).partition("\n\nLINE ")  # the SQL that DuckDB quotes is ours
-            is_scan = isinstance(
-                job, AggregateJob
-            )  # another job's chunk may be of any of its tables
-            if is_scan and isinstance(error, ChunkError) and error.chunk is not None:
-                job.end("failed", cause, Loss(job.inputs.job.table, error.chunk))
+            if isinstance(error, ChunkError) and error.chunk is not None:
+                job.end("failed", cause, Loss(error.version or job.inputs.job.table, error.chunk))
             else:
                 job.end("failed", cause)
         except Exception as error:

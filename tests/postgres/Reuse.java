@@ -48,7 +48,7 @@ public class Reuse {
                     }
                 }
             }
-            plain.execute("DROP VIEW jdbc_view; DROP TABLE jdbc_rows");
+            plain.execute("DROP VIEW jdbc_view; COMMIT; DROP TABLE jdbc_rows");
         }
     }
 

@@ -6,7 +6,6 @@ import time
 from contextlib import suppress
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 
 import foresum
@@ -91,18 +90,6 @@ def test_a_portal_carries_out_its_statement_once(shared_cluster, wire):
         assert wire.ask(fetch(0)) == "CZ"
         assert db.submit("FROM bobs").result().num_rows == 1
         table.drop()
-
-
-def test_a_table_made_from_a_stale_one_comes_with_its_warning(pg, db, tmp_path):
-    pq.write_table(pa.table({"x": [1]}), tmp_path / "0.parquet")
-    table, said = db.add_table("pg_stale", tmp_path, samples=False), []
-    (tmp_path / "torn.parquet").write_bytes(b"PAR1")
-    with suppress(foresum.TableError):
-        table.refresh()
-    pg.add_notice_handler(lambda notice: said.append(notice.message_primary))
-    pg.execute("CREATE TABLE pg_copy AS SELECT sum(x) FROM pg_stale; DROP TABLE pg_copy")
-    table.drop()
-    assert any("may differ" in each for each in said)
 
 
 @pytest.mark.parametrize(

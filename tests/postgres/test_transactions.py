@@ -1,9 +1,15 @@
 """Transactions and settings, as Postgres's manual describes them."""
 
+from contextlib import closing, suppress
+
+import pandas as pd
 import psycopg
 import pytest
+import sqlalchemy
 from psycopg import errors
 from psycopg.pq import TransactionStatus
+
+import foresum
 
 
 @pytest.fixture
@@ -72,11 +78,69 @@ def test_a_read_only_transaction_drops_nothing(pg, kept, sql):
         pg.execute(f"DROP TABLE {kept}")
 
 
-def test_a_rollback_names_the_write_that_stands(pg):
-    said = []
-    pg.add_notice_handler(lambda notice: said.append(notice.message_primary))
-    pg.execute("BEGIN; CREATE VIEW pg_stands AS SELECT 1; ROLLBACK; DROP VIEW pg_stands")
-    assert said == ["no rollback undoes a write, such as CREATE VIEW pg_stands"]
+@pytest.mark.parametrize(
+    "write", ["DROP TABLE pg_kept", "CREATE OR REPLACE TABLE pg_kept AS SELECT 2"]
+)
+@pytest.mark.parametrize(
+    "messages",
+    [
+        ["BEGIN", "{}", "ROLLBACK"],
+        ["BEGIN", "{}", "FROM nothing", "COMMIT"],
+        ["BEGIN; SAVEPOINT a", "{}", "ROLLBACK TO a; COMMIT"],
+        ["{}; FROM nothing"],
+        ["{}; ROLLBACK"],
+        ["{}; CREATE VIEW pg_other AS SELECT 1"],
+        ["{}; CREATE TABLE pg_kept AS SELECT max(country::int) FROM events"],
+        ["{}; CREATE TABLE pg_kept AS FROM pg_kept"],
+    ],
+    ids=str,
+)
+def test_a_transaction_that_does_not_commit_changes_nothing(pg, kept, write, messages):
+    for sql in messages:
+        with suppress(psycopg.Error):
+            pg.execute(sql.format(write))
+    assert pg.execute(f"FROM {kept}").fetchall() == [(1,)]
+
+
+def test_nor_does_a_failed_pipeline_or_a_dropped_connection(shared_cluster, pg, kept):
+    with pytest.raises(errors.UndefinedTable), pg.pipeline():
+        pg.execute(f"DROP TABLE {kept}")
+        pg.execute("FROM nothing")
+    with closing(psycopg.connect(shared_cluster.postgres_url)) as other:
+        assert other.execute(f"DROP TABLE {kept}").statusmessage == "DROP TABLE"
+
+
+def test_pandas_cannot_replace_a_table_and_leaves_it(shared_cluster, kept):
+    url = shared_cluster.postgres_url.replace(":", "+psycopg:", 1)
+    engine = sqlalchemy.create_engine(url, poolclass=sqlalchemy.NullPool)
+    with pytest.raises((sqlalchemy.exc.SQLAlchemyError, pd.errors.DatabaseError)):
+        pd.DataFrame({"x": [4]}).to_sql(kept, engine, if_exists="replace")
+
+
+def test_a_write_is_seen_once_it_commits(shared_cluster, pg):
+    pg.execute("CREATE TABLE pg_report AS SELECT 1 AS x")
+    pg.execute("CREATE VIEW pg_over AS FROM pg_report")
+    with psycopg.connect(shared_cluster.postgres_url) as other:
+        other.execute("DROP TABLE pg_report")
+        other.execute("CREATE TABLE pg_report AS SELECT %s AS x", [2])
+        for sql in ("FROM pg_report", "FROM pg_over", "FROM pg_class", "DROP VIEW pg_over"):
+            with pytest.raises(errors.FeatureNotSupported, match="Commit"), other.transaction():
+                other.execute(sql)
+        assert other.execute("SELECT count(*) > 0 FROM events").fetchall() == [(True,)]
+        assert pg.execute("FROM pg_over").fetchall() == [(1,)]
+    assert pg.execute("FROM pg_over").fetchall() == [(2,)]
+    pg.execute("DROP VIEW pg_over; COMMIT; DROP TABLE pg_report")
+
+
+def test_a_table_that_is_dropped_and_made_again_keeps_no_grant(shared_cluster):
+    with foresum.connect(shared_cluster.url, "gus") as db:
+        db.grant(table := db.upload("pg_granted", {"x": [1]}), "eve")
+        with (
+            psycopg.connect(shared_cluster.postgres_url, user="gus") as gus,
+            pytest.raises(errors.FeatureNotSupported, match="Commit it first"),
+        ):
+            gus.execute("DROP TABLE pg_granted; CREATE TABLE pg_granted AS SELECT 2")
+        table.drop()
 
 
 @pytest.mark.parametrize(

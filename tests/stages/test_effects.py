@@ -4,8 +4,6 @@ import json
 import secrets
 import socket
 import struct
-import time
-from contextlib import suppress
 from urllib.parse import urlsplit
 
 import psycopg
@@ -17,7 +15,6 @@ from click.testing import CliRunner
 
 import foresum
 from foresum.cli import main
-from foresum.coordinator.catalog.attempts import CATCH_UP_SECONDS
 from tests.durability.test_cluster import paused
 from tests.waiting import eventually
 
@@ -57,9 +54,8 @@ def http(cluster, method, path, headers={}, **more):  # noqa: B006
     return urllib3.request(method, url, headers={"Foresum-User": "ann", **headers}, **more)
 
 
-def catch_up(cluster):
-    """The first coordinator fences a bare write until it has heard of the one before."""
-    assert http(cluster, "GET", "revision").status == 200
+def revision(cluster):
+    return {"Foresum-Since": str(http(cluster, "GET", "revision").json())}
 
 
 @pytest.mark.parametrize("sql", ["DROP VIEW {}", "CREATE OR REPLACE VIEW {} AS SELECT 2"])
@@ -81,31 +77,30 @@ def test_a_failure_is_not_given_again_under_the_same_id(cluster, ann, name):
     body = {"sql": f"DROP TABLE {name}"}
     assert http(cluster, "PUT", f"jobs/{name}", json=body).status == 404
     ann.upload(name, pa.table({"x": [1]}))
-    catch_up(cluster)
-    assert http(cluster, "PUT", f"jobs/{name}", json=body).status == 200
+    assert http(cluster, "PUT", f"jobs/{name}", revision(cluster), json=body).status == 200
     ann.upload(name, pa.table({"x": [2]}))
     assert http(cluster, "PUT", f"jobs/{name}", json=body).status == 200
     assert run(ann, f"FROM {name}") == [2]
 
 
 def test_a_statement_from_before_a_write_is_fenced_by_its_revision(cluster, ann, name):
-    since = {"Foresum-Since": str(http(cluster, "GET", "revision").json())}
+    since = revision(cluster)
     ann.upload(name, pa.table({"x": [1]}))
     for sql in f"DROP TABLE {name}", f"CREATE OR REPLACE TABLE {name} AS SELECT 2":
         assert http(cluster, "POST", "jobs", since, json={"sql": sql}).status == 409
     assert run(ann, f"FROM {name}") == [1]
 
 
-def over_http(host, sql):
+def over_http(host, sql, since):
     body = json.dumps({"sql": sql})
     head = f"POST /v1/jobs HTTP/1.1\r\nHost: {host}\r\nContent-Length: {len(body)}"
-    return f"{head}\r\n\r\n{body}".encode()
+    return f"{head}\r\nForesum-Since: {since}\r\n\r\n{body}".encode()
 
 
 @pytest.mark.parametrize("protocol", ["http", "postgres"])
 def test_a_statement_that_sat_in_a_paused_coordinator_drops_no_later_table(cluster, name, protocol):
     (first, *others), sql = hosts(cluster), f"DROP TABLE IF EXISTS {name}"
-    address = urlsplit("//" + first)
+    address, since = urlsplit("//" + first), http(cluster, "GET", "revision").json()
     with (
         foresum.connect("http://" + ",".join(others), "ann") as ann,
         psycopg.connect(host=address.hostname, port=address.port, user="ann") as postgres,
@@ -115,10 +110,9 @@ def test_a_statement_that_sat_in_a_paused_coordinator_drops_no_later_table(clust
         session.settimeout(120)
         with paused(cluster.nodes[0]):
             if protocol == "http":
-                plain.sendall(over_http(first, sql))
+                plain.sendall(over_http(first, sql, since))
             else:
                 session.sendall(b"Q" + struct.pack("!I", len(sql) + 5) + sql.encode() + b"\0")
-            time.sleep(2 * CATCH_UP_SECONDS)  # in which a write still counts as an earlier one
             run(ann, f"CREATE TABLE {name} AS SELECT 1")
         reply = (plain if protocol == "http" else session).recv(1000)
         assert run(ann, f"FROM {name}") == [1]
@@ -154,7 +148,7 @@ def test_only_a_write_or_its_own_users_drop_fails_a_running_create_table(cluster
         lost = [make(f"{name}_written"), make(f"{name}_dropped")]
         run(eve, f"CREATE VIEW IF NOT EXISTS {name} AS SELECT 1")
         run(eve, f"DROP TABLE IF EXISTS {name}_new")
-        http(cluster, "DELETE", f"tables/{name}_new", {"Foresum-User": "eve"})
+        http(cluster, "DELETE", f"tables/{name}_new", {"Foresum-User": "eve"} | revision(cluster))
         ann.upload(f"{name}_written", pa.table({"x": [2]}))
         run(ann, f"DROP TABLE IF EXISTS {name}_dropped")
     assert [job.result(120)[0].to_pylist() for job in kept] == [[328350]] * 2
@@ -184,42 +178,36 @@ def test_a_statement_that_was_refused_does_not_take_effect_in_an_older_attempt(
     assert attempt(http(cluster, "GET", "revision").json()) == 200
 
 
-def test_a_write_that_is_held_up_after_its_begin_undoes_no_later_one(cluster, ann, name):
+@pytest.mark.parametrize(
+    ("sent", "held_up"),
+    [
+        ("SELECT 1", "DROP TABLE IF EXISTS {}"),
+        ("SELECT 1", "CREATE OR REPLACE TABLE {} AS SELECT 1"),
+        ("SELECT 1", "BEGIN; FROM range(1); DROP TABLE IF EXISTS {}; COMMIT"),
+        ("BEGIN; FROM range(1)", "DROP TABLE IF EXISTS {}; COMMIT"),
+        ("BEGIN; DROP TABLE IF EXISTS {}", "COMMIT"),
+    ],
+)
+def test_a_postgres_write_that_is_held_up_undoes_no_later_one(cluster, ann, name, sent, held_up):
     with psycopg.connect(cluster.postgres_url, user="ann", autocommit=True) as postgres:
-        postgres.execute("BEGIN")
-        time.sleep(CATCH_UP_SECONDS)  # in which a write still counts as an earlier one
+        postgres.execute(sent.format(name))
         ann.upload(name, pa.table({"x": [2]}))
         with pytest.raises(psycopg.errors.SerializationFailure):
-            postgres.execute(f"DROP TABLE {name}")
-        postgres.execute("ROLLBACK")
+            postgres.execute(held_up.format(name))
         assert run(ann, f"FROM {name}") == [2]
+        postgres.execute(f"DROP TABLE {name}")
 
 
-def test_a_transaction_that_is_left_open_is_not_held_to_its_begin(cluster, name):
-    host, port = hosts(cluster)[0].split(":")
-    with psycopg.connect(host=host, port=port, user="ann") as postgres:
+def test_a_transaction_that_is_left_open_is_not_held_to_its_begin(cluster, ann, name):
+    with psycopg.connect(cluster.postgres_url, user="ann") as postgres:
         postgres.execute("FROM range(1)")
-        time.sleep(CATCH_UP_SECONDS)
-        assert http(cluster, "DELETE", f"tables/{name}").status < 300
-        postgres.execute(f"CREATE TABLE {name} AS SELECT 3")
-
-
-@pytest.mark.xfail(reason="with no headers, a write that was held up looks new", strict=True)
-def test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one(cluster, ann, name):
-    ann.upload(name, pa.table({"x": [1]}))
-    held_up = "DELETE", f"tables/{name}"
-    ann.upload(name, pa.table({"x": [2]}), replace=True)
-    catch_up(cluster)
-    http(cluster, *held_up)
-    assert run(ann, f"FROM {name}") == [2]
-
-
-@pytest.mark.xfail(reason="it is sent as a new one from an idle session would be", strict=True)
-def test_a_statement_that_is_held_up_outside_a_transaction_undoes_no_later_one(cluster, ann, name):
-    with psycopg.connect(cluster.postgres_url, user="ann", autocommit=True) as postgres:
-        held_up = f"DROP TABLE IF EXISTS {name}"
         ann.upload(name, pa.table({"x": [2]}))
-        catch_up(cluster)
-        with suppress(psycopg.errors.SerializationFailure):
-            postgres.execute(held_up)
+        postgres.execute(f"CREATE OR REPLACE TABLE {name} AS SELECT 3")
+    assert run(ann, f"FROM {name}") == [3]
+
+
+def test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one(cluster, ann, name):
+    ann.upload(name, pa.table({"x": [2]}))
+    assert http(cluster, "DELETE", f"tables/{name}").status == 400
+    assert http(cluster, "POST", "jobs", json={"sql": f"DROP TABLE {name}"}).status == 400
     assert run(ann, f"FROM {name}") == [2]

@@ -4,9 +4,7 @@ import json
 import secrets
 import signal
 import socket
-import time
 from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import psutil
@@ -17,7 +15,6 @@ import foresum
 from foresum.model.codec import table_to_bytes
 from tests.http.conftest import http  # noqa: F401
 from tests.tables.rig import write
-from tests.waiting import eventually
 
 
 def rows(count):
@@ -46,6 +43,8 @@ def prepare(http, name, tmp_path):  # noqa: F811
             "replace": ("PUT", "", json.dumps(source | {"replace": True})),
             "refresh": ("POST", "/refresh", None),
             "drop": ("DELETE", "", None),
+            "alter": ("PATCH", "", json.dumps({"private": False})),
+            "grant": ("PUT", "/readers/bob", None),
         }[kind]
         headers = {"Idempotency-Key": secrets.token_hex(8)}
         if with_revision:
@@ -70,7 +69,7 @@ def test_a_late_attempt_gets_the_first_reply_and_changes_nothing(
 
 def test_a_call_that_was_refused_does_not_succeed_later(db, name, prepare):
     table = db.upload(name, rows(2))
-    send = prepare("add", with_revision=False)
+    send = prepare("add")
     assert send().status == 400
     table.drop()
     assert (send().status, rows_in(db, name)) == (400, None)
@@ -123,66 +122,14 @@ def test_a_paused_coordinator_does_nothing_for_callers_who_hung_up(tmp_path):
         assert rows_in(db, "t") == 1
 
 
-@pytest.mark.parametrize("count", [1, 1_000_000], ids=["short", "fills the socket"])
-def test_a_bare_write_that_sat_in_a_paused_coordinator_cannot_undo_a_later_one(count):
-    """Its caller never hangs up, as when a proxy or a broken network hides that."""
-    path, body = "/v1/tables/t/rows?replace=1", bytes(table_to_bytes(rows(count)))
-
-    def ask(connection, *request):
-        connection.request(*request)
-        with connection.getresponse() as reply:
-            reply.read()
-            return reply.status
-
-    with foresum.LocalCluster(coordinators=3, workers=0, planners=1) as cluster:
-        hosts = cluster.url.removeprefix("http://").split(",")
-        first, *others = map(HTTPConnection, hosts)
-        for connection in (first, *others, first):
-            assert ask(connection, "GET", "/v1/revision") == 200  # so it has heard of the last
-            assert ask(connection, "PUT", path, body) == 200
-        db = foresum.connect("http://" + ",".join(hosts[1:]))
-        processes = [psutil.Process(pid) for pid in cluster.nodes[0].pids]
-        with ThreadPoolExecutor() as threads:
-            for process in processes:
-                process.suspend()
-            first.request("PUT", path, body[:10_000], {"Content-Length": len(body)})
-            rest = threads.submit(first.send, body[10_000:])
-            time.sleep(0.3)
-            db.upload("t", rows(2), replace=True)
-            for process in processes:
-                process.resume()
-            eventually(lambda: rest.done())
-        assert first.getresponse().status in (409, 503) and rows_in(db, "t") == 2
-
-
-def test_a_bare_write_behind_another_request_cannot_undo_a_later_one(db, name, shared_cluster):
-    """The first request is held up by its own body, and more of the second comes after it."""
-    url, body = urlsplit(shared_cluster.url.split(",")[0]), bytes(table_to_bytes(rows(1)))
-    first, second = (
-        f"PUT /v1/tables/{table}/rows?replace=1 HTTP/1.1\r\nHost: {url.netloc}\r\n"
-        f"Connection: {after}\r\nContent-Length: {len(body)}\r\n\r\n".encode()
-        + body
-        for table, after in ((f"{name}_first", "keep-alive"), (name, "close"))
-    )
-    with socket.create_connection((url.hostname, url.port)) as client:
-        client.sendall(first[:-1])
-        time.sleep(0.3)
-        db.upload(name, rows(2))
-        client.sendall(first[-1:] + second)
-        replies = client.makefile("rb").read()
-    db.table(f"{name}_first").drop()
-    assert b"HTTP/1.1 409" in replies and rows_in(db, name) == 2
-
-
-def test_a_bare_write_whose_body_is_late_cannot_undo_a_later_one(db, name, shared_cluster):
-    url, body = urlsplit(shared_cluster.url.split(",")[0]), bytes(table_to_bytes(rows(1)))
-    with socket.create_connection((url.hostname, url.port)) as client:
-        head = f"PUT /v1/tables/{name}/rows?replace=1 HTTP/1.1\r\nHost: {url.netloc}"
-        client.sendall(f"{head}\r\nContent-Length: {len(body)}\r\n\r\n".encode())
-        time.sleep(0.3)
-        db.upload(name, rows(2))
-        client.sendall(body)
-        assert (client.recv(12), rows_in(db, name)) == (b"HTTP/1.1 409", 2)
+@pytest.mark.parametrize("kind", ["upload", "add", "replace", "drop", "alter", "grant"])
+def test_a_write_with_no_revision_cannot_undo_another(db, name, prepare, kind):
+    """Nothing tells how long it was held up, so it is refused once its name has been written."""
+    table = db.upload(name, rows(2))
+    reply = prepare(kind, with_revision=False)()
+    assert (reply.status, rows_in(db, name)) == (400, 2) and b"Foresum-Since" in reply.data
+    table.drop()
+    assert (prepare(kind, with_revision=False)().status, rows_in(db, name)) == (400, None)
 
 
 @pytest.mark.parametrize("kind", ["upload", "replace", "drop"])

@@ -71,10 +71,12 @@ class IsWaiting(Struct, frozen=True):
 
 
 class Sent(NamedTuple):
-    """Where a statement stands among the writes to its name. The first two are a `TableWrite`'s."""
+    """Where a statement stands among the writes to its name."""
 
     since: int | None = None
-    arrived: float | None = None
+    """The revision that its client read before sending it."""
+    after: float | None = None
+    """In place of that, a time of this machine's monotonic clock at which it was not yet sent."""
     series: str = ""
     """The same for all the statements of one Postgres connection."""
 
@@ -238,8 +240,6 @@ class TableWrite(UsersAsk[R], frozen=True):
     call: str
     """The same in every attempt at it."""
     since: int | None
-    arrived: float
-    """At this machine, by its monotonic clock."""
     ticket: int
 
 

@@ -2,15 +2,11 @@
 
 Before each commit the attempt also makes sure that its client is still waiting. The commit expects
 what the ledger held before that check, so it cannot follow anything that the client does after it
-hangs up. A client that names no revision is given the one that this coordinator knew when the
-call arrived. So its call cannot land on a later one either, however long it then waits here, and
-even if the client gives up without hanging up.
+hangs up.
 
 A statement has no receipt. Its write shares one commit with a change to its job, which is as good.
 """
 
-import asyncio
-import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 
@@ -24,20 +20,8 @@ from foresum.model.codec import decode, encode
 from foresum.model.entry import Entry, key_of
 from foresum.model.errors import Error, Fenced, Unavailable, rebuild
 
-CATCH_UP_SECONDS = 0.05
-"""After a call's arrival, in which this coordinator may still hear of an earlier write."""
 Rule = Callable[[View], Change | None]
 """As in `foresum.coordinator.jobs.rules`."""
-
-
-async def placed(mirror: Mirror, call: Call) -> Call:
-    """With a revision. If it came before the mirror began, any write may have come after it."""
-    if call.since is not None or call.arrived is None or not call.is_ordering:
-        return call
-    moment = call.arrived + CATCH_UP_SECONDS
-    with suppress(TimeoutError):
-        await asyncio.wait_for(mirror.sync(), moment - time.monotonic())
-    return call._replace(since=max(0, mirror.revision_at(moment)), is_guess=True)
 
 
 class _Settled(Exception):
@@ -65,14 +49,8 @@ class Attempt:
         mark = receipts.mark_key(self._call.table)
         return self._call.id, revision_of(self._mirror.records, mark)
 
-    def outlast_refreshes(self) -> None:
-        """For slow work whose client names no revision, and so could only begin it again."""
-        if self._call.is_guess:
-            self._call = self._call._replace(heeds_refreshes=False)
-
     async def run(self, step: Callable[[], Awaitable[None]]) -> Entry | None:
         """Repeat a step, which ends in `commit`, until the call is settled. Gives its outcome."""
-        self._call = await placed(self._mirror, self._call)
         try:
             while True:
                 await self._admit(Receipt())

@@ -11,6 +11,8 @@ attempt that sat in a paused coordinator may arrive long after the client has mo
   revision. A client that still waits sends it again with a newer one. One that has given up does
   not, so its call cannot land on top of a later one. Refreshes have a mark of their own, which
   refreshes and purges pass over: they take the files as they then are, and so undo none.
+  A call that names no revision may have been held up for any time, so it may write only a name
+  that has neither a table nor a mark.
 
 Old receipts and marks are removed, and the floor rises to the last one's revision. An attempt from
 below the floor is `Refused`, so their removal lets nothing in.
@@ -39,10 +41,10 @@ from msgspec import Struct
 from foresum.coordinator.catalog.entries import TABLES, key_of
 from foresum.ledger import Change, View, revision_of
 from foresum.model.access import Caller
-from foresum.model.api import Failure
+from foresum.model.api import SINCE_HEADER, Failure
 from foresum.model.codec import decode, encode
 from foresum.model.entry import Entry
-from foresum.model.errors import Fenced, Refused, rebuild
+from foresum.model.errors import Fenced, QueryError, Refused, rebuild
 
 RECEIPTS, MARKS, FLOOR = "catalog/receipts/", "catalog/marks/", "catalog/floor"
 INTENTS = "catalog/intents/"
@@ -60,15 +62,15 @@ class Call(NamedTuple):
     """The revision that its client read before sending it."""
     is_ordering: bool = True
     """Whether it shuts out all older calls, and jobs that are to make its table: not a refresh."""
-    arrived: float | None = None
-    """When the attempt reached this machine, by `time.monotonic`. It stands in for `since`."""
+    is_undated: bool = False
+    """Whether a client sent it with no revision. A coordinator's own calls need none."""
     beside: tuple[tuple[str, bytes], ...] = ()
     """Written with its receipt, unless it only fails."""
     series: str = ""
     """Calls that one connection sent ahead are carried out in turn, and do not fence each other."""
     caller: Caller | None = None
     is_guess: bool = False
-    """Whether `since` was taken from its arrival, so that to send it again gives it a newer one."""
+    """Whether `since` is that of its connection's last reply, which another attempt renews."""
     heeds_refreshes: bool = True
     refusal: str = ""
     """Of a statement that may have other attempts: the key that says that one was refused."""
@@ -104,6 +106,11 @@ def intent_key(table: str, user: str | None = None, job: str = "") -> str:
 
 
 def require_turn(view: View, call: Call) -> None:
+    if call.is_undated and (mark_key(call.table) in view or key_of(call.table) in view):
+        raise QueryError(
+            f"bad request: {call.table} has been written before, so this write needs the header "
+            f"{SINCE_HEADER}. Give it the number from GET /v1/revision"
+        )
     if call.since is None:
         return
     if (refused := view.get(call.refusal)) and call.since < refused.revision:
@@ -112,7 +119,10 @@ def require_turn(view: View, call: Call) -> None:
         raise rebuild(failure.error, failure.message)
     written = f"{call.table} has been written since revision {call.since}"
     if call.is_guess:
-        written = f"{call.table} may have been written since this was sent. Send it again"
+        written = (
+            f"{call.table} may have been written elsewhere since this connection's last statement. "
+            "Send the transaction again if you still want it"
+        )
     if call.since < _floor(view):
         if call.is_guess:
             raise Fenced(written)

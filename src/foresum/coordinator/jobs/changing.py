@@ -19,7 +19,7 @@ from foresum.blobs import Blobs
 from foresum.coordinator.access import may_change
 from foresum.coordinator.audit.records import of_statement
 from foresum.coordinator.catalog import receipts
-from foresum.coordinator.catalog.attempts import Rule, placed
+from foresum.coordinator.catalog.attempts import Rule
 from foresum.coordinator.catalog.receipts import Call
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs import rules
@@ -89,18 +89,26 @@ class Changes:
 
     async def call(self, id: str, caller: Caller, change: Change, sql: str, sent: Sent) -> Call:
         key_of(change.name)
-        call = Call(id, change.name, sent.since, True, sent.arrived, (), sent.series, caller)
+        is_guess, since = sent.after is not None, sent.since
+        if sent.after is not None:
+            since = max(0, self._store.mirror.revision_at(sent.after))
+        call = Call(id, change.name, since, True, since is None, (), sent.series, caller, is_guess)
         if not sent.series:  # a Postgres statement has only one attempt
             digest = hashlib.sha256(encode((id, caller.user, sql))).hexdigest()
             call = call._replace(refusal=f"{receipts.RECEIPTS}refused-{digest[:32]}")
-        return await placed(self._store.mirror, call)
+        return call
 
     async def refuse(self, call: Call, error: Error) -> None:
         """Shut out its other attempts, unless one has recorded its job. The store then has that."""
         receipt, key = encode(receipts.Receipt(failure=Failure.of(error))), rules.PROGRESS + call.id
-        if call.refusal:
+        if call.refusal and not call.is_undated:
             refusal = Commit({key: 0}, {call.refusal: receipt})
             await self._store.settle(lambda records: None if key in records else refusal)
+
+    def require_possible(self, caller: Caller, change: Change) -> None:
+        """Raises what the statement would, if it were carried out now."""
+        key_of(change.name)
+        self._catalog.definitions.is_needed(change, caller, self._access.entry(change.name))
 
     def is_needed(self, statement: Statement) -> bool:
         """Raises if it may not be done, or comes too late. The mirror must have caught up."""

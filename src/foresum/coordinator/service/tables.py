@@ -103,8 +103,11 @@ class TableAnswers:
         is_ordering = not isinstance(ask, service.RefreshTable)
         record = tuple(records.as_put(records.of_ask(ask)).items())
         since = own_revision(self._mirror.records, ask.since)
-        call = Call(ask.call, ask.name, since, is_ordering, ask.arrived, record, "", ask.caller)
-        call = call._replace(heeds_refreshes=not isinstance(ask, PurgeTable))
+        may_undo = is_ordering and not isinstance(ask, PurgeTable)
+        if (is_undated := may_undo and since is None) and (old := self._access.entry(ask.name)):
+            self._access.require_table(ask.caller, old, "read")  # before it is asked for a revision
+        call = Call(ask.call, ask.name, since, is_ordering, is_undated, record, "", ask.caller)
+        call = call._replace(heeds_refreshes=may_undo)
         return self._catalog.attempt(call, partial(visit.require_caller, ask.ticket))
 
     def _info(self, caller: Caller, entry: Entry) -> TableInfo:

@@ -8,7 +8,6 @@ from typing import Annotated
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from foresum.gateway.http.arrivals import ARRIVED
 from foresum.gateway.http.calls import (
     CALLER,
     LIMITS,
@@ -51,7 +50,7 @@ async def describe(request: web.Request) -> web.Response:
 @routes.put(JOB)
 async def submit(request: web.Request) -> web.Response:
     id = request.match_info.get("id") or secrets.token_hex(8)
-    sent = Sent(since_of(request), request[ARRIVED])
+    sent = Sent(since_of(request))
     return reply(await session(request).submit(id, await _query(request), sent))
 
 

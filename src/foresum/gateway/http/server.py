@@ -6,16 +6,14 @@ is, and turns a `foresum.Error` into a status and a JSON body. Only `/v1/` needs
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
-from typing import cast
 
 from aiohttp import web
 
 from foresum.gateway.front import Front
 from foresum.gateway.http import jobs, oversight, pool, snapshots, tables
 from foresum.gateway.http.access import IDENTITIES, Gate, is_api
-from foresum.gateway.http.arrivals import ARRIVED, Arrivals
 from foresum.gateway.http.calls import CALLER, FRONT, LIMITS, Handler, SlowCalls, failure
 from foresum.gateway.http.uploads import InFlight
 from foresum.gateway.identity import Identities
@@ -52,12 +50,10 @@ async def serve(
 
 def application(config: Config, name: str, front: Front, identities: Identities) -> web.Application:
     gate, slow_calls, replies = Gate(identities), SlowCalls(), pool.Replies(front)
-    most_mb, arrivals = config.limits.lookup_mb, Arrivals()
+    most_mb = config.limits.lookup_mb
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if ARRIVED not in request:
-            request[ARRIVED] = arrivals.time_of(request)
         try:
             gate.check_origin(request)
             if not is_api(request):
@@ -85,8 +81,6 @@ def application(config: Config, name: str, front: Front, identities: Identities)
         except Exception as error:
             log.exception("%s %s failed", request.method, request.path)
             return failure(Error(f"{name} failed: {error!r}"))
-        finally:
-            arrivals.note_end(request)
 
     async def finish(_: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(HEADERS)
@@ -98,9 +92,6 @@ def application(config: Config, name: str, front: Front, identities: Identities)
     app[tables.IN_FLIGHT], app[IDENTITIES] = InFlight(), identities
     app.on_response_prepare.append(finish)
     for module in (jobs, snapshots, tables, oversight, pool):
-        app.add_routes(
-            web.route(it.method, it.path, it.handler, expect_handler=arrivals.prompt, **it.kwargs)
-            for it in cast(Iterable[web.RouteDef], module.routes)
-        )
+        app.add_routes(module.routes)
     app.add_routes(page)
     return app

@@ -11,7 +11,6 @@ from aiohttp import web
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from foresum.gateway.http.arrivals import ARRIVED
 from foresum.gateway.http.calls import (
     CALLER,
     FRONT,
@@ -159,8 +158,6 @@ async def _write(
     await asyncio.to_thread(digest.update, await request.read())
     name = request.match_info["name"]
     with request.app[FRONT].ticket(partial(is_waiting, request)) as ticket:
-        write = kind(
-            caller, name, digest.hexdigest()[:32], since, request[ARRIVED], ticket, *details
-        )
+        write = kind(caller, name, digest.hexdigest()[:32], since, ticket, *details)
         table = await ask(request, write)
     return web.Response(status=204) if table is None else reply(table)

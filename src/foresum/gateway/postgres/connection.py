@@ -13,13 +13,11 @@ import asyncio
 import logging
 import secrets
 import struct
-import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from math import inf
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -52,11 +50,14 @@ from foresum.model.audit import NoteRefusal
 from foresum.model.config import Limits
 from foresum.model.errors import Denied, Error, Unavailable
 from foresum.model.lexing import Token, statements
-from foresum.model.service import label_of
+from foresum.model.service import GetRevision, label_of
 from foresum.system import Background
 
 MOST_STATEMENTS, MOST_TOKENS, MOST_PORTALS = 1024, 200_000, 32
 PIECE_ROWS, THREADED_ROWS, AHEAD = 1 << 16, 2000, 4
+CATCH_UP_SECONDS = 1.0
+UNCOUNTED = "CREATE TABLE AS"
+"""Postgres's tag for a table whose rows have not been counted."""
 log = logging.getLogger(__name__)
 
 
@@ -102,11 +103,11 @@ class Conversation:
         self._statements: dict[str, Statement] = {}
         self._portals: dict[str, Portal] = {}
         self._undescribed: Portal | None = None
-        self._arrived = reader.arrived
-        """Of the message in hand."""
-        self._begun = inf
-        """When the last reply left, if that was to a BEGIN. Drivers send their statement as soon as
-        they have it, so a write takes its place from then, however long it is held up."""
+        self._catch_up = partial(front.ask, GetRevision(session.caller))
+        self._sent_after = reader.sent_after
+        """The time of the last reply that can have come before the message in hand was sent."""
+        self._owed_tag: str | None = None
+        """The last command's. It waits for the next message, as a commit counts a table's rows."""
         self._unsent: list[bytes | memoryview] = []
         self._steps: dict[bytes, Callable[[Fields], Awaitable[None]]] = {
             b"Q": self._simple_query,
@@ -119,11 +120,13 @@ class Conversation:
 
     async def run(self) -> None:
         self._unsent += message(b"R", bytes(4)), message(b"K", self.key)
+        with suppress(Error, TimeoutError):  # or a write from just before could seem a later one
+            await asyncio.wait_for(self._catch_up(), CATCH_UP_SECONDS)
         await self._ready()
         has_failed = False
         while True:
             letter, fields = await read_message(self._reader, self._most + 1024)
-            self._arrived = self._reader.arrived
+            self._sent_after = self._reader.sent_after
             if letter == b"X":
                 return
             if letter not in (*self._steps, b"S", b"H"):
@@ -139,14 +142,18 @@ class Conversation:
         try:
             if letter != b"E":
                 await self._describe_portal()
+            if letter != b"S":
+                self._pay_tag()
             if letter in self._steps:
                 await self._steps[letter](fields)
+            if letter in b"SQ":
+                self._pay_tag(None if self._transaction.is_block else await self._commit())
         except OSError:
             raise
         except Exception as error:
             if not isinstance(error, Error):
                 log.exception("a Postgres message %r failed", letter)
-            self._undescribed = None
+            self._undescribed = self._owed_tag = None
             self._transaction.fail()
             self._unsent.append(report("ERROR", state_of(error), str(error)))
             return False
@@ -157,7 +164,7 @@ class Conversation:
             self._portals.clear()
         self._unsent += (message(b"S", *pair) for pair in self._settings.news().items())
         self._unsent.append(message(b"Z", status))
-        self._begun = time.monotonic() if self._transaction.has_just_begun else inf
+        self._reader.note_reply()
         await self._flush()
 
     async def _flush(self, sending: ResultSet | None = None) -> None:
@@ -181,6 +188,7 @@ class Conversation:
 
     async def _simple_query(self, fields: Fields) -> None:
         for tokens in statements(fields.text()) or [[]]:
+            self._pay_tag()
             await self._run(
                 Portal(Statement(tokens, [], [], []), [], []), 0, is_described=is_query(tokens)
             )
@@ -290,7 +298,8 @@ class Conversation:
         if portal.result:
             await portal.result.require_access(True)
         elif is_query(tokens):
-            self._transaction.read()
+            if write := self._transaction.write:
+                await self._runner.require_apart(write, tokens, portal.params)
             result = await self._runner.query(tokens, portal.params)
             told = portal.headings or ([] if is_described else portal.statement.promised)
             if told and not are_as_told(result.headings, told, result.names_vary):
@@ -305,22 +314,42 @@ class Conversation:
             self._unsent.append(message(b"C", f"SELECT {count}") if is_whole else message(b"s"))
         elif tokens:
             portal.tag = portal.tag or await self._carry_out(tokens, portal.params)
-            self._unsent.append(message(b"C", portal.tag))
+            self._owed_tag = portal.tag
         else:
             self._unsent.append(message(b"I"))
 
     def _warn(self, warnings: Sequence[str]) -> None:
         self._unsent += (report("WARNING", "01000", warning) for warning in warnings)
 
+    def _pay_tag(self, better: str | None = None) -> None:
+        if self._owed_tag:
+            tag = better if better and self._owed_tag == UNCOUNTED else self._owed_tag
+            self._unsent.append(message(b"C", tag))
+        self._owed_tag = None
+
     async def _carry_out(self, tokens: list[Token], params: list[Argument]) -> str:
         transaction = self._transaction
         if change := change_in(tokens):
             transaction.require_writable(change)
-            sent = min(self._arrived, self._begun)
-            tag, warnings = await self._runner.change(change, tokens, params, sent)
-            transaction.wrote(change)
-        else:
-            tag, warnings = self._command(tokens), transaction.take_warnings()
+            write = await self._runner.write(change, tokens, params, transaction.write)
+            if transaction.is_block:
+                transaction.write = await self._runner.tried(write)
+            else:
+                transaction.write = write._replace(after=self._sent_after)
+            return UNCOUNTED if change.tag == "CREATE TABLE" else change.tag
+        if transaction.commits(tokens):
+            await self._commit()
+        return self._command(tokens)
+
+    async def _commit(self) -> str | None:
+        """Carry out the transaction's write, if it has one. Gives its tag."""
+        if (write := self._transaction.write) is None:
+            return None
+        try:
+            tag, warnings = await self._runner.commit(write, self._sent_after)
+        except Exception:
+            self._transaction.abort()
+            raise
         self._warn(warnings)
         return tag
 

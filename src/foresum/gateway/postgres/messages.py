@@ -7,18 +7,12 @@ import asyncio
 import struct
 import time
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import Any, NamedTuple
 
-from foresum.gateway.http.arrivals import Arrivals
 from foresum.model import errors
 from foresum.model.statements import BY_SQL
 
 OPENING_BYTES = 10_000
-LONG_BYTES = 1 << 14
-REFILL_TURNS = 4
-"""Of the event loop, in which what waits in the socket, or in its TLS, is read."""
-"""So much may have filled the socket, so that its rest came late."""
 CHANGED = "cached plan must not change result type"
 STATES: dict[type, str] = {
     errors.OutOfMemory: "53200",
@@ -98,36 +92,20 @@ def utf8(data: bytes) -> str:
 
 
 class Reader(asyncio.StreamReader):
-    """It knows when the oldest of the bytes that it holds reached this machine.
-
-    Those that come just as it has been emptied were waiting for room, and are as old as the last.
-    """
+    """It knows which reply the client can have seen before it sent the bytes that are held here."""
 
     _buffer: bytearray
-    _transport: asyncio.BaseTransport | None
 
-    def __init__(self, arrivals: Arrivals) -> None:
+    def __init__(self) -> None:
         super().__init__()
-        self._arrivals, self.arrived = arrivals, time.monotonic()
-        self._refilling = 0
+        self.sent_after = self._replied = time.monotonic()
 
-    async def readexactly(self, n: int) -> bytes:
-        data = await super().readexactly(n)
-        if not self._buffer:
-            self._refilling += 1
-            self._await_refill(REFILL_TURNS)
-        return data
-
-    def _await_refill(self, turns: int) -> None:
-        if turns:
-            asyncio.get_running_loop().call_soon(self._await_refill, turns - 1)
-        else:
-            self._refilling -= 1
+    def note_reply(self) -> None:
+        self._replied = time.monotonic()
 
     def feed_data(self, data: Any) -> None:
-        if not (self._buffer or self._refilling):
-            with suppress(OSError):  # it has been closed
-                self.arrived = self._arrivals.time_on(self._transport, len(data) >= LONG_BYTES)
+        if not self._buffer:
+            self.sent_after = self._replied
         super().feed_data(data)
 
 

@@ -11,7 +11,6 @@ from contextlib import closing, suppress
 from functools import partial
 
 from foresum.gateway.front import Front
-from foresum.gateway.http.arrivals import Arrivals
 from foresum.gateway.identity import Identities
 from foresum.gateway.postgres.connection import Conversation
 from foresum.gateway.postgres.handshake import open_connection
@@ -31,10 +30,10 @@ class Postgres:
         self, front: Front, limits: Limits, tls: ssl.SSLContext | None, identities: Identities
     ) -> None:
         self.front, self.limits, self.chores = front, limits, Background()
-        self._tls, self._identities, self._arrivals = tls, identities, Arrivals()
+        self._tls, self._identities = tls, identities
 
     def protocol(self) -> asyncio.Protocol:
-        return _Watched(Reader(self._arrivals), self._serve, self.chores)
+        return _Watched(Reader(), self._serve, self.chores)
 
     async def _serve(self, reader: Reader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError, asyncio.IncompleteReadError):

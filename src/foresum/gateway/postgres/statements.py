@@ -8,6 +8,7 @@ columns, since tools such as Superset take those by their places.
 import asyncio
 import secrets
 import sys
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Container, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -16,17 +17,27 @@ from typing import NamedTuple, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.gateway.postgres import catalog, inferring, numerics, templates, types, untyped, users
+from foresum.gateway.postgres import (
+    catalog,
+    inferring,
+    numerics,
+    templates,
+    types,
+    untyped,
+    users,
+    writes,
+)
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.shortening import shortened
 from foresum.gateway.postgres.types import Argument
+from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
-from foresum.model.errors import Denied, Error, JobStopped, QueryError, Unavailable
+from foresum.model.errors import Denied, Error, JobStopped, NotFound, QueryError, Unavailable
 from foresum.model.job import Request
 from foresum.model.lexing import Token, spell, statements
 from foresum.model.parameters import Parameter
-from foresum.model.service import Evaluate, ListColumns, Sent
+from foresum.model.service import Evaluate, GetTable, ListColumns, Sent
 from foresum.model.snapshot import Manifest, bound_names
 from foresum.model.statements import SHOW_TABLES, Change, read_statement
 from foresum.system import Background
@@ -100,19 +111,56 @@ class StatementRunner:
             result = _with_numerics(await self._route(short, params, self._run_job), quotients)
             return result if short == tokens else result._replace(names_vary=True)
 
-    async def change(
-        self, change: Change, tokens: list[Token], arguments: list[Argument], arrived: float
-    ) -> tuple[str, Sequence[str]]:
-        """Make or drop a view or a table. Gives its tag and its warnings."""
-        async with self._within_timeout() as deadline:
+    async def write(
+        self, change: Change, tokens: list[Token], arguments: list[Argument], held: Write | None
+    ) -> Write:
+        """What a transaction is to commit, once it has this statement besides what it `held`."""
+        async with self._within_timeout():
+            if held:
+                writes.require_same_name(held, change)
+                if change.verb == "create":
+                    await self.require_apart(held, _query_in(tokens), arguments)
             params = await self._settled(_query_in(tokens), arguments)
             written, tokens = tokens, await self._with_user(tokens, params, _query_in)
-        if tokens != written and change.tag == "CREATE VIEW":
-            raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
-        request = replace(self._request(tokens, params), stop_when_ready=False)
-        manifest = await self._outcome(request, arrived, deadline)
-        tag = f"SELECT {manifest.num_rows}" if change.tag == "CREATE TABLE" else change.tag
-        return tag, manifest.stale
+            if tokens != written and change.tag == "CREATE VIEW":
+                raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
+            write = Write(change, replace(self._request(tokens, params), stop_when_ready=False))
+            if held is None:
+                return write
+            held, table = await self.tried(held), None
+            with suppress(NotFound):
+                ask = GetTable(self._session.caller, change.name)
+                table = await _patiently(lambda: self._session.front.ask(ask))
+            return writes.together(held, write, has_grants=bool(table and table.grants))
+
+    async def tried(self, write: Write) -> Write:
+        """Raises what can be foreseen of its commit. No write from now on may come before that."""
+        async with self._within_timeout():
+            await self._describe_job(write.request)
+            if write.change.tag == "CREATE VIEW":
+                await self._describe_job(Request(read_statement(write.request.sql).query))
+        return write._replace(after=min(write.after, time.monotonic()))
+
+    async def commit(self, write: Write, sent_after: float) -> tuple[str, Sequence[str]]:
+        """Make or drop a view or a table. Gives its tag and its warnings."""
+        async with self._within_timeout() as deadline:
+            after, tag = min(write.after, sent_after), write.change.tag
+        manifest = await self._outcome(write.request, after, deadline)
+        return f"SELECT {manifest.num_rows}" if tag == "CREATE TABLE" else tag, manifest.stale
+
+    async def require_apart(
+        self, write: Write, tokens: list[Token], arguments: list[Argument]
+    ) -> None:
+        """Refuse a query whose answer the transaction's write would have changed."""
+
+        async def check(request: Request) -> ResultSet:
+            outline = await _patiently(lambda: self._session.describe(request))
+            writes.require_unread(write, outline.tables)
+            return _small(outline.cells)
+
+        is_listing = catalog.reads_catalog(tokens) or spell(tokens).lower() == "show tables"
+        writes.require_unread(write, [write.change.name] * is_listing + [t.name for t in tokens])
+        await self._route(tokens, await self._settled(tokens, arguments), check)
 
     async def _settled(self, tokens: list[Token], arguments: list[Argument]) -> list[Parameter]:
         compile = partial(self._route, as_job=self._describe_job)
@@ -207,13 +255,13 @@ class StatementRunner:
         return _small(await _patiently(lambda: front.ask(ask)))
 
     async def _outcome(
-        self, request: Request, arrived: float | None = None, deadline: float | None = None
+        self, request: Request, after: float | None = None, deadline: float | None = None
     ) -> Manifest:
         """Its id cannot be guessed, or another user could take it first.
 
         At the deadline it is cancelled. That may come too late, so the job says how it ended.
         """
-        id, sent = self._label + secrets.token_hex(8), Sent(None, arrived, self._label)
+        id, sent = self._label + secrets.token_hex(8), Sent(None, after, self._label)
         try:
             await _patiently(lambda: self._session.submit(id, request, sent))
             with suppress(TimeoutError):

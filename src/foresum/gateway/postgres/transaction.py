@@ -1,15 +1,16 @@
 """Transactions, and the other commands that change only the connection.
 
-Every statement reads the tables as they are when it begins, and one that makes or drops a view or a
-table takes effect at once. So a transaction scopes `SET`, may forbid writes, and after an error
-refuses all statements until it is rolled back. Outside BEGIN, the statements up to the next `Sync`
-or the end of a simple query are one implicit transaction, as in Postgres.
+Every statement reads the tables as they are when it begins. A transaction holds its write until it
+commits: see `writes`. It also scopes `SET`, may forbid writes, and after an error refuses all
+statements until it is rolled back. Outside BEGIN, the statements up to the next `Sync` or the end
+of a simple query are one implicit transaction, as in Postgres.
 """
 
 from typing import NamedTuple
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
+from foresum.gateway.postgres.writes import Write
 from foresum.model.lexing import Token, spell
 from foresum.model.statements import Change
 
@@ -26,42 +27,42 @@ class Savepoint(NamedTuple):
     """None for the start of the transaction."""
     values: dict[str, str]
     hidden: dict[str, str]
-    writes: int
+    write: Write | None
 
 
 class Transaction:
     def __init__(self, settings: SessionSettings) -> None:
-        self._settings, self._warnings = settings, list[str]()
+        self._settings = settings
         self._start()
 
     def _start(self) -> None:
-        self._is_block = self._has_failed = self._has_read = False
+        self.is_block = self._has_failed = False
         self._hidden: dict[str, str] = {}
         """What `SET LOCAL` has hidden. It is replaced and never changed."""
-        self._writes, self._last_write = 0, ""
+        self.write: Write | None = None
+        """What is to be done when it commits."""
         self._savepoints = [self._savepoint(None)]
         self._set(READ_ONLY, self._settings.get(BY_DEFAULT), is_local=True)
 
     def sync(self) -> bytes:
         """End an implicit transaction. Gives the status that clients are told."""
-        if not self._is_block:
+        if not self.is_block:
             self._commit()
-        return b"E" if self._has_failed else b"T" if self._is_block else b"I"
+        return b"E" if self._has_failed else b"T" if self.is_block else b"I"
 
-    @property
-    def has_just_begun(self) -> bool:
-        """Whether it is a block in which no query or write has run."""
-        return self._is_block and not (self._has_read or self._last_write or self._has_failed)
-
-    def read(self) -> None:
-        self._has_read = True
+    def commits(self, tokens: list[Token]) -> bool:
+        words = [token.name for token in tokens]
+        return words[0] in ("commit", "end") and "prepared" not in words and not self._has_failed
 
     def fail(self) -> None:
-        if self._is_block:
+        if self.is_block:
             self._has_failed = True
         else:
-            self._settings.values = self._savepoints[0].values
-            self._start()
+            self.abort()
+
+    def abort(self) -> None:
+        self._settings.values = self._savepoints[0].values
+        self._start()
 
     def admit(self, tokens: list[Token]) -> None:
         if self._has_failed and tokens and tokens[0].name not in ENDINGS:
@@ -71,18 +72,11 @@ class Transaction:
         if self._settings.is_on(READ_ONLY):
             raise SqlError("25006", f"cannot execute {change.tag} in a read-only transaction")
 
-    def wrote(self, change: Change) -> None:
-        self._writes, self._last_write = self._writes + 1, f"{change.tag} {change.name}"
-
-    def take_warnings(self) -> list[str]:
-        warnings, self._warnings = self._warnings, []
-        return warnings
-
     def command(self, tokens: list[Token]) -> str:
         """Carry out a statement that is no query and no write. Gives its tag."""
         match words := [token.name for token in tokens]:
             case ["begin" | "start", *_]:
-                self._is_block = True
+                self.is_block = True
                 self._set_mode(READ_ONLY, words)
                 return "BEGIN"
             case ["savepoint", name] | ["release", name] | ["release", "savepoint", name]:
@@ -113,12 +107,12 @@ class Transaction:
         raise SqlError(UNSUPPORTED, f"{spell(tokens[:2])[:60]} is not supported")
 
     def _savepoint(self, name: str | None) -> Savepoint:
-        return Savepoint(name, self._settings.values, self._hidden, self._writes)
+        return Savepoint(name, self._settings.values, self._hidden, self.write)
 
     def _mark(self, verb: str, name: str) -> str:
         if verb == "release":
             del self._savepoints[self._place_of(name) :]
-        elif not self._is_block:
+        elif not self.is_block:
             raise SqlError("25P01", "SAVEPOINT can only be used in transaction blocks")
         elif len(self._savepoints) > MOST_SAVEPOINTS:
             raise SqlError("54000", f"a transaction may keep {MOST_SAVEPOINTS} savepoints at most")
@@ -132,10 +126,8 @@ class Transaction:
         return places[-1]
 
     def _roll_back(self, place: int) -> None:
-        _, self._settings.values, self._hidden, writes = self._savepoints[place]
-        if self._writes > writes:
-            self._warnings.append(f"no rollback undoes a write, such as {self._last_write}")
-        self._writes, self._has_failed = writes, False
+        _, self._settings.values, self._hidden, self.write = self._savepoints[place]
+        self._has_failed = False
         del self._savepoints[place + 1 :]
 
     def _commit(self) -> None:
@@ -149,7 +141,7 @@ class Transaction:
             self._roll_back(0)
         self._commit()
         if words[-2:] == ["and", "chain"]:
-            self._is_block = True
+            self.is_block = True
             self._set(READ_ONLY, is_read_only, is_local=True)
         return "ROLLBACK" if is_undone else "COMMIT"
 

@@ -7,6 +7,7 @@ const HUNG_MS = 10_000;
 const RETRY_MS = 500;
 const SUBMIT_MS = 60_000; // a statement must not be carried out long after it was asked for
 const UNREACHABLE = { error: "Unavailable", message: "The coordinator cannot be reached." };
+const MAY_WRITE = /(create|drop)\b/i;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -20,7 +21,7 @@ function unreachable(error) {
 
 async function request(path, options = {}) {
   const token = sessionStorage.getItem("token");
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
   const signal = options.patience ? AbortSignal.timeout(options.patience) : options.signal;
   const reply = await fetch(`v1/${path}`, { ...options, headers, signal }).catch(unreachable);
   if (reply.ok) return reply;
@@ -62,9 +63,11 @@ export async function submit(body, onWait) {
     const bytes = [...crypto.getRandomValues(new Uint8Array(8))];
     unsettled = { body, id: bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("") };
   }
+  const headers = {};
   for (const began = Date.now(); Date.now() - began < SUBMIT_MS; await pause(RETRY_MS)) {
     try {
-      const job = await get(`jobs/${unsettled.id}`, { method: "PUT", body }, parseJob);
+      if (MAY_WRITE.test(body)) headers["Foresum-Since"] ??= await get("revision", {}, String);
+      const job = await get(`jobs/${unsettled.id}`, { method: "PUT", body, headers }, parseJob);
       unsettled = null;
       return job;
     } catch (error) {

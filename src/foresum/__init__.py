@@ -15,6 +15,7 @@ from foresum.model.errors import (
     Overloaded,
     QueryError,
     Refused,
+    Stale,
     TableError,
     Unavailable,
 )
@@ -36,6 +37,7 @@ __all__ = [
     "QueryError",
     "Refused",
     "Snapshot",
+    "Stale",
     "Table",
     "TableError",
     "Tolerance",

@@ -74,15 +74,18 @@ def TimeFromTicks(ticks: float) -> datetime.time:
     return TimestampFromTicks(ticks).time()
 
 
-def connect(url: str | None = None, user: str | None = None, **options: Any) -> "Connection":
-    """Takes what `foresum.connect` takes."""
+def connect(
+    url: str | None = None, user: str | None = None, *, allow_stale: bool = False, **options: Any
+) -> "Connection":
+    """Takes what `foresum.connect` takes. A stale answer is a `DataError` unless it is allowed."""
     with _translated():
-        return Connection(client.connect(url, user, **options))
+        return Connection(client.connect(url, user, **options), allow_stale)
 
 
 class Connection:
-    def __init__(self, db: client.Connection) -> None:
+    def __init__(self, db: client.Connection, allow_stale: bool = False) -> None:
         self._db: client.Connection | None = db
+        self._defaults = {"allow_stale": allow_stale}
 
     def __enter__(self) -> Self:
         return self
@@ -93,7 +96,7 @@ class Connection:
     def cursor(self, approximate: bool = False, **options: Any) -> "Cursor":
         """`options` are those of `foresum.Connection.submit`."""
         self._open()
-        return Cursor(self._open, {**options, "stop_when_ready": approximate})
+        return Cursor(self._open, {**self._defaults, **options, "stop_when_ready": approximate})
 
     def commit(self) -> None:
         self._open()

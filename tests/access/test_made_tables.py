@@ -42,7 +42,7 @@ def source(cluster, name, tmp_path):
 
 def make(db, name, query):
     """Gives its readers."""
-    db.submit(f"CREATE OR REPLACE TABLE {name} AS {query}").result(120)
+    db.submit(f"CREATE OR REPLACE TABLE {name} AS {query}", allow_stale=True).result(120)
     return db.table(name).info.readers
 
 

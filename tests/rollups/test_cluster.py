@@ -103,7 +103,7 @@ def test_a_rewritten_file_fails_a_job_that_a_rollup_could_answer(db, data):
 
 def test_a_change_that_no_job_meets_still_makes_the_table_stale(db, data):
     def is_stale():
-        db.submit("SELECT count(*) FROM events WHERE ts >= '2026-11-26'").result()
+        db.submit("SELECT count(*) FROM events WHERE ts >= '2026-11-26'").result(allow_stale=True)
         return "chunk-00003.parquet" in db.table("events").info.stale
 
     assert not is_stale()

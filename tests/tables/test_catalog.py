@@ -18,7 +18,7 @@ SUM = "SELECT sum(x) AS x FROM {}"
 
 
 def total(db: foresum.Connection, table: str) -> int:
-    return db.submit(SUM.format(table), reuse=False).result()["x"][0].as_py()
+    return db.submit(SUM.format(table), reuse=False).result(allow_stale=True)["x"][0].as_py()
 
 
 def workers_of(cluster: foresum.LocalCluster) -> list:

@@ -45,7 +45,7 @@ def db(folder):
 
 def total(db, rows):
     try:
-        return db.submit(f"SELECT sum(x) FROM {rows}").result()[0][0].as_py()
+        return db.submit(f"SELECT sum(x) FROM {rows}").result(allow_stale=True)[0][0].as_py()
     except foresum.TableError as error:
         return str(error)
 

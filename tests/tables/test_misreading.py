@@ -230,7 +230,9 @@ def test_an_upgrade_drops_all_that_was_derived_from_a_misreading(tmp_path, monke
     def cities(db):
         """By rollups or samples, and by the rows that are stored for joins."""
         grouped = db.submit("SELECT city, count(*) FROM t GROUP BY 1").snapshots()
-        joined = db.submit("SELECT DISTINCT city FROM facts JOIN t ON x = length(city)").result()
+        joined = db.submit("SELECT DISTINCT city FROM facts JOIN t ON x = length(city)").result(
+            allow_stale=True
+        )
         return {city for s in grouped for city in s.values[0].to_pylist()}, joined[0].to_pylist()
 
     for number in range(4):

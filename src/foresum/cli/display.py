@@ -132,7 +132,10 @@ class Follower:
         return Group(status(snapshot), bar, *table)
 
 
-def write(snapshot: Snapshot, output: Output) -> None:
+def write(job: Job, snapshot: Snapshot, output: Output) -> None:
+    is_watched = output.path is None and sys.stdout.isatty() and sys.stderr.isatty()
+    if not (is_watched or output.allow_stale):  # a script sees no warning
+        job.require_fresh(snapshot, "pass --allow-stale")
     if output.format == "table":
         with _opened(output.path, "w") as text:
             console(text).print(answer(snapshot, output.rows))
@@ -177,7 +180,7 @@ def run(job: Job, output: Output, cancel: bool) -> bool:
             job.cancel()
             follower.best = job.snapshot() if job.progress.version else None
     if follower.best is not None:
-        write(follower.best, output)
+        write(job, follower.best, output)
     if job.progress.state == "running":
         say(f"job {job.id} carries on")
     elif whole and not (follower.best and _as_asked(job, follower.best)):

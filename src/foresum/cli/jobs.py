@@ -45,7 +45,8 @@ def show(address: Address, output: Output, id: str, version: int | None) -> None
     """Show one snapshot of a job, without waiting."""
     from foresum.cli import display
 
-    display.write(address.connect().job(id).snapshot(version), output)
+    job = address.connect().job(id)
+    display.write(job, job.snapshot(version), output)
 
 
 @jobs.command()

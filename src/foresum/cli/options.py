@@ -42,6 +42,7 @@ class Output:
     format: str
     path: Path | None
     rows: int
+    allow_stale: bool = False
 
 
 class Embedded(NamedTuple):
@@ -121,6 +122,11 @@ def with_embedded(command: Command) -> Command:
     return gather
 
 
+with_allow_stale = click.option(
+    "--allow-stale", is_flag=True, help="Take an answer of a table that may differ from its files."
+)
+
+
 def with_output(command: Command) -> Command:
     """Passes an `Output` as `output`."""
 
@@ -131,13 +137,16 @@ def with_output(command: Command) -> Command:
     @click.option(
         "--rows", type=click.IntRange(1), default=40, show_default=True, help="To show in a table."
     )
+    @with_allow_stale
     @wraps(command)
-    def gather(format: str | None, output: Path | None, rows: int, **rest: Any) -> None:
+    def gather(
+        format: str | None, output: Path | None, rows: int, allow_stale: bool, **rest: Any
+    ) -> None:
         format = format or (output.suffix[1:].lower() if output else "table")
         if format not in FORMATS:
             raise click.UsageError(f"say with --format how to write {output}")
         if output and not output.parent.is_dir():
             raise click.UsageError(f"there is no folder {output.parent}")
-        command(output=Output(format, output, rows), **rest)
+        command(output=Output(format, output, rows, allow_stale), **rest)
 
     return gather

@@ -17,6 +17,7 @@ from foresum.cli.options import (
     pairs,
     stack,
     with_address,
+    with_allow_stale,
     with_embedded,
     with_output,
 )
@@ -117,7 +118,9 @@ def query(
     """
     from foresum.cli.session import Session
 
-    job = Session(address, embedded).submit(read_sql(sql), **options)
+    job = Session(address, embedded).submit(
+        read_sql(sql), allow_stale=output.allow_stale, **options
+    )
     from foresum.cli import display
 
     if not display.run(job, output, cancel=True):
@@ -125,6 +128,7 @@ def query(
 
 
 @click.command()
+@with_allow_stale
 @job_options
 @with_embedded
 @click.option(

@@ -277,6 +277,7 @@ class Connection:
         simultaneous: bool = False,
         deadline: float | None = None,
         max_cost: float | None = None,
+        allow_stale: bool = False,
     ) -> Job:
         """Start a job, and return once it is durable. docs/python.md explains each option."""
         request = _checked(
@@ -298,6 +299,7 @@ class Connection:
             simultaneous=simultaneous,
             deadline=deadline,
             max_cost=max_cost,
+            allow_stale=allow_stale,
         )
         return Job.submit(self._store, request)
 
@@ -305,17 +307,18 @@ class Connection:
         """Run a job and return its last snapshot. `options` are `submit`'s.
 
         Unless told `stop_when_ready=False`, it stops at the first ready one that has bounds.
+        Unless told `allow_stale=True`, it raises `Stale` for a stale one.
         """
         job = self.submit(sql, params=params, **{"stop_when_ready": True, **options})
         try:
-            if job.request.stop_when_ready and not is_change(sql):
-                ready = job.wait_ready()
-                if ready.exact or ready.manifest.is_enough:
-                    return ready
-            return job.wait_exact()
+            is_early = job.request.stop_when_ready and not is_change(sql)
+            last = job.wait_ready() if is_early else job.wait_exact()
+            last = last if last.exact or last.manifest.is_enough else job.wait_exact()
         except KeyboardInterrupt:
             job.cancel()
             raise
+        job.require_fresh(last)
+        return last
 
     def job(self, id: str) -> Job:
         reply = self._transport.call("GET", route("jobs", id))

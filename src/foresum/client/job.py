@@ -23,7 +23,7 @@ from foresum.client.transport import Reply, route
 from foresum.model.api import Compiled, JobInfo, Update
 from foresum.model.codec import decode
 from foresum.model.control import Event
-from foresum.model.errors import Error, JobStopped, QueryError, Unavailable
+from foresum.model.errors import Error, JobStopped, QueryError, Stale, Unavailable
 from foresum.model.job import Progress, Request
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest
@@ -148,13 +148,26 @@ class Job:
                 return snapshot
         raise self.why_stopped()
 
-    def result(self, timeout: float | None = None) -> pa.Table:
-        """Wait for the exact answer."""
-        return self.wait_exact(timeout).values
+    def result(self, timeout: float | None = None, *, allow_stale: bool = False) -> pa.Table:
+        """Wait for the exact answer. One that is stale raises `Stale`, unless that is allowed."""
+        return self._fresh(timeout, allow_stale).values
 
-    def to_pandas(self, timeout: float | None = None) -> "pandas.DataFrame":
-        """Wait for the exact answer. Its sums of integers are integers, unlike Arrow's."""
-        return self.wait_exact(timeout).to_pandas()
+    def to_pandas(
+        self, timeout: float | None = None, *, allow_stale: bool = False
+    ) -> "pandas.DataFrame":
+        """As `result`. Its sums of integers are integers, unlike Arrow's."""
+        return self._fresh(timeout, allow_stale).to_pandas()
+
+    def _fresh(self, timeout: float | None, allow_stale: bool) -> Snapshot:
+        snapshot = self.wait_exact(timeout)
+        if not allow_stale:
+            self.require_fresh(snapshot)
+        return snapshot
+
+    def require_fresh(self, snapshot: Snapshot, remedy: str = "pass allow_stale=True") -> None:
+        """Raises `Stale` for a stale snapshot, unless the job was submitted with `allow_stale`."""
+        if snapshot.stale and not self.request.allow_stale:
+            raise Stale.of(snapshot.stale, remedy)
 
     def story(self) -> pa.Table:
         """A running job's chunks: `id`, `path`, `significance`, `state`, `machine`."""

@@ -48,6 +48,8 @@ class Request(Struct, frozen=True):
     deadline: Positive | None = None
     """Seconds from submit to the exact answer."""
     max_cost: Positive | None = None
+    allow_stale: bool = False
+    """Whether a stale answer may be given in a form that cannot say so, or become a table."""
 
 
 class Pin(Struct, frozen=True):

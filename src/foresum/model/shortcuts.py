@@ -161,7 +161,7 @@ REUSE = Shortcut(
     | features("Pin.", "table synopsis lineage follows")
     | features("Guard.", "id owner private era never_shared is_traced shows")
     | features("Seen.", "table guard columns")
-    | features("Request.", "sql params time_zone seed reuse stop_when_ready")
+    | features("Request.", "sql params time_zone seed reuse stop_when_ready allow_stale")
     | features("Request.", "error confidence targets headline simultaneous")
     | features("Request.order=", "significance random")
     | features("Typed.", "type value")

@@ -38,6 +38,7 @@ from foresum.model.errors import (
     Fenced,
     QueryError,
     Refused,
+    Stale,
     TableError,
     Unavailable,
     rebuild,
@@ -173,6 +174,8 @@ class Changes:
         await self._store.mirror.sync()
         if self._was_kept_apart(job):
             return await self._store.settle(rule)
+        if manifest.stale and not job.request.allow_stale:
+            raise Stale.of(manifest.stale, "run the statement with allow_stale")
         private = bool(self._access.private_sources(job))
 
         def beside(records: Records) -> Commit:

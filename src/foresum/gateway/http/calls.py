@@ -43,6 +43,7 @@ STATUSES: dict[type, int] = {
     errors.NotFound: 404,
     errors.Fenced: 409,
     errors.JobStopped: 409,
+    errors.Stale: 409,
     errors.Refused: 429,
     errors.Overloaded: 429,
     errors.Unavailable: 503,

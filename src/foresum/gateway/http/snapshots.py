@@ -31,7 +31,7 @@ from foresum.gateway.queries import (
 )
 from foresum.model.api import Failure
 from foresum.model.codec import decode, encode
-from foresum.model.errors import Error, QueryError
+from foresum.model.errors import Error, QueryError, Stale
 from foresum.model.export import (
     AT_ONCE,
     MEDIA_TYPES,
@@ -69,6 +69,7 @@ class OfStage(Struct):
 
 class Download(Struct):
     format: Format = "arrow"
+    allow_stale: bool = False
 
 
 @routes.get(JOB + "/next")
@@ -152,15 +153,17 @@ async def get_chunk_states(request: web.Request) -> web.Response:
 
 @routes.get(f"{JOB}/snapshots/{VERSION}/rows", name="download")
 async def download(request: web.Request) -> web.StreamResponse:
-    format = options_of(request, Download).format
+    asked = options_of(request, Download)
     manifest = decode(await _stored(request), Manifest)
     job = await ask(request, GetJob(request[CALLER], request.match_info["id"]))
+    if manifest.stale and not (asked.allow_stale or job.request.allow_stale):
+        raise Stale.of(manifest.stale, "add allow_stale=true")
     rows = (
         manifest.with_bounds(cells, always=job.request.stop_when_ready)
         async for cells in session(request).rows(manifest)
     )
-    exporter, response = Exporter(format), web.StreamResponse()
-    response.content_type = MEDIA_TYPES[format]
+    exporter, response = Exporter(asked.format), web.StreamResponse()
+    response.content_type = MEDIA_TYPES[asked.format]
     if manifest.stale:
         response.headers["Foresum-Stale"] = "true"
     piece: bytes | memoryview = b""

@@ -18,6 +18,7 @@ STATES: dict[type, str] = {
     errors.OutOfMemory: "53200",
     errors.Crashed: "XX000",
     errors.QueryError: "42000",
+    errors.Stale: "55000",
     errors.TableError: "58030",
     errors.NotFound: "42P01",
     errors.Denied: "42501",
@@ -29,6 +30,7 @@ STATES: dict[type, str] = {
 """Each error's SQLSTATE. A subclass comes before its base."""
 QUERY_STATES = {
     BY_SQL: "25006",
+    "the answer is stale": "55000",
     "Parser Error": "42601",
     "is not supported": "0A000",
     "or not supported": "0A000",

@@ -66,7 +66,17 @@ ALIASES |= {"session authorization": "session_authorization"}
 TRUTHS = dict.fromkeys(("on", "true", "yes", "1"), True) | dict.fromkeys(
     ("off", "false", "no", "0"), False
 )
-OPTIONS = "error", "confidence", "reuse", "seed", "headline", "simultaneous", "deadline", "max_cost"
+OPTIONS = (
+    "error",
+    "confidence",
+    "reuse",
+    "seed",
+    "headline",
+    "simultaneous",
+    "deadline",
+    "max_cost",
+    "allow_stale",
+)
 OURS = "foresum."
 DURATION = re.compile(r"([0-9]{1,9}) ?(ms|s|min|h|)")
 NO_OFFSET = re.compile(r"utc|(interval)?[+-]?00?(:00){0,2}(hour(tominute)?)?", re.I)

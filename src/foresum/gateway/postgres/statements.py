@@ -33,7 +33,7 @@ from foresum.gateway.postgres.shortening import shortened
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
-from foresum.model.errors import Denied, Error, JobStopped, NotFound, QueryError, Unavailable
+from foresum.model.errors import Denied, Error, JobStopped, NotFound, QueryError, Stale, Unavailable
 from foresum.model.job import Request
 from foresum.model.lexing import Token, spell, statements
 from foresum.model.parameters import Parameter
@@ -275,6 +275,8 @@ class StatementRunner:
 
     async def _run_job(self, request: Request) -> ResultSet:
         manifest = await self._outcome(request)
+        if manifest.stale and not request.allow_stale:
+            raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
         bounded = manifest.measures if request.stop_when_ready else []
         kinds = manifest.values(manifest.answer.cells).schema.types
         pieces = (_with_bounds(manifest, c, bounded) async for c in self._session.rows(manifest))
@@ -292,7 +294,8 @@ class StatementRunner:
                 return manifest
         if progress.state == "cancelled":
             raise SqlError("57014", why)
-        raise JobStopped(f"job {id} {progress.state}: {progress.message}")
+        how = f"job {id} {progress.state}: {progress.message}"
+        raise SqlError("57014", how) if progress.state == "stopped" else JobStopped(how)
 
     async def _abandon(self, id: str) -> None:
         """Nobody waits for it any more. A submit that has not been recorded never will be."""

@@ -225,7 +225,8 @@ export class OpenJob {
     const [{ job, version, grade, stale }, { format }] = [this.#shown, button.dataset];
     button.disabled = true;
     try {
-      const file = await getFile(`jobs/${job}/snapshots/${version}/rows?format=${format}`);
+      const path = `jobs/${job}/snapshots/${version}/rows?format=${format}&allow_stale=true`;
+      const file = await getFile(path);
       const href = URL.createObjectURL(file);
       const name = `${job}-${grade}${stale.length ? "-stale" : ""}.${format}`;
       html("a", { href, download: name }).click();

@@ -49,6 +49,7 @@ def rows_left(rig, sql, sketch_rows=2000):
         "sum(price) / 1e6 DESC",
         "sum(cents) * 0.01 DESC",
         "sum(x) DESC",
+        "sum(x) DESC NULLS FIRST",
         "sum(huge) DESC",
         "max(signed) DESC",
         "max(odd) DESC",
@@ -79,12 +80,18 @@ def test_nothing_is_dropped_where_nothing_can_be_proved(rig, key, rank):
     assert rows_left(rig, sql) is None
 
 
+@pytest.mark.parametrize("function", ["sum", "max"])
+def test_a_null_that_comes_first_is_not_dropped(rig, function):
+    rank = f"{function}(x) FILTER (id % 500 <> 7)"
+    sql = f"SELECT id, {rank} FROM events GROUP BY 1 ORDER BY 2 DESC NULLS FIRST, 1 LIMIT 10"
+    assert rows_left(rig, sql) is None
+
+
 @pytest.mark.parametrize(
     "tail",
     [
         "ORDER BY sum(x) DESC",
         "ORDER BY sum(x) LIMIT 5",
-        "ORDER BY sum(x) DESC NULLS FIRST LIMIT 5",
         "ORDER BY sum(x) * 0.0 DESC LIMIT 5",
         "ORDER BY sum(x) / -2 DESC LIMIT 5",
         "ORDER BY sum(price) // 100 DESC LIMIT 5",

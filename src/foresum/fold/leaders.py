@@ -52,6 +52,7 @@ class Race(NamedTuple):
     aggregate: int
     function: str
     wanted: int
+    nulls_first: bool = False
 
     @property
     def combine(self) -> np.ufunc:
@@ -78,6 +79,12 @@ class Race(NamedTuple):
             scores[limbs.array_of(column.is_valid())] = sign * numbers_of(values)
         return scores
 
+    def has_nulls(self, rows: pa.Table) -> bool:
+        """Whether any of these rows of state has no value, so that its group's may be null."""
+        if self.function in ("min", "max"):
+            return bool(rows[f"{self.function}{self.aggregate}"].null_count)
+        return self.function == "sum" and not integers(rows, f"n{self.aggregate}").all()
+
     def best_groups(self, groups: pa.Table, count: int) -> pa.Table:
         """From rows with the keys and a `score`."""
         chosen, numbers = number_groups(groups.select(self.keys), len(groups))
@@ -92,14 +99,14 @@ def race_of(plan: Plan) -> Race | None:
     if not (plan.limit and plan.order and plan.keys and LEADERS.applies_to(plan)):
         return None
     first, *others = plan.order
-    if not (found := _RANK.fullmatch(first.sql)) or first.nulls_first:
+    if not (found := _RANK.fullmatch(first.sql)):
         return None
     aggregate, keys = plan.aggregates[i := int(found[1] or found[2])], key_types(plan)
     functions = ("count", "sum", "max") if first.descending else ("min",)
     is_scored = aggregate.function in functions and NUMBER_TYPE.fullmatch(aggregate.type)
     is_plain = are_plain(keys.values()) and all(_BARE.fullmatch(term.sql) for term in others)
     if is_scored and is_plain and (wanted := plan.limit + plan.offset) <= MOST_WANTED:
-        return Race(list(keys), i, aggregate.function, wanted)
+        return Race(list(keys), i, aggregate.function, wanted, first.nulls_first)
     return None
 
 
@@ -107,11 +114,16 @@ def race_of(plan: Plan) -> Race | None:
 def sketch(
     engine: Engine, race: Race, parts: Callable[[], Iterable[pa.Table]], most: int
 ) -> Sketch:
-    """In about `most` rows. It is empty if a sum has a value that is negative or not finite."""
+    """In about `most` rows. It is empty if a sum has a value that is negative or not finite.
+
+    It is empty too if nulls come first, and a group's value may be null.
+    """
     bounds = np.full(BUCKETS, race.nothing)
     for rows in parts():
         scores = race.scores(rows)
         if race.function == "sum" and not (scores.min() >= 0 and scores.max() < np.inf):
+            return {}
+        if race.nulls_first and race.has_nulls(rows):
             return {}
         race.combine.at(bounds, _buckets(engine, race, rows), scores)
     count = min(SEARCHED * race.wanted, most // 2 + 1)

@@ -77,7 +77,7 @@ def _arithmetic_rule(node: Expr) -> Rule | None:
         return lambda _, x: ranges.rising(replace(x, low=np.where(x.is_wild, -1, x.low)), np.sign)
     if count == 1 and name in _RISING:
         return lambda _, x: ranges.rising(x, _RISING[name])
-    if name == "round" and constant is not None:
+    if name in ("round", "round_even") and constant is not None:
         return lambda _, x, *digits: _rounded(x, constant)
     if name in ("pow", "power", "**", "^") and constant is not None and constant > 0:
         return lambda _, x, exponent: _power(x, constant)

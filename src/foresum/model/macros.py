@@ -33,6 +33,15 @@ UNITS = (0, -62, -124, 0, -1074)
 """As powers of two."""
 SUM_PARTS = tuple(f"sum_part_{i}" for i in range(len(UNITS) + 1))
 TRUNCATIONS = ("date_trunc", "datetrunc")
+CALLER_WORDS = ("user", "current_user", "session_user", "current_role")
+"""DuckDB takes each for a call that gives its own name, even where an outer query has that column.
+
+A macro that needs an argument hides the function. DuckDB's error quotes the argument's name.
+"""
+_NO_CALLER = (
+    "Asking for the caller with user or its like is not supported. "
+    "Pass the name as a parameter. If you mean a column, name its table too."
+)
 _ONE = 2**1074
 """In units of the least double."""
 _MICROSECONDS = {
@@ -42,6 +51,11 @@ _MICROSECONDS = {
     10**3: "millisecond milliseconds ms msec msecs msecond mseconds",
     1: "microsecond microseconds us usec usecs usecond useconds",
 }
+
+
+def explained(error: str) -> str:
+    """DuckDB's error, or what it means if it is that one of `CALLER_WORDS` was called."""
+    return _NO_CALLER if _NO_CALLER in error else error
 
 
 def sum_term(values: list[float], n: int) -> float:
@@ -138,6 +152,7 @@ ALWAYS += f"CREATE MACRO {ROUNDED_PARTS}{_rounded_parts()};"
 ALWAYS += f"CREATE MACRO {ROUNDED_OR_PLAIN}(plain, x) AS coalesce(cast_to_type(x, plain), plain);"
 ALWAYS += f"CREATE MACRO {IF_FLOAT}(x) AS if(typeof(x) IN ('FLOAT', 'DOUBLE'), x::DOUBLE, NULL);"
 ALWAYS += "".join(map("CREATE MACRO {}(x) AS {};".format, SUM_PARTS, _sum_parts()))
+ALWAYS += "".join(f'CREATE MACRO "{word}"("{_NO_CALLER}") AS NULL;' for word in CALLER_WORDS)
 ALWAYS += f"CREATE MACRO {PRODUCT_ERROR}(a, b) AS {_product_error()}"
 IN_A_ZONE = "; ".join(
     f"CREATE OR REPLACE MACRO {name}(unit, x) AS {_truncation()}" for name in TRUNCATIONS

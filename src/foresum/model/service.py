@@ -28,6 +28,7 @@ from foresum.model.codec import decode, encode
 from foresum.model.control import Story
 from foresum.model.errors import Unavailable
 from foresum.model.job import Progress, Request
+from foresum.model.parameters import Parameter
 from foresum.model.snapshot import Manifest
 from foresum.model.withholding import Withholding
 
@@ -95,12 +96,34 @@ class DescribeQuery(UsersAsk[Outline], frozen=True):
 
 
 class Evaluate(UsersAsk[pa.Table], frozen=True):
-    """Run a SELECT that reads only `tables`, and the views that `setup` makes of them."""
+    """Run a SELECT that reads only `tables`, and the views that `setup` makes of them.
+
+    It has Postgres's meaning. The keys of the reply's metadata are its `Translation.numerics`.
+    """
 
     sql: str
     time_zone: str
     setup: str
     tables: dict[str, pa.Table]
+
+
+class Translation(Struct, frozen=True):
+    """A Postgres client's query, as SQL to which DuckDB gives the same meaning."""
+
+    sql: str
+    spent: list[str] = []
+    """The parameters whose values have been written into it."""
+    numerics: list[str] = []
+    """The names of columns that are `numeric` to Postgres, and may be DOUBLE to DuckDB."""
+    refusal: str = ""
+    """Why it must not be run. A mistake in the query may be the cause, and is to be told first."""
+
+
+class Translate(UsersAsk[Translation], frozen=True):
+    sql: str
+    params: list[Parameter]
+    columns: dict[str, dict[str, str]] = {}
+    """The types in each table that it names. The coordinator fills these in for its planner."""
 
 
 class CancelByKey(Ask[None], frozen=True):
@@ -209,8 +232,6 @@ class TableColumns(Struct, frozen=True):
     """With DuckDB's types."""
     view: str = ""
     """A view's query."""
-    is_partial: bool = False
-    """Whether the caller has been granted it only in part."""
 
 
 class ListColumns(UsersAsk[list[TableColumns]], frozen=True):

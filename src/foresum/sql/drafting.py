@@ -18,7 +18,7 @@ from foresum.model.errors import QueryError
 from foresum.model.table import Column, Layout
 from foresum.sql.bind import no_rows
 from foresum.sql.functions import AGGREGATES
-from foresum.sql.mistake import MayBeUser, Misnamed, unsupported
+from foresum.sql.mistake import Misnamed, unsupported
 from foresum.sql.parse import (
     Node,
     aggregates,
@@ -64,11 +64,6 @@ class Drafter:
                 if self.binds(query):
                     what = "This use of a name over a large table's rows"
                     raise unsupported(what, mistake.at, str(mistake)) from None
-                if isinstance(mistake, MayBeUser):  # the fault lies elsewhere
-                    try:
-                        self.columns(query)
-                    except QueryError as error:  # the place that it shows is in our text
-                        raise Misnamed(str(error).partition("\n\nLINE")[0]) from None
             raise
 
     def sql(self, query: Node) -> str:

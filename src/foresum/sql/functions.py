@@ -1,6 +1,7 @@
 """The functions that a query may call. Each depends on its arguments and the time zone alone."""
 
 from foresum.model.macros import (
+    CALLER_WORDS,
     IF_FLOAT,
     ROUNDED_OR_PLAIN,
     ROUNDED_PARTS,
@@ -100,7 +101,7 @@ WINDOWS = _names("""
     rank_dense row_number
 """)
 
-USERS = _names("user current_user session_user current_role")
+USERS = frozenset(CALLER_WORDS)
 CLOCKS = {
     **dict.fromkeys(
         _names("now current_timestamp get_current_timestamp transaction_timestamp"), "TIMESTAMPTZ"

@@ -41,7 +41,6 @@ from foresum.sql.scalars import keep_steady
 from foresum.sql.scales import hide_scales
 from foresum.sql.spelling import spell_out
 from foresum.sql.ties import sort_by_position
-from foresum.sql.users import refuse_user
 
 _parser = cache(Engine)
 _parser_lock = Lock()
@@ -102,7 +101,6 @@ def take_in(
         ctes = inline(query)
         lookups = _lookups_named(filter(is_table, walk(query)), layouts, lookups)
         drafter = Drafter(engine, layouts, lookups)
-        refuse_user(drafter, query)
         keep_steady(drafter, query)
         spell_out(drafter, query)
         keep_correlated(drafter, query, ctes)

@@ -22,10 +22,6 @@ class Misnamed(Mistake):
     """A name means nothing where it stands, by our reading of DuckDB's rules."""
 
 
-class MayBeUser(Misnamed):
-    """It is `user` or its like, which DuckDB takes for a call where no column has the name."""
-
-
 def unsupported(what: str, at: int | None = None, hint: str = "") -> Mistake:
     mistake = Mistake(f"{what} is not supported. {hint}".strip(), at)
     mistake.is_unsupported = True

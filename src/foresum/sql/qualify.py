@@ -9,8 +9,7 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from foresum.sql.expression import Expr, unaliased
-from foresum.sql.functions import USERS
-from foresum.sql.mistake import MayBeUser, Misnamed, suggest
+from foresum.sql.mistake import Misnamed, suggest
 from foresum.sql.parse import table_key
 
 
@@ -44,8 +43,7 @@ class Scope:
             found = self.column(value) or self.aliases.get(table_key(value.text))
             if found is None:
                 hint = suggest(value.text, [*(b.name for b in self.bindings), *self.aliases])
-                kind = MayBeUser if table_key(value.text) in USERS else Misnamed
-                raise kind(f"There is no column {value.text}.{hint}", value.at)
+                raise Misnamed(f"There is no column {value.text}.{hint}", value.at)
             return found
         if value.kind == "field" and value.args[0].kind == "name":
             relation = value.args[0]

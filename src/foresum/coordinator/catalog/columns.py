@@ -97,16 +97,19 @@ class Columns:
             columns = self._views[key] = sql_types(rows.schema)
         return columns
 
+    async def sql_types(self, caller: Caller, entry: Entry) -> dict[str, str]:
+        """As `visible`, but an upload's types have DuckDB's names too."""
+        columns = await self.visible(caller, entry)
+        types = await self._sql_types(entry.lookup) if entry.is_lookup and entry.lookup else columns
+        return {name: types[name] for name in columns}
+
     async def listing(self, caller: Caller) -> list[TableColumns]:
         """Of every table and view that the caller may read."""
         listed = []
         for entry in self._access.tables(caller):
-            columns, view = await self.visible(caller, entry), entry.view.sql if entry.view else ""
-            if entry.is_lookup and entry.lookup:
-                types = await self._sql_types(entry.lookup)
-                columns = {name: types[name] for name in columns}
-            partly = self._access.columns(caller, entry) is not None
-            listed.append(TableColumns(entry.name, entry.rows, entry.size, columns, view, partly))
+            columns = await self.sql_types(caller, entry)
+            view = entry.view.sql if entry.view else ""
+            listed.append(TableColumns(entry.name, entry.rows, entry.size, columns, view))
         return listed
 
     async def hidden(self, caller: Caller, entry: Entry) -> set[str]:

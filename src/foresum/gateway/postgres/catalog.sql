@@ -80,7 +80,7 @@ CREATE MACRO current_setting
 -- It is called only on the columns of an index.
 CREATE MACRO information_schema__pg_expandarray(items) AS NULL::STRUCT(x BIGINT, n BIGINT);
 -- DuckDB calls it for the bare word, unless that is a column.
-CREATE MACRO user() AS (SELECT name FROM _caller);
+CREATE OR REPLACE MACRO user() AS (SELECT name FROM _caller);
 CREATE MACRO current_database() AS 'foresum';
 CREATE MACRO current_catalog() AS 'foresum';
 CREATE MACRO current_schema() AS 'public';

@@ -117,10 +117,7 @@ def _listed(tokens: list[Token], tables: list[TableColumns]) -> dict[str, set[st
     """The columns of each table that it may name. One that is hidden may be `user`."""
     names = {token.name.lower() for token in tokens}
     named = (table for table in tables if table.name.lower() in names)
-    return {
-        table.name.lower(): {*map(str.lower, table.columns), *["user"] * table.is_partial}
-        for table in named
-    }
+    return {table.name.lower(): {*map(str.lower, table.columns)} for table in named}
 
 
 def _disguised(tokens: list[Token], word: str) -> list[Token]:

@@ -1,0 +1,74 @@
+"""Comparisons of rows that hold a null, and operands that Postgres widens where DuckDB narrows."""
+
+import re
+
+from foresum.sql.parse import Node
+from foresum.sql.postgres.kinds import Kind, kind_of
+from foresum.sql.postgres.reading import (
+    COMPARISONS,
+    Reading,
+    Rule,
+    form_of,
+    operands,
+    with_operands,
+)
+
+_SIGNS = {
+    "COMPARE_LESSTHAN": "<",
+    "COMPARE_LESSTHANOREQUALTO": "<=",
+    "COMPARE_GREATERTHAN": ">",
+    "COMPARE_GREATERTHANOREQUALTO": ">=",
+}
+_EQUALITIES = "COMPARE_EQUAL", "COMPARE_NOTEQUAL", "COMPARE_IN", "COMPARE_NOT_IN"
+_NULL_TESTS = {"OPERATOR_IS_NULL": "IS NULL", "OPERATOR_IS_NOT_NULL": "IS NOT NULL"}
+
+
+def _compare(reading: Reading, node: Node) -> Node | None:
+    return _rows(reading, node) or (_widen(reading, node) if node["class"] != "OPERATOR" else None)
+
+
+def _rows(reading: Reading, node: Node) -> Node | None:
+    """Postgres compares rows field by field. To DuckDB a null in a row is the greatest value."""
+    if not all(form_of(row) == "row" for row in operands(node)):
+        return None
+    rows, kind = list(map(operands, operands(node))), node["type"]
+    if not (width := len(rows[0])) or any(len(row) != width for row in rows):
+        return None
+    if kind in _NULL_TESTS:
+        test = " AND ".join(f"_{n} {_NULL_TESTS[kind]}" for n in range(width))
+    elif kind in _EQUALITIES:
+        starts = range(width, width * len(rows), width)
+        each = (" AND ".join(f"_{n} = _{at + n}" for n in range(width)) for at in starts)
+        test = f"{'NOT' * ('NOT' in kind)} ({' OR '.join(each)})"
+    elif sign := _SIGNS.get(kind):
+        test = f"_{width - 1} {sign} _{2 * width - 1}"
+        for n in reversed(range(width - 1)):
+            test = f"CASE WHEN _{n} = _{width + n} THEN {test} ELSE _{n} {sign} _{width + n} END"
+    else:
+        return None
+    return reading.write(test, *(field for row in rows for field in row))
+
+
+def _widen(reading: Reading, node: Node) -> Node | None:
+    """Beside an exact number, Postgres makes a `real` a double. DuckDB makes both `real`."""
+    parts = operands(node)
+    if not reading.may_have_reals:
+        return None
+    reals = [part for part in parts if reading.type_of(part) == "FLOAT"]
+    if not reals or not any(Kind.UNTYPED < kind_of(reading, part) < Kind.FLOAT for part in parts):
+        return None
+    return with_operands(node, {id(x): reading.write("CAST(_0 AS DOUBLE)", x) for x in reals})
+
+
+def _quoted_fraction(reading: Reading, node: Node) -> Node | None:
+    """DuckDB would round it to the places of the decimal that it is compared with."""
+    text, outer = node["literal"].get("text", ""), next(reading.above(node))
+    if node["literal"]["kind"] != "STRING" or not re.fullmatch(r"-?[0-9]*\.[0-9]+", text):
+        return None
+    others = operands(outer) if form_of(outer) in COMPARISONS else []
+    is_number = any(reading.type_of(other).startswith("DECIMAL") for other in others)
+    return reading.write(text) if is_number else None
+
+
+RULES: dict[str, Rule] = dict.fromkeys(COMPARISONS, _compare) | dict.fromkeys("+-*/", _widen)
+RULES |= dict.fromkeys(_NULL_TESTS, _rows) | {"CONSTANT": _quoted_fraction}

@@ -1,0 +1,256 @@
+"""Division, rounding and casts of numbers.
+
+Postgres's `numeric` has any number of digits, and DuckDB has no such type. So a cast to a bare
+`numeric` keeps its operand in a type that holds it: a float stays a DOUBLE. A `numeric` that is
+held in a DOUBLE may lie just under the tie or the whole number that it stands for, so it is nudged
+by its last bits before it is rounded.
+"""
+
+import math
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from decimal import Decimal
+from fractions import Fraction
+
+from foresum.model.parameters import Typed
+from foresum.model.types import INTEGERS
+from foresum.sql.mistake import unsupported
+from foresum.sql.parse import Node, place, walk
+from foresum.sql.postgres.kinds import TRACED, WHOLE, Kind, kind_of
+from foresum.sql.postgres.reading import (
+    COMPARISONS,
+    Reading,
+    Rule,
+    form_of,
+    operands,
+    with_operands,
+)
+from foresum.sql.postgres.times import has_fraction
+
+DIGITS, PLACES, MOST_DIGITS = 18, 3, 38
+"""DuckDB's bare DECIMAL has the first two. A product of such decimals overflows at 18 digits."""
+LEAST_PLACES = 12
+LAST_BITS = 2.0**-51
+_SIX_DIGITS = "printf('%.6g', _0)"
+"""Postgres keeps so many of a `real` that it casts to `numeric`."""
+_UNLESS_TINY = f"""CASE WHEN abs(round(TRY_CAST(_0 AS DOUBLE), {DIGITS}) - TRY_CAST(_0 AS DOUBLE))
+    > abs(TRY_CAST(_0 AS DOUBLE)) / 1e12 THEN _0 || ' has too many places. Cast it to float8'
+    ELSE _0 END"""
+"""A text whose first twelve digits would not survive fails its cast."""
+_DECIMAL = re.compile(r"DECIMAL\((\d+),(\d+)\)")
+
+
+def numeric_items(reading: Reading) -> list[Node]:
+    """The items that a cast makes `numeric`. Unless it is told so, SQLAlchemy rounds them."""
+
+    def has_cast(item: Node) -> bool:
+        parts = (
+            part for node in walk(item) if "class" in node for part in (node, reading.origin(node))
+        )
+        return any(part.get("type_expr", {}).get("type_name") == "DECIMAL" for part in parts)
+
+    items = (item for node in walk(reading.query) for item in node.get("select_list", ()))
+    return [item for item in items if has_cast(item) and kind_of(reading, item) == Kind.NUMERIC]
+
+
+def _divide(reading: Reading, node: Node) -> Node | None:
+    if not all(kind_of(reading, part) in WHOLE for part in operands(node)):
+        return None
+    outer = next(reading.above(node))
+    if form_of(outer) in ("floor", "trunc") and len(operands(outer)) == 1:  # as Grafana writes
+        return reading.write("_0 // _1", *operands(node))
+    hint = (
+        "Postgres would drop the fraction, and Foresum's other clients keep it. "
+        "Write a // b or trunc(a / b) to drop it, or a::float8 / b to keep it."
+    )
+    raise unsupported("Over Postgres, / between integers", place(node), hint)
+
+
+def _round(reading: Reading, node: Node) -> Node | None:
+    if not 0 < len(parts := operands(node)) < 3:
+        return None
+    name, kind = form_of(node), kind_of(reading, parts[0])
+    if (name, kind, len(parts)) == ("round", Kind.FLOAT, 1):
+        return reading.write("round_even(CAST(_0 AS DOUBLE), 0)", *parts)
+    if not _is_inexact_numeric(reading, parts[0]):
+        return None
+    if len(parts) == 1:
+        return reading.write(f"{name}({_nudged(name, 0)})", *parts)
+    places = reading.whole(parts[1])
+    return reading.write(f"{name}({_nudged(name, 9 if places is None else places)}, _1)", *parts)
+
+
+def _nudged(rounding: str, places: int) -> str:
+    """By no more than a ten-thousandth of the last place, so that a large number stays as it is."""
+    most = f"1e{-4 - max(-20, min(places, 40))}"
+    if rounding in ("round", "trunc"):
+        return f"_0 + greatest(least(_0 * {LAST_BITS!r}, {most}), -{most})"
+    return f"_0 {'+' if rounding == 'floor' else '-'} least(abs(_0) * {LAST_BITS!r}, {most})"
+
+
+def is_in_double(reading: Reading, node: Node) -> bool:
+    """Whether this number is a DOUBLE once the query has been rewritten."""
+    if (type := reading.type_of(node)) == "DOUBLE":
+        return True
+    form = form_of(node := reading.origin(node))
+    if form == "CAST":
+        is_float = reading.type_of(node["child"]) == "FLOAT" or is_in_double(reading, node["child"])
+        return is_bare(node["type_expr"]) and is_float
+    if form == "date_part":
+        return has_fraction(reading, node)
+    if form in ("quantile_cont", "median"):
+        return bool(_percentile(reading, node))
+    is_number = not type or type in INTEGERS or type.startswith("DECIMAL")
+    return is_number and form in TRACED and any(is_in_double(reading, x) for x in operands(node))
+
+
+def _percentile(reading: Reading, node: Node) -> Node | None:
+    """DuckDB gives one that lies between two decimals only their places."""
+    if not (parts := operands(node)):
+        return None
+    is_ordered = len(node["arguments"]) == 1 < len(parts)  # as Postgres spells it
+    key = parts[is_ordered]
+    if not (is_ordered or any(map(is_bare, walk(reading.origin(key))))):
+        return None
+    if not reading.type_of(key).startswith(("DECIMAL", "FLOAT")):
+        return None
+    return with_operands(node, {id(key): reading.write("CAST(_0 AS DOUBLE)", key)})
+
+
+def _choice(reading: Reading, node: Node) -> Node | None:
+    """Among decimals, DuckDB may round a constant to the places of another. A zero adds places."""
+    parts = operands(node)
+    fractions = (re.fullmatch(r"-?\d*\.(\d{1,18})", reading.text(part) or "") for part in parts)
+    if not (places := max((len(found[1]) for found in fractions if found), default=0)):
+        return None
+    decimals = (part for part in parts if reading.type_of(part).startswith("DECIMAL"))
+    wider = {id(part): reading.write(f"_0 + 0.{'0' * places}", part) for part in decimals}
+    return with_operands(node, wider) if wider else None
+
+
+def _cast(reading: Reading, node: Node) -> Node | None:
+    target, child = node["type_expr"], node["child"]
+    match target["type_name"].upper(), target["children"]:
+        case "FLOAT", _ if reading.written(target) == "float":
+            return _recast(reading, node, "DOUBLE")
+        case "LIST", [item] if reading.written(item) == "float":
+            return _recast(reading, node, "DOUBLE[]")
+        case "LIST", [item] if is_bare(item):
+            values = list(_numbers([reading.value(part) for part in (child, *operands(child))]))
+            is_read = any("column_names" in part for part in walk(child))
+            return _recast(reading, node, f"{'DOUBLE' if is_read else _holding(values)}[]")
+        case "DECIMAL", []:
+            return _bare_cast(reading, node)
+        case "DECIMAL", _ if reading.type_of(child) == "FLOAT":
+            return node | {"child": reading.write(_SIX_DIGITS, child)}
+        case "DECIMAL", [_, *scale] if is_in_double(reading, child):
+            places = next(map(reading.whole, scale), 0) or 0
+            return node | {"child": reading.write(_nudged("round", places), child)}
+        case name, _ if re.fullmatch(r"(SMALL|BIG)?INT(EGER|[248])?", name):
+            is_rounded = form_of(child) in ROUNDINGS and len(operands(child)) == 1
+            if not is_rounded and _is_inexact_numeric(reading, child):
+                return node | {"child": reading.write(f"round({_nudged('round', 0)})", child)}
+    return None
+
+
+def _bare_cast(reading: Reading, node: Node) -> Node | None:
+    if constant := list(_numbers(_constant(reading, child := node["child"]))):
+        type = _deciding(reading, node, constant[0]) or _holding(constant)
+        return None if type == "DECIMAL" else _recast(reading, node, type)
+    if (type := reading.type_of(child)) == "FLOAT":
+        return _recast(reading, node, "DOUBLE", _SIX_DIGITS)
+    if is_in_double(reading, child):
+        return _recast(reading, node, "DOUBLE")
+    if type.startswith("DECIMAL"):  # a bare name could be taken for an alias
+        return reading.write("+_0", child) if "column_names" in child else child
+    if type in (*INTEGERS, "BOOLEAN"):
+        return _recast(reading, node, f"DECIMAL({MOST_DIGITS if 'HUGE' in type else 20}, 0)")
+    operand = _UNLESS_TINY if type == "VARCHAR" else "_0"
+    return _recast(reading, node, f"DECIMAL({MOST_DIGITS}, {DIGITS})", operand) if type else None
+
+
+def _recast(reading: Reading, cast: Node, type: str, operand: str = "_0") -> Node:
+    new = reading.write(f"CAST({operand} AS {type})", cast["child"])
+    return new | {"try_cast": cast["try_cast"]}
+
+
+def _is_inexact_numeric(reading: Reading, node: Node) -> bool:
+    return kind_of(reading, node) == Kind.NUMERIC and is_in_double(reading, node)
+
+
+def is_bare(type: Node) -> bool:
+    return type.get("type_name") == "DECIMAL" and not type["children"]
+
+
+def _constant(reading: Reading, node: Node) -> object:
+    """JDBC writes a parameter as `('0.5'::numeric)`, which the query may cast again."""
+    is_cast = node["class"] == "CAST" and is_bare(node["type_expr"])
+    return _constant(reading, node["child"]) if is_cast else reading.value(node)
+
+
+def _numbers(value: object) -> Iterator[Decimal]:
+    value = value.value if isinstance(value, Typed) else value
+    if isinstance(value, list):
+        for item in value:
+            yield from _numbers(item)
+    else:
+        with suppress(ArithmeticError):
+            yield Decimal(str(value))
+
+
+def _holding(numbers: list[Decimal]) -> str:
+    if not all(number.is_finite() for number in numbers):
+        return "DOUBLE"
+    places = max([PLACES, *(-int(number.as_tuple().exponent) for number in numbers)])
+    digits = places + max([1, *(number.adjusted() + 1 for number in numbers)])
+    if digits > MOST_DIGITS:
+        return "DOUBLE"
+    is_short = digits <= DIGITS and places == PLACES
+    return "DECIMAL" if is_short else f"DECIMAL({max(digits, DIGITS + 1)}, {places})"
+
+
+def _deciding(reading: Reading, cast: Node, value: Decimal) -> str | None:
+    """The type of a long fraction that is only compared, with just the places that decide that.
+
+    DuckDB compares in one decimal of 38 digits, so 28 places leave no room for a large number. But
+    exact numbers cannot tell apart two fractions that lie between the same two of their values.
+    """
+    outer = next(reading.above(cast))
+    if form_of(outer) not in COMPARISONS or _holding([value]) == "DOUBLE":
+        return None
+    if (written := -int(value.as_tuple().exponent)) <= DIGITS:
+        return None
+    first, *rest = operands(outer)
+    others, scale = rest if first is cast else [first], 0
+    for other in others:
+        decimal = _DECIMAL.fullmatch(type := reading.type_of(other))
+        if not (decimal or type in INTEGERS) or is_in_double(reading, other):
+            return None
+        if any(is_bare(part) for part in walk(reading.origin(other))):  # whose places may grow
+            return None
+        scale = max(scale, int(decimal[2]) if decimal else 0)
+    places = max(scale + 1, LEAST_PLACES)
+    while (units := Fraction(value) * 10**places).denominator > 1:
+        step = 10 ** (places - scale)
+        if math.floor(units) % step and math.ceil(units) % step:
+            break
+        places += 1
+    return f"DECIMAL({MOST_DIGITS}, {places})" if places < written else None
+
+
+def _shift(reading: Reading, node: Node) -> Node | None:
+    return reading.write("CASE WHEN _0 < 0 THEN ~((~_0) >> _1) ELSE _0 >> _1 END", *operands(node))
+
+
+def _statistic(reading: Reading, node: Node) -> Node | None:
+    """Where it is not defined, Postgres gives null and DuckDB gives NaN."""
+    return reading.write("CASE WHEN _0 < 1e308 THEN _0 END", node | {"alias": ""})
+
+
+ROUNDINGS = "round", "trunc", "floor", "ceil", "ceiling"
+RULES: dict[str, Rule] = dict.fromkeys(ROUNDINGS, _round)
+RULES |= dict.fromkeys(("corr", "regr_slope"), _statistic)
+RULES |= dict.fromkeys(("CASE", "OPERATOR_COALESCE", "greatest", "least", "lag", "lead"), _choice)
+RULES |= {"/": _divide, ">>": _shift, "CAST": _cast}
+RULES |= {"quantile_cont": _percentile, "median": _percentile}

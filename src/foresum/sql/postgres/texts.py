@@ -1,0 +1,156 @@
+"""Patterns, substrings, and values that are turned into text."""
+
+import re
+
+from foresum.engine import literal
+from foresum.sql.mistake import unsupported
+from foresum.sql.parse import Node, place
+from foresum.sql.postgres.kinds import Kind, kind_of
+from foresum.sql.postgres.numbers import MOST_DIGITS, ROUNDINGS, is_bare, is_in_double
+from foresum.sql.postgres.reading import Reading, Rule, form_of, operands, with_operands
+
+_LIKES = {"~~": "like", "~~*": "ilike", "!~~": "not_like", "!~~*": "not_ilike"}
+_PART = re.compile(r"\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^]])*\]|\(\?|.", re.DOTALL)
+"""Of a pattern: an escape, a class in brackets, the start of a group that does not capture, or one
+character."""
+_SIMILAR = {"%": ".*", "_": ".", ".": r"\.", "^": r"\^", "$": r"\$"}
+
+
+def _like(reading: Reading, node: Node) -> Node | None:
+    """In Postgres a backslash escapes, unless the query names another character."""
+    pattern = reading.text(operands(node)[-1])
+    if pattern is not None and "\\" not in pattern:
+        return None
+    return reading.write(rf"{_LIKES[form_of(node)]}_escape(_0, _1, '\')", *operands(node))
+
+
+def _similar(reading: Reading, node: Node) -> Node | None:
+    if not reading.written(node).startswith("similar"):
+        return None
+    text, pattern, *escape = operands(node)
+    if escape or (written := reading.text(pattern)) is None:
+        what = "Over Postgres, SIMILAR TO with an escape, or with a pattern that is not a constant,"
+        raise unsupported(what, place(node), "Write ~ with a regular expression.")
+    regular = "".join(_SIMILAR.get(part, part) for part in _PART.findall(written))
+    return reading.write(f"regexp_full_match(_0, {literal(regular)}, 's')", text)
+
+
+def _regular(reading: Reading, node: Node) -> Node | None:
+    """In Postgres a dot matches a line's end too, and `\\&` stands for the whole match."""
+    name, parts = form_of(node), operands(node)
+    is_item = any(node is item for item in reading.select_of(node).get("select_list", ()))
+    if is_item and reading.written(node).startswith("regexp_matches"):
+        hint = "Write text ~ pattern for a test, or regexp_extract for the match."
+        raise unsupported("Over Postgres, a column of regexp_matches", place(node), hint)
+    if len(parts) < (count := 3 if name == "regexp_replace" else 2):
+        return None
+    pattern, slots = _parts(reading, parts[1]), [f"_{n}" for n in range(min(len(parts), 9))]
+    flags = reading.text(parts[count]) if parts[count:] else ""
+    if (pattern is None or "." in pattern) and re.fullmatch("[gic]*", str(flags)):
+        slots[count : count + 1] = [f"'{flags}s'"]
+    if count == 3 and "\\&" in (new := reading.text(parts[2]) or ""):
+        slots[2] = literal(re.sub(r"\\.", lambda x: x[0].replace("&", "0"), new))
+    is_same = all(slot.startswith("_") for slot in slots)
+    return None if is_same else reading.write(f"{name}({', '.join(slots)})", *parts)
+
+
+def _parts(reading: Reading, pattern: Node) -> list[str] | None:
+    """Of a regular expression, if it is a constant."""
+    if (text := reading.text(pattern)) is None:
+        return None
+    if {r"\b", r"\B"} & set(parts := _PART.findall(text)):
+        hint = r"It is not a word's edge there. Write (^|\W) or (\W|$)."
+        raise unsupported(r"Over Postgres, \b in a regular expression", place(pattern), hint)
+    return parts
+
+
+def _substring(reading: Reading, node: Node) -> Node | None:
+    """A start before the text uses up some of the length. DuckDB counts it from the end."""
+    if not 1 < len(parts := operands(node)) < 4:
+        return None
+    start = parts[1]
+    is_quoted = start.get("literal", {}).get("kind") == "STRING"
+    is_pattern = is_quoted or (reading.text(start) is not None and reading.whole(start) is None)
+    if is_pattern and form_of(node) == "substring" and len(parts) == 2:
+        group = int("(" in (_parts(reading, start) or ()))
+        found = f"regexp_extract(_0, _1, {group}, 's')"
+        return reading.write(f"CASE WHEN regexp_matches(_0, _1, 's') THEN {found} END", *parts)
+    if (reading.whole(start) or 0) > 0:
+        return None
+    length = ", CASE WHEN _1 >= 1 THEN _2 WHEN _1 + _2 < 1 THEN 0 ELSE _1 + _2 - 1 END"
+    call = f"substring(_0, CASE WHEN _1 < 1 THEN 1 ELSE _1 END{length * (len(parts) == 3)})"
+    return reading.write(re.sub("_[12]", r"CAST(\g<0> AS BIGINT)", call), *parts)
+
+
+def _cast(reading: Reading, node: Node) -> Node | None:
+    target = node["type_expr"]
+    if target["type_name"].upper() not in ("VARCHAR", "TEXT", "BPCHAR"):
+        return None
+    length = reading.whole(target["children"][0]) if target["children"] else None
+    is_padded = re.match(r"n?char(acter)?\b(?!\s+varying)|bpchar\s*\(", reading.written(target))
+    if is_padded and (length := length or 1) > 1:
+        hint = f"Write varchar({length}), or rpad for its blanks."
+        raise unsupported(f"Over Postgres, char({length})", place(target), hint)
+    spelled = _spelled(reading, node["child"])
+    if length is None:
+        return spelled
+    return reading.write(f"left(CAST(_0 AS VARCHAR), {length})", spelled or node["child"])
+
+
+def _concatenate(reading: Reading, node: Node) -> Node | None:
+    parts, is_operator = operands(node), form_of(node) == "||"
+    if is_operator and any(reading.type_of(part) == "LIST" for part in parts):
+        return None
+    spelled = [
+        reading.write("left(CAST(_0 AS VARCHAR), 1)", part)
+        if not is_operator and reading.type_of(part) == "BOOLEAN"
+        else _spelled(reading, part)
+        for part in parts
+    ]
+    new = {id(part): text for part, text in zip(parts, spelled, strict=True) if text}
+    return with_operands(node, new) if new else None
+
+
+def _spelled(reading: Reading, value: Node) -> Node | None:
+    """As Postgres's text, if DuckDB's would differ."""
+    if (type := reading.type_of(value)) == "LIST":
+        hint = "Write array_to_string or to_json."
+        raise unsupported("Over Postgres, turning an array into text", place(value), hint)
+    if type == "INTERVAL":
+        return reading.write("replace(CAST(_0 AS VARCHAR), ' month', ' mon')", value)
+    origin, is_float = reading.origin(value), type == "FLOAT" or is_in_double(reading, value)
+    if kind_of(reading, value) == Kind.NUMERIC:
+        places = [*map(reading.whole, operands(origin)[1:]), 0][0]
+        if form_of(origin) in ROUNDINGS and places is not None:
+            number = "CAST(_0 AS VARCHAR)" if is_float else "_0"  # which has no stray digits
+            digits = f"DECIMAL({MOST_DIGITS}, {max(places, 0)})"
+            return reading.write(f"CAST(CAST({number} AS {digits}) AS VARCHAR)", value)
+        is_cast = form_of(origin) == "CAST" and is_bare(origin["type_expr"])
+        is_parsed = is_cast and reading.type_of(origin["child"]) in ("", "VARCHAR")
+        if is_parsed and reading.text(origin["child"]) is not None:
+            return reading.write("CAST(_0 AS VARCHAR)", origin["child"])
+        if is_parsed or (is_float and not is_cast):
+            hint = "State its places, as in round(x, 2)::text."
+            raise unsupported("Over Postgres, turning this numeric into text", place(value), hint)
+    whole = r"regexp_replace(CAST(_0 AS VARCHAR), '\.0$', '')"
+    return reading.write(whole, value) if is_float else None
+
+
+def _format(reading: Reading, node: Node) -> None:
+    if operands(node) and "{" not in (reading.text(operands(node)[0]) or ""):
+        hint = "Write concat or printf."
+        raise unsupported("Over Postgres, format with no {} in its text", place(node), hint)
+
+
+def _hexadecimal(reading: Reading, node: Node) -> Node | None:
+    if len(parts := operands(node)) != 1:
+        return None
+    is_short = kind_of(reading, parts[0]) == Kind.INTEGER and "U" not in reading.type_of(parts[0])
+    return reading.write(f"lower(to_hex(_0{' & 4294967295' * is_short}))", *parts)
+
+
+RULES: dict[str, Rule] = dict.fromkeys(_LIKES, _like)
+RULES |= dict.fromkeys(("regexp_matches", "regexp_replace", "regexp_split_to_array"), _regular)
+RULES |= dict.fromkeys(("substring", "substr"), _substring)
+RULES |= dict.fromkeys(("||", "concat", "concat_ws"), _concatenate)
+RULES |= {"regexp_full_match": _similar, "CAST": _cast, "format": _format, "to_hex": _hexadecimal}

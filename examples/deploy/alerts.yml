@@ -81,6 +81,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} takes in over 100 MB a second from other nodes."
 
+      - alert: ForesumFilesShortOfCopies
+        expr: min(foresum_short_files) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Lost copies are not being made again. Look at system.tables, and at workers' free disk.
+
+      - alert: ForesumFilesUnreachable
+        expr: min(foresum_unreachable_files) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Some files have no live copy, so jobs wait or fail. system.tables names the absent workers.
+
       - alert: ForesumPurgeUnfinished
         expr: max(foresum_purge_pending_nodes) > 0
         for: 1h

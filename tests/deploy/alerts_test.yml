@@ -22,6 +22,7 @@ tests:
       - series: 'foresum_network_bytes_total{process="workers", direction="in", path="network"}'
         values: 0+90000000000x90
       - {series: 'foresum_purge_pending_nodes{instance="c1"}', values: 0+0x9 1+0x30 0+0x49}
+      - {series: 'foresum_short_files{instance="c1"}', values: 0+0x9 20+0x10 0+0x69}
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[90m])
         eval_time: 90m
@@ -45,6 +46,8 @@ tests:
       - series: 'foresum_network_bytes_total{process="planners", direction="in", path="network"}'
         values: 0+9000000000x70
       - {series: 'foresum_purge_pending_nodes{instance="c1"}', values: 1+0x70}
+      - {series: 'foresum_short_files{instance="c1"}', values: 1+0x70}
+      - {series: 'foresum_unreachable_files{instance="c1"}', values: 1+0x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
@@ -58,6 +61,8 @@ tests:
           - {labels: '{alertname="ForesumOverloaded"}', value: 1}
           - {labels: '{alertname="ForesumManyDenied"}', value: 1}
           - {labels: '{alertname="ForesumCoordinatorFlooded"}', value: 1}
+          - {labels: '{alertname="ForesumFilesShortOfCopies"}', value: 1}
+          - {labels: '{alertname="ForesumFilesUnreachable"}', value: 1}
           - {labels: '{alertname="ForesumPurgeUnfinished"}', value: 1}
 
   - name: one with no quorum, and then no workers

@@ -40,6 +40,9 @@ SCHEMAS = {
         checked=TIME,
         build=TEXT,
         problem=TEXT,
+        short_files=COUNT,
+        unreachable_files=COUNT,
+        absent_workers=TEXTS,
     ),
     "synopses": _schema(
         table_name=TEXT,

@@ -5,13 +5,38 @@ keeps as a piece, in place of an original that was lost. Listings and surveys kn
 Replicas go when their file is deleted or rewritten, and outlive it only if its disks were lost.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 from hashlib import blake2b
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from foresum.model.codec import encode
+from foresum.model.pieces import Lease
 from foresum.model.table import POOL, Chunk, Table
+
+LEASE = Lease("table", "all")
+"""All replicas have one lease, as they outlive the lineage of a table that is purged."""
+
+
+class Offer(Struct, frozen=True):
+    """Has a worker serve its original to its peers as the chunk's piece. Raises `ChunkError`."""
+
+    chunk: Chunk
+
+
+class MakeReplica(Struct, frozen=True):
+    """Has a worker fetch, check and keep the chunk's piece. It raises as `Replicate` does."""
+
+    chunk: Chunk
+    sources: dict[str, str]
+    """Addresses by name."""
+
+
+class HandOver(Struct, frozen=True):
+    """A draining worker's call to a coordinator. It is answered once that worker may leave."""
+
+    name: str
 
 
 def wanted(chunk: Chunk, stated: int | None = None) -> int:
@@ -62,6 +87,18 @@ def carried_over(before: Table, after: Table) -> Table:
     return with_chunks(after, changed)
 
 
-def orphans(table: Table, choose: Callable[[Chunk], bool] = bool) -> list[str]:
-    """The paths of the files of which only replicas are left."""
-    return [c.path for c in table.chunks if c.piece and not c.stamps and choose(c)]
+def orphans(table: Table, live: Collection[str]) -> list[Chunk]:
+    """The chunks that have replicas, and no original on a live worker."""
+    replicated = (chunk for chunk in table.chunks if chunk.replicas)
+    return [c for c in replicated if not any(holder in live for holder, _, _ in c.copies)]
+
+
+def count_short(
+    table: Table, stated: int | None, live: Set[str], lost: Mapping[str, Collection[str]]
+) -> tuple[int, int]:
+    """How many of its files have too few copies on live workers, and how many have none."""
+    counts = [
+        (sum(h in live and c.path not in lost.get(h, ()) for h in c.holders), wanted(c, stated))
+        for c in table.chunks
+    ]
+    return sum(had < goal for had, goal in counts), sum(not had for had, _ in counts)

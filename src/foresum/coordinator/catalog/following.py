@@ -12,7 +12,7 @@ rows, and one that would reuse another's answer where a rollup would have checke
 import asyncio
 import time
 import zlib
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from math import inf
 
 from msgspec.structs import replace
@@ -179,6 +179,16 @@ class Following:
         if follower is None or not follower.is_unfinished(chunk.path):
             return False
         return (await self._refresher.table(follower.entry)).layout.format != "parquet"
+
+    def checked_since(self, lineage: str, times: Mapping[str, float]) -> set[str]:
+        """Those of these workers whose files have been checked since their own times."""
+        follower = self._followers.get(lineage)
+        return {name for name, at in times.items() if follower and follower.has_checked([name], at)}
+
+    def failing(self, lineage: str) -> set[str]:
+        """The holders whose files are in doubt, as when their disks cannot be read."""
+        follower = self._followers.get(lineage)
+        return set(follower.doubts if follower and not follower.entry.pinned else ())
 
     async def refuse_lost(self, entry: Entry, chunk: Chunk | None) -> None:
         """Raises `TableError` if the chunk went with a disk."""

@@ -6,7 +6,7 @@ that need it fail and all others are stale, until it is put back or an operator 
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 from typing import NamedTuple
 
 from foresum.coordinator.catalog.asking import CALL_SECONDS, ask_each
@@ -82,28 +82,38 @@ def joined(*losses: Lost) -> Lost:
 
 
 def sort_out(
-    table: Table, changes: Mapping[str, Differences], lost: Lost, live: Collection[str]
+    table: Table,
+    changes: Mapping[str, Differences],
+    lost: Lost,
+    removed: Set[str],
+    live: Collection[str],
 ) -> tuple[Table, Lost]:
     """The table without the copies that it can do without, and the lost ones that it must keep.
 
-    Replicas keep a file whose originals are lost. If its last live original is deleted they go, and
-    so do the absent originals that they stood in for.
+    Replicas keep a file whose originals are lost or absent. But once it is `removed`, or deleted or
+    written anew wherever it can be seen, the absent originals no longer hold it in the table.
     """
-    gone = defaultdict[str, set[str]](set)
+    gone, rewriters = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
     for holder, found in changes.items():
         for path in found.gone:
             gone[path].add(holder)
+        for path in found.changed:
+            rewriters[path].add(holder)
     for holder in lost.keys() - changes.keys():
         for path in lost[holder].keys() & table.by_path.keys():
             gone[path].add(holder)
     arrived = {path for found in changes.values() for path in found.changed + found.new}
     struck, kept = {}, defaultdict[str, dict[str, str]](dict)
-    for path, holders in gone.items():
-        chunk, losers = table.by_path[path], {h for h in holders if path in lost.get(h, ())}
-        others = set(chunk.holders) - holders
-        if holders != losers and chunk.replicas:
-            if others.difference(chunk.replicas).isdisjoint(live):
-                struck[chunk.id] = replicas.with_holders(chunk, others)
+    for path in table.by_path.keys() & {*gone, *arrived, *removed}:
+        chunk, holders = table.by_path[path], gone[path]
+        others, losers = (
+            set(chunk.holders) - holders,
+            {h for h in holders if path in lost.get(h, ())},
+        )
+        is_touched = holders != losers or path in arrived or path in removed
+        originals = others.difference(chunk.replicas, rewriters[path])
+        if is_touched and chunk.replicas and originals.isdisjoint(live):
+            struck[chunk.id] = replicas.with_holders(chunk, originals | losers)
         elif others and losers:
             struck[chunk.id] = replicas.with_holders(chunk, holders)
         elif path not in arrived:

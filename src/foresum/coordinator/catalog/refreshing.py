@@ -69,6 +69,9 @@ class Refresher:
                     await held.enter_async_context(lock)
             yield
 
+    def is_surveying(self, name: str) -> bool:
+        return (lock := self._turns.get(key_of(name))) is not None and lock.locked()
+
     async def refresh(
         self, name: str, attempt: Attempt | None = None, waiver: Waiver = NO_WAIVER
     ) -> None:

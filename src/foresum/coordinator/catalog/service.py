@@ -203,6 +203,17 @@ class Catalog:
         """Pick up new, removed and rewritten files. Only those are sampled afterwards."""
         return await attempt.run(lambda: self._refresh(attempt, name, waiver))
 
+    async def count_short(self, entry: Entry) -> tuple[int, int]:
+        """How many of its files have too few live copies, and how many of those have none."""
+        with suppress(NotFound):
+            if entry.source.startswith(ON_WORKERS):
+                table, live = await self.refresher.table(entry), set(self._workers.live)
+                lost = (await self.refresher.places(entry)).lost
+                return await asyncio.to_thread(
+                    replicas.count_short, table, entry.copies, live, lost
+                )
+        return 0, 0
+
     def are_absent(self, holders: tuple[str, ...]) -> bool:
         return bool(holders) and self._workers.live.keys().isdisjoint(holders)
 
@@ -388,7 +399,8 @@ class Catalog:
         with suppress(NotFound):  # a table whose blobs are lost is mended by replacing it
             if old and old.table:
                 table = await self.refresher.table(old)
-                if may_share_files(old.source, source) and (paths := replicas.orphans(table)):
+                paths = [chunk.path for chunk in replicas.orphans(table, self._workers.live)]
+                if paths and may_share_files(old.source, source):
                     raise TableError(
                         f"only the pool's copies are left of {surveying.in_brief(paths)}, and they "
                         f"would go with {old.name}. Use alter or, to give them up, drop it first"

@@ -114,11 +114,12 @@ async def resurvey(
     dropped = expected(source, previous, places) - {*seen, *listed} if forgets else set()
     changes = await asyncio.to_thread(lambda: {h: differences(previous, h, seen[h]) for h in seen})
     paths = {path for found in changes.values() for path in chain(*found)}
-
-    def is_given_up(chunk: Chunk) -> bool:
-        return dropped.issuperset(chunk.holders) or fnmatchcase(chunk.path, waiver.remove)
-
-    removed = set(replicas.orphans(previous, is_given_up) if dropped or waiver.remove else ())
+    orphans = replicas.orphans(previous, workers.live) if dropped or waiver.remove else []
+    removed = {
+        chunk.path
+        for chunk in orphans
+        if dropped.issuperset(chunk.holders) or fnmatchcase(chunk.path, waiver.remove)
+    }
     forgotten: Lost = defaultdict(dict)
     for chunk in previous.chunks if dropped else ():
         for holder in dropped.intersection(chunk.holders):
@@ -150,7 +151,7 @@ async def resurvey(
     lost = losses.joined(checked.lost, places.lost)
     missing = losses.joined(checked.missed, lost, forgotten)
     previous, kept = await asyncio.to_thread(
-        losses.sort_out, previous, changes, missing, set(workers.live)
+        losses.sort_out, previous, changes, missing, removed, set(workers.live)
     )
     if forgets:
         kept, places = {}, Places(forgotten=places.forgotten, unmounted=places.unmounted)

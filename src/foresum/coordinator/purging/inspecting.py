@@ -13,6 +13,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.holding import ask_all, mismatches
 from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.jobs.store import JobStore
+from foresum.coordinator.repair.strays import remove_strays, take_stock
 from foresum.coordinator.workers import Workers
 from foresum.model.job import STAGE_MARK
 from foresum.model.purge import DropDrafts, Inventory, TakeInventory
@@ -37,6 +38,7 @@ class Inspector:
     async def await_clean(self, names: Collection[str], tell: Tell) -> set[str]:
         """Gives those that are clean. The others have left, or do not answer."""
         names = await self._outlast(self._files, names, tell, "what its builds and tasks wrote")
+        names = await self._outlast(self._replicas, names, tell, "its copies of removed files")
         clean = await self._outlast(self._packs, names, tell, "its old packs")
         return set(await ask_all(self.workers, dict.fromkeys(clean, DropDrafts()), type(None)))
 
@@ -61,6 +63,10 @@ class Inspector:
             | {job for job in held.jobs if _id_of(job) not in self.store.running}
             for name, held in found.items()
         }
+
+    async def _replicas(self, names: Collection[str]) -> dict[str, set[str]]:
+        stocks = await take_stock(self.workers, names)
+        return await remove_strays(self.entries, self.store.mirror, self.workers, stocks)
 
     async def _packs(self, names: Collection[str]) -> dict[str, set[str]]:
         stocks, waiting = dict[str, calls.Stock](), list(names)

@@ -76,16 +76,18 @@ class SystemTables:
         return rows
 
     async def _tables(self, caller: Caller) -> list[Row]:
-        def row(entry: Entry) -> Row:
+        async def row(entry: Entry) -> Row:
             source, problem = entry.source, entry.problem or entry.delay or entry.refresh_problem
             if self.catalog.access.columns(caller, entry) is not None:
                 source, problem = source and NO_SOURCE, problem and WITHHELD
             about = entry.name, source or None, entry.guard.owner, entry.guard.private
             sizes = entry.chunks, entry.rows, entry.size
             state = entry.pinned, freshness(entry), entry.checked, build_state(entry)
-            return *about, *sizes, *state, problem
+            copies = *await self.catalog.count_short(entry), entry.absent
+            return *about, *sizes, *state, problem, *copies
 
-        return [row(self.catalog.following.describe(e)) for e in self.catalog.access.tables(caller)]
+        entries = map(self.catalog.following.describe, self.catalog.access.tables(caller))
+        return [await row(entry) for entry in entries]
 
     async def _synopses(self, caller: Caller) -> list[Row]:
         access, rows = self.catalog.access, list[Row]()

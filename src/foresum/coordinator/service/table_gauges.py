@@ -23,7 +23,7 @@ from foresum.model.purge import Purge
 
 OPERATOR = Caller("", manages_cluster=True, manages_all_jobs=True)
 PATIENCE = 2.0
-"""For synopses to load. Their gauges are otherwise left as they were."""
+"""For synopses and tables to load. Their gauges are otherwise left as they were."""
 
 
 class TableGauges:
@@ -36,6 +36,8 @@ class TableGauges:
         self._builds = Gauge("builds", "Tables, by the state of their build", ["state"], **options)
         self._unbuilt = Gauge("unsampled_chunks", "Of tables that want samples", **options)
         self._synopses = Gauge("synopsis_bytes", "Of all tables", ["kind"], **options)
+        self._short = Gauge("short_files", "With too few copies on live workers", **options)
+        self._unreachable = Gauge("unreachable_files", "With no copy on a live worker", **options)
         self._unclean = Gauge("purge_pending_nodes", "That a purge has yet to clean", **options)
 
     async def read(self) -> None:
@@ -48,7 +50,13 @@ class TableGauges:
         purges = self._purges.values()
         self._unclean.set(len({node for p in purges for node in p.coordinators | p.workers}))
         with suppress(Error, TimeoutError):
-            await asyncio.wait_for(self._read_synopses(entries), PATIENCE)
+            reads = self._read_synopses(entries), self._read_copies(entries)
+            await asyncio.wait_for(asyncio.gather(*reads), PATIENCE)
+
+    async def _read_copies(self, entries: list[Entry]) -> None:
+        counts = [await self._catalog.count_short(entry) for entry in entries]
+        self._short.set(sum(short for short, _ in counts))
+        self._unreachable.set(sum(none for _, none in counts))
 
     async def _read_synopses(self, entries: list[Entry]) -> None:
         sizes, unsampled = Counter[str](), 0

@@ -1,0 +1,85 @@
+"""Compares what a table says of its files' copies with what the workers have. It does no I/O.
+
+A replica enters its chunk only once a worker has listed it. So whoever made it, and whatever failed
+in between, the next reckoning takes it up.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping, Set
+from dataclasses import dataclass, field
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from foresum.coordinator.repair.placement import Need, Site, staying
+from foresum.model.entry import Entry, Places
+from foresum.model.table import Chunk, Table
+from foresum.tables.replicas import family_of, piece_of, wanted, with_holders
+
+
+@dataclass(frozen=True)
+class Pool:
+    sites: Mapping[str, Site]
+    stocks: Mapping[str, Set[str]]
+    """The ids of the replicas on each worker that has answered."""
+
+    @cached_property
+    def keepers(self) -> dict[str, set[str]]:
+        """The workers that have each of those."""
+        found = defaultdict(set)
+        for name, ids in self.stocks.items():
+            for id in ids:
+                found[id].add(name)
+        return dict(found)
+
+
+@dataclass
+class Reckoning:
+    changed: dict[int, Chunk] = field(default_factory=dict)
+    """The chunks whose holders are to be corrected, by id."""
+    lost: list[Chunk] = field(default_factory=list)
+    """Those of them whose last replicas went with their disks. Each now passes for an original on
+    the same workers, so that surveys keep it as they keep any lost file."""
+    short: list[tuple[Need, Chunk]] = field(default_factory=list)
+    spare: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    """By worker, the replicas that the table does not name and does not need."""
+
+
+def reckon(
+    entry: Entry, table: Table, places: Places, pool: Pool, settled: Set[str], failing: Set[str]
+) -> Reckoning:
+    """Only the copies of `settled` workers make another one spare. Those of `failing` workers, and
+    originals that are no longer as the table has them, do not count."""
+    found, pending = Reckoning(), {holder: set(paths) for holder, paths in places.pending.items()}
+    family, named = family_of(entry.name), {chunk.piece for chunk in table.chunks}
+    has_unnamed = any(id.startswith(family) and id not in named for id in pool.keepers)
+    for old in table.chunks:
+        goal, replicas = wanted(old, entry.copies), old.replicas
+        missing = {name for name in replicas if old.piece not in pool.stocks.get(name, {old.piece})}
+        sound = [
+            name
+            for name in old.holders[: len(old.stamps)]
+            if name not in failing and old.path not in pending.get(name, ())
+        ]
+        sound += [name for name in replicas if name not in missing]
+        is_short = len(staying(sound, pool.sites)) < goal
+        if not (is_short or old.piece or has_unnamed):
+            continue
+        chunk = replace(old, piece=piece_of(entry.name, old))
+        unnamed = pool.keepers.get(chunk.piece, set()).difference(replicas)
+        if is_short:
+            sound += sorted(unnamed := unnamed.difference(old.holders))
+            new = with_holders(chunk, missing, unnamed)
+            if len(staying(sound, pool.sites)) < goal:
+                found.short.append((Need(chunk.piece, chunk.size, sound, goal), new))
+        else:
+            enough = [name for name in staying(sound, pool.sites) if name in settled][:goal]
+            kept = enough if len(enough) == goal else pool.sites.keys() - missing
+            new = with_holders(chunk, [name for name in replicas if name not in kept])
+            for name in unnamed if len(enough) == goal else ():
+                found.spare[name].add(chunk.piece)
+        if not new.holders:
+            found.lost.append(new := replace(chunk, stamps=(0,) * len(chunk.holders)))
+        if (new.holders, new.stamps) != (old.holders, old.stamps):
+            found.changed[old.id] = new
+    return found

@@ -57,7 +57,7 @@ def test_every_interface_tells_of_a_failed_refresh(shared_cluster, db, name, tmp
     (tmp_path / "away").rename(path)
     job = db.submit(f"SELECT count(*) FROM {name}")
     with pytest.warns(UserWarning, match=f"{name} may differ from its files: .*no files"):
-        job.result()
+        job.result(allow_stale=True)
     view = urllib3.request("GET", f"{shared_cluster.url}/v1/jobs/{job.id}/snapshots/newest").json()
     assert view["stale"] == list(job.snapshot().stale)
     words = [sys.executable, "-m", "foresum", "query", "--url", shared_cluster.url, job.request.sql]

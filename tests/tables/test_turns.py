@@ -9,8 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.blobs import Blobs, LocalBlobStore
-from foresum.coordinator.catalog import attempts, pausing, receipts
-from foresum.coordinator.catalog.attempts import CATCH_UP_SECONDS
+from foresum.coordinator.catalog import pausing, receipts
 from foresum.coordinator.catalog.receipts import Call, Receipt
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.jobs.changing import assume_waiting
@@ -40,43 +39,12 @@ async def catalog_in(folder):
         await ledger.close()
 
 
-async def test_a_write_that_arrived_before_its_coordinator_started_is_not_too_old(tmp_path):
-    arrived = time.monotonic() - 1
-    async with catalog_in(tmp_path) as (catalog, mirror):
-
-        async def drop(id, table):
-            call = Call(id, table, arrived=arrived)
-            await catalog.drop(catalog.attempt(call, assume_waiting), table, ROOT)
-
-        await drop("first", "t")
-        with pytest.raises(Fenced):  # which asks for it to be sent again
-            await drop("of a name that may have been written since", "t")
-        await mirror.commit(Change({}, {receipts.FLOOR: encode(1)}))
-        with pytest.raises(Fenced):
-            await drop("of one whose mark may have expired", "u")
-
-
-async def test_a_bare_write_follows_one_that_its_coordinator_has_yet_to_hear_of(
-    tmp_path, monkeypatch
-):
-    monkeypatch.setattr(attempts, "CATCH_UP_SECONDS", 60)  # however slow this machine is
-    mirror = Mirror(ledger := SqliteLedger(tmp_path / "ledger.sqlite"))
-    earlier = await ledger.commit({}, {"key": b""})
-    arrived, following = time.monotonic(), asyncio.create_task(mirror.run())
-    try:
-        assert (await attempts.placed(mirror, Call("next", "t", arrived=arrived))).since == earlier
-    finally:
-        following.cancel()
-        await ledger.close()
-
-
 @pytest.mark.parametrize("names_revision", [True, False])
 async def test_a_refresh_during_every_survey_starves_no_add(tmp_path, names_revision):
     async with catalog_in(tmp_path) as (catalog, mirror):
         surveys = []
 
         async def first_version(blank, _):
-            await asyncio.sleep(CATCH_UP_SECONDS)
             refresh = Call(f"refresh {len(surveys)}", "t", is_ordering=False)
             await mirror.commit(receipts.settle(mirror.records, refresh, Receipt(Entry(name="t"))))
             surveys.append(blank)
@@ -84,9 +52,7 @@ async def test_a_refresh_during_every_survey_starves_no_add(tmp_path, names_revi
 
         async def add():
             since = mirror.revision if names_revision else None
-            attempt = catalog.attempt(
-                Call("add", "t", since, arrived=time.monotonic()), assume_waiting
-            )
+            attempt = catalog.attempt(Call("add", "t", since), assume_waiting)
             return await catalog.add(attempt, "t", NewTable(str(tmp_path)), ROOT)
 
         catalog.refresher.first_version = first_version
@@ -118,7 +84,7 @@ async def test_refreshes_with_no_gap_starve_no_replace_of_the_same_source(tmp_pa
         catalog.refresher.first_version = catalog.refresher.caught_up = survey
         other.refresher = SimpleNamespace(refresh=refresh)
         catalog._workers.live["w"] = None
-        attempt = catalog.attempt(Call("add", "t", arrived=time.monotonic()), assume_waiting)
+        attempt = catalog.attempt(Call("add", "t"), assume_waiting)
         added = await catalog.add(attempt, "t", NewTable(str(tmp_path), replace=True), ROOT)
         assert added.rows == 7
         assert next(refreshes, None), "it ended only once the refreshes had"

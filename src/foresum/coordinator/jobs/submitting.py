@@ -36,6 +36,7 @@ from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.reach import listed
+from foresum.engine import quote
 from foresum.ledger import revision_of
 from foresum.model.access import Caller, Guard
 from foresum.model.api import Outline
@@ -46,15 +47,19 @@ from foresum.model.errors import (
     Error,
     Fenced,
     NeedsRows,
+    NotFound,
     Overloaded,
     QueryError,
     Refused,
+    TableError,
     Unavailable,
 )
 from foresum.model.job import ColumnsByTable, Job, NewRows, Request
 from foresum.model.purge import PURGE_BEGUN
-from foresum.model.service import Sent
+from foresum.model.service import Sent, Translate, Translation
 from foresum.model.statements import Change, read_statement
+from foresum.sql.intake import sql_types
+from foresum.sql.parse import table_key
 
 JOB_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 WORD = re.compile(r"\w+")
@@ -164,6 +169,8 @@ class Submits:
         )
         names = await planners.table_names(caller.user, request.sql)
         await self._store.mirror.sync()
+        if change:
+            self._changes.require_possible(caller, change)
         request, entries = await self._resolver.resolve(caller, request, names)
         try:
             if not is_listed or (len(entries) > 1 and any(e.is_deferred for e in entries.values())):
@@ -172,10 +179,29 @@ class Submits:
             raise Unavailable(str(error)) from error
         with self._resolver.discreetly(caller, entries, query):
             try:
-                return await planners.outline(await self._pinned("", caller, request, entries))
+                outline = await planners.outline(await self._pinned("", caller, request, entries))
             except NeedsRows as refusal:
                 entries = await asyncio.wait_for(self._with_rows(entries, refusal), seconds)
-                return await planners.outline(await self._pinned("", caller, request, entries))
+                outline = await planners.outline(await self._pinned("", caller, request, entries))
+        return replace(outline, tables=tuple(entries))
+
+    async def translate(self, ask: Translate) -> Translation:
+        """A table that the caller cannot read is left out, for the query's own submit to refuse."""
+        planners, columns = self._ownership.planners, {}
+        names = await planners.tables_mentioned(ask.caller.user, ask.sql)
+        await self._store.mirror.sync()
+        for name in {table_key(name) for name in names}:
+            with suppress(Denied, NotFound, QueryError, TableError):
+                columns[name] = await self._types_in(ask.caller, name)
+        return await planners.least_busy().link.call(replace(ask, columns=columns), Translation)
+
+    async def _types_in(self, caller: Caller, name: str) -> dict[str, str]:
+        entry = None if is_given(name) else self._catalog.access.table(caller, name)
+        if entry and (types := await self._catalog.columns.sql_types(caller, entry)):
+            return types
+        table = quote(name) if entry else ".".join(map(quote, name.split(".", 1)))
+        outline = await self.describe(caller, Request(f"FROM {table} LIMIT 0"))
+        return sql_types(outline.cells.rename_columns(outline.names).schema)
 
     async def _settle(self, submission: Submission, statement: Statement) -> Status:
         """An error is final for all its attempts, unless it asks for another."""

@@ -55,7 +55,7 @@ from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
 from foresum.model.machine import Hello
 from foresum.model.plan import Plan
 from foresum.model.purge import ClearScratch
-from foresum.model.service import Evaluate
+from foresum.model.service import Evaluate, Translate, Translation
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import Assign, Merge, Probe, Read, Report
@@ -79,6 +79,7 @@ from foresum.planner.passing import would_pass
 from foresum.planner.scripts import Question, attempt
 from foresum.planner.stepping import Stepper
 from foresum.sql.hiding import spell_out_granted
+from foresum.sql.postgres import translate
 from foresum.sql.reads import tables_mentioned
 from foresum.system import Background
 from foresum.wire import Handlers, Link, dial, listen
@@ -123,6 +124,7 @@ class PlannerProcess:
             Compile: self._plan,
             Sketch: self._outline,
             Evaluate: self._evaluate,
+            Translate: self._translate,
             NameTables: self._name_tables,
             MentionTables: self._mention_tables,
             SpellOut: self._spell_out,
@@ -327,6 +329,10 @@ class PlannerProcess:
     async def _evaluate(self, _: Link, ask: Evaluate) -> pa.Table:
         args = ask.sql, ask.time_zone, ask.setup, ask.tables
         return await self._compile("", ask.caller.user, evaluate, args)
+
+    async def _translate(self, _: Link, ask: Translate) -> Translation:
+        args = ask.sql, ask.params, ask.columns
+        return await self._compile("", ask.caller.user, translate, args)
 
     async def _name_tables(self, _: Link, order: NameTables) -> list[str]:
         return await self._compile("", order.user, tables_named, (order.sql,))

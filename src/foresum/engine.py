@@ -312,7 +312,7 @@ class Engine:
                 self._reconnect()
             if str(error).startswith(_DAMAGED_SPILL):
                 raise Unavailable("a file that a query has spilled fails its checksum") from error
-            raise QueryError(str(error)) from error
+            raise QueryError(macros.explained(str(error))) from error
         finally:
             for name, table in tables.items():
                 self._unregister(name, table)

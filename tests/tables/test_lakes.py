@@ -407,7 +407,7 @@ def test_jobs_see_whole_commits_as_a_table_is_rewritten(lake, tmp_path, format):
 
     def seen(name=format):
         sql = f"SELECT k, count(*) AS n, min(x) AS a, max(x) AS b FROM {name} GROUP BY k ORDER BY k"
-        answer = db.submit(sql).result().to_pylist()
+        answer = db.submit(sql).result(allow_stale=True).to_pylist()
         number = answer[0]["a"]
         assert answer == [{"k": k, "n": 1000, "a": number, "b": number} for k in "abc"]
         return number

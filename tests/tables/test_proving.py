@@ -204,7 +204,7 @@ def test_rollups_do_not_stand_in_for_a_pinned_file_that_was_rewritten():
         db.add_table("t", "workers:", pinned=True).wait()
         put(12, 1)
         eventually(lambda: db.table("t").info.stale)
-        (job := db.submit(sql)).result()
+        (job := db.submit(sql)).result(allow_stale=True)
         assert set(job.story()["access"].to_pylist()) == {"rollup"}
         put(0, 1000)
         eventually(lambda: "has changed" in db.table("t").info.stale)

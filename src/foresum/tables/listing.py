@@ -125,22 +125,34 @@ def kind_of(path: str, stated: FileFormat | None = None) -> tuple[FileFormat, st
 
 def list_files(source: str, folder: Path) -> list[Listed]:
     """The files of a settled source, in order. `folder` is this worker's own."""
-    if s3.is_url(source):
-        root, pattern = _split(source)
-        entries = [Listed(url, size, stamp) for url, size, stamp in s3.walk(root)]
-        below = _with_asides([e.path.removeprefix(root).split("/")[1:] for e in entries])
-        found = [
-            e for e, names in zip(entries, below, strict=True) if _takes(e.path, names, pattern)
-        ]
-        managed.refuse_s3(root, [file.path for file in found], [entry.path for entry in entries])
-        with s3.listing(root):
-            void = commits.void(
-                [f.path for f in found], {e.path: (e.size, e.stamp) for e in entries}
-            )
-        found = [file for file in found if file.path not in void]
-    else:
-        found = Walk(source, folder).run()
+    found = _list_objects(source) if s3.is_url(source) else Walk(source, folder).run()
     return sorted(found, key=lambda file: file.path)
+
+
+def _list_objects(source: str) -> list[Listed]:
+    """A folder that cannot hold a wanted file costs at most one page of the listing."""
+    root, pattern = _split(source)
+    start = (
+        WILDCARD.split(pattern[0])[0] if pattern and not pattern[0].startswith(("_", ".")) else ""
+    )
+
+    def skips(url: str) -> str:
+        names = url.removeprefix(root).split("/")[1:-1]
+        for depth, name in enumerate(names, 1):
+            if not _is_wanted(names[:depth], pattern, so_far=True):
+                return "" if managed.is_told_by_names(name) else "/".join([root, *names[:depth]])
+        return ""
+
+    entries = [Listed(*entry) for entry in s3.walk(root, start, skips)]
+    below = _with_asides([entry.path.removeprefix(root).split("/")[1:] for entry in entries])
+    found = [e for e, names in zip(entries, below, strict=True) if _takes(e.path, names, pattern)]
+    paths = [file.path for file in found]
+    if start and any(commits.is_governed(names[0]) for names in below if names):
+        entries += [Listed(*entry[:3]) for entry in s3.inside(root, "_")]
+    managed.refuse_s3(f"{root}/{start}", paths, [entry.path for entry in entries])
+    with s3.listing(root):
+        void = commits.void(paths, {entry.path: entry for entry in entries})
+    return [file for file in found if file.path not in void]
 
 
 def join(folder: str, name: str) -> str:

@@ -39,7 +39,7 @@ def refuse_local(paths: Iterable[str], links: Iterable[str] = ()) -> None:
     names += [os.path.split(os.path.realpath(link)) for link in links]
     folders = {folder for folder, _ in names}
     real = {os.path.realpath(folder) for folder in folders}
-    above = _above(f"{folder}/" for folder in {*map(os.path.normpath, folders), *real})
+    parents = above(f"{folder}/" for folder in {*map(os.path.normpath, folders), *real})
 
     def inside(folder: str) -> list[str] | None:
         try:
@@ -47,17 +47,22 @@ def refuse_local(paths: Iterable[str], links: Iterable[str] = ()) -> None:
         except (FileNotFoundError, NotADirectoryError):
             return None
         except PermissionError:
-            if folder.endswith("/metadata") and f"{folder.removesuffix('metadata')}data" in above:
+            if folder.endswith("/metadata") and f"{folder.removesuffix('metadata')}data" in parents:
                 raise  # it is laid out as an Iceberg table is
             return [] if Path(folder).exists() else None
 
     _refuse_names("/".join(pair) for pair in names)
-    _refuse_logs(above, inside)
+    _refuse_logs(parents, inside)
     _refuse_names(real)
 
 
-def refuse_s3(root: str, urls: list[str], everything: list[str]) -> None:
-    """`urls` are the files of a source, and `everything` is all that lies below its `root`."""
+def is_told_by_names(folder: str) -> bool:
+    """Whether only the names inside a folder that is so called tell if it is a log."""
+    return folder in LOGS and bool(LOGS[folder][1].pattern)
+
+
+def refuse_s3(prefix: str, urls: list[str], everything: list[str]) -> None:
+    """`urls` are the files of a source, and `everything` is what was listed with that `prefix`."""
     logs: dict[str, list[str]] = {}
     for url in everything:
         parts = url.split("/")
@@ -65,14 +70,14 @@ def refuse_s3(root: str, urls: list[str], everything: list[str]) -> None:
             logs.setdefault("/".join(parts[: depth + 1]), []).append(parts[depth + 1])
 
     def inside(folder: str) -> list[str] | None:
-        if folder.startswith(f"{root}/"):
+        if folder.startswith(prefix):
             return logs.get(folder)
         with suppress(TableError):  # credentials may reach no higher than the source
             return [url.removeprefix(f"{folder}/") for url, *_ in s3.inside(folder)] or None
         return None
 
     _refuse_names(urls)
-    _refuse_logs([folder for folder in _above(urls) if folder.count("/") > 1], inside)
+    _refuse_logs([folder for folder in above(urls) if folder.count("/") > 1], inside)
 
 
 def refuse_other_logs(root: str, own: str, inside: Callable[[str], list[str] | None]) -> None:
@@ -80,7 +85,7 @@ def refuse_other_logs(root: str, own: str, inside: Callable[[str], list[str] | N
     _refuse_logs([root], lambda folder: None if folder == own else inside(folder), is_rival=True)
 
 
-def _above(paths: Iterable[str]) -> list[str]:
+def above(paths: Iterable[str]) -> list[str]:
     found: set[str] = set()
     for path in paths:
         while "/" in path and (path := path.rpartition("/")[0]) not in found:

@@ -12,6 +12,7 @@ for new ones.
 """
 
 import os
+import random
 import re
 import threading
 import time
@@ -20,7 +21,9 @@ from contextlib import contextmanager
 from datetime import datetime
 from email.utils import parsedate_to_datetime
 from functools import cache
+from itertools import count
 from typing import NamedTuple
+from urllib.parse import unquote_plus
 from xml.etree import ElementTree
 
 from foresum.model.errors import TableError, Unavailable
@@ -31,6 +34,7 @@ CHANGED = "it has changed since the table was added or refreshed"
 EXPIRED = re.compile(r"ExpiredToken|TokenRefreshRequired|InvalidToken|[Tt]oken.* expired")
 WRONG_KEY = re.compile(r"InvalidAccessKeyId|SignatureDoesNotMatch")
 BUSY = re.compile(r"status (408|429|5\d\d)|RequestTimeout|SlowDown|Throttl")
+THROTTLED = re.compile(r"status (429|503)|SlowDown|Throttl")
 RENEWABLE = (
     *("AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"),
     *("AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"),
@@ -41,9 +45,18 @@ STALL_SECONDS = 10.0
 """A request that brings nothing for so long is dropped."""
 PAUSES = (0.05, 0.2)
 """Before each further try of a request that may yet succeed."""
+THROTTLED_SECONDS, LISTING_SECONDS, LONGEST_PAUSE = 3.0, 30.0, 2.0
+"""A throttled request backs off until the store has served this process nothing for the first of
+these. A listing that has begun is given the second, and no request is given more."""
+LAST_CHARACTER = "\U0010ffff"
 CONNECTIONS = 192
 """The most requests that a process has under way."""
 _LISTED = ("Key", "Size", "LastModified", "ETag")
+_served = [0.0]
+"""The monotonic time of the last reply that was no refusal."""
+
+Skips = Callable[[str], str]
+"""Given an object's URL, a folder above it whose other objects are not needed, if there is one."""
 
 
 class Version(NamedTuple):
@@ -58,10 +71,11 @@ def is_url(path: str) -> bool:
     return path.startswith(SCHEME)
 
 
-def walk(url: str) -> Iterator[tuple[str, int, int]]:
+def walk(url: str, start: str = "", skips: Skips | None = None) -> Iterator[tuple[str, int, int]]:
     """The URL, size and change time of the object at `url`, or of each one below it.
 
-    An empty object that has others below its name only marks a folder.
+    An empty object that has others below its name only marks a folder. Of those below, only the
+    names that begin with `start` are listed.
     """
     own, refusal = [], None
     with listing(url):
@@ -75,7 +89,7 @@ def walk(url: str) -> Iterator[tuple[str, int, int]]:
             refusal = error
         if own and own[0][1]:
             return iter(own)
-        found = [entry[:3] for entry in _list(url, recursive=True)]
+        found = [entry[:3] for entry in _list(url, start, {}, skips)]
         if refusal and not found:
             raise refusal
     empty = {path for path, size, _ in found if not size}
@@ -83,10 +97,14 @@ def walk(url: str) -> Iterator[tuple[str, int, int]]:
     return iter([entry for entry in found if entry[1] or entry[0] not in above] or own)
 
 
-def inside(url: str) -> list[tuple[str, int, int, str]]:
-    """As `walk` gives them, with their ETags, the objects that lie directly in a folder."""
+def inside(url: str, start: str = "", after: str = "") -> list[tuple[str, int, int, str]]:
+    """As `walk` gives them, with their ETags, the objects that lie directly in a folder.
+
+    Their names begin with `start`, and sort later than `after`.
+    """
+    options = {"start-after": f"{url}/{after}".split("/", 3)[3]} if after else {}
     with listing(url):
-        return list(_list(url, recursive=False))
+        return list(_list(url, start, options | {"delimiter": "/"}))
 
 
 def describe(url: str) -> tuple[str, int, int]:
@@ -157,29 +175,42 @@ def _head(url: str) -> Mapping[str, str]:
     return headers
 
 
-def _list(url: str, recursive: bool) -> Iterator[tuple[str, int, int, str]]:
+def _list(
+    url: str, start: str, options: Mapping[str, str], skips: Skips | None = None
+) -> Iterator[tuple[str, int, int, str]]:
     bucket, _, folder = url.removeprefix(SCHEME).rstrip("/").partition("/")
-    query = {"list-type": "2", "prefix": folder and f"{folder}/"}
-    query |= {} if recursive else {"delimiter": "/"}
+    query = {"list-type": "2", "prefix": (folder and f"{folder}/") + start, **options}
+    root, place = f"{SCHEME}{bucket}/", dict[str, str]()
     while True:
         try:
-            page = ElementTree.fromstring(_send(Request("GET", bucket, query)).body)
+            request = Request("GET", bucket, query | place)
+            page = ElementTree.fromstring(_send(request, is_midway=bool(place)).body)
         except FileNotFoundError:
-            if "continuation-token" in query:
+            if place:
                 raise
             return
+        except ElementTree.ParseError:  # XML cannot hold every key, and stores differ in escapes
+            if "encoding-type" in query:
+                raise
+            query["encoding-type"] = "url"
+            continue
         if not page.tag.endswith("ListBucketResult"):
             raise ValueError("the store's reply is not a listing")
+        key, is_escaped = "", page.findtext("{*}EncodingType") == "url"
         for entry in page.iterfind("{*}Contents"):
             key, size, changed, etag = (entry.findtext(f"{{*}}{name}", "") for name in _LISTED)
+            key = unquote_plus(key) if is_escaped else key
             if not key.endswith("/"):
-                stamp = _nanoseconds(datetime.fromisoformat(changed))
-                yield f"{SCHEME}{bucket}/{key}", int(size), stamp, etag
+                yield root + key, int(size), _nanoseconds(datetime.fromisoformat(changed)), etag
         if page.findtext("{*}IsTruncated") != "true":
             return
         if not (token := page.findtext("{*}NextContinuationToken")):
             raise ValueError("the store's listing is incomplete")
-        query["continuation-token"] = token
+        skipped = skips(root + key) if skips and key else ""
+        beyond = {"start-after": f"{skipped.removeprefix(root)}/{LAST_CHARACTER}"}
+        if place == beyond:
+            raise ValueError("the store's listing does not heed start-after")
+        place = beyond if skipped else {"continuation-token": token}
 
 
 def _etag(headers: Mapping[str, str]) -> str:
@@ -191,8 +222,10 @@ def _nanoseconds(moment: datetime) -> int:
     return int(moment.timestamp()) * 10**9
 
 
-def _send(request: Request, check: Callable[[Reply], None] = lambda _: None) -> Reply:
-    """A successful reply that has passed `check`."""
+def _send(
+    request: Request, check: Callable[[Reply], None] = lambda _: None, is_midway: bool = False
+) -> Reply:
+    """A successful reply that has passed `check`. A listing that `is_midway` has work to lose."""
 
     def attempt() -> Reply:
         reply, url = _client().send(request, STALL_SECONDS), SCHEME + request.path
@@ -204,17 +237,25 @@ def _send(request: Request, check: Callable[[Reply], None] = lambda _: None) -> 
             _head(url)  # some stores say that of a missing object too
         if reply.status >= 300:
             raise _refusal(url, reply)
+        _served[0] = time.monotonic()
         check(reply)
         return reply
 
-    for pause in PAUSES:
+    began, tries = time.monotonic(), count()
+    while True:
         try:
             return attempt()
         except Outage as error:
-            if isinstance(error.__cause__, TimeoutError):
+            number, now = next(tries), time.monotonic()
+            is_slowed = (
+                THROTTLED.search(str(error)) and now < max(began, *_served) + THROTTLED_SECONDS
+            )
+            if (is_slowed or is_midway) and now < began + LISTING_SECONDS:
+                time.sleep(random.uniform(0, min(0.1 * 2**number, LONGEST_PAUSE)))
+            elif number < len(PAUSES) and not isinstance(error.__cause__, TimeoutError):
+                time.sleep(PAUSES[number])
+            else:
                 raise
-            time.sleep(pause)
-    return attempt()
 
 
 def _refusal(url: str, reply: Reply) -> Exception:

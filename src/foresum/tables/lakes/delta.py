@@ -139,5 +139,6 @@ def _options() -> dict[str, str]:
     names = "aws_access_key_id", "aws_secret_access_key", "aws_session_token"
     options = dict(zip(names, keys, strict=True)) if keys[0] else {"aws_skip_signature": "true"}
     options |= {"aws_endpoint_url": endpoint, "aws_region": region, "allow_http": "true"}
-    options |= {"timeout": f"{s3.STALL_SECONDS:.0f}s", "max_retries": str(len(s3.PAUSES))}
+    options |= {"timeout": f"{s3.STALL_SECONDS:.0f}s", "max_retries": "20"}
+    options["retry_timeout"] = f"{s3.THROTTLED_SECONDS:.0f}s"
     return {name: value for name, value in options.items() if value}

@@ -5,6 +5,7 @@ noted before the log is read, so what is kept is never older than its note. The 
 looked at each time, as those of any source are.
 """
 
+import json
 import os
 import re
 from collections import Counter
@@ -19,6 +20,7 @@ from msgspec.structs import replace
 from foresum.model.errors import Error, HasDeletes, TableError, Unavailable
 from foresum.model.table import Logged
 from foresum.tables import managed, s3, storage
+from foresum.tables.downloads import SmallThreads
 from foresum.tables.lakes.commit import Commit, Declared
 from foresum.tables.listing import CATALOG, ON_WORKERS, Listed, of_status
 from foresum.tables.managed import METADATA
@@ -58,6 +60,8 @@ class Source:
     def __init__(self, source: str) -> None:
         self._source, self._root = source, source.rstrip("/")
         self._kept: tuple[object, Commit] | None = None
+        self._unlisted: dict[str, Listed] = {}
+        """The files in S3 that no listing shows. Each is asked about once, until a refresh."""
         self._is_logged = source.startswith(CATALOG) or self._names_metadata()
         self.log_folder: str | None = None
         """Where its next commit will appear, if that is on a file system."""
@@ -65,7 +69,7 @@ class Source:
     def list(self, plainly: Callable[[], list[Listed]], afresh: bool = False) -> Listing:
         """A plain listing refuses whatever lies under a log, so a log is sought only after that."""
         if afresh:
-            self._kept = None
+            self._kept, self._unlisted = None, {}
         if self._is_logged and (listing := self._by_log()):
             return listing
         try:
@@ -90,7 +94,23 @@ class Source:
         with self._blame(log.format):
             if self._kept is None or self._kept[0] != log.state:
                 self._kept = log.state, log.read(_module(log.format))
-            return _looked_at(self._kept[1])
+            return self._looked_at(self._kept[1])
+
+    def _looked_at(self, commit: Commit) -> Listing:
+        counts = Counter(file.path for file in commit.files)
+        if twice := [path for path, count in counts.items() if count > 1]:
+            raise TableError(f"its log lists {twice[0]} more than once")
+        known, before, digest = _objects(commit), self._unlisted, commit.declared.digest
+        others = [path for path in counts if s3.is_url(path) and path not in known]
+        with SmallThreads() as threads:
+            found = threads.map(lambda url: before.get(url) or _describe(url), others)
+            self._unlisted = dict(zip(others, found, strict=True))
+        known |= self._unlisted
+        files = [
+            replace(known.get(path) or _describe(path), logged=Logged(digest, values, deletes))
+            for path, values, deletes in commit.files
+        ]
+        return Listing(sorted(files, key=lambda file: file.path), commit.declared, commit.doubt)
 
     def _find(self) -> _Log | None:
         root = self._root
@@ -103,7 +123,7 @@ class Source:
                 state = s3.current(root) if s3.is_url(root) else _describe(root)
                 return _Log("iceberg", state, lambda iceberg: iceberg.read(root))
         is_sure = self._is_logged
-        if commits := _inside(folder := f"{root}/_delta_log", is_sure):
+        if commits := _delta_commits(folder := f"{root}/_delta_log", is_sure):
             log = _Log("delta", commits, lambda delta: delta.read(root))
         elif commits := _inside(folder := f"{root}/metadata", is_sure, WITH_HINT):
             log = _Log("iceberg", commits, lambda ice: ice.read_folder([c[0] for c in commits]))
@@ -135,17 +155,30 @@ def _module(format: str) -> Any:
         raise TableError(f"every worker needs `pip install 'foresum[{format}]'`: {error}") from None
 
 
-def _looked_at(commit: Commit) -> Listing:
-    counts = Counter(file.path for file in commit.files)
-    if twice := [path for path, count in counts.items() if count > 1]:
-        raise TableError(f"its log lists {twice[0]} more than once")
-    below = s3.walk(commit.folder) if s3.is_url(commit.folder) else ()
-    known, digest = {entry[0]: Listed(*entry) for entry in below}, commit.declared.digest
-    files = [
-        replace(known.get(path) or _describe(path), logged=Logged(digest, values, deletes))
-        for path, values, deletes in commit.files
-    ]
-    return Listing(sorted(files, key=lambda file: file.path), commit.declared, commit.doubt)
+def _objects(commit: Commit) -> dict[str, Listed]:
+    """Those that a listing of its folder shows. Amazon's S3 Tables allow no listing."""
+    if not (s3.is_url(commit.folder) and commit.files):
+        return {}
+    needed = set(managed.above(file.path for file in commit.files))
+
+    def skips(url: str) -> str:
+        return min(set(managed.above([url])) - needed, default="")
+
+    with suppress(TableError):  # any true fault is met again as each file is asked about
+        if commit.folder.rstrip("/") in needed:
+            return {entry[0]: Listed(*entry) for entry in s3.walk(commit.folder, skips=skips)}
+    return {}
+
+
+def _delta_commits(folder: str, is_sure: bool) -> list[tuple[str, object]]:
+    """In S3, only the files from the last checkpoint on, if it has one."""
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        if s3.is_url(folder):
+            first = f"{json.loads(s3.contents(f'{folder}/_last_checkpoint'))['version']:020}"
+            found = _inside(folder, is_sure, after=first)
+            if found and found[0][0].startswith(f"{folder}/{first}"):
+                return found
+    return _inside(folder, is_sure)
 
 
 def _describe(path: str) -> Listed:
@@ -158,7 +191,7 @@ def _describe(path: str) -> Listed:
 
 
 def _inside(
-    folder: str, is_sure: bool, form: re.Pattern[str] = re.compile(".*")
+    folder: str, is_sure: bool, form: re.Pattern[str] = re.compile(".*"), after: str = ""
 ) -> list[tuple[str, object]]:
     """The files in it that are so named, each with what changes when it does.
 
@@ -167,7 +200,7 @@ def _inside(
     found: list[tuple[str, object]] = []
     try:
         if s3.is_url(folder):
-            found = [(entry[0], entry) for entry in s3.inside(folder)]
+            found = [(entry[0], entry) for entry in s3.inside(folder, after=after)]
         else:
             for path in (f"{folder}/{name}" for name in os.listdir(folder)):  # noqa: PTH208
                 with suppress(TableError):  # a writer's draft

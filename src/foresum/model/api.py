@@ -200,3 +200,5 @@ class Health(Struct, frozen=True):
     """Whether submits are coming so fast that any coordinator may be slow to answer."""
     problem: str = ""
     """Why it is not `ok`."""
+    slow: bool = False
+    """Whether it is far slower than the other coordinators, so that clients should prefer them."""

@@ -14,9 +14,9 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.model.fragments import Fragment, FragmentGraph, Input, TableRead
 from foresum.model.job import Request
+from foresum.model.parameters import portable
 from foresum.plan import lookup_facts, plan_query
-
-NOW = 1_800_000_000.0
+from tests.sql.messy import NOW
 
 
 class Runner:
@@ -29,8 +29,9 @@ class Runner:
         for name, chunks in large.items():
             self.facts[name] = lookup_facts(pa.concat_tables(chunks))._replace(is_large=True)
 
-    def plan(self, sql: str, small_bytes=0, now=NOW, **options) -> FragmentGraph:
-        return plan_query(Request(sql, **options), self.facts, now, small_bytes)
+    def plan(self, sql: str, small_bytes=0, params=None, **options) -> FragmentGraph:
+        request = Request(sql, params=portable(params), **options)
+        return plan_query(request, self.facts, NOW.timestamp(), small_bytes)
 
     def answer(self, sql: str, partitions=3, seed=0, **options) -> pa.Table:
         return self.run(self.plan(sql, **options), partitions, seed)

@@ -119,7 +119,7 @@ class Joiner:
     def on(self) -> str:
         more = ("l.t < r.t", "l.s <> r.s", "l.b + r.b > 8", self.equality(), self.equality())
         more += (self.condition("l."), self.condition("r."))
-        if self.rng.random() < 0.08:
+        if self.rng.random() < 0.12:
             return self.pick("l.b > r.b + 7", "(l.b = r.b OR l.b = r.a)")
         return " AND ".join([self.equality(), *self.some(0, self.pick(0, 1, 2), more)])
 
@@ -200,7 +200,8 @@ class Joiner:
         call = (
             f"{self.pick('row_number', 'rank')}() OVER ({self.partition()} ORDER BY {self.order()})"
         )
-        return f"FROM {self.relation(depth)} QUALIFY {call} {self.pick('= 1', '<= 2', '< 3', '= 2', '> 1')}"
+        test = self.pick("= 1", "<= 2", "< 3", "= 2", "> 1")
+        return f"FROM {self.relation(depth)} QUALIFY {call} {test}"
 
     def distinct_on(self, depth: int) -> str:
         keys = ", ".join(self.some(1, 2))
@@ -279,5 +280,6 @@ class Joiner:
         return self.pick(
             f"SELECT {self.items(a=f'unnest({items})')} FROM {rows}",
             f"SELECT {self.items(a='u')} FROM {rows} LEFT JOIN unnest({items}) v(u) ON true",
-            f"SELECT {self.items(a='u', b='n')} FROM {rows}, unnest({items}) WITH ORDINALITY v(u, n)",
+            f"SELECT {self.items(a='u', b='n')} "
+            f"FROM {rows}, unnest({items}) WITH ORDINALITY v(u, n)",
         )

@@ -126,8 +126,8 @@ def _columns(rows: pa.Table, read: TableRead) -> pa.Table:
 
 
 def _keys(rows: pa.Table, names) -> list[tuple]:
-    columns = (rows[name] for name in names)
-    plain = (
-        each.cast(pa.int64()) if pa.types.is_timestamp(each.type) else each for each in columns
-    )
-    return list(zip(*(each.to_pylist() for each in plain), strict=True))
+    def plain(values: pa.ChunkedArray) -> list:
+        is_time = pa.types.is_temporal(values.type)
+        return (values.cast(f"int{values.type.bit_width}") if is_time else values).to_pylist()
+
+    return list(zip(*(plain(rows[name]) for name in names), strict=True))

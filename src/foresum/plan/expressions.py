@@ -115,6 +115,14 @@ class Call:
         ends = (self.frame.start, self.frame.end) if self.frame else ()
         return [*self.args, *values_of(self.order), *filter(None, [self.filter]), *ends]
 
+    def given(self, values: dict[Expr, Expr]) -> "Call":
+        """The same, with these values in the place of the columns outside its frame."""
+        args = tuple(x.given(values) for x in self.args)
+        order = tuple(SortKey(x.given(values), way) for x, way in self.order)
+        return replace(
+            self, args=args, order=order, filter=self.filter and self.filter.given(values)
+        )
+
     @property
     def sql(self) -> str:
         """The text up to any OVER."""

@@ -7,13 +7,14 @@ from dataclasses import replace
 from foresum.plan.cutting.exchanges import Exchange, Exchanges, Wanted
 from foresum.plan.cutting.placed import Placed, Slot, whole
 from foresum.plan.cutting.sizes import WIDE
-from foresum.plan.expressions import Call, Expr, not_null
+from foresum.plan.expressions import Call, Expr, columns_in, constant, not_null
 from foresum.plan.tree import (
     EQUALITIES,
     NULL_SAFE,
     Aggregate,
     Filter,
     Join,
+    Limit,
     Pair,
     Project,
     Received,
@@ -26,12 +27,16 @@ _NESTED = re.compile(r"STRUCT|TUPLE|MAP|UNION|\[")
 _RARE = 0.5
 """A side is worth filtering the other by if it is likely to have under this share of its rows."""
 
+Place = Callable[[Rel, Wanted], Placed]
 
-def place_join(
-    exchanges: Exchanges, join: Join, wanted: Wanted, place: Callable[[Rel, Wanted], Placed]
-) -> Placed:
+
+def place_join(exchanges: Exchanges, join: Join, wanted: Wanted, place: Place) -> Placed:
     """`place` places each input."""
     sizes, pairs = exchanges.sizes, _hashable(join)
+    if not pairs and join.kind in ("LEFT", "RIGHT") and not join.is_asof:
+        kept, other = join.inputs[:: 1 if join.kind == "LEFT" else -1]
+        if sizes.is_small(kept) and not sizes.is_small(other):
+            return _padded_apart(exchanges, join, kept, place)
     wanted |= {pair.left for pair in pairs if pair.right in wanted}
     at = exchanges.choose([pair.left for pair in pairs], wanted)
     copied = min(copyable_sides(join), key=lambda i: sizes.rows(join.inputs[i]), default=None)
@@ -61,6 +66,24 @@ def copyable_sides(join: Join) -> list[int]:
     if join.is_asof:
         return [1] * (join.kind not in _KEPT[1])
     return {"INNER": [1, 0], "RIGHT": [0], "FULL": []}.get(join.kind, [1])
+
+
+def _padded_apart(exchanges: Exchanges, join: Join, kept: Rel, place: Place) -> Placed:
+    """An outer join that keeps a small side is an inner one, and that side's unmatched rows.
+
+    This reads the large side twice, where it would otherwise go whole to one task.
+    """
+    inner = replace(join, kind="INNER")
+    keys = {exchanges.fresh(c.type): c for c in columns_in(join.reads) if c in kept.columns}
+    matched = Limit([Project([inner], {})], 1)
+    seen = Aggregate([Project([inner], keys)], list(keys), {}) if keys else matched
+    unmatched = Join([kept, seen], "ANTI", [Pair(x, NULL_SAFE, c) for c, x in keys.items()], [])
+    items = {
+        c: c if c in kept.columns else constant(f"CAST(NULL AS {c.type})", c.type)
+        for c in join.columns
+    }
+    padded = place(unmatched, frozenset()).map(Project([], items).over)
+    return Placed(place(inner, frozenset()).branches + padded.branches, is_split=True)
 
 
 def _is_of_lookups(side: Placed) -> bool:

@@ -1,11 +1,11 @@
-"""Split an aggregation into a partial one, which runs before an exchange, and a final one."""
+"""Split an operator into a partial one, which runs before an exchange, and a final one."""
 
 from dataclasses import replace
 from typing import NamedTuple
 
-from foresum.plan.expressions import Call, Expr, Namer, both, cast, not_null, only_if
+from foresum.plan.expressions import Call, Expr, Namer, both, cast, compared, not_null, only_if
 from foresum.plan.lowering import Lowering
-from foresum.plan.tree import Aggregate, Project, Rel, adding
+from foresum.plan.tree import Aggregate, Filter, Project, Rel, Window, adding
 
 _MERGES = dict.fromkeys(("count", "count_star", "count_if", "sum"), "sum") | {
     name: name for name in ("min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor")
@@ -79,3 +79,20 @@ def without_distinct(rel: Aggregate, fresh: Namer) -> Rel:
     inner = Aggregate([below], rel.keys + extra, partial, sets, marks)
     outer = Aggregate([inner], keys, final | counted)
     return Project([outer], {column: values.get(column, column) for column in rel.columns})
+
+
+def top_rows(rel: Filter) -> dict[Window, Expr]:
+    """The window beneath, if the filter keeps only each partition's first rows, and a test of that.
+
+    A row that fails the test in any share of the rows fails it in the whole.
+    """
+    window, conditions = rel.inputs[0], rel.conditions
+    while isinstance(window, Project):
+        conditions = [x.given(window.items) for x in conditions]
+        window = window.inputs[0]
+    if isinstance(window, Window) and len(window.calls) == 1:
+        ((number, call),) = window.calls.items()
+        for x in conditions if call.name in ("row_number", "rank", "dense_rank") else ():
+            if x.name in ("=", "<", "<=") and (x.args[0], x.args[1].name) == (number, "constant"):
+                return {window: compared(number, "<=", x.args[1])}
+    return {}

@@ -1,17 +1,25 @@
 """Give each operator a place, and put an exchange wherever one needs its rows elsewhere."""
 
+from collections import Counter
 from dataclasses import replace
 from itertools import takewhile
 
 from foresum.plan.cutting.exchanges import Exchange, Exchanges, Wanted
 from foresum.plan.cutting.joins import place_join
-from foresum.plan.cutting.partials import can_split, halves, is_mergeable, without_distinct
+from foresum.plan.cutting.partials import (
+    can_split,
+    halves,
+    is_mergeable,
+    top_rows,
+    without_distinct,
+)
 from foresum.plan.cutting.placed import Placed, whole
 from foresum.plan.cutting.sizes import WIDE
-from foresum.plan.expressions import SortKey, constant, function
+from foresum.plan.expressions import Expr, SortKey, constant, function
 from foresum.plan.settling.order import sort_key
 from foresum.plan.tree import (
     Aggregate,
+    Filter,
     Join,
     Limit,
     Project,
@@ -23,6 +31,7 @@ from foresum.plan.tree import (
     Tree,
     Values,
     Window,
+    keeping,
 )
 
 _RANGE_KEYS = 4
@@ -35,6 +44,8 @@ class Placer:
     def __init__(self, tree: Tree, exchanges: Exchanges) -> None:
         self._tree, self._exchanges, self._sizes = tree, exchanges, exchanges.sizes
         self._ctes: dict[int, Placed] = {}
+        self._tops: dict[Window, Expr] = {}
+        self._uses = Counter(rel.cte for rel in tree.walk() if isinstance(rel, Shared))
 
     def place(self, rel: Rel, wanted: Wanted = frozenset()) -> Placed:
         self._sizes.rows(rel)
@@ -48,6 +59,8 @@ class Placer:
         return whole(rel)
 
     def _shared(self, rel: Shared, wanted: Wanted) -> Placed:
+        if self._uses[rel.cte] == 1:
+            return self.place(Project([self._tree.ctes[rel.cte]], rel.names), wanted)
         if rel.cte not in self._ctes:
             keys = [x for column, x in rel.names.items() if column in wanted]
             placed = self.place(self._tree.ctes[rel.cte], frozenset(keys))
@@ -67,19 +80,27 @@ class Placer:
         placed = self.place(rel.inputs[0], frozenset(rel.items.get(x, x) for x in wanted))
         return placed.map(rel.over).through(rel.items)
 
-    def _filter(self, rel: Rel, wanted: Wanted) -> Placed:
+    def _filter(self, rel: Filter, wanted: Wanted) -> Placed:
+        self._tops |= top_rows(rel)
         return self.place(rel.inputs[0], wanted).map(rel.over)
 
-    _unnest = _filter
+    def _unnest(self, rel: Rel, wanted: Wanted) -> Placed:
+        return self.place(rel.inputs[0], wanted).map(rel.over)
 
     def _window(self, rel: Window, wanted: Wanted) -> Placed:
         (source,), exchanges = rel.inputs, self._exchanges
         placed = self.place(source, exchanges.wish(rel.partition, wanted))
+        is_narrow = self._sizes.values(rel.partition) < WIDE
+        if rel in self._tops and is_narrow and not placed.groups(rel.partition):
+            ranked = placed.map(replace(rel, is_partial=True).over)
+            placed = ranked.map(
+                lambda rows: keeping(Filter([rows], [self._tops[rel]]), source.columns)
+            )
         operation = "a window with no PARTITION BY"
         return exchanges.grouped(placed, source, rel.partition, wanted, operation).map(rel.over)
 
     def _aggregate(self, rel: Aggregate, wanted: Wanted) -> Placed:
-        """Partial groups may be few, so a key is wished for only if it is known to be wide."""
+        """Partial groups may be few, so they wish for no key that a later operator does not."""
         (source,), exchanges, fresh = rel.inputs, self._exchanges, self._tree.fresh
         has_distinct = any(call.is_distinct for call in rel.calls.values())
         if has_distinct and can_split(rel) and not self._sizes.is_small(source):
@@ -87,10 +108,7 @@ class Placer:
         is_split = can_split(rel) and not has_distinct
         common = [x for x in rel.keys if all(x in keys for keys in rel.sets or ())]
         wish = exchanges.wish(common, wanted)
-        is_wished = (
-            not is_split or wish <= wanted or WIDE <= self._sizes.values(wish) < float("inf")
-        )
-        placed = self.place(source, wish if is_wished else frozenset())
+        placed = self.place(source, wish & wanted if is_split else wish)
         if placed.groups(common) or not is_split:
             names = (call.name for call in rel.calls.values() if not is_mergeable(call))
             operation = f"{next(names, 'an aggregate')} over all the rows, with no GROUP BY"

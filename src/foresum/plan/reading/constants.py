@@ -37,6 +37,8 @@ def type_sql(type: Node) -> str:
             return f"DECIMAL({info['width']},{info['scale']})"
         case "LIST" | "ARRAY":
             return f"{type_sql(info['child_type'])}[{info.get('size', '')}]"
+        case "ENUM":
+            return f"ENUM({', '.join(map(literal, info['values']))})"
         case "MAP" | "TUPLE":
             members = (info["child_type"]["type_info"] if kind == "MAP" else info)["child_types"]
             return f"{kind}({', '.join(type_sql(each['second']) for each in members)})"

@@ -14,6 +14,7 @@ from foresum.plan.expressions import (
 )
 from foresum.plan.reading.constants import constant_sql, type_sql
 from foresum.plan.reading.fields import UNSET, Node, check_fields
+from foresum.plan.reading.laterals import Use, identities, without_join
 from foresum.plan.reading.scope import COMPARISONS, Bindings, Scope, bindings
 from foresum.plan.tree import (
     Aggregate,
@@ -52,6 +53,9 @@ class Reader:
         self._column_names = column_names
         self._definitions: dict[int, Node | tuple[int, list[Expr]]] = {}
         """By DuckDB's number for a CTE: its plan, or our number for it and its columns."""
+        self._correlations: set[int] = set()
+        self._uses: dict[Rel, Use] = {}
+        """The CTEs that DuckDB has made of the outer rows of subqueries, and their uses."""
 
     def read(self, node: Node) -> Read:
         kind = check_fields(node).lower()
@@ -220,7 +224,8 @@ class Reader:
         elif kind not in ("SEMI", "ANTI"):
             scope = scope + _picked(right[1], node["right_projection_map"])
         is_asof = node["type"] == "LOGICAL_ASOF_JOIN"
-        return Join([left[0], right[0]], kind, pairs, rest, mark, is_asof), scope
+        join = Join([left[0], right[0]], kind, pairs, rest, mark, is_asof)
+        return without_join(join, self._uses), scope
 
     _any_join = _asof_join = _comparison_join
 
@@ -229,6 +234,8 @@ class Reader:
         definition, body = node["children"]
         if node["table_index"] in self._definitions:  # It is within one that is read again.
             return self.read(body)
+        if node["ctename"].startswith("__duckdb_delim"):
+            self._correlations.add(node["table_index"])
         rel, scope = self.read(definition)
         if all(map(_is_cheap, rel.walk())):
             self._definitions[node["table_index"]] = definition
@@ -241,10 +248,14 @@ class Reader:
         definition = self._definitions[node["cte_index"]]
         if isinstance(definition, dict):
             rel, scope = self.read(definition)
-            return rel, bindings(node["table_index"], (column for _, column in scope))
-        number, columns = definition
-        names = {self.fresh(column.type): column for column in columns}
-        return Shared([], number, names), bindings(node["table_index"], names)
+            own, unique = [column for _, column in scope], []
+        else:
+            number, columns = definition
+            rel = Shared([], number, {self.fresh(column.type): column for column in columns})
+            own, unique = rel.columns, identities(self.ctes[number], columns)
+        if node["cte_index"] in self._correlations:
+            self._uses[rel] = Use(node["cte_index"], own, unique)
+        return rel, bindings(node["table_index"], own)
 
 
 def _is_cheap(rel: Rel) -> bool:

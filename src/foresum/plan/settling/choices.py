@@ -16,6 +16,7 @@ from foresum.plan.expressions import (
     SortKey,
     both,
     cast,
+    columns_in,
     not_null,
     only_if,
 )
@@ -23,6 +24,7 @@ from foresum.plan.fallible import may_fail
 from foresum.plan.lowering import Lowering
 from foresum.plan.settling.order import Keys, sort_key, total
 from foresum.plan.settling.sums import is_made_exact
+from foresum.sql.mistake import unsupported
 
 ENDS = ("first", "last")
 LISTS = ("list", "string_agg")
@@ -54,6 +56,10 @@ class Choices(Lowering):
     def value(self, call: Call) -> Expr:
         shown = self._values[_family(call)]
         call = _guarded(call)
+        if call.name in _ORDERLESS and columns_in(call.args[1:]):
+            raise unsupported(f"{call.name} with a second argument that varies")
+        if call.name == "bitstring_agg" and not call.args[1:]:
+            raise unsupported("bitstring_agg with no bounds", hint="Write bitstring_agg(x, 1, 99).")
         match call.name, call.args:
             case "approx_count_distinct", _:
                 return self.use(replace(call, name="count", is_distinct=True, order=()))

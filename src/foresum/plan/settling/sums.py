@@ -42,6 +42,11 @@ def is_made_exact(call: Call) -> bool:
     return call.name in ("sum", "avg") or (call.name in _MOMENTS and not call.is_distinct)
 
 
+def is_rounded_once(call: Call) -> bool:
+    """Whether it needs an exact sum of floats, which costs far more than one of integers."""
+    return is_made_exact(call) and (call.name in _MOMENTS or call.args[0].type in FLOATS)
+
+
 def make_exact(tree: Tree) -> Tree:
     def rule(rel: Rel) -> Rel:
         if isinstance(rel, Aggregate | Window) and any(map(is_made_exact, rel.calls.values())):
@@ -95,10 +100,10 @@ class _Sums(Lowering):
         out. Any near double and the small rest are both exact, so adding them rounds once.
         """
         is_usual = f"abs({{0}}) < {2**40} AND {{3}} IS NULL AND {{4}} IS NULL AND {{5}} IS NULL"
-        total = f"({{0}} * {2**62} + {{1}} + {{2}} // {2**62}) * 2 + sign({{2}} % {2**62})"
+        total = f"({{0}} * {2**62} + {{1}} + ({{2}} >> 62)) * 2 + sign({{2}} & {2**62 - 1})"
         units = self.after(Expr(f"CASE WHEN {is_usual} THEN {total} END", "HUGEINT", parts))
         form = (
-            f"(CASE WHEN abs({{6}}) >= {2**56} OR {{6}} % 2 = 0"
+            f"(CASE WHEN abs({{6}}) >= {2**56} OR ({{6}} & 1) = 0"
             f" THEN ({{6}}::DOUBLE + ({{6}} - {{6}}::DOUBLE::HUGEINT)::BIGINT) * {2.0**-63!r}"
             " WHEN isnan({5}) THEN 'nan'::DOUBLE"
             f" ELSE {ROUNDED_PARTS}(NULL, {{0}}, {{1}}, {{2}}, {{3}}, {{4}}, {{5}}, 0) END)"

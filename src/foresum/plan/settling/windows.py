@@ -19,7 +19,9 @@ def settle_window(window: Window, beneath: Order, fresh: Namer) -> Rel:
     (rel,) = window.inputs
     known = beneath.under(window.order)
     order = total(known, rel.columns, window.partition)
-    calls = {column: _by_rows(call) for column, call in window.calls.items()}
+    calls = {
+        c: _by_rows(call if window.order else _widened(call)) for c, call in window.calls.items()
+    }
     counting = {column: call for column, call in calls.items() if _counts_rows(call)}
     if counting:  # These need no order, so they can share that sort.
         counting |= {column: call for column, call in calls.items() if _sees_all(call)}
@@ -29,6 +31,15 @@ def settle_window(window: Window, beneath: Order, fresh: Namer) -> Rel:
             some = {c: _ordered(call, order, bool(known)) for c, call in some.items()}
             rel = _with_choices(Window([rel], some, window.partition, own), fresh)
     return rel
+
+
+def _widened(call: Call) -> Call:
+    """With no ORDER BY all rows tie, so a frame of a row's peers is its whole partition."""
+    assert call.frame
+    if call.frame.unit == "ROWS" or call.frame.start.args or call.frame.end.args:
+        return call
+    start, end = Expr("UNBOUNDED PRECEDING", ""), Expr("UNBOUNDED FOLLOWING", "")
+    return replace(call, frame=call.frame._replace(start=start, end=end))
 
 
 def _by_rows(call: Call) -> Call:

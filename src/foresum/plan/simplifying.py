@@ -1,0 +1,92 @@
+"""Rewrites that keep a tree's answer, and give its cutter better choices."""
+
+from dataclasses import replace
+
+from foresum.plan.expressions import Call, Expr, not_null
+from foresum.plan.settling.sums import is_rounded_once
+from foresum.plan.tree import (
+    NULL_SAFE,
+    Aggregate,
+    Filter,
+    Join,
+    Pair,
+    Project,
+    Rel,
+    Shared,
+    Tree,
+    Window,
+    adding,
+)
+
+_TOTALS = ("count", "count_star", "count_if", "sum", "avg", "min", "max")
+
+
+def with_strict_keys(tree: Tree) -> Tree:
+    """DuckDB joins a correlated subquery by null-safe keys, having removed one side's nulls.
+
+    Under a plain `=`, the other side's nulls need not all go to one partition.
+    """
+
+    def rule(rel: Rel) -> Rel:
+        if not isinstance(rel, Join) or rel.mark:
+            return rel
+        left, right = rel.inputs
+        pairs = [
+            Pair(a, "=", b)
+            if operator == NULL_SAFE and (_is_never_null(left, a) or _is_never_null(right, b))
+            else Pair(a, operator, b)
+            for a, operator, b in rel.pairs
+        ]
+        return replace(rel, pairs=pairs)
+
+    return tree.rewritten(rule)
+
+
+def _is_never_null(rel: Rel, x: Expr) -> bool:
+    match rel:
+        case Filter():
+            return not_null(x) in rel.conditions or _is_never_null(rel.inputs[0], x)
+        case Project():
+            return _is_never_null(rel.inputs[0], x.given(rel.items))
+        case Aggregate(sets=None):
+            return x in rel.keys and _is_never_null(rel.inputs[0], x)
+    return False
+
+
+def with_totals_joined(tree: Tree) -> Tree:
+    """A window's total of a whole partition becomes an aggregation, which is joined to the rows.
+
+    With no PARTITION BY, the rows then need not go to one task. An exact sum of floats is then
+    rounded once for each partition, and not for each row. The tree's ties must have been broken.
+    """
+    ctes: dict[int, Rel] = {}
+
+    def rule(rel: Rel) -> Rel:
+        if not isinstance(rel, Window):
+            return rel
+        totals = {c: call for c, call in rel.calls.items() if _is_total(call, bool(rel.partition))}
+        if not totals:
+            return rel
+        (source,), number = rel.inputs, max([-1, *ctes, *tree.ctes]) + 1
+        ctes[number] = source
+        own = {column: tree.fresh(column.type) for column in source.columns}
+        keys = {tree.fresh(x.type): x for x in rel.partition}
+        again = Shared([], number, {column: x for x, column in own.items()})
+        calls = {c: replace(call.given(own), frame=None) for c, call in totals.items()}
+        groups = Aggregate(
+            [adding(again, {c: x.given(own) for c, x in keys.items()})], [*keys], calls
+        )
+        rows = Shared([], number, {column: column for column in source.columns})
+        joined = Join([rows, groups], "INNER", [Pair(x, NULL_SAFE, c) for c, x in keys.items()], [])
+        others = {c: call for c, call in rel.calls.items() if c not in totals}
+        return replace(rel, inputs=[joined], calls=others) if others else joined
+
+    for number, rel in tree.ctes.items():
+        ctes[number] = rel.rewritten(rule)
+    return replace(tree, root=tree.root.rewritten(rule), ctes=ctes)
+
+
+def _is_total(call: Call, is_partitioned: bool) -> bool:
+    assert call.frame
+    is_worthwhile = is_rounded_once(call) or (call.name in _TOTALS and not is_partitioned)
+    return is_worthwhile and call.frame.is_unbounded and not call.frame.exclusion

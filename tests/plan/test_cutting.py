@@ -1,0 +1,93 @@
+"""The shapes of graphs: what is exchanged, and what a scheduler is allowed to do."""
+
+import pytest
+
+from foresum.model.job import Request
+from foresum.plan import plan_query
+
+
+@pytest.fixture(scope="module")
+def plan(runner):
+    """Plans as if each large table had a billion rows, with ten values of `s`."""
+    large = {"rows": 10**9, "distinct": {"s": 10}}
+    facts = {n: t._replace(**large) if t.is_large else t for n, t in runner.facts.items()}
+    return lambda sql: plan_query(Request(sql), facts, 0.0).fragments
+
+
+@pytest.mark.parametrize(
+    ("rows", "exchanges"),
+    [
+        ("visits JOIN kinds USING (a)", ""),
+        ("visits JOIN orders USING (a)", "hash hash"),
+        ("visits JOIN orders USING (a) LEFT JOIN refunds USING (a)", "hash hash hash"),
+        ("visits JOIN (SELECT s, max(b) FROM orders GROUP BY s) USING (s)", "gather broadcast"),
+        ("(FROM visits UNION ALL FROM orders)", "gather"),
+        ("(SELECT DISTINCT a FROM visits JOIN orders USING (a))", "hash hash"),
+        ("(SELECT DISTINCT r.a FROM visits LEFT JOIN orders r USING (a))", "hash hash hash"),
+        (
+            "(FROM visits QUALIFY lag(b) OVER (PARTITION BY a) = sum(b) OVER (PARTITION BY a, t))",
+            "hash",
+        ),
+        ("(FROM visits QUALIFY b > avg(b) OVER ())", "hash gather broadcast"),
+        ("(SELECT [a, b] AS list, t FROM visits), unnest(list) v(u) WHERE u > day(t)", ""),
+        ("visits LEFT JOIN unnest(string_split(s, ',')) ON true", ""),
+        ("visits WHERE a NOT IN (SELECT a FROM orders)", "hash hash broadcast"),
+        ("kinds k LEFT JOIN visits v ON v.t < k.t", "gather gather"),
+    ],
+)
+def test_rows_move_no_more_than_they_must(plan, rows, exchanges):
+    fragments = plan(f"SELECT count(*) FROM {rows}")
+    assert [each.output.kind for each in fragments[:-2]] == exchanges.split()
+    assert not any(each.last_resort for each in fragments)
+
+
+def test_a_scan_reads_only_its_columns_and_can_be_pruned(plan):
+    sql = "SELECT max(r.x) FROM visits l JOIN orders r USING (a) WHERE l.b = 7 AND l.s::INT > 0"
+    rare, large = plan(sql)[:2]
+    assert [column.name for column in rare.scan.columns] == ["a", "b", "s"]
+    assert 't."b" = ' in rare.scan.filter
+    assert '"s"' not in rare.scan.filter
+    assert len(rare.columns) == 1
+    assert large.output.filter.fragments == (rare.id,)
+    assert large.output.labels == ("orders.a",)
+
+
+@pytest.mark.parametrize(
+    ("rows", "may_split", "spreads_nulls"),
+    [
+        ("visits l JOIN orders r ON l.a = r.a", [True, True], [False, False]),
+        ("visits l LEFT JOIN orders r ON l.a = r.a", [True, False], [True, False]),
+        ("visits l FULL JOIN orders r ON l.a = r.a", [False, False], [True, True]),
+        ("visits l LEFT JOIN orders r ON l.a IS NOT DISTINCT FROM r.a", [True, False], [False] * 2),
+        ("visits l WHERE NOT EXISTS (FROM orders WHERE a = l.a)", [True, False], [True, False]),
+        ("(SELECT DISTINCT a FROM visits JOIN orders USING (a))", [False] * 2, [False] * 2),
+    ],
+)
+def test_skew_may_be_relieved_only_where_that_is_right(plan, rows, may_split, spreads_nulls):
+    *sides, join, _ = plan(f"SELECT count(*) FROM {rows}")
+    assert [each.may_split for each in join.inputs] == may_split
+    assert [each.output.spreads_nulls for each in sides] == spreads_nulls
+
+
+@pytest.mark.parametrize(
+    ("sql", "words"),
+    [
+        ("SELECT lag(a) OVER (ORDER BY t) FROM visits", "a window with no PARTITION BY"),
+        ("SELECT median(x) FROM visits", "median over all the rows"),
+        ("FROM visits l JOIN orders r ON l.t < r.t", "no equality"),
+        ("FROM visits ORDER BY t OFFSET 5", "OFFSET"),
+    ],
+)
+def test_what_one_task_must_read_whole_is_named(plan, sql, words):
+    (name,) = {each.last_resort for each in plan(sql)} - {None}
+    assert words in name
+
+
+def test_the_top_rows_of_a_few_partitions_are_found_before_they_move(plan):
+    scan = plan("FROM visits QUALIFY row_number() OVER (PARTITION BY s ORDER BY t) <= 3")[0]
+    assert "row_number" in scan.sql
+
+
+def test_a_query_always_gives_the_same_graph(plan):
+    sql = "SELECT s, count(DISTINCT a), sum(x) FROM visits SEMI JOIN orders USING (b) GROUP BY s"
+    assert plan(sql) == plan(sql)

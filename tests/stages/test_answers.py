@@ -96,21 +96,14 @@ def test_a_snapshot_lists_the_chunks_of_each_table(check, folders):
 @pytest.mark.parametrize(
     ("sql", "message"),
     [
-        ("SELECT count(*) FROM events JOIN older USING (user_id)", "rows of large tables"),
-        ("SELECT count(*) FROM events a, events b WHERE a.ts < b.ts", "rows of large tables"),
-        ("SELECT sum(x) FROM (SELECT rank() OVER (ORDER BY ts) AS x FROM events)", "window"),
-        ("SELECT median(bid_cpm) FROM (FROM events UNION ALL FROM older)", "median over a UNION"),
-        (
-            "SELECT count(*) FROM events e WHERE bid_cpm > (SELECT avg(bid_cpm) FROM older "
-            "WHERE ts < e.ts)",
-            "correlated subquery",
-        ),
+        ("SELECT count(*) FROM events POSITIONAL JOIN older", "POSITIONAL"),
+        ("SELECT first(e.ts) FROM events e JOIN older USING (user_id)", "first"),
+        ("SELECT sum(tss) FROM events JOIN older USING (user_id)", "tss"),
         ("SELECT count(*) FROM events WHERE ts > (SELECT max(tss) FROM older)", "tss"),
         (
             "SELECT count(*) FROM events WHERE contry IN (SELECT region FROM regions)",
             "Did you mean",
         ),
-        ("SUMMARIZE events", "SUMMARIZE of a large table"),
         ("SELECT unnest([1, 2]), count(*) FROM read_csv('/etc/passwd')", "table function"),
         ("SELECT * FROM information_schema.nothing", "information_schema.tables"),
     ],
@@ -118,14 +111,6 @@ def test_a_snapshot_lists_the_chunks_of_each_table(check, folders):
 def test_a_refusal_comes_at_submit(db, sql, message):
     with pytest.raises(foresum.Error, match=message):
         db.submit(sql)
-
-
-def test_a_result_too_large_to_be_a_lookup_names_the_limit(db):
-    job = db.submit(
-        "SELECT count(*) FROM older WHERE auction_id IN (SELECT auction_id FROM events)"
-    )
-    with pytest.raises(foresum.Error, match=r"stage 1 takes \d MB, and limits.lookup_mb allows 2"):
-        job.result(120)
 
 
 def test_a_scalar_of_several_rows_fails(db):

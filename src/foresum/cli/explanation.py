@@ -9,6 +9,7 @@ import click
 
 from foresum.cli.display import listing
 from foresum.client import Job, present
+from foresum.model.fragments import Fragment
 from foresum.model.plan import Aggregate, Plan
 
 
@@ -51,7 +52,12 @@ def _plans(job: Job) -> None:
     compiled = job.compiled()
     if compiled.plan and not compiled.stages:
         return _section("Plan", list(_steps(compiled.plan)))
-    stages = job.snapshot().stages if job.progress.version else []
+    for fragment in compiled.graph.fragments if compiled.graph else ():
+        _section(f"Fragment {fragment.id + 1}", list(_fragment_steps(fragment)))
+    snapshot = job.snapshot() if job.progress.version else None
+    stages = snapshot.stages if snapshot and not snapshot.manifest.fragments else []
+    if snapshot and snapshot.manifest.fragments and not compiled.graph:
+        _section("Plan", ["a result of these stages was too large, so the job ran as fragments"])
     for number, stage in enumerate(stages, 1):
         plan = job.compiled(number).plan or compiled.stages[number - 1]
         counts = (f"{len(paths):,} {state}" for state, paths in vars(stage.chunks).items())
@@ -98,6 +104,21 @@ def _steps(plan: Plan) -> Iterator[str]:
         ("limit", None if plan.limit is None else str(plan.limit)),
         ("offset", plan.offset),
     ]
+    return (f"{name:<10}{text}" for name, text in steps if text)
+
+
+def _fragment_steps(fragment: Fragment) -> Iterator[str]:
+    steps = []
+    for read in filter(None, (fragment.scan, *fragment.lookups)):
+        columns = ", ".join(column.name for column in read.columns)
+        steps += [("read", f"{read.table} ({columns})"), ("filter", read.filter or "")]
+    for each in fragment.inputs:
+        sources = ", ".join(str(id + 1) for id in each.fragments)
+        steps += [("take", f"{'all' if each.is_whole else 'a partition'} of fragment {sources}")]
+    output = fragment.output
+    keys = ", ".join(output.labels)
+    steps += [("whole for", fragment.last_resort or "")]
+    steps += [("send", f"{output.kind} of {keys}" if keys else output.kind)]
     return (f"{name:<10}{text}" for name, text in steps if text)
 
 

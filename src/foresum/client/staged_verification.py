@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 import pyarrow as pa
 from msgspec.structs import replace
 
+from foresum.client.graph_verification import graph_faults
 from foresum.client.snapshot import Snapshot
 from foresum.client.transport import Transport, route
 from foresum.client.verification import MEMORY_MB, Verification, differences
@@ -37,6 +38,10 @@ class StagedVerification:
 
     def faults(self, snapshot: Snapshot) -> Iterator[str]:
         engine, manifest, question = self._engine, snapshot.manifest, self._question
+        if manifest.fragments:
+            engine.use_time_zone(self._job.request.time_zone)
+            yield from graph_faults(self._transport, engine, snapshot)
+            return
         results, parts = dict[str, pa.Table](), dict[str, Part]()
         try:
             course = scripts.course_of(engine, question, results)

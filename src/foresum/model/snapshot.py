@@ -134,6 +134,8 @@ class Manifest(Struct, frozen=True):
     """If it has several, or a query over them. The sets above are then theirs taken together."""
     moves: int = 0
     """How many versions the job had `left`. It rises where the count of chunks starts again."""
+    fragments: int = 0
+    """How many it was run as, if it joins or numbers rows. Its `stages` are then its scans."""
 
     @property
     def chunks(self) -> ChunkStates:

@@ -150,9 +150,14 @@ def exact_answer(engine: Engine, question: Question, course: Course, results: Re
     request = question.request
     engine.use_time_zone(request.time_zone)
     rows = engine.query(course.script.rest or "", **question.lookups, **results)
-    wanted = len(rows) if request.headline == "all" else request.headline or MOST_HEADLINES
     cells = rows.rename_columns([f"v{i}" for i in range(rows.num_columns)])
-    return Answer(cells, list(range(min(wanted, len(rows)))), ready=True)
+    return Answer(cells, headline_of(request, len(rows)), ready=True)
+
+
+def headline_of(request: Request, rows: int) -> list[int]:
+    """An answer whose rows are no groups has its first rows as the headline."""
+    wanted = rows if request.headline == "all" else request.headline or MOST_HEADLINES
+    return list(range(min(wanted, rows)))
 
 
 def early_answer(

@@ -327,13 +327,14 @@ class Submits:
         if self._admission.is_full and not self._may_be_spared(submission, stored):
             admit()  # to refuse it before its files are checked
         entries = await self._checked(stored, with_rows)
-        job = await self._job_of(submission, entries)
+        job = await self._job_of(submission, entries, with_rows)
         leader, may_reuse = self._reuse.leader(job), True
         kept = None if leader else await self._ownership.keeping.for_job(job)
         if leader or (kept and kept.data):
             may_reuse = all([await self._catalog.following.may_reuse(e) for e in large_of(entries)])
         if not may_reuse:
-            job, kept = await self._job_of(submission, await self._checked(stored, with_rows)), None
+            newer = await self._checked(stored, with_rows)
+            job, kept = await self._job_of(submission, newer, with_rows), None
         if earlier := self._ownership.tenures.get(id):  # another try at the same submit
             async with earlier.turn:
                 return
@@ -365,13 +366,11 @@ class Submits:
                 await self._ownership.begin(job, stand_in, check, retry_after, kept, *writes)
         except (Overloaded, QueryError) as error:
             self._admission.withdraw(id)
-            if isinstance(error, NeedsRows):
-                await self._with_rows(entries, error)
-                if not with_rows:  # a table that keeps changing soon lacks them again
-                    await self._create(given, names, confirm, with_rows=True)
-                    return
-                raise Fenced("its table's rows are stored now") from error
-            raise
+            if not isinstance(error, NeedsRows):
+                raise
+            if with_rows or len(large_of(entries)) != 1:
+                raise QueryError(str(error)) from None
+            await self._create(given, names, confirm, with_rows=True)
 
     async def _with_rows(self, entries: dict[str, Entry], refusal: NeedsRows) -> dict[str, Entry]:
         """The one large table's are stored, if they fit. Otherwise the refusal stands."""
@@ -392,10 +391,14 @@ class Submits:
         entry = self._catalog.access.entry(name)
         return bool(entry and entry.view)
 
-    async def _job_of(self, submission: Submission, entries: dict[str, Entry]) -> Job:
+    async def _job_of(
+        self, submission: Submission, entries: dict[str, Entry], with_rows: bool
+    ) -> Job:
         """A statement's job is private, as its text may tell of private tables."""
         id, caller, request, _, _, written, change, makes, _, unread = submission
         job = await self._pinned(id, caller, request, entries, bool(makes))
+        if with_rows and job.whole is None:
+            job = replace(job, whole="")
         if change and not makes:
             guards = dict.fromkeys((change.name, *unread), Guard(id, caller.user, private=True))
             job = replace(job, guards=guards, visible={name.lower(): () for name in unread})

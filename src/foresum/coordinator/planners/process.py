@@ -8,8 +8,8 @@ since its jobs will be given to another under a new epoch.
 import asyncio
 import gc
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import TypeVar, cast
 from uuid import uuid4
 from weakref import WeakKeyDictionary
@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from foresum.blobs.versions import Versions
 from foresum.coordinator.planners.calls import COMPILING, CallQueue
 from foresum.coordinator.planners.evaluating import evaluate
+from foresum.coordinator.planners.graphs import GraphJobs
 from foresum.coordinator.planners.outbox import Outbox
 from foresum.coordinator.planners.outlining import outline_of
 from foresum.coordinator.planners.sending import publish, put_page
@@ -49,7 +50,8 @@ from foresum.model.control import (
     Stop,
     Story,
 )
-from foresum.model.errors import Error, Fenced, NotFound, Overloaded, QueryError
+from foresum.model.digests import Rerun
+from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, Overloaded, QueryError
 from foresum.model.groups import Delegation, GroupReport
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
 from foresum.model.machine import Hello
@@ -72,6 +74,7 @@ from foresum.planner import (
     tables_named,
     warm,
 )
+from foresum.planner.graphs import PreparedGraph
 from foresum.planner.job import RunningJob
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
@@ -105,6 +108,7 @@ class PlannerProcess:
         self._versions = Versions(self.fetch)
         self._lookups = LookupCache(config.limits.lookup_mb, self.fetch)
         self._staged = StagedJobs(self, self._planner)
+        self._graphs = GraphJobs(self, self._planner)
         self._stepper = Stepper(self._planner.step, self._planner.pool, self._links)
 
     async def run(self, member: Member, number: int) -> None:
@@ -123,6 +127,7 @@ class PlannerProcess:
             Stop: lambda _, order: self.stop(order.job, order.epoch),
             Compile: self._plan,
             Sketch: self._outline,
+            Rerun: self._rerun,
             Evaluate: self._evaluate,
             Translate: self._translate,
             NameTables: self._name_tables,
@@ -149,6 +154,7 @@ class PlannerProcess:
         id = message.job if isinstance(message, Conclude) else message.manifest.job
         if STAGE_MARK in id:
             self._staged.hear(id, message)
+            self._graphs.hear(id, message)
         if isinstance(message, Publish):
             self._background.start(self._publish(message))
         elif STAGE_MARK not in id:
@@ -226,7 +232,7 @@ class PlannerProcess:
 
     async def _preload(self, _: Link, order: Preload) -> None:
         with suppress(Error):  # the first job will try again
-            table, synopsis = await self._load(order.table, order.synopsis)
+            table, synopsis = await self.load(order.table, order.synopsis)
             await self._prime(hold, *reusable(table), *(reusable(synopsis) if synopsis else ()))
 
     async def _prime(self, function: Callable[..., None], *reused: object) -> None:
@@ -235,14 +241,14 @@ class PlannerProcess:
         seconds, count = self.config.limits.finish_seconds, self.config.tuning.planner.executors
         await asyncio.gather(*(self._calls.submit(computation, seconds) for _ in range(count)))
 
-    async def _load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
+    async def load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]:
         listed = await self._versions.load(table, Table)
         with suppress(NotFound):  # without one that is lost, every chunk is scanned
             return listed, await self._versions.load(synopsis, Synopsis) if synopsis else None
         return listed, None
 
     async def _source(self, job: Job) -> Source:
-        table, synopsis = await self._load(job.table, job.synopsis)
+        table, synopsis = await self.load(job.table, job.synopsis)
         lookups = {name: await self.lookup(blob) for name, blob in job.lookups.items()}
         return Source(job, table, synopsis, lookups)
 
@@ -250,7 +256,25 @@ class PlannerProcess:
         outcome = await self._start_alone(order) if len(order.job.pins) == 1 else None
         if isinstance(outcome, dict):
             return outcome
-        return await self._staged.start(order, outcome)
+        with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
+            try:
+                return await self._staged.start(order, outcome)
+            except NeedsRows:
+                if not order.job.pins or await self._may_run_whole(order):
+                    raise
+            require_wanted()
+        return await self.start_graph(order)
+
+    async def _may_run_whole(self, order: Start) -> bool:
+        """Whether its one table may yet prove to be a lookup, whose rows keep their order."""
+        if order.job.whole is not None or order.job.others or order.epoch > 1:
+            return False
+        table = await self.table(order.job.table)
+        return bool(table.sizes.sum() <= self.config.limits.lookup_mb << 20)
+
+    async def start_graph(self, order: Start) -> ColumnsByTable:
+        with self._compiling(f"{order.job.id}/{order.epoch}") as require_wanted:
+            return await self._graphs.start(order, require_wanted)
 
     async def start_stage(self, order: Start) -> None:
         if isinstance(outcome := await self._start_alone(order), QueryError):
@@ -259,21 +283,18 @@ class PlannerProcess:
     async def _start_alone(self, order: Start) -> ColumnsByTable | QueryError | None:
         """Gives what it reads, if it has started as one stage."""
         job, last, key = order.job, order.last, f"{order.job.id}/{order.epoch}"
-        self._starting.add(key)
-        try:
+        with self._compiling(key) as require_wanted:
             source = await self._source(job)
-            self._require_starting(key)
+            require_wanted()
             resumed = run.chunks if (run := resume_of(job, last)) else ChunkSet()
             args = resumed, self._planner.quick(), order.kept.data if order.kept else None
             prepared = await self._attempt(key, source, prepare, *args)
-            self._require_starting(key)
+            require_wanted()
             if isinstance(prepared, QueryError):
                 return prepared
             is_begun_alone = last and not last.stages and last.scanned  # by an earlier release
             is_cut_up = not is_begun_alone and await self._staged.is_better(job, prepared.plan, key)
-            self._require_starting(key)
-        finally:
-            self._starting.discard(key)
+            require_wanted()
         if is_cut_up:
             return None
         spared = prepared.pruned | prepared.paths.rolled
@@ -290,23 +311,48 @@ class PlannerProcess:
         self._stepper.wake()
         return prepared.reads or {}
 
-    def _require_starting(self, key: str) -> None:
-        if key not in self._starting:
-            raise Fenced("the job was stopped")
+    @contextmanager
+    def _compiling(self, key: str) -> Iterator[Callable[[], None]]:
+        """Gives a check that raises `Fenced` if the job has been stopped meanwhile."""
+
+        def require_wanted() -> None:
+            if key not in self._starting:
+                raise Fenced("the job was stopped")
+
+        self._starting.add(key)
+        try:
+            yield require_wanted
+        finally:
+            self._starting.discard(key)
 
     async def _plan(self, _: Link, order: Compile) -> Compiled:
         if not isinstance(plan := await self._try_alone(order.job, plan_of), Plan):
-            return await self._staged.compiled(order.job, plan)
+            try:
+                return await self._staged.compiled(order.job, plan)
+            except NeedsRows as refusal:
+                graph = (await self._graph(order.job, refusal)).graph
+                return Compiled(order.job, None, graph=graph)
         if await self._staged.is_better(order.job, plan):
             return replace(await self._staged.compiled(order.job, None), plan=plan)
         return Compiled(order.job, plan)
 
     async def _outline(self, _: Link, order: Sketch) -> Outline:
         if not isinstance(alone := await self._try_alone(order.job, outline_of), tuple):
-            return await self._staged.outline(order.job, alone)
+            try:
+                return await self._staged.outline(order.job, alone)
+            except NeedsRows as refusal:
+                return (await self._graph(order.job, refusal)).outline
         plan, outline = alone
         is_cut_up = await self._staged.is_better(order.job, plan)
         return await self._staged.outline(order.job, None) if is_cut_up else outline
+
+    async def _graph(self, job: Job, refusal: NeedsRows) -> PreparedGraph:
+        if not job.pins:
+            raise refusal
+        return await self._graphs.prepare(job, await self._graphs.tables(job), {})
+
+    async def _rerun(self, _: Link, order: Rerun) -> pa.Table:
+        return await self._graphs.rerun(order.job)
 
     async def _try_alone(self, job: Job, function: Callable[..., T]) -> T | QueryError | None:
         if len(job.pins) != 1:
@@ -317,27 +363,27 @@ class PlannerProcess:
         self, key: str, source: Source, function: Callable[..., T], *args: object
     ) -> T | QueryError:
         args = function, source, *args
-        return await self._compile(key, source.job.user, attempt, args, source.reused)
+        return await self.compile(key, source.job.user, attempt, args, source.reused)
 
     async def _spell_out(self, _: Link, order: SpellOut) -> str:
         args = order.sql, order.views, order.hidden, order.own, order.unseen
-        return await self._compile("", order.user, spell_out_granted, args)
+        return await self.compile("", order.user, spell_out_granted, args)
 
     async def _mention_tables(self, _: Link, order: MentionTables) -> list[str]:
-        return await self._compile("", order.user, tables_mentioned, (order.sql,))
+        return await self.compile("", order.user, tables_mentioned, (order.sql,))
 
     async def _evaluate(self, _: Link, ask: Evaluate) -> pa.Table:
         args = ask.sql, ask.time_zone, ask.setup, ask.tables
-        return await self._compile("", ask.caller.user, evaluate, args)
+        return await self.compile("", ask.caller.user, evaluate, args)
 
     async def _translate(self, _: Link, ask: Translate) -> Translation:
         args = ask.sql, ask.params, ask.columns
-        return await self._compile("", ask.caller.user, translate, args)
+        return await self.compile("", ask.caller.user, translate, args)
 
     async def _name_tables(self, _: Link, order: NameTables) -> list[str]:
-        return await self._compile("", order.user, tables_named, (order.sql,))
+        return await self.compile("", order.user, tables_named, (order.sql,))
 
-    async def _compile(
+    async def compile(
         self,
         key: str,
         user: str,
@@ -361,13 +407,16 @@ class PlannerProcess:
         self, key: str, user: str, purpose: str, function: Callable[..., T], *args: object
     ) -> T:
         lookups = (rows for x in args if isinstance(x, Question) for rows in x.lookups.values())
-        return await self._compile(key, user, function, args, tuple(lookups), purpose)
+        return await self.compile(key, user, function, args, tuple(lookups), purpose)
 
     def stop(self, job: str, epoch: int) -> None:
         self._starting.discard(key := f"{job}/{epoch}")
         self._planner.stop(job, epoch)
         self._staged.stop(job, epoch)
         self._calls.withdraw(key)
+        self._stepper.wake()
+
+    def wake(self) -> None:
         self._stepper.wake()
 
     async def send(self, message: Publish | Conclude) -> None:
@@ -383,7 +432,7 @@ class PlannerProcess:
 
     def _describe(self, _: Link, order: Describe) -> Story:
         with suppress(NotFound):
-            return self._planner.story(order.job)
+            return self._graphs.story(order.job, self._planner.story(order.job))
         return self._staged.story(order.job)
 
     def _census(self, _: Link, __: Census) -> dict[str, Load]:

@@ -52,6 +52,10 @@ MOST_NARROWINGS = 8
 log = logging.getLogger(__name__)
 
 
+class _Outgrown(QueryError):
+    """A stage's result is too large to pass through the coordinator."""
+
+
 class Host(Protocol):
     """The planner's process."""
 
@@ -62,6 +66,8 @@ class Host(Protocol):
     ) -> T: ...
 
     async def start_stage(self, order: Start) -> None: ...
+
+    async def start_graph(self, order: Start) -> object: ...
 
     def stop(self, job: str, epoch: int) -> None: ...
 
@@ -86,6 +92,7 @@ class StagedJob:
         self._publisher = Publisher(self, order.epoch, order.last, host.config.tuning.planner)
         age = max(time.time() - self._job.submitted, order.last.elapsed if order.last else 0.0)
         self._born = time.monotonic() - age
+        self._last = order.last
         self._outgoing: list[Publish | Conclude] = []
         self._news = asyncio.Event()
         self._ending: Conclude | None = None
@@ -137,8 +144,7 @@ class StagedJob:
     async def run(self) -> None:
         job, epoch, self._is_running = self._job, self._order.epoch, True
         try:
-            while not await self._advance():
-                await self._wait()
+            await self._run_stages()
         except Fenced:
             pass
         except JobStopped as late:
@@ -151,6 +157,19 @@ class StagedJob:
                 log.exception("the job failed", extra={"job": job.id})
             cause = str(error) if isinstance(error, Error) else f"internal error: {error!r}"
             await self._host.send(Conclude(job.id, epoch, "failed", cause.split("\n\nLINE ")[0]))
+
+    async def _run_stages(self) -> None:
+        """If a result is too large to pass on, the job begins again as a graph of fragments."""
+        try:
+            while not await self._advance():
+                await self._wait()
+        except _Outgrown as outgrown:
+            self.release()
+            order = replace(self._order, last=self._last, spent=self._cost, retry_after=0.0)
+            try:
+                await self._patiently(self._host.start_graph, order)
+            except QueryError:
+                raise outgrown from None
 
     def release(self) -> None:
         for stage in self.stages.values():
@@ -194,6 +213,7 @@ class StagedJob:
         while self._outgoing:
             await self._host.send(sent := self._outgoing.pop(0))
             if isinstance(sent, Publish):
+                self._last = sent.manifest
                 self._publisher.acknowledge()
 
     async def _narrow(self) -> None:
@@ -296,7 +316,7 @@ class StagedJob:
         most = limits.lookup_mb if is_lookup else limits.planner_memory_mb // HELD_SHARE
         if size > most << 20:
             limit = "lookup_mb" if is_lookup else f"planner_memory_mb / {HELD_SHARE}"
-            raise QueryError(
+            raise _Outgrown(
                 f"the result of {name} takes {size >> 20} MB, and limits.{limit} allows {most} "
                 "for a result that the query goes on to use. Filter or aggregate it further"
             )

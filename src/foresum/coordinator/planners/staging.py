@@ -2,8 +2,8 @@
 
 Every query is first compiled as one stage, so that the usual job pays nothing for this. One that is
 refused, or that has several large tables or none, is cut up. If that is refused too and its table
-is small, it is run whole by an executor. One whose plan has an outer query, and so no early
-answers, is cut up if that gives it some.
+is small, it is run whole by an executor. Otherwise it is left to `graphs`. One whose plan has an
+outer query, and so no early answers, is cut up if that gives it some.
 """
 
 import asyncio

@@ -22,6 +22,7 @@ from pathlib import Path
 from weakref import WeakValueDictionary
 
 import psutil
+import pyarrow as pa
 from msgspec import json
 
 from foresum.coordinator.planners import program
@@ -29,6 +30,7 @@ from foresum.executors.fork_server import fork
 from foresum.model.api import Compiled, Outline
 from foresum.model.config import Config, Member
 from foresum.model.control import Compile, MentionTables, NameTables, Preload, Sketch, SpellOut
+from foresum.model.digests import Rerun
 from foresum.model.errors import Unavailable
 from foresum.model.job import Job
 from foresum.model.purge import ClearScratch
@@ -142,6 +144,10 @@ class Planners:
 
     async def outline(self, job: Job) -> Outline:
         return await self.least_busy().link.call(Sketch(job), Outline)
+
+    async def rerun(self, job: Job) -> pa.Table:
+        """The checksums that a second run of a job of fragments gives."""
+        return await self.least_busy().link.call(Rerun(job), pa.Table)
 
     def attach(self, link: Link, number: int) -> None:
         self.attached[number] = Planner(link)

@@ -22,7 +22,7 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.workers import Workers
 from foresum.model.api import Compiled
-from foresum.model.codec import decode, encode
+from foresum.model.codec import decode, encode, table_to_bytes
 from foresum.model.errors import Denied, NotFound, QueryError, Unavailable
 from foresum.model.job import Job
 from foresum.model.plan import Plan
@@ -62,6 +62,8 @@ class RecountAnswers:
     async def _recount(self, visit: Visit, ask: RunRecount) -> bytes:
         job, inputs = await self._load(visit, ask.id, ask.stage)
         self._access.require_whole(ask.caller, job)
+        if not ask.task and (await self._last(ask.id)).fragments:
+            return bytes(table_to_bytes(await self._planners.rerun(job)))
         if (plan := inputs.compiled.plan) is None:
             raise QueryError("bad request: name one of the job's stages")
         task, live = _checked(ask.task, plan, inputs), self._workers.live
@@ -77,16 +79,19 @@ class RecountAnswers:
 
     async def _load(self, visit: Visit, id: str, stage: int) -> tuple[Job, Inputs]:
         await self._store.mirror.sync(since=visit.arrived)
-        job, progress = self._store.status(id)
+        job = self._store.status(id).job
         if stage:
-            stored = self._store.stored(id, progress.version)
-            stowed = Stowed(stored.inline, "" if stored.inline else stored.manifest)
-            stages = decode(await stowed.read(self._blobs.get), Manifest).stages
+            stages = (await self._last(id)).stages
             if stage > len(stages):
                 raise NotFound(f"job {id} has no stage {stage}")
             each = stages[stage - 1]
             job = job.stage(stage, each.table, each.request, each.lookups)
         return job, await _inputs(self._blobs, self._planners, encode(job))
+
+    async def _last(self, id: str) -> Manifest:
+        stored = self._store.stored(id, self._store.status(id).progress.version)
+        stowed = Stowed(stored.inline, "" if stored.inline else stored.manifest)
+        return decode(await stowed.read(self._blobs.get), Manifest)
 
 
 def _checked(body: bytes, plan: Plan, inputs: Inputs) -> Repeatable:

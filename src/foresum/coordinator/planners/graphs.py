@@ -1,0 +1,161 @@
+"""Starts the jobs that run as graphs of fragments: joins and windows over large tables' rows.
+
+The planner hosts each one, and so keeps its budget, publishes its answer and fences it.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import Protocol, TypeVar
+from uuid import uuid4
+
+import numpy as np
+import pyarrow as pa
+from cachetools import LRUCache
+from msgspec.structs import replace
+
+from foresum.model.codec import ChunkSet
+from foresum.model.config import Config
+from foresum.model.control import Conclude, Publish, Start, Story, access_column
+from foresum.model.digests import digested
+from foresum.model.errors import NeedsRows, NotFound, Overloaded, QueryError
+from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
+from foresum.model.snapshot import Answer, ChunkStates
+from foresum.model.synopsis import Synopsis
+from foresum.model.table import NO_TABLE, Table
+from foresum.model.tasks import fragment_brief
+from foresum.planner import Inputs, Planner
+from foresum.planner.graphs import Floors, PinnedTable, PreparedGraph, manifest_of, prepare_graph
+from foresum.planner.planner import ENDED_KEPT
+from foresum.planner.scripts import attempt
+from foresum.scheduler import Host
+from foresum.scheduler.fragments import FragmentExecution, TableScan
+
+T = TypeVar("T")
+
+
+class Process(Protocol):
+    """The planner's process."""
+
+    config: Config
+
+    async def compile(
+        self,
+        key: str,
+        user: str,
+        function: Callable[..., T],
+        args: tuple[object, ...],
+        reused: tuple[object, ...] = (),
+    ) -> T: ...
+
+    async def load(self, table: str, synopsis: str | None) -> tuple[Table, Synopsis | None]: ...
+
+    async def lookup(self, blob: str) -> pa.Table: ...
+
+    def stop(self, job: str, epoch: int) -> None: ...
+
+    def wake(self) -> None: ...
+
+
+class GraphJobs:
+    def __init__(self, process: Process, planner: Planner) -> None:
+        self._process, self._planner = process, planner
+        self._chunks: LRUCache[tuple[str, float], tuple[Table, ChunkStates]] = LRUCache(ENDED_KEPT)
+        """Of each job's own table, by the job's id and the time of its submit."""
+        self._reruns: dict[str, asyncio.Future[pa.Table]] = {}
+
+    async def tables(self, job: Job) -> list[PinnedTable]:
+        load = self._process.load
+        return [PinnedTable(pin.table, *await load(pin.table, pin.synopsis)) for pin in job.pins]
+
+    async def prepare(
+        self, job: Job, tables: list[PinnedTable], floors: Floors, key: str = ""
+    ) -> PreparedGraph:
+        """Raises `QueryError` if the query is refused."""
+        lookups = {name: await self._process.lookup(blob) for name, blob in job.lookups.items()}
+        reused = *(part for each in tables for part in each.reused), *lookups.values()
+        args = prepare_graph, job, tables, lookups, floors
+        prepared: PreparedGraph | QueryError
+        prepared = await self._process.compile(key, job.user, attempt, args, reused)
+        if isinstance(prepared, QueryError):
+            may_need_rows = prepared.is_unsupported and job.whole is None
+            raise NeedsRows(str(prepared)) if may_need_rows else prepared
+        return prepared
+
+    async def start(self, order: Start, require_wanted: Callable[[], None]) -> ColumnsByTable:
+        job, tables = order.job, await self.tables(order.job)
+        floors = order.last.by_table() if order.last else {}
+        prepared = await self.prepare(job, tables, floors, f"{job.id}/{order.epoch}")
+        require_wanted()
+        if order.retry_after and any(scan.wanted for scan in prepared.scans):
+            raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
+        self._host(order, tables, prepared)
+        return prepared.reads
+
+    async def rerun(self, job: Job) -> pa.Table:
+        """The checksums of the job's answer, from a run that prunes and inherits nothing."""
+        tables, none = await self.tables(job), ChunkSet()
+        floors = {each.version: ChunkStates(each.table.everything, none, none) for each in tables}
+        prepared = await self.prepare(job, tables, floors)
+        request = replace(job.request, deadline=None, max_cost=None)
+        job = replace(job, id=f"{uuid4().hex}{STAGE_MARK}0", request=request)
+        self._reruns[job.id] = checksums = asyncio.Future[pa.Table]()
+        try:
+            self._host(Start(job, 1), tables, prepared._replace(graph=digested(prepared.graph)))
+            return await checksums
+        finally:
+            del self._reruns[job.id]
+            self._process.stop(job.id, 1)
+
+    def hear(self, id: str, message: Publish | Conclude) -> None:
+        """What the planner says of a job that the coordinator does not know. It may be a rerun."""
+        if (checksums := self._reruns.get(id)) and not checksums.done():
+            if isinstance(message, Publish):
+                checksums.set_result(message.manifest.answer.cells)
+            elif message.state != "running":
+                checksums.set_exception(QueryError(message.message))
+
+    def story(self, id: str, logged: Story) -> Story:
+        """The planner's story, with the chunks of the job's own table if it is one of these."""
+        if len(logged.chunks):
+            return logged
+        if (known := self._chunks.get((id, logged.submitted or 0.0))) is None:
+            raise NotFound(f"no planner remembers job {id}")
+        ids, (scanned, _, pruned) = known[0].ids, known[1]
+        is_in = [np.isin(ids, chunks.to_array()) for chunks in (scanned, pruned)]
+        columns = {
+            "id": ids,
+            "significance": pa.nulls(len(ids), pa.float64()),
+            "state": np.select(is_in, ["scanned", "pruned"], "running"),
+            "machine": pa.nulls(len(ids), pa.string()),
+            "access": access_column(ids, pruned, ChunkSet()),
+        }
+        return replace(logged, chunks=pa.table(columns))
+
+    def _host(self, order: Start, tables: list[PinnedTable], prepared: PreparedGraph) -> None:
+        job, last, graph = order.job, order.last, prepared.graph
+        by_version, scans = {each.version: each.table for each in tables}, {}
+        for scan in prepared.scans:
+            if scan.fragment is not None:
+                table = by_version[scan.version]
+                chunks = [table.by_id[chunk] for chunk in scan.wanted]
+                scans[scan.fragment] = TableScan(table.layout, chunks, scan.version)
+        own, key = by_version.get(job.table, NO_TABLE), (job.id, job.submitted)
+        wanted = ChunkSet().union(*(s.wanted for s in prepared.scans if s.version == job.table))
+        self._chunks[key] = own, ChunkStates(ChunkSet(), ChunkSet(), own.everything - wanted)
+
+        def execution(host: Host) -> FragmentExecution:
+            def finish(answer: Answer) -> None:
+                host.finish(manifest := manifest_of(job, prepared, answer))
+                self._chunks[key] = own, manifest.chunks
+
+            most, is_resumed = self._process.config.limits.lookup_mb << 20, order.epoch > 1
+            return FragmentExecution(
+                host.dispatcher, graph, scans, job.lookups, most, finish, is_resumed
+            )
+
+        age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
+        inputs = Inputs(job, order.epoch, last, own, None, {}, age, order.spent)
+        brief = fragment_brief(job.user, job.submitted, graph.time_zone)
+        self._planner.host(inputs, brief, execution)
+        self._process.wake()

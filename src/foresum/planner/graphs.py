@@ -1,0 +1,137 @@
+"""What a job of fragments has its executors do, and the snapshot that it ends with."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from foresum.engine import Engine, quote
+from foresum.model.api import Outline
+from foresum.model.codec import ChunkSet
+from foresum.model.fragments import FragmentGraph, TableRead
+from foresum.model.job import ColumnsByTable, Job, Request
+from foresum.model.plan import Plan
+from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
+from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.model.types import INTEGERS
+from foresum.model.versions import reusable
+from foresum.plan import TableFacts, lookup_facts, plan_query
+from foresum.planner.scripts import Question, headline_of, reads_of
+from foresum.sql.staging import blank
+from foresum.sql.summary import Summaries
+from foresum.synopses.access import pruned_by_summaries
+
+Floors = Mapping[str, ChunkStates]
+"""By version of a table, the chunks that the job's earlier snapshots listed."""
+
+
+class PinnedTable(NamedTuple):
+    version: str
+    table: Table
+    synopsis: Synopsis | None
+
+    @property
+    def reused(self) -> tuple[object, ...]:
+        """What an executor need be sent only once, for all jobs."""
+        return *reusable(self.table), *(reusable(self.synopsis) if self.synopsis else ())
+
+
+class ChunkScan(NamedTuple):
+    """One use of a large table. A table that no fragment reads has one with no `fragment`."""
+
+    fragment: int | None
+    version: str
+    read: TableRead
+    wanted: ChunkSet
+    pruned: ChunkSet
+
+
+class PreparedGraph(NamedTuple):
+    graph: FragmentGraph
+    scans: list[ChunkScan]
+    reads: ColumnsByTable
+    outline: Outline
+
+
+def prepare_graph(
+    engine: Engine,
+    job: Job,
+    tables: Sequence[PinnedTable],
+    lookups: dict[str, pa.Table],
+    floors: Floors,
+) -> PreparedGraph:
+    """Plan the query, and prune each scan. Raises `QueryError` if the query is refused."""
+    by_name = {each.table.name: each for each in tables}
+    facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
+    facts |= {name: _facts(job, each) for name, each in by_name.items()}
+    graph = plan_query(job.request, facts, job.submitted)
+    engine.use_time_zone(graph.time_zone)
+    uses: list[tuple[int | None, TableRead]] = [(f.id, f.scan) for f in graph.fragments if f.scan]
+    unread = by_name.keys() - {read.table for _, read in uses}
+    uses += [(None, TableRead("", name, (), "false")) for name in sorted(unread)]
+    scans = []
+    for fragment, read in uses:
+        version, table, synopsis = by_name[read.table]
+        names = tuple(column.name for column in read.columns)
+        plan = Plan(table.name, names, read.filter, (), (), (), time_zone=graph.time_zone)
+        pruned = pruned_by_summaries(engine, plan, table, synopsis) if read.filter else ChunkSet()
+        if version in floors:  # a chunk that was listed as scanned stays so
+            pruned -= floors[version].scanned
+        scans.append(ChunkScan(fragment, version, read, table.everything - pruned, pruned))
+    reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
+    outline = Outline([c.name for c in graph.columns], [], blank(engine, graph.columns))
+    return PreparedGraph(graph, scans, reads, outline)
+
+
+def manifest_of(job: Job, prepared: PreparedGraph, answer: Answer) -> Manifest:
+    """The exact snapshot, which lists each scan as a stage. Its publisher sets cost and age."""
+
+    def over(version: str, chunks: ChunkStates) -> Manifest:
+        rowless, confidence = Answer(pa.table({}), [], True), job.request.confidence
+        return Manifest(job.id, 0, version, [], [], [], rowless, True, confidence, *chunks, 0, 0)
+
+    stages = []
+    for number, (_, version, read, wanted, pruned) in enumerate(prepared.scans, 1):
+        request = Request(_sql_of(read), time_zone=job.request.time_zone)
+        listed = over(version, ChunkStates(wanted, ChunkSet(), pruned))
+        stages.append(StageSnapshot(f"scan {number}", read.table, request, {}, listed, False))
+    own = [each.manifest for each in stages if each.manifest.table == job.table]
+    rows = len(answer.cells) + sum(page.rows for page in answer.pages)
+    return replace(
+        over(job.table, ChunkStates.joint(own)),
+        names=prepared.outline.names,
+        answer=replace(answer, headline=headline_of(job.request, rows)),
+        stages=stages,
+        fragments=len(prepared.graph.fragments),
+    )
+
+
+def _sql_of(read: TableRead) -> str:
+    columns = ", ".join(quote(column.name) for column in read.columns) or "1"
+    where = f" WHERE {read.filter}" if read.filter else ""
+    return f"SELECT {columns} FROM {quote(read.table)} AS t{where}"
+
+
+def _facts(job: Job, pinned: PinnedTable) -> TableFacts:
+    table = pinned.table
+    columns = job.narrow(table.name, table.layout).columns
+    known = Summaries(table.layout, (pinned.synopsis or table).summaries)
+    counts = {column.name: _most_values(known, column.name) for column in columns}
+    distinct = {name: count for name, count in counts.items() if count}
+    rows = pc.sum(table.summaries["rows"]).as_py() or 0
+    return TableFacts(columns, rows, int(table.sizes.sum()), True, distinct)
+
+
+def _most_values(known: Summaries, column: str) -> float | None:
+    """The most distinct values that the column can have, if every chunk's summary limits them."""
+    summaries = known.table
+    if known.is_complete("values", column):
+        return float(len(pc.list_flatten(summaries[known.name("values", column)]).unique()))
+    has_range = known.is_complete("min", column) and known.is_complete("max", column)
+    if known.types[column] in INTEGERS and has_range and len(summaries):
+        span = known.span(column)
+        return float(span.high.max() - span.low.min() + 1)
+    return None

@@ -7,6 +7,7 @@ however large a partition is, and the caller asks again for the rest.
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
 from threading import Lock, Timer
 
 import pyarrow as pa
@@ -16,7 +17,7 @@ from foresum.fold import Block, Extent
 from foresum.fold.blocks import StoredBlock, mapped_blocks
 from foresum.fold.packing import pack
 from foresum.fold.state import stack
-from foresum.model.pieces import REPLY_BYTES, Fetch, Fetched, PiecesMissing, RunRows
+from foresum.model.pieces import REPLY_BYTES, Fetch, Fetched, Lease, PiecesMissing, RunRows
 from foresum.pieces import LeasedPieces, PieceStore
 
 MAPPED_SECONDS = 2.0
@@ -36,6 +37,7 @@ class HeldRuns:
     def __init__(self, store: PieceStore) -> None:
         self._store = store
         self._mapped: dict[str, list[StoredBlock]] = {}
+        self._opened: dict[tuple[Lease, str], tuple[Path, int]] = {}
         self._unmapping = Lock()
         """Held while a timer is set."""
 
@@ -68,8 +70,22 @@ class HeldRuns:
 
     def _find(self, request: Fetch, select: RunRows) -> tuple[list[Extent], list[str]]:
         """The extents of the runs that are here, and the ids of the others."""
-        found = extents_of(self._store.of(request.lease), request.ids, select)
-        return list(found.values()), [id for id in request.ids if id not in found]
+        paths = {id: self._path(request.lease, id) for id in request.ids}
+        found = [Extent(path, *astuple(select)) for path in paths.values() if path]
+        return found, [id for id, path in paths.items() if not path]
+
+    def _path(self, lease: Lease, id: str) -> str | None:
+        """A run's index is read once for many reducers, unless its file changes meanwhile."""
+        with suppress(KeyError, OSError):
+            path, size = self._opened[lease, id]
+            if path.stat().st_size == size:
+                return str(path)
+        try:
+            run = self._store.of(lease).open(id)
+        except PiecesMissing:
+            return None
+        self._opened[lease, id] = run.path, run.piece.size
+        return str(run.path)
 
     def _rest(self, request: Fetch, ids: list[str]) -> Fetch | None:
         skip = request.skip if ids[:1] == request.ids[:1] else 0
@@ -96,4 +112,4 @@ class HeldRuns:
 
     def _unmap(self) -> None:
         self._unmapping.release()
-        self._mapped = {}
+        self._mapped, self._opened = {}, {}

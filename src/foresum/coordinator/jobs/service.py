@@ -37,7 +37,7 @@ from foresum.model.config import Limits
 from foresum.model.control import PutPage, Story
 from foresum.model.errors import Fenced, NotFound, Unavailable
 from foresum.model.job import STAGE_MARK, Progress, Request
-from foresum.model.service import Evaluate, Sent, Stowed
+from foresum.model.service import Evaluate, Sent, Stowed, Translate, Translation
 from foresum.model.versions import is_root
 
 __all__ = ["Jobs", "Status"]
@@ -90,6 +90,9 @@ class Jobs:
 
     async def describe(self, caller: Caller, request: Request, is_listed: bool = False) -> Outline:
         return await self._submits.describe(caller, request, is_listed)
+
+    async def translate(self, ask: Translate) -> Translation:
+        return await self._submits.translate(ask)
 
     async def evaluate(self, ask: Evaluate) -> pa.Table:
         return await self._ownership.planners.least_busy().link.call(ask, pa.Table)

@@ -106,6 +106,8 @@ class SpellOut(Struct, frozen=True):
 class Stop(Struct, frozen=True):
     job: str
     epoch: int
+    is_over: bool = True
+    """If not, workers keep its large state for its next owner."""
 
 
 class Publish(Struct, frozen=True):

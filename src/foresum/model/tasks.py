@@ -50,6 +50,8 @@ class Brief(Struct, frozen=True):
     """How many key partitions a held run has."""
     cells: dict[str, ChunkSet] = {}
     """By layout, those that the filter meets."""
+    lineage: str = ""
+    """A digest of all that a scanned run depends on, besides its chunks."""
 
 
 def fragment_brief(user: str, submitted: float, time_zone: str) -> Brief:
@@ -188,6 +190,8 @@ class Held(Struct, frozen=True, array_like=True):
     """In bytes."""
     peak: int = ALL_ROWS
     """At most so many of its rows are in any one partition."""
+    spare: str = ""
+    """Another worker that has a copy."""
 
 
 class Gather(Struct, frozen=True, tag=True):
@@ -287,6 +291,8 @@ class Forget(Struct, frozen=True, tag=True):
     """Drop the job's tasks and held runs."""
 
     job: str
+    is_over: bool = True
+    """If not, the runs stay for a while, for the job's next owner."""
 
 
 Order = Assign | Recall | Urgency | Forget
@@ -308,8 +314,6 @@ class Outcome(Struct, frozen=True, kw_only=True, tag=True):
     number: int
     seconds: float = 0.0
     """The machine time that it took, throttling included."""
-    cost: float | None = None
-    """From a group: what its members' time has cost, since its last outcome for the job."""
 
 
 class Scanned(Outcome, frozen=True):
@@ -389,6 +393,12 @@ class Produced(Outcome, frozen=True):
     outputs: list[TaskOutput]
 
 
+class Holding(Outcome, frozen=True):
+    """The runs that a worker has found or copied. See `model.custody`."""
+
+    held: list[Held]
+
+
 class Failed(Outcome, frozen=True):
     """A scan goes on without `chunk`, if one is named. Otherwise the task is over."""
 
@@ -407,7 +417,16 @@ class Report(Struct, frozen=True):
     """Also the heartbeat: sent each quarter second while the link has work, else each second."""
 
     outcomes: list[
-        Scanned | Released | Measured | RolledUp | Merged | Gathered | Reduced | Produced | Failed
+        Scanned
+        | Released
+        | Measured
+        | RolledUp
+        | Merged
+        | Gathered
+        | Reduced
+        | Holding
+        | Produced
+        | Failed
     ]
     early_backlog: float
     sweep_backlog: float

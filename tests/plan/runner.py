@@ -1,8 +1,9 @@
 """A reference runner of graphs of fragments, in one process.
 
 It takes, at random, every liberty that `model.fragments` allows a scheduler: it shares chunks and
-partitions among tasks in any way, shuffles each input, spreads nulls, applies key filters, and
-splits inputs. So an answer that changes with its seed shows a broken promise.
+partitions among tasks in any way, shuffles each input, spreads nulls, applies key filters, splits
+inputs, and skips partial aggregations. So an answer that changes with its seed shows a broken
+promise.
 """
 
 import random
@@ -41,9 +42,9 @@ class Runner:
         run = _Run(self, graph, partitions, random.Random(seed))
         for fragment in graph.fragments:
             tasks = run.tasks(fragment)
-            made = [self.engine.query(fragment.sql, **relations) for relations in tasks]
+            texts = fragment.sql, fragment.passing_sql or fragment.sql
+            made = [self.engine.query(run.rng.choice(texts), **relations) for relations in tasks]
             run.outputs.append(pa.concat_tables(made))
-        self.moved_rows = sum(map(len, run.outputs[:-1]))
         return run.outputs[-1].rename_columns([column.name for column in graph.columns])
 
 

@@ -52,6 +52,14 @@ def test_rows_keep_the_order_that_an_analyst_expects(runner, duck, sql):
     assert not difference(runner.answer(sql), duck.sql(sql).to_arrow_table(), is_ordered=True)
 
 
+@pytest.mark.parametrize(
+    "sql", ["SELECT DISTINCT x FROM z", "FROM z INTERSECT ALL FROM z", "SELECT min(x) FROM z"]
+)
+def test_a_zero_that_stands_for_both_signs_has_none(sql):
+    zeros = Runner({"z": [pa.table({"x": [-0.0] * 9 + [0.0]})]}, {})
+    assert set(map(repr, zeros.answer(sql)[0].to_pylist())) == {"0.0"}
+
+
 def amounts():
     """Each group's values have their own size, and some cancel or lie halfway between doubles."""
     rng = random.Random(1)

@@ -50,7 +50,7 @@ class Input(Struct, frozen=True):
 
 
 class KeyFilter(Struct, frozen=True):
-    """Leave to drop each row whose keys are in no row of some earlier fragments' output."""
+    """Each row may be dropped whose keys are in no row of some earlier fragments' output."""
 
     keys: tuple[str, ...]
     """Columns of the output that is filtered."""
@@ -102,6 +102,9 @@ class Fragment(Struct, frozen=True):
     last_resort: str | None = None
     """Names the operation, such as `a window with no PARTITION BY`, for which a task reads whole
     inputs that may be large. Past a cap on their bytes, the job is refused with these words."""
+    passing_sql: str | None = None
+    """If `sql` ends in a partial aggregation, the same with each row passed on as a group of its
+    own. Any task may run either. This costs less where few rows share a key."""
 
     @property
     def is_partitioned(self) -> bool:

@@ -5,6 +5,7 @@ from foresum.model.table import Column
 from foresum.model.types import INTEGERS, is_moment
 from foresum.plan.carrying import carrier
 from foresum.plan.cutting.exchanges import Exchange, Exchanges
+from foresum.plan.cutting.partials import row_by_row
 from foresum.plan.cutting.placing import Placer
 from foresum.plan.cutting.reads import splittable, table_reads
 from foresum.plan.cutting.sizes import Sizes
@@ -24,7 +25,7 @@ from foresum.plan.simplifying import with_strict_keys, with_totals_joined
 from foresum.plan.tree import Project, Received, Rel, Scan, SetOperation, Shared, Tree
 from foresum.plan.trimming import trim
 
-SMALL_BYTES = 16 << 20
+SMALL_BYTES = 2 << 20
 _HASHED_AS_THEY_ARE = (INTEGERS - {"HUGEINT", "UHUGEINT"}) | {"BOOLEAN", "VARCHAR", "BLOB"}
 
 
@@ -37,7 +38,7 @@ def cut(tree: Tree, time_zone: str = "UTC", small_bytes: int = SMALL_BYTES) -> F
     writer = _Writer(tree, exchanges.made)
     pairs = zip(answer.columns, tree.columns, strict=True)
     items = {tree.fresh(column.type): _exactly(x, column.type) for x, column in pairs}
-    writer.write(Project([answer], items), Partitioning("gather"))
+    writer.write(answer, items, Partitioning("gather"))
     return FragmentGraph(tuple(writer.fragments), tuple(tree.columns), time_zone)
 
 
@@ -47,8 +48,9 @@ class _Writer:
         self._senders: dict[int, tuple[int, ...]] = {}
         self.fragments: list[Fragment] = []
 
-    def write(self, rel: Rel, output: Partitioning) -> int:
-        """Add a fragment, after those that it needs. Gives its id."""
+    def write(self, rows: Rel, items: dict[Expr, Expr], output: Partitioning) -> int:
+        """Add a fragment that gives these values of the rows, and any it needs. Gives its id."""
+        rel, passing = Project([rows], items), row_by_row(rows)
         received = {each.relation: each for each in rel.walk() if isinstance(each, Received)}
         free, reads = splittable(rel), table_reads(self._tree, rel)
         inputs = tuple(
@@ -57,9 +59,14 @@ class _Writer:
         )
         large = [read for read in reads.values() if self._tree.tables[read.table].is_large]
         whole = (self._exchanges[each.exchange] for each in received.values() if each.is_whole)
+
+        def sql_of(rows: Rel) -> str:
+            return to_sql(rel.over(rows), lambda table: reads[table].relation)
+
         fragment = Fragment(
             id=len(self.fragments),
-            sql=to_sql(rel, lambda table: reads[table].relation),
+            sql=sql_of(rows),
+            passing_sql=sql_of(passing) if passing and output.kind == "hash" else None,
             columns=tuple(Column(column.sql, column.type) for column in rel.columns),
             output=output,
             scan=large[0] if large else None,
@@ -91,7 +98,7 @@ class _Writer:
                 self._key_filter(names, exchange.filtered_by),
                 tuple(_label(x, self._labels) or "a computed value" for x in exchange.keys),
             )
-            senders = (self.write(Project([each], items), output) for each in exchange.branches)
+            senders = (self.write(each, items, output) for each in exchange.branches)
             self._senders[number] = tuple(senders)
         return self._senders[number]
 

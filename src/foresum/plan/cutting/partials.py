@@ -3,7 +3,17 @@
 from dataclasses import replace
 from typing import NamedTuple
 
-from foresum.plan.expressions import Call, Expr, Namer, both, cast, compared, not_null, only_if
+from foresum.plan.expressions import (
+    Call,
+    Expr,
+    Namer,
+    both,
+    cast,
+    compared,
+    constant,
+    not_null,
+    only_if,
+)
 from foresum.plan.lowering import Lowering
 from foresum.plan.tree import Aggregate, Filter, Project, Rel, Window, adding
 
@@ -96,3 +106,16 @@ def top_rows(rel: Filter) -> dict[Window, Expr]:
             if x.name in ("=", "<", "<=") and (x.args[0], x.args[1].name) == (number, "constant"):
                 return {window: compared(number, "<=", x.args[1])}
     return {}
+
+
+def row_by_row(rel: Rel) -> Rel | None:
+    """If this is a partial aggregation by keys, the same with each row as a group of its own."""
+    if not (isinstance(rel, Aggregate) and rel.is_partial and rel.keys) or rel.groupings:
+        return None
+    items = {column: cast(_of_one_row(call), call.type) for column, call in rel.calls.items()}
+    return Project(rel.inputs, {key: key for key in rel.keys} | items)
+
+
+def _of_one_row(call: Call) -> Expr:
+    x = only_if(call.filter, call.args[0] if call.args else constant("1", "INTEGER"))
+    return not_null(x) if call.name in ("count", "count_star") else x

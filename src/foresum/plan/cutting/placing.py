@@ -119,7 +119,7 @@ class Placer:
         first = Aggregate([], rel.keys, partial, rel.sets, marks, is_partial=True)
         keys, placed = [*rel.keys, *marks], Placed(tuple(map(first.over, placed.branches)), True)
         items = {column: values.get(column, column) for column in rel.columns}
-        placed = exchanges.grouped(placed, rel, keys, wanted, "an aggregation")
+        placed = exchanges.grouped(placed, first.over(source), keys, wanted, "")
         return placed.map(lambda rows: Project([Aggregate([rows], keys, final)], items)).through(
             items
         )

@@ -28,6 +28,7 @@ _DAYS = 10_000
 _VALUES = {"hour": 24, "minute": 60, "dayofweek": 7, "isodow": 7, "day": 31, "week": 53}
 _VALUES |= {"month": 12, "quarter": 4, "year": 100}
 _LIST_ITEMS = 10
+_TASK_ROWS = 2_000_000
 _KEPT = {"=": 0.05, "IN": 0.1, "<>": 1.0, "IS NOT NULL": 1.0}
 """The share of rows that a condition is taken to keep. Any other keeps half."""
 
@@ -81,9 +82,9 @@ class Sizes:
             case Unnest():
                 return below[0] * _LIST_ITEMS
             case Aggregate():
-                return sum(
-                    min(max(below[0], 1), self.values(keys)) for keys in rel.sets or [rel.keys]
-                )
+                tasks = 1 + below[0] // _TASK_ROWS if rel.is_partial else 1
+                groups = (self.values(keys) * tasks for keys in rel.sets or [rel.keys])
+                return sum(min(max(below[0], 1), each) for each in groups)
             case Limit(count=int(count)):
                 return min(below[0], count + rel.offset)
             case Join(kind="SEMI" | "ANTI" | "MARK" | "SINGLE") | Join(is_asof=True):

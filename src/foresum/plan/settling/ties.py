@@ -148,7 +148,7 @@ class _Ties:
         """The arms of a UNION ALL come one after another, each in its own order."""
         rel = rel.over(*(below for below, _ in sides))
         if rel.operator != "UNION ALL":
-            return rel, Order()
+            return replace(rel, arms=[list(map(unsigned, arm)) for arm in rel.arms]), Order()
         keys = [SortKey(self._fresh("INTEGER"))]
         arms = [[*arm, constant(str(i), "INTEGER")] for i, arm in enumerate(rel.arms)]
         for own, (_, order) in zip(arms, sides, strict=True):

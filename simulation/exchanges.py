@@ -25,6 +25,7 @@ from foresum.model.costs import FETCH_BYTE_SECONDS, FETCH_SECONDS
 from foresum.model.exchange import ByHash, CopyOutput, RunFragment, Source, TaskOutput, ToAnswer
 from foresum.model.fragments import Fragment, FragmentGraph, Input, Partitioning, TableRead
 from foresum.model.machine import UNTHROTTLED, Hello
+from foresum.model.pieces import REPLY_BYTES
 from foresum.model.snapshot import Answer
 from foresum.model.table import Chunk, Column, Layout
 from foresum.model.tasks import (
@@ -128,7 +129,8 @@ class Play:
         if isinstance(message, Assign) and isinstance(message.task, CopyOutput):
             source = message.task.source
             worker.link_free = max(worker.link_free, self.now) + source.size * FETCH_BYTE_SECONDS
-            self.at(worker.link_free + FETCH_SECONDS, partial(self._copy, worker, message, source))
+            ends = worker.link_free if source.size > REPLY_BYTES else self.now  # replies take turns
+            self.at(ends + FETCH_SECONDS, partial(self._copy, worker, message, source))
         elif isinstance(message, Assign):
             worker.queue.append(message)
             if len(worker.queue) == 1:
@@ -193,20 +195,27 @@ class Play:
         self._pool.hear(worker.name, Report([], 0.0, backlog, urgent_backlog=backlog), self.now)
 
     def _begin(self, worker: Worker) -> None:
-        order = worker.queue[0]
-        seconds = getattr(order.task, "cpu", 0.003) * self.random.uniform(0.6, 1.4)
-        self.at(self.now + seconds, partial(self._end, worker, order))
+        self.at(self.now + FETCH_SECONDS, partial(self._fetch, worker, worker.queue[0]))
 
-    def _end(self, worker: Worker, order: Assign) -> None:
-        """A task's sources must last until it ends, which is harsher than on a real worker."""
+    def _fetch(self, worker: Worker, order: Assign) -> None:
+        """A task fetches only when its turn has come, which is later than on a real worker."""
+        if not (worker.queue and worker.queue[0] is order):
+            return
+        make: Callable[..., Outcome]
+        if not isinstance(task := order.task, RunFragment):
+            make, seconds = partial(Produced, list(worker.held.values())), 0.0
+        elif failure := self._miss(task):
+            make, seconds = failure, 0.0
+        else:
+            make, seconds = self._run_fragment(worker, task), task.cpu * self.random.uniform(0.6, 1.4)
+        self.at(self.now + seconds, partial(self._end, worker, order, make))
+
+    def _end(self, worker: Worker, order: Assign, make: Callable[..., Outcome]) -> None:
         if not (worker.queue and worker.queue[0] is order):
             return
         task = worker.queue.popleft().task
         if worker.queue:
             self._begin(worker)
-        make: Callable[..., Outcome] = partial(Produced, list(worker.held.values()))
-        if isinstance(task, RunFragment):
-            make = self._miss(task) or self._run_fragment(worker, task)
         outcome = make(job=order.job, number=order.number)
         if isinstance(task, RunFragment) and not isinstance(outcome, Failed):
             self._keep(worker, task, outcome)

@@ -37,7 +37,7 @@ class Rig(Play):
     def _run(self, worker, task):
         task = decode(encode(task), RunFragment)
         try:
-            space = self._fetch(worker, task)
+            space = self._workspace(worker, task)
             made = exchange.run_fragment(self._engine, task, space)
         except PiecesMissing as error:
             return partial(Failed, "missing", str(error), missing=error.ids)
@@ -58,7 +58,7 @@ class Rig(Play):
             draft.commit(source.id, theirs.piece.label)
         super().keep_copy(worker, source)
 
-    def _fetch(self, worker, task):
+    def _workspace(self, worker, task):
         fetched = {
             (read.relation, s.id): self.pieces(self.holder(s))
             .open(s.id)

@@ -118,7 +118,7 @@ def test_a_sort_whose_keys_are_mostly_equal_ends(logs, check):
 
 
 def test_a_union_of_tables_meets_by_key_in_two_levels(logs, check):
-    played = check(window(logs, "views", "clicks"), TWO_LEVELS)
+    played = check(window(logs, "views", "clicks"), TWO_LEVELS, workers=12)
     assert played.seen["most sources"] <= TWO_LEVELS.most_sources
 
 
@@ -240,3 +240,7 @@ def test_fetches_grow_far_slower_than_the_square_of_a_table():
     small, large = modelled(40, 400).seen, modelled(160, 1600).seen
     assert large["fetches"] < 9 * small["fetches"]
     assert large["fetches"] < 1600**2 / 20
+
+
+def test_losing_one_of_forty_workers_every_six_tenths_of_a_second_costs_under_half_more():
+    assert modelled(40, 800, 0.6).now < 1.5 * modelled(40, 800).now

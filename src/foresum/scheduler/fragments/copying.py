@@ -7,6 +7,8 @@ needs. So does any job for the outputs of a worker that drains.
 """
 
 from collections.abc import Collection, Mapping
+from heapq import heappop, heappush
+from itertools import count
 
 from pyroaring import AbstractBitMap
 
@@ -32,6 +34,9 @@ class Copies(TaskSet):
         super().__init__(dispatcher, Policy("early", tries=1))
         self._lineage, self._outputs = lineage, list[Output]()
         self._open_outputs = set[Output]()
+        self._backlog: list[tuple[int, int, Output]] = []
+        """The smallest go first, as they protect the most work for their bytes."""
+        self._serial = count()
         self._takers_now, self._draining, self._next_survey = list[str](), set[str](), 0.0
         self._is_steady = False
 
@@ -42,15 +47,18 @@ class Copies(TaskSet):
             self._survey(now)
         if not (self._is_steady or self._draining):
             lineage.changed.clear()
+        for _ in range(min(4 * MOST_AT_ONCE, len(lineage.changed))):
+            if self._is_at_risk(output := lineage.changed.popitem()[0]):
+                heappush(self._backlog, (output.size(), next(self._serial), output))
         room = min(2 * len(self._takers_now) - len(self._open_outputs), MOST_AT_ONCE)
-        for _ in range(min(room, len(lineage.changed))):
-            output, _ = lineage.changed.popitem()
+        for _ in range(min(room, len(self._backlog))):
+            output = heappop(self._backlog)[2]
             if output not in self._open_outputs and self._is_at_risk(output):
                 self._open_outputs.add(output)
                 self.add([len(self._outputs)])
                 self._outputs.append(output)
         self.schedule(now)
-        return room > 0 and bool(lineage.changed)
+        return bool(lineage.changed or (room > 0 and self._backlog))
 
     def _survey(self, now: float) -> None:
         lineage, self._next_survey = self._lineage, now + SURVEY_GAP

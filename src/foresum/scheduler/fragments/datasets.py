@@ -89,6 +89,11 @@ class Relation:
             self._bundles[span] = Bundle(self.outputs[start:stop])
         return self._bundles[span]
 
+    def sort_by_holder(self) -> None:
+        """Makes each later bundle lie on few workers, so that its reader has few to call on."""
+        self.outputs.sort(key=lambda output: output.holders[0] if output.holders else "")
+        self._bundles.clear()
+
     def size_of(self, first: int, end: int) -> int:
         return sum(int(dataset.sizes[first:end].sum()) for dataset in self.datasets)
 

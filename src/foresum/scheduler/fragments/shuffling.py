@@ -118,7 +118,10 @@ class Shuffle:
     def divide(self) -> Planning[None]:
         """Ends once the consumer has a split for every row. It has at least one."""
         may_relay = len(self._order) < MOST_LEVELS
-        is_wide = may_relay and self._sources > self._tuning.most_sources
+        is_wide = may_relay and self._has_too_many_sources()
+        for side in self._sides if is_wide else ():
+            side.sort_by_holder()
+            yield True
         limit = self._target * (isqrt(self._sources) if is_wide else 1)
         sizes = sum((dataset.sizes for dataset in self._datasets[1:]), self._datasets[0].sizes)
         most = 4 * self._target if len(sizes) == 1 else self._tuning.task_bytes
@@ -133,6 +136,16 @@ class Shuffle:
             yield True
         while self._open_bands:
             yield False
+
+    def _has_too_many_sources(self) -> bool:
+        """One call fetches all that a worker holds, so a small pool needs relays less soon."""
+        if self._sources <= (most := self._tuning.most_sources):
+            return False
+        mean = sum(side.size for side in self._sides) / self._datasets[0].route.count
+        if self._sources > 4 * most or mean > 2 * self._target:  # the latter need relays anyway
+            return True
+        holders = (name for side in self._sides for each in side.outputs for name in each.holders)
+        return len(set(holders)) > most / 2
 
     def _add_splits(self, first: int, end: int, size: int, hot: HotKey | None) -> Planning[None]:
         consumer, order = self._consumer, (*self._order, first)

@@ -36,13 +36,14 @@ def test_a_raised_limit_admits_millions_of_rows_without_adding_them_again(
         db = foresum.connect(cluster.url)
         db.add_table("events", ad_log, samples=False)
         db.add_table("users", tmp_path / "users.parquet", samples=False)
-        with db, pytest.raises(foresum.QueryError, match=r"limits\.lookup_mb \(24 MB\)"):
-            db.submit(BY_SEGMENT)
+        with db:
+            assert db.submit(BY_SEGMENT).wait_exact().manifest.fragments
     options["limits"] = Limits()  # or the folder's own would stay
     with foresum.LocalCluster(**options) as cluster, foresum.connect(cluster.url) as db:
         assert db.submit(RANKED).result()["r"].to_pylist() == [3_000_000]
         job = db.submit(BY_SEGMENT)
         assert job.result() == true_answer(f"WITH users AS ({USERS}) {BY_SEGMENT}")
+        assert not job.snapshot().manifest.fragments
         assert job.verify() == []
 
 

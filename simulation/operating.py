@@ -67,7 +67,7 @@ def installed() -> Iterator[None]:
         patched(node, Memory=lambda *_: SimpleNamespace(run=asyncio.Event().wait)),
         patched(node, Runner=workers.Runner),
         patched(pieces, PieceServer=workers.PieceServer),
-        patched(node, Transfers=workers.Transfers),
+        patched(node, Transfers=workers.Transfers, Custody=workers.Custody),
     ):
         try:
             yield

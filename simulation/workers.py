@@ -11,6 +11,7 @@ from foresum import fold
 from foresum.model import pieces
 from foresum.model.codec import encode
 from foresum.model.config import Config
+from foresum.model.custody import CopyRuns
 from foresum.model.errors import ChunkError, Unavailable
 from foresum.model.exchange import FragmentTask
 from foresum.model.labels import RunLabel
@@ -28,8 +29,8 @@ from foresum.model.tasks import (
     Scan,
     weight,
 )
-from foresum.pieces.fetching import Wanted
-from foresum.worker import costs, node
+from foresum.pieces.fetching import Caller, Wanted
+from foresum.worker import costs, custody, node
 from foresum.worker.transfers import caller_of
 from foresum.worker.work import (
     Abort,
@@ -173,13 +174,30 @@ class Transfers:
             return [run.id for run in held if run.id not in self._node.held]
         part = min(task.span / work.job.brief.partitions, 1.0)
         size = int(part * ROW_BYTES * sum(run.rows for run in held))
-        wanted = [Wanted(run.id, [holder], size // len(held)) for run in held]
+        held = [run for run in held if run.id not in self._node.held]
+        wanted = [Wanted(r.id, [*filter(None, (holder, r.spare))], size // len(held)) for r in held]
         fetcher, lease = self._host.pieces.fetcher, job_lease(work.job.name)
         try:
             await fetcher.fetch(caller_of(work), lease, wanted, RunRows(0, size), ignore)
         except PiecesMissing as missing:
             return None if missing.unreached else missing.ids
         return []
+
+
+class Custody(custody.Custody):
+    """A copy is fetched over a real link, as so many bytes."""
+
+    async def _has_room(self, order: CopyRuns) -> bool:
+        return not this_node().machine.is_full
+
+    async def _copy(self, order: CopyRuns, run: Held) -> None:
+        async def keep(reply: pieces.Fetched) -> None:
+            if not reply.missing:
+                here.held[run.id], here.labels[run.id] = order.job, RunLabel(run, "")
+
+        here, wanted = this_node(), [Wanted(run.id, [run.worker], run.size)]
+        caller, rows = Caller(order.peers), RunRows(0, ROW_BYTES * run.rows)
+        await self._pieces.fetcher.fetch(caller, job_lease(order.job), wanted, rows, keep)
 
 
 class Runner:
@@ -270,4 +288,4 @@ class Runner:
     def _keep(self, work: Work, made: object) -> None:
         if isinstance(made, Held):
             self._node.held[made.id] = work.job.name
-            self._node.labels[made.id] = RunLabel(made, "")
+            self._node.labels[made.id] = RunLabel(made, work.job.brief.lineage * work.is_scan)

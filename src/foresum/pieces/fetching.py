@@ -22,6 +22,7 @@ from foresum.model.pieces import (
     Fetched,
     Lease,
     PiecesMissing,
+    RunRows,
     Selection,
 )
 from foresum.pieces.retrying import insist
@@ -84,22 +85,28 @@ class Fetcher:
         """Give `sink` that selection of each piece, from the first of its holders that has it.
 
         One request asks a holder for all its pieces. If a holder fails partway through a piece,
-        the next one begins it again. Once all have been tried, this raises `PiecesMissing` for the
-        pieces that none gave. Any other error of the sink ends the whole fetch.
+        the next one begins it again, unless `RunRows` were selected: those cannot be taken back.
+        Once all have been tried, this raises `PiecesMissing` for the pieces that none gave. Any
+        other error of the sink ends the whole fetch.
         """
         left = {each.id: each for each in wanted}
-        unreached = set[str]()
+        unreached, begun = set[str](), set[str]()
+
+        async def take(reply: Fetched) -> None:
+            if isinstance(select, RunRows) and reply.rest:
+                begun.add(reply.rest.ids[0])
+            await sink(reply)
 
         async def ask(name: str, pieces: list[Wanted]) -> None:
             limit = min(max(sum(each.size for each in pieces), LEAST_REPLY_BYTES), REPLY_BYTES)
             request = caller.kind(lease, [each.id for each in pieces], select, limit)
-            if name in unreached or not await self._pull(caller, name, request, sink, left.pop):
+            if name in unreached or not await self._pull(caller, name, request, take, left.pop):
                 unreached.add(name)
 
         for turn in range(max((len(each.holders) for each in left.values()), default=0)):
             asked = defaultdict[str, list[Wanted]](list)
             for each in left.values():
-                if turn < len(each.holders):
+                if turn < len(each.holders) and each.id not in begun:
                     asked[each.holders[turn]].append(each)
             # In one order, every worker would call on the same holder at the same time.
             order = random.sample(list(asked.items()), len(asked))

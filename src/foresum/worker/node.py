@@ -28,6 +28,7 @@ from foresum.executors.pool import CrowdedOut
 from foresum.model.config import Config
 from foresum.model.control import Drain
 from foresum.model.costs import QUERY_CPU, machine_seconds
+from foresum.model.custody import CustodyOrder
 from foresum.model.groups import Delegation, Lead, Roster
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.pieces import job_lease
@@ -41,6 +42,7 @@ from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
 from foresum.worker import building, files, inventory
 from foresum.worker.core import Core
+from foresum.worker.custody import Custody
 from foresum.worker.folder import claim
 from foresum.worker.kinds import Context
 from foresum.worker.links import BUSY_BEAT, Links, Reporter
@@ -133,6 +135,7 @@ class Worker:
         self._links = Links(config)
         self.pieces = WorkerPieces(folder, self.peer, self._stop_if_drained)
         self.lookups: LookupCache = WorkerLookups(self, config.limits.lookup_mb)
+        self._custody = Custody(name, self.pieces)
         self._transfers = Transfers(self)
         finished = partial(self._tell, self._core.finished)
         self._runner = Runner(self, executors, self._memory, self._is_behind, finished)
@@ -173,6 +176,7 @@ class Worker:
         host = socket.getfqdn() if ipaddress.ip_address(bound).is_unspecified else host
         hello = Hello(self.name, f"{host}:{port}", self._machine, tenancy)
         orders = {**orders, **self.pieces.handlers, Roster: self._enrol, Delegation: self._schedule}
+        orders = {**orders, **dict.fromkeys(get_args(CustodyOrder), self._take_custody)}
         try:
             self._executors.fill()
             async with asyncio.TaskGroup() as group:
@@ -268,8 +272,10 @@ class Worker:
             self.pieces.leases.disconnect(origin)
             self._tell(self._core.disconnect, origin)
 
+        def is_busy() -> bool:
+            return self._core.has_work(origin) or self._custody.has_work(origin)
+
         origin = id(link)
-        is_busy = partial(self._core.has_work, origin)
         self._reporters[origin] = Reporter(link, partial(self._build_report, origin), is_busy)
         link.closed.add_done_callback(part)
 
@@ -297,9 +303,14 @@ class Worker:
             reporter.busy_beat = BUSY_BEAT * order.stretch
             leases.take(origin, order.job)
         elif isinstance(order, Forget):
-            leases.give_up(origin, order.job, is_over=True)
+            leases.give_up(origin, order.job, is_over=order.is_over)
         else:
             leases.take_over(origin, order.job)
+        reporter.hasten(reporter.busy_beat)
+
+    def _take_custody(self, planner: Link, order: CustodyOrder) -> None:
+        reporter = self._reporters[id(planner)]
+        self._custody.receive(id(planner), order, reporter.add)
         reporter.hasten(reporter.busy_beat)
 
     def _is_behind(self, job: Job) -> bool:

@@ -64,7 +64,10 @@ class WorkerPieces:
         }
 
     async def replicate(
-        self, call: Replicate, is_sound: Callable[[Path], bool] = lambda _: True
+        self,
+        call: Replicate,
+        is_sound: Callable[[Path], bool] = lambda _: True,
+        kind: type[Fetch] = FetchBackground,
     ) -> Piece:
         """Carry out that call. `is_sound` checks the new file, in a thread, before its commit."""
 
@@ -73,7 +76,7 @@ class WorkerPieces:
                 raise NotFound(f"a copy of piece {call.id} is damaged")
             return await asyncio.to_thread(draft.commit, call.id, copy.label)
 
-        pieces, caller = self.store.of(call.lease), Caller(call.holders, FetchBackground)
+        pieces, caller = self.store.of(call.lease), Caller(call.holders, kind)
         with suppress(PiecesMissing):
             return pieces.open(call.id).piece
         with pieces.draft() as draft:

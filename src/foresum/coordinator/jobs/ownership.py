@@ -412,4 +412,6 @@ class Ownership:
         if planner := tenure.planner:
             planner.jobs.discard(tenure.job.id)
             if tell_planner:
-                planner.link.send(Stop(tenure.job.id, tenure.epoch))
+                running = self._store.running.get(tenure.job.id)
+                is_over = running is None or running.job != tenure.job  # or it has moved
+                planner.link.send(Stop(tenure.job.id, tenure.epoch, is_over))

@@ -93,6 +93,8 @@ class DescribeQuery(UsersAsk[Outline], frozen=True):
     request: Request
     is_probe: bool = False
     """Whether the gateway wrote it. If it is refused, the caller's own statement is sent next."""
+    is_to_run: bool = False
+    """Whether the caller asked to run it, so that a refusal is recorded as a submit's would be."""
 
 
 class Evaluate(UsersAsk[pa.Table], frozen=True):

@@ -46,7 +46,7 @@ def _rank(work: Work) -> tuple[float, ...]:
 def _wanted(run: Held, span: int) -> Wanted:
     """So many partitions of that run."""
     share = min(1.0, span * run.peak / max(1, run.rows))
-    return Wanted(run.id, [run.worker], int(share * run.size))
+    return Wanted(run.id, [*filter(None, (run.worker, run.spare))], int(share * run.size))
 
 
 class Transfers:
@@ -151,7 +151,9 @@ class Transfers:
         bounds = (task.low, task.high) if isinstance(task, Reduce) else ()
         rows = RunRows(task.partition, task.partition + task.span, *bounds)
         pieces, me = self._host.pieces.store.of(job_lease(work.job.name)), self._host.name
-        own = extents_of(pieces, [run.id for run in task.held if run.worker == me], rows)
+        own = extents_of(
+            pieces, [run.id for run in task.held if me in (run.worker, run.spare)], rows
+        )
         inputs.runs.extend(own.values())
         others = [_wanted(run, task.span) for run in task.held if run.id not in own]
         if others and work.state == "preparing":

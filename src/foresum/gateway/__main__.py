@@ -12,7 +12,6 @@ import uvloop
 from msgspec import json
 
 from foresum.gateway.front import Front, Tickets
-from foresum.gateway.listening import serve
 from foresum.model.config import Config, Member
 from foresum.system import TICK, forgo_pandas, log_as_json
 from foresum.wire import dial
@@ -21,6 +20,8 @@ from foresum.wire.tls import node_context
 
 async def main(config: Config, member: Member, blobs: Path, listeners: list[int]) -> None:
     """Returns when a link to the front closes."""
+    from foresum.gateway.listening import serve  # this makes Arrow tables, which would load pandas
+
     tickets, tls = Tickets(), node_context(config.certificates, server=False)
     quick, bulk = [await dial(member.address, tickets.handlers, tls) for _ in range(2)]
     sockets = [socket.socket(fileno=number) for number in listeners]

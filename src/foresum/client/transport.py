@@ -30,6 +30,7 @@ from urllib.parse import quote, urlsplit
 import msgspec
 import urllib3
 
+from foresum.client import slow
 from foresum.client.race import race
 from foresum.client.shelter import sheltered
 from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, SINCE_HEADER, USER_HEADER, Failure
@@ -220,12 +221,17 @@ class Transport:
         while not self._closed:
             now = time.monotonic()
             order = [(first + step) % size for step in range(size)]
-            order.sort(key=lambda number: max(self._shunned_until[number], now))
+            order.sort(key=lambda n: (self._is_slow(n), max(self._shunned_until[n], now)))
             yield from zip_longest(order, order[1:])
+
+    def _is_slow(self, number: int) -> bool:
+        return slow.is_slow(self._addresses[number], partial(self._is_crowded, number))
 
     def _is_crowded(self, number: int) -> bool:
         health = self._ask(number, "GET", "/health", None, {}, RACED * SILENCE) or b""
-        return bool(Reply(health, number).json(dict[str, object]).get("crowded"))
+        facts = Reply(health, number).json(dict[str, object])
+        slow.note(self._addresses[number], bool(facts.get("slow")))
+        return bool(facts.get("crowded"))
 
     def _ask(
         self,

@@ -1,0 +1,36 @@
+"""Calls avoid a coordinator that says it is slow, until it says otherwise."""
+
+import time
+
+import msgspec
+
+from foresum.client import slow
+from foresum.model.api import Health
+from tests.client.test_failover import JOB, NO_QUORUM, connect
+from tests.waiting import eventually
+
+
+def test_a_slow_coordinator_is_tried_last_by_every_connection(scripted, monkeypatch):
+    def late(path):
+        if path == "/health":
+            return 200, msgspec.json.encode(Health("c", True, 1, slow=is_slow))
+        time.sleep(0.2 * is_slow)
+        return JOB
+
+    def submit():
+        with connect(laggard, quick) as db:
+            return db.submit("SELECT 1")
+
+    monkeypatch.setattr(slow, "_asked", {})
+    is_slow, laggard, quick = True, scripted(late), scripted(lambda _: JOB)
+    eventually(lambda: submit() and slow._asked)
+    laggard.calls.clear()
+    assert all(submit() for _ in range(20)) and not laggard.calls
+
+    quick.script = lambda _: NO_QUORUM
+    assert submit() and laggard.calls, "it is still better than none"
+
+    monkeypatch.setattr(slow, "RECHECK_SECONDS", 0)
+    is_slow, quick.script = False, lambda _: JOB
+    laggard.calls.clear()
+    eventually(lambda: submit() and laggard.calls)

@@ -121,6 +121,8 @@ def refused(record: AuditRecord, why: str) -> AuditRecord:
 def action_of(ask: service.UsersAsk[Any]) -> str:
     if isinstance(ask, service.ShareTable):
         return "grant" if ask.is_granted else "revoke"
+    if isinstance(ask, service.DescribeQuery) and ask.is_to_run:
+        return _action_of(service.Submit)
     return _action_of(type(ask))
 
 

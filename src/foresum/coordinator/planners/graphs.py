@@ -6,11 +6,13 @@ The planner hosts each one, and so keeps its budget, publishes its answer and fe
 import asyncio
 import time
 from collections.abc import Callable
+from math import inf
 from typing import Protocol, TypeVar
 from uuid import uuid4
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from cachetools import LRUCache
 from msgspec.structs import replace
 
@@ -139,7 +141,9 @@ class GraphJobs:
             if scan.fragment is not None:
                 table = by_version[scan.version]
                 chunks = [table.by_id[chunk] for chunk in scan.wanted]
-                scans[scan.fragment] = TableScan(table.layout, chunks, scan.version)
+                share = sum(chunk.size for chunk in chunks) / max(1, int(table.sizes.sum()))
+                rows = share * (pc.sum(table.summaries["rows"]).as_py() or 0) or inf
+                scans[scan.fragment] = TableScan(table.layout, chunks, scan.version, rows)
         own, key = by_version.get(job.table, NO_TABLE), (job.id, job.submitted)
         wanted = ChunkSet().union(*(s.wanted for s in prepared.scans if s.version == job.table))
         self._chunks[key] = own, ChunkStates(ChunkSet(), ChunkSet(), own.everything - wanted)

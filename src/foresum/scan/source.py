@@ -7,17 +7,19 @@ without it: one that fails alone is at fault, and otherwise the query is.
 
 import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path
 
 import duckdb
+from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError, Unavailable
 from foresum.model.rows import Rows
 from foresum.model.table import Chunk, Layout
+from foresum.pieces import LeasedPieces
 from foresum.tables import copies, parquet, s3, splitting, storage
 from foresum.tables.downloads import Window
 from foresum.tables.lakes.deletes import positions
@@ -32,10 +34,12 @@ NEVER_THE_FILE = (duckdb.InterruptException, duckdb.ParserException, duckdb.OutO
 class ChunkSource:
     """Safe to share between threads, unless it comes from `reading`."""
 
-    def __init__(self, folder: Path, window: Window | None = None) -> None:
+    def __init__(
+        self, folder: Path, window: Window | None = None, replicas: LeasedPieces | None = None
+    ) -> None:
         self._folder = str(folder.absolute())
         """Where this worker's own chunks lie."""
-        self._window = window
+        self._window, self._replicas = window, replicas
 
     @contextmanager
     def reading(
@@ -47,7 +51,7 @@ class ChunkSource:
         this process's next calls. It changes nothing for files that are on a disk.
         """
         with Window(_remote(chunks), _remote(ahead)) as window:
-            yield self if self._window else ChunkSource(Path(self._folder), window)
+            yield self if self._window else ChunkSource(Path(self._folder), window, self._replicas)
 
     @contextmanager
     def open(
@@ -135,11 +139,11 @@ class ChunkSource:
         with Window(_remote(chunks)) as own:
             for chunk in chunks:
                 with storage.blame(chunk.path, chunk.id):
-                    path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
                     if s3.is_url(chunk.path):
                         path = download(own if blocks else self._window or own, chunk)
                     else:
-                        stamp = storage.check(path, chunk, wanted(chunk) if verifies else None)
+                        path, copy = self._copy_of(chunk)
+                        stamp = storage.check(path, copy, wanted(chunk) if verifies else None)
                         stamps.append((Part(chunk, path), stamp))
                 paths.append(path)
             yield paths, partial(_recheck, stamps)
@@ -148,11 +152,19 @@ class ChunkSource:
     def require_unchanged(self, chunks: Iterable[Chunk]) -> None:
         """For an answer that does not read these local files. Raises as `open` does."""
         for chunk in chunks:
-            path = os.path.join(self._folder, chunk.path)  # noqa: PTH118
             with storage.blame(chunk.path, chunk.id):
+                path, copy = self._copy_of(chunk)
                 status = os.stat(path)  # noqa: PTH116
-                if status.st_ctime_ns not in chunk.stamps or status.st_size != chunk.size:
-                    storage.check(path, chunk, None)
+                if status.st_ctime_ns not in copy.stamps or status.st_size != chunk.size:
+                    storage.check(path, copy, None)
+
+    def _copy_of(self, chunk: Chunk) -> tuple[str, Chunk]:
+        """Where this worker has it, and what that file must be. A replica is never rewritten."""
+        if self._replicas and chunk.replicas:
+            with suppress(FileNotFoundError):
+                path = self._replicas.path(chunk.piece).absolute()
+                return str(path), replace(chunk, stamps=(path.stat().st_ctime_ns,))
+        return os.path.join(self._folder, chunk.path), chunk  # noqa: PTH118
 
     def stored_bytes(self, layout: Layout, chunk: Chunk, columns: Collection[str]) -> int:
         """About how many bytes a scan of these columns reads."""

@@ -59,8 +59,9 @@ class Repinning:
         needed = {c.path for c in new.chunks if are_absent(c.holders)}
         kept = {(c.path, holder) for c in new.chunks for holder in c.holders}
         is_freed = any(
-            are_absent((holder,)) and (c.path, holder) not in kept and c.path not in needed
+            are_absent(c.holders) or (are_absent((holder,)) and (c.path, holder) not in kept)
             for c in old.chunks
+            if c.path not in needed
             for holder in c.holders
         )
         return is_freed and (pin.follows or files[0] == files[1])

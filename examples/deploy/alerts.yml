@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or unhealthy. Its /health says why."
 
+      - alert: ForesumCoordinatorSlow
+        expr: foresum_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is far slower than the others, which do its work."
+
       - alert: ForesumWorkersLost
         expr: |
           (max(sum by (instance) (foresum_workers)) or vector(0))

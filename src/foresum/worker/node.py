@@ -34,13 +34,15 @@ from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.pieces import job_lease
 from foresum.model.table import BYTE_SECONDS
 from foresum.model.tasks import Assign, Forget, Order, Recount, Report
+from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples import PackStore
 from foresum.synopses.samples.loan import PackLoan
 from foresum.system import Background
+from foresum.tables.replicas import LEASE
 from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
-from foresum.worker import building, files, inventory
+from foresum.worker import building, files, inventory, replicas
 from foresum.worker.core import Core
 from foresum.worker.custody import Custody
 from foresum.worker.folder import claim
@@ -126,7 +128,7 @@ class Worker:
     ) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self.name, self.folder, self.data = name, folder, data
-        self.source = ChunkSource(data)
+        self.source = ChunkSource(data, replicas=PieceStore(folder).of(LEASE))
         self.packs = PackStore(folder / "packs")
         self._memory = Memory(config.limits.worker_memory_mb, executors, self.packs)
         self._config, self._machine, self._executors = config, machine, executors
@@ -148,7 +150,7 @@ class Worker:
         self._errands = Background()
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = inf
-        self._draining = False
+        self._draining = self._has_handed_over = False
         self._stopped = asyncio.Event()
 
     async def run(self, address: str, tenancy: Tenancy | None = None) -> None:
@@ -158,6 +160,7 @@ class Worker:
             require_tls(self._config.certificates, named)
         calls = {
             **files.handlers(self),
+            **replicas.handlers(self),
             **building.handlers(self),
             **inventory.handlers(self._executors, self.pieces),
             **self.pieces.handlers,
@@ -201,7 +204,13 @@ class Worker:
         for reporter in self._reporters.values():
             reporter.hasten(0.0)
         self._loop.call_later(DRAIN_SECONDS, self.stop)
+        self._errands.start(self._hand_over())
         self._tell(self._core.tick)
+
+    async def _hand_over(self) -> None:
+        await replicas.hand_over(self, DRAIN_SECONDS)
+        self._has_handed_over = True
+        self._stop_if_drained()
 
     def _on_drain(self, _: Link, __: Drain) -> None:
         if not self._draining:
@@ -335,7 +344,9 @@ class Worker:
         self._stop_if_drained()
 
     def _stop_if_drained(self) -> None:
-        is_idle = self._draining and all(each.is_idle for each in self._appointments.values())
+        is_idle = self._has_handed_over and all(
+            each.is_idle for each in self._appointments.values()
+        )
         if is_idle and self._core.is_idle and not self.pieces.server.has_jobs():
             self._loop.call_later(TIMER_GRAIN, self.stop)  # after the last report
 

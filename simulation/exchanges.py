@@ -207,7 +207,10 @@ class Play:
         elif failure := self._miss(task):
             make, seconds = failure, 0.0
         else:
-            make, seconds = self._run_fragment(worker, task), task.cpu * self.random.uniform(0.6, 1.4)
+            make, seconds = (
+                self._run_fragment(worker, task),
+                task.cpu * self.random.uniform(0.6, 1.4),
+            )
         self.at(self.now + seconds, partial(self._end, worker, order, make))
 
     def _end(self, worker: Worker, order: Assign, make: Callable[..., Outcome]) -> None:

@@ -27,7 +27,9 @@ ENCODED_BY_THE_PLAN = "ENUM", "UHUGEINT", "TIME WITH TIME ZONE", "BIT", "BIGNUM"
 def shuffle(tmp_path):
     """Hashes a query's rows by `k`, and gives what a second query makes of each partition."""
     engine, ids = Engine(), (f"piece{number}" for number in count())
-    space = Workspace(PieceStore(tmp_path).of(job_lease("job")), {}, {}, ChunkSource(Path()), 1 << 20)
+    space = Workspace(
+        PieceStore(tmp_path).of(job_lease("job")), {}, {}, ChunkSource(Path()), 1 << 20
+    )
 
     def run(sql, reading, partitions=PARTITIONS):
         columns, id = tuple(engine.describe(sql)), next(ids)
@@ -70,7 +72,12 @@ def test_keys_that_are_equal_with_unlike_bytes_meet(shuffle, values):
 def test_many_rows_pass_in_little_memory_and_spread_evenly(shuffle):
     tracemalloc.start()
     try:
-        counts = [n for (n,) in shuffle("SELECT range * 1024 AS k FROM range(4000000)", "SELECT count(k) FROM x")]
+        counts = [
+            n
+            for (n,) in shuffle(
+                "SELECT range * 1024 AS k FROM range(4000000)", "SELECT count(k) FROM x"
+            )
+        ]
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()

@@ -25,6 +25,7 @@ GATHER, BOT = Partitioning("gather"), 7
 class Logs:
     def __init__(self, folder):
         self.duck, self.scans = duckdb.connect(config={"threads": 1}), {}
+        self.folder = folder
         ids = {
             "views": (60_000, "hash(n) % 9000"),
             "clicks": (12_000, "if(n % 50 = 0, NULL, hash(n + 1) % 12000)"),
@@ -38,8 +39,9 @@ class Logs:
                 f"if(n % 9 = 0, NULL, 'note ' || n % 100) AS note FROM range({rows}) t(n)"
             )
             chunks = []
+            (folder / name).mkdir()
             for number in range(12):
-                path = folder / f"{name}{number}.parquet"
+                path = folder / name / f"{number}.parquet"
                 self.duck.execute(
                     f"COPY (FROM {name} WHERE n * 12 // {rows} = {number}) TO '{path}'"
                 )

@@ -38,25 +38,13 @@ class Logs:
                 f"CREATE TABLE {name} AS SELECT ({id})::BIGINT AS id, n, "
                 f"if(n % 9 = 0, NULL, 'note ' || n % 100) AS note FROM range({rows}) t(n)"
             )
-            chunks = []
+            paths = [folder / name / f"{number}.parquet" for number in range(12)]
             (folder / name).mkdir()
-            for number in range(12):
-                path = folder / name / f"{number}.parquet"
+            for number, path in enumerate(paths):
                 self.duck.execute(
                     f"COPY (FROM {name} WHERE n * 12 // {rows} = {number}) TO '{path}'"
                 )
-                status = path.stat()
-                chunks.append(
-                    Chunk(
-                        number,
-                        str(path),
-                        fingerprint(path),
-                        status.st_size,
-                        (),
-                        (status.st_ctime_ns,),
-                    )
-                )
-            self.scans[name] = TableScan(Layout("parquet", ROW, (Shape(ROW),)), chunks)
+            self.scans[name] = table_scan(paths, ROW, rows)
 
     def job(self, *fragments):
         graph = FragmentGraph(fragments, fragments[-1].columns)
@@ -64,6 +52,14 @@ class Logs:
 
     def rows(self, sql):
         return self.duck.execute(sql).fetchall()
+
+
+def table_scan(paths, columns, rows):
+    chunks = [
+        Chunk(id, str(path), fingerprint(path), path.stat().st_size, (), (path.stat().st_ctime_ns,))
+        for id, path in enumerate(paths)
+    ]
+    return TableScan(Layout("parquet", columns, (Shape(columns),)), chunks, rows=rows)
 
 
 def rows_of(table):

@@ -18,11 +18,13 @@ from tests.exchange.graphs import (
     GATHER,
     SMALL,
     Logs,
+    by_id,
     join,
     rows_of,
     scan,
     sort,
     totals,
+    true_totals,
     window,
 )
 from tests.exchange.rig import Rig
@@ -125,6 +127,18 @@ def test_a_union_of_tables_meets_by_key_in_two_levels(logs, check):
 def test_partitions_that_prove_too_large_are_cut_again(logs, check):
     played = check(join(logs, "nulls", "clicks", "FULL"), replace(SMALL, most_partitions=3))
     assert max(read_sizes(played)) < 200_000
+
+
+@pytest.mark.parametrize(("key", "grouping"), [("n", 2), ("n % 10", 12)])
+def test_a_partial_aggregation_is_dropped_if_it_removes_few_rows(logs, check, key, grouping):
+    rows, last = f"{key} AS id, 0 AS n, '' AS note FROM t", "SELECT DISTINCT id AS h FROM a"
+    first = replace(
+        scan(0, "views", by_id()), sql=f"SELECT DISTINCT {rows}", passing_sql=f"SELECT {rows}"
+    )
+    job = logs.job(first, *totals(1, last, Input("a", (0,), False)))
+    truth = true_totals(logs, f"SELECT DISTINCT {key} AS h FROM a", a="views")
+    played = check((job, truth), workers=1)
+    assert sum("DISTINCT" in task.sql for _, task in played.ran if task.scan) == grouping
 
 
 def test_a_job_whose_chunks_are_all_pruned_has_an_answer(logs, rig):

@@ -244,15 +244,22 @@ class FragmentExecution:
             reads += program.wholes
             lookups |= program.lookups
         sql = over(relations, fragment.sql)
-        return Program(fragment.id, sql, fragment.columns, scan, tuple(reads), lookups)
+        passing = fragment.passing_sql and over(relations, fragment.passing_sql)
+        return Program(
+            fragment.id, sql, fragment.columns, scan, tuple(reads), lookups, None, passing
+        )
 
     def _launch(self, fragment: Fragment, pipeline: Pipeline) -> Planning[None]:
         """Ends once the fragment has all its splits."""
         program, target = pipeline.program, self._tuning.task_size(pipeline.size)
         if (keys := fragment.output.filter) and pipeline.size > 2 * target:
             bloom = yield from self._filter(fragment, keys, pipeline.size)
-            program = replace(program, test=(keys.keys, bloom) if bloom else None)
+            if bloom:  # most rows are about to be dropped, so to group them first would be waste
+                sql = program.passing_sql or program.sql
+                program = replace(program, sql=sql, test=(keys.keys, bloom), passing_sql=None)
         stage = self._new_stage(program)
+        rows = pipeline.scan.rows if pipeline.scan else sum(side.rows for side in pipeline.sides)
+        stage.rows_per_byte = rows / max(1, pipeline.size)
         tasks = pipeline.size / target
         into = self._datasets[fragment.id] = Dataset(self._route(fragment, tasks))
         if pipeline.scan:

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from math import inf
 from typing import NamedTuple
 
 from foresum.model.fragments import FragmentGraph, Input
@@ -22,6 +23,8 @@ class TableScan(NamedTuple):
     chunks: Sequence[Chunk]
     version: str = ""
     """Names the table's version in a `ChunkError`."""
+    rows: float = inf
+    """About how many rows the chunks have."""
 
     def sizes(self, columns: Collection[str], chunks: Sequence[Chunk]) -> list[int]:
         """About how many bytes of rows each of some of its chunks gives."""

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
+from math import inf
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
@@ -30,6 +31,10 @@ TASK_CPU, BYTE_CPU = 0.01, 8e-9
 """The seconds that any task is expected to take, and those for each byte that it reads."""
 SERVED_BYTES, LEAST_FAN_OUT = 128 << 20, 4
 """Each holder of a broadcast is asked for about so many bytes at once, or for so many copies."""
+LEAST_REDUCTION = 2
+"""A partial aggregation is worth its time if it leaves one row of so many."""
+_PASSING = "-passing"
+"""Ends the id of an output that is made by `passing_sql`, as it has other rows."""
 _NO_BYTES = bytes(16)
 
 
@@ -46,6 +51,8 @@ class Program:
     lookups: Mapping[str, str] = field(default_factory=dict)
     test: tuple[tuple[str, ...], Read] | None = None
     """The keys to test, and the Bloom filter."""
+    passing_sql: str | None = None
+    """The same without its partial aggregation, for when that proves to remove few rows."""
 
 
 @dataclass
@@ -67,9 +74,12 @@ class Split:
     into: Dataset
     chunks: Sequence[Chunk]
     reads: Sequence[Read]
+    size: float
     cpu: float
     skew: str
     """Names the key that makes it too large, if one does."""
+    was_sent: bool = False
+    """From then on, every attempt must run the same SQL."""
     asked: dict[str, dict[Output, str]] = field(default_factory=dict)
     """By the worker of each attempt, the holder that it was sent to for each input."""
 
@@ -81,6 +91,10 @@ class Stage(TaskSet):
         self.blocked = BitMap()
         self.version = ""
         """Names the version of the table that it scans."""
+        self.rows_per_byte = inf
+        """Of the splits' sizes, if it is known."""
+        self._grouped_bytes = self._groups = 0.0
+        """What the splits that ran the whole SQL have read, and the rows that they gave."""
         self._splits: list[Split] = []
         self._shared = [*program.wholes, *([program.test[1]] if program.test else [])]
         self._broadcasts = [o for r in self._shared if r.is_broadcast for o in r.bundle.outputs]
@@ -112,9 +126,10 @@ class Stage(TaskSet):
             [(read.bundle.digest, read.first, read.end) for read in reads],
             [(chunk.path, chunk.fingerprint, chunk.shape) for chunk in chunks],
         )
+        id += _PASSING * (id + _PASSING in self._outputs.inherited)
         output = Output(id, self, len(self._splits), [r.bundle for r in (*reads, *self._shared)])
         cpu = TASK_CPU + BYTE_CPU * (size + sum(read.size for read in self.program.wholes))
-        self._splits.append(split := Split(output, into, chunks, reads, cpu, skew))
+        self._splits.append(split := Split(output, into, chunks, reads, size, cpu, skew))
         into.expect(order, output)
         self._outputs.cpu_left += cpu
         self.add([output.number])
@@ -174,6 +189,9 @@ class Stage(TaskSet):
     def task(self, splits: list[int], machine: Machine) -> RunFragment:
         (number,), program, asked = splits, self.program, dict[Output, str]()
         split = self._splits[number]
+        if not (split.was_sent or split.output.measured) and self._groups_in_vain():
+            split.output.id += _PASSING
+        split.was_sent, is_passing = True, split.output.id.endswith(_PASSING)
         self._asked = split.asked[machine.name] = asked
         self._spares.clear()
 
@@ -200,7 +218,7 @@ class Stage(TaskSet):
 
         return RunFragment(
             split.output.id,
-            program.sql,
+            program.passing_sql if program.passing_sql and is_passing else program.sql,
             program.columns,
             split.into.route,
             replace(program.scan, chunks=list(split.chunks)) if program.scan else None,
@@ -244,7 +262,15 @@ class Stage(TaskSet):
         for kept in (output, *self._broadcasts):
             self._lineage.add_holder(kept, worker)
 
+    def _groups_in_vain(self) -> bool:
+        if not (self.program.passing_sql and self._groups):
+            return False
+        return self._groups * LEAST_REDUCTION > self._grouped_bytes * self.rows_per_byte
+
     def _measure(self, split: Split, measured: TaskOutput) -> None:
+        if not measured.id.endswith(_PASSING):
+            self._grouped_bytes += split.size
+            self._groups += measured.rows
         split.into.measure(split.output, measured)
         self._outputs.chunks_read += len(split.chunks)
         self._outputs.cpu_left -= split.cpu

@@ -1,0 +1,61 @@
+"""Random joins and windows through the real scheduler and exchange, while workers are lost.
+
+`python -m tests.exchange.test_differential FIRST_SEED ROUNDS` makes a long run.
+"""
+
+import random
+import sys
+from collections import Counter
+from contextlib import contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import pyarrow.parquet as pq
+
+from foresum.model.tuning import ExchangeTuning
+from simulation.exchanges import Job
+from tests.differential import joined
+from tests.exchange.graphs import table_scan
+from tests.exchange.rig import Rig
+from tests.plan.runner import Runner
+
+
+@contextmanager
+def on_the_scheduler(seed, large, lookups):
+    """The limits are so small that these tables need relays, filters and splits of hot keys."""
+    runner, rng, scans = Runner(large, lookups), random.Random(seed), {}
+
+    def ask(sql, **options):
+        graph = runner.plan(sql, rng.choice([0, 0, 1000]), **options)
+        own = {each.id: scans[each.scan.table] for each in graph.fragments if each.scan}
+        job = Job(graph, own, {name: name for name in lookups}, rng.choice([0, 1 << 20, 1 << 20]))
+        size = rng.choice([1000, 4000, 60_000])
+        tuning = ExchangeTuning(size, size, rng.choice([2, 7, 16]), rng.choice([3, 256]))
+        runner.engine.use_time_zone(graph.time_zone)
+        with TemporaryDirectory() as workers:
+            rig = Rig(runner.engine, Path(workers), job, tuning, 5, rng.getrandbits(32), lookups)
+            for event in rng.choices([rig.replace, rig.replace, rig.change_owner], k=3):
+                rig.at(rng.uniform(0, 0.2), event)
+            return rig.result().rename_columns([column.name for column in graph.columns])
+
+    with TemporaryDirectory() as folder:
+        for name, chunks in large.items():
+            paths = [Path(folder, f"{name}{number}.parquet") for number in range(len(chunks))]
+            for rows, path in zip(chunks, paths, strict=True):
+                pq.write_table(rows, path)
+            scans[name] = table_scan(paths, runner.facts[name].columns, sum(map(len, chunks)))
+        yield ask
+
+
+def test_composed_operators_give_duckdbs_answer_and_the_same_bits_twice():
+    counts, faults = joined.run_round(seed=2, queries=12, site=on_the_scheduler)
+    assert not faults
+    assert counts["right"] + counts["same twice"] == 12
+
+
+if __name__ == "__main__":
+    first, rounds, total = int(sys.argv[1]), int(sys.argv[2]), Counter()
+    for seed in range(first, first + rounds):
+        counts, faults = joined.run_round(seed, 25, site=on_the_scheduler)
+        total += counts
+        print(*faults, f"{total['asked']} asked, {total['wrong']} wrong", sep="\n", flush=True)

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 import duckdb
 import pyarrow as pa
-import pytest
 
 import foresum
 from foresum.blobs.local import blob_id

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from foresum.coordinator.catalog import receipts
 from foresum.coordinator.jobs import rules
+from foresum.pieces.leases import JobLeases
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.finishing import Finishing
 from foresum.planner.gathering import Gathering
@@ -18,7 +19,6 @@ from foresum.planner.publisher import Publisher
 from foresum.planner.reduction import Reduction
 from foresum.scheduler import TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.worker.tasks import Tasks
 from simulation.patching import patched
 
 
@@ -69,9 +69,9 @@ PLANTS = {
     ),
     "ready is taken back": Plant(Publisher, "offer", "ready < self.is_ready", "False"),
     "workers never hear that a job is over": Plant(
-        Dispatcher, "dismiss", "self._tell(machine, Forget(self._key))", "pass"
+        Dispatcher, "dismiss", "self._tell_all(machines,", "self._tell_all([],"
     ),
-    "held runs outlive their job": Plant(Tasks, "_forget", "self.discard(job)", "pass"),
+    "held runs outlive their job": Plant(JobLeases, "give_up", "self.tidy(lease)", "pass"),
     "a commit does not compare": Plant(rules, "_swap", "{key: view[key].revision}", "{}"),
     "a cancelled job goes on": Plant(rules, "_held", 'progress.state != "running"', "False"),
     "every attempt at a table write is carried out": Plant(

@@ -1,5 +1,6 @@
 """A large pool under the benchmark's traffic, to see what its planners spend."""
 
+import asyncio
 import gc
 import random
 from collections import Counter, defaultdict
@@ -11,15 +12,19 @@ import numpy as np
 
 from foresum.bench.adlog import DAYS
 from foresum.bench.traffic import RECENT_SHARE, SPAN_SHARE, Traffic
+from foresum.model.costs import FETCH_BYTE_SECONDS
 from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
 from foresum.model.synopsis import Synopsis
+from foresum.model.tasks import Gather, Reduce
 from foresum.synopses.samples.holders import spread
+from foresum.worker.work import Inputs, Work
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Query
 from simulation.meter import Lenient, MeteredPlanner, Priced
+from simulation.patching import patched
 from simulation.prices import Prices
-from simulation.workers import Machine
+from simulation.workers import ROW_BYTES, Machine, Transfers
 from simulation.world import World
 
 KINDS = {
@@ -53,6 +58,9 @@ class Setting:
     wide_share: float = 0.0
     only: str | None = None
     """A kind that every job is of, and then over the whole table."""
+    peers: bool = True
+    """Whether workers fetch from each other over simulated links. Otherwise a fetch only takes
+    time: a shuffle's links and bytes take 23 GB of memory at 1,000 workers."""
 
     def machines(self) -> list[Machine]:
         shares = STANDARD_POOL.items()
@@ -96,7 +104,7 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
     (load, jobs), world = setting.workload(prices), World(0)
     world.delay = 0.0003
     gc.disable()  # else one planner would pay for looking through the whole simulated cluster
-    with load.installed():
+    with load.installed(), patched(Transfers, **({} if setting.peers else {"prepare": _wait})):
         cluster = MeteredCluster(
             world, load, setting.machines(), setting.coordinators, setting.planners
         )
@@ -113,6 +121,13 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
     yield f"into coordinators, with heartbeats: {taken / len(jobs) / 1e6:.1f} MB for each job"
     yield from _delays(cluster)
     yield f"changes of owner: {world.seen['a job changed owner']}"
+
+
+async def _wait(_: Transfers, work: Work) -> Inputs:
+    if isinstance(task := work.task, Gather | Reduce):
+        rows = sum(run.rows for run in task.held) * min(task.span / work.job.brief.partitions, 1)
+        await asyncio.sleep(rows * ROW_BYTES * FETCH_BYTE_SECONDS)
+    return Inputs({}, [])
 
 
 def _progress(cluster: Cluster) -> str:

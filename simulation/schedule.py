@@ -96,7 +96,8 @@ def play(
     world.tuning = replace(world.tuning, state=state)
     if grouped:
         world.tuning = _with_groups(world.tuning, chance)
-    planner = replace(world.tuning.planner, burst=BURSTS[seed % len(BURSTS)])
+    burst = BURSTS[seed % len(BURSTS)]
+    planner = replace(world.tuning.planner, burst=burst, placed_chunks=burst**2)
     world.tuning = replace(world.tuning, planner=planner)
     if grouped and isinstance(load, Counting) and not covered and seed % 3 == 0:
         _add_rollup(load, chance, [machine.name for machine in machines])

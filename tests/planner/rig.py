@@ -3,10 +3,11 @@
 from foresum.model.codec import ChunkSet
 from foresum.model.config import Limits
 from foresum.model.control import Conclude, Publish
+from foresum.model.custody import FindRuns
 from foresum.model.job import EDITION, Job, Request
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.snapshot import Manifest
-from foresum.model.tasks import Assign, Failed, Recall, Released, Report, Scan, Scanned
+from foresum.model.tasks import Assign, Failed, Holding, Recall, Released, Report, Scan, Scanned
 from foresum.model.tuning import Tuning
 from foresum.planner import Computation, Inputs, Planner, prepare
 from simulation.cluster import table_of
@@ -28,12 +29,16 @@ class Rig:
         self.computations: list[Computation] = []
         self.told: list[Publish | Conclude] = []
         self.bills = []
+        self.owed: list[tuple[str, Holding]] = []
+        """The workers' answers to a new owner: they hold nothing."""
         self.planner = Planner(self, lambda: self.now, Tuning(), Limits())
         for name, kind in workers.items():
             self.planner.join(Hello(name, name, CLASSES[kind]))
 
     def to_worker(self, name, message) -> None:
         self.sent.append((name, message))
+        if isinstance(message, FindRuns):
+            self.owed.append((name, Holding([], job=message.job, number=message.number)))
 
     def to_coordinator(self, message) -> None:
         self.told.append(message)
@@ -62,6 +67,8 @@ class Rig:
         with self.load.installed():
             while self.now < until:
                 self.planner.step()
+                while self.owed:
+                    self.report(*self.owed.pop())
                 self.compute()
                 self.answer_snapshot()
                 self.now += 0.01

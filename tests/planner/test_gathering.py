@@ -2,10 +2,9 @@
 
 import pytest
 
-from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES
-from foresum.model.tasks import Gather, Held, Reduce
+from foresum.model.tasks import Gather, Reduce
 from foresum.model.tuning import PlannerTuning, StateTuning, Tuning
 from foresum.planner.gathering import groups_of, holders_of
 from foresum.scheduler.dispatch import Dispatcher
@@ -22,8 +21,8 @@ WIDE = Query(share=0.0, needs=None, rows=10**6, groups=10**6)
 
 
 def test_a_thousand_holders_make_groups_of_neighbours_whatever_order_they_reported_in():
-    runs = [Held(f"r{n}", f"w{n:04}", ChunkSet([n]), 1) for n in range(1000)]
-    assert groups_of(reversed(runs)) == [runs[n : n + 32] for n in range(0, 1000, 32)]
+    names = [f"w{n:04}" for n in range(1000)]
+    assert groups_of(reversed(names)) == [names[n : n + 32] for n in range(0, 1000, 32)]
 
 
 @pytest.fixture

@@ -249,8 +249,8 @@ def test_a_stage_begins_again_if_its_input_may_have_come_out_otherwise(
 
 
 def test_rows_in_no_order_are_never_put_together_from_different_scans(play, monkeypatch):
-    def start(self, dispatcher, gathering, plan, on_missing):
-        usual(self, dispatcher, gathering, replace(plan, listing=Listing()), on_missing)
+    def start(self, dispatcher, gathering, plan, *rest):
+        usual(self, dispatcher, gathering, replace(plan, listing=Listing()), *rest)
 
     def hear(self, outcome, now):
         heard(self, outcome, now)

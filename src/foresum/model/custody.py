@@ -1,4 +1,4 @@
-"""A planner's orders about a job's held runs. Each is answered by a `Holding` outcome.
+"""A planner's orders about a job's held runs. Each is answered by an outcome.
 
 They need no executor, so they pass a worker's queue. Each also has the worker keep the job's runs
 until that planner forgets the job.
@@ -6,7 +6,7 @@ until that planner forgets the job.
 
 from msgspec import Struct
 
-from foresum.model.tasks import Held
+from foresum.model.tasks import Held, Reduce
 
 
 class FindRuns(Struct, frozen=True):
@@ -28,4 +28,12 @@ class CopyRuns(Struct, frozen=True):
     is_urgent: bool
 
 
-CustodyOrder = FindRuns | CopyRuns
+class ResumeReduce(Struct, frozen=True):
+    """Report the outcome of one of the reduces that a `Holding` listed, once it has ended."""
+
+    job: str
+    number: int
+    task: Reduce
+
+
+CustodyOrder = FindRuns | CopyRuns | ResumeReduce

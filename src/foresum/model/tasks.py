@@ -230,6 +230,8 @@ class Reduce(Struct, frozen=True, tag=True):
     group that the others have dropped."""
     restarts: int = 0
     """How often the job has begun stages again. Earlier pages are no part of its answer."""
+    lineage: str = ""
+    """A digest of all that its inputs depend on, if the job's next owner may take its outcome."""
 
 
 Measure = Read | KeyRead | ExtremesRead | CoverRead | Probe | KeyProbe
@@ -397,6 +399,8 @@ class Holding(Outcome, frozen=True):
     """The runs that a worker has found or copied. See `model.custody`."""
 
     held: list[Held]
+    reduces: list[Reduce] = []
+    """The tasks of earlier owners whose outcomes it has or will have, without their inputs."""
 
 
 class Failed(Outcome, frozen=True):

@@ -309,10 +309,10 @@ class StateTuning(Section, frozen=True):
     reduce_patience: float = 30.0
     """A job fails when one of its reduces has met a bug so many times, and for so long."""
 
-    def partitions(self, workers: int, size: float) -> int:
+    def partitions(self, size: float) -> int:
         """For a job that reads `size` bytes, whose state is seldom twice that. Rows are put in
         fewer partitions more quickly."""
-        wanted = 2 * max(workers, int(size / self.task_bytes))
+        wanted = 2 * int(size / self.task_bytes)
         return min(max(self.least_partitions, 1 << wanted.bit_length()), self.most_partitions)
 
 

@@ -33,7 +33,7 @@ class Accumulator:
         self.held: dict[str, Held] = {}
         self.revision = 0
         """It rises with each change to `held`."""
-        self.on_held: Callable[[Held], None] = lambda _: None
+        self.on_held: list[Callable[[Held], None]] = []
         self.on_inline: Callable[[Run], None] = lambda _: None
         self.inline = BitMap(resume.chunks if resume else ())
         """The chunks whose state is here. It never shrinks."""
@@ -46,7 +46,8 @@ class Accumulator:
         self.counted |= run.chunks
         if isinstance(run, Held):
             self.held[run.id], self.revision = run, self.revision + 1
-            self.on_held(run)
+            for listener in self.on_held:
+                listener(run)
             return True
         self.inline |= run.chunks
         self.parts.append(run)
@@ -64,6 +65,11 @@ class Accumulator:
                 self.counted -= self.held.pop(part.id).chunks
             self.revision += 1
             self.take(whole)
+
+    def move(self, runs: list[Held]) -> None:
+        """Those that it counts of these runs have another holder."""
+        self.held.update((run.id, run) for run in runs if run.id in self.held)
+        self.revision += 1
 
     def drop(self, is_lost: Callable[[Held], bool]) -> ChunkSet:
         """Forget held runs, and return the chunks that must be scanned again."""

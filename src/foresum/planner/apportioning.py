@@ -5,17 +5,20 @@ gets one task, as large as it can finish when the others finish theirs. Only sta
 for that is cut into equal tasks, which go to machines as they come free.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from heapq import nsmallest
-from itertools import pairwise
+from itertools import groupby, pairwise
 from math import ceil, sqrt
 from statistics import fmean
 from typing import NamedTuple
 
+from pyroaring import AbstractBitMap
+
 from foresum.model.costs import FETCH_BYTE_SECONDS, FETCH_SECONDS, STATE_ROW_CPU
 from foresum.model.tuning import StateTuning
-from foresum.scheduler.placement import assign
+from foresum.scheduler.pacing import Steps, at_once
+from foresum.scheduler.placement import assigning
 from foresum.scheduler.pool import Machine
 
 
@@ -67,7 +70,7 @@ def equal_shares(count: int, partitions: int, ranges: int) -> list[Share]:
     return [Share(first, end - first) for first, end in pairwise(firsts)]
 
 
-def level_shares(
+def levelling(
     load: Load,
     count: int,
     partitions: int,
@@ -75,26 +78,45 @@ def level_shares(
     machines: dict[str, Machine],
     wait: Callable[[Machine], float],
     task_bytes: int,
-) -> list[Share]:
+    each_step: int = 1 << 30,
+) -> Steps[list[Share]]:
     """For up to `count` machines, those that would be done soonest, so that they end together."""
 
-    def finish(machine: Machine) -> float:
-        return wait(machine) + load.seconds(machine.speed) / min(count, len(machines))
-
-    chosen = {m.name: m for m in nsmallest(count, machines.values(), key=finish)}
-    placement = assign(
+    finishes: list[tuple[float, int, Machine]] = []
+    for place, machine in enumerate(machines.values(), 1):
+        own = load.seconds(machine.speed) / min(count, len(machines))
+        finishes.append((wait(machine) + own, place, machine))
+        if not place % each_step:
+            yield
+    chosen = {machine.name: machine for *_, machine in nsmallest(count, finishes)}
+    placement = yield from assigning(
         range(partitions),
         lambda _: 1,
         chosen,
         wait,
         speed=lambda m: partitions / load.seconds(m.speed),
+        each_step=each_step,
     )
     shares, first, length = [], 0, partitions // ranges
     most = max(1, task_bytes * partitions // max(1, load.size))
-    for name, own in placement.assignments.items():
-        end = first + len(own)
+    for place, (name, given) in enumerate(placement.assignments.items(), 1):
+        if not place % each_step:
+            yield
+        end = first + len(given)
         while first < end:
             left = min(end - first, length - first % length)
             shares.append(Share(first, ceil(left / ceil(left / most)), name))
             first += shares[-1].span
     return shares
+
+
+level_shares = at_once(levelling)
+
+
+def without_partitions(shares: list[Share], taken: AbstractBitMap) -> Iterator[Share]:
+    """What is left of the shares, for any machine."""
+    for first, span, _ in shares:
+        for is_taken, run in groupby(range(first, first + span), taken.__contains__):
+            if not is_taken:
+                left = list(run)
+                yield Share(left[0], len(left))

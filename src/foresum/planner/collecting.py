@@ -25,7 +25,7 @@ class RunCollector:
     def __init__(self, dispatcher: Dispatcher, accumulator: Accumulator) -> None:
         self._dispatcher, self._accumulator = dispatcher, accumulator
         self._most = dispatcher.tuning.planner.merged_rows
-        accumulator.on_held = self._offer
+        accumulator.on_held.append(self._offer)
         self._fresh: list[Held] = []
         self._tree: MergeTree | None = None
         self._is_over = False

@@ -7,6 +7,7 @@ A run that is lost meanwhile is made again only if a task still needs it. All el
 """
 
 from collections.abc import Callable, Container
+from hashlib import sha256
 
 from foresum import fold
 from foresum.model.codec import ChunkSet
@@ -15,6 +16,7 @@ from foresum.model.tasks import Held
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.context import Context
+from foresum.planner.custody import Salvage, Spares
 from foresum.planner.gathering import Gathering, Sketches
 from foresum.planner.reduction import Reduction
 from foresum.planner.scans import Scans
@@ -28,13 +30,16 @@ class Finishing:
         context: Context,
         accumulator: Accumulator,
         scans: Scans,
+        salvage: Salvage,
         on_answer: Callable[[Answer], None],
     ) -> None:
         self._context, self._tuning = context, context.shared.tuning.planner
         self._accumulator, self._scans, self._on_answer = accumulator, scans, on_answer
         dispatcher, plan = context.dispatcher, context.plan
         self.gathering = Gathering(dispatcher, accumulator, plan, self._lose_runs)
-        self.reduction = Reduction(dispatcher, self.gathering, plan, self._lose_runs)
+        self.spares, self._salvage = Spares(dispatcher), salvage
+        self.reduction = Reduction(dispatcher, self.gathering, plan, self.spares, self._lose_runs)
+        accumulator.on_held.append(self.spares.protect)
         self._split: list[fold.Block] = []
         self._split_chunks = ChunkSet()
         """The inline state, by partition, and the chunks that are in that."""
@@ -62,7 +67,16 @@ class Finishing:
 
     def lose(self, machine: Machine) -> None:
         """Call it after the machine's attempts have been dropped."""
-        self._forget(lambda run: machine.keeps(run.worker))
+        self._forget(lambda run: run.worker == machine.name)
+
+    def keep_spares(self, now: float) -> None:
+        spares, held = self.spares, self._accumulator.held.values()
+        if (held or self.reduction.stages) and spares.is_due(self._context.life.age, now):
+            spares.is_on = True
+            self._context.life.note("workers keep leaving, so its state is kept on two of them")
+            for run in [*held, *self.reduction.outputs()]:
+                spares.protect(run)
+        spares.schedule(now)
 
     def advance(self, now: float) -> None:
         """Call it once every chunk has been counted."""
@@ -90,9 +104,10 @@ class Finishing:
             self._find_brackets(sketches)
         elif self.gathering.has_gathered:
             self.reduction.inline = self._split
-            self.reduction.advance(now)
-        else:
-            self._context.dispatcher.is_behind = True
+            if not (self._context.plan.listing or self.gathering.kept):
+                chunks = sha256(accumulator.counted.to_array()).hexdigest()[:32]
+                self.reduction.inherit(self._salvage.lineage + chunks, self._salvage.reduces)
+        self._context.dispatcher.is_behind = not (self._is_answering or self._is_computing)
 
     def _lose_runs(self, ids: set[str], unreached: Container[str] = ()) -> None:
         self._forget(lambda r: r.id in ids and (r.worker not in unreached or self._can_move(r)))
@@ -105,13 +120,21 @@ class Finishing:
         others = without(dispatcher.usable(now), dispatcher.bars.at(now)).keys()
         return any(not others.isdisjoint(self._scans.holders(chunk)) for chunk in run.chunks)
 
-    def _forget(self, is_lost: Callable[[Held], bool]) -> None:
+    def _forget(self, is_gone: Callable[[Held], bool]) -> None:
+        """A run that `is_gone` from its holder is lost, unless it has a spare."""
+
+        def has_no_holder(run: Held) -> bool:
+            return is_gone(run := self.spares.locate(run)) and not run.spare
+
+        is_lost = has_no_holder if self.spares.is_on else is_gone
         self.gathering.forget(is_lost)
         self.reduction.forget(is_lost)
         if chunks := self._accumulator.drop(is_lost):
             self.reduction.inline = None
             self.reduction.expect_rescans()
         self._scans.reopen(chunks)
+        if self.spares.is_on:
+            self._accumulator.move(self.spares.drop(is_gone))
 
     def _answer(self, function: Callable[..., Answer], state: object, *more: object) -> None:
         context, source, self._is_answering = self._context, self._context.source, True

@@ -20,6 +20,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import chain
 from math import ceil, sqrt
 
 import pyarrow as pa
@@ -33,6 +34,7 @@ from foresum.model.tasks import Failed, Gather, Gathered, Held, Outcome
 from foresum.planner.accumulator import Accumulator
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.pacing import Steps, step_on
 from foresum.scheduler.placement import without
 from foresum.scheduler.pool import Machine
 
@@ -46,13 +48,28 @@ STUCK_TIMES, STUCK_SECONDS = 4.0, 10.0
 """Any task is given up after so many times what was predicted, and so long besides."""
 
 
-def groups_of(held: Iterable[Held]) -> list[list[Held]]:
-    by_worker = _by_worker(held)
-    names, members = sorted(by_worker), ceil(sqrt(len(by_worker)))
-    return [
-        [run for name in names[first : first + members] for run in by_worker[name]]
-        for first in range(0, len(names), members)
-    ]
+@dataclass
+class Stock:
+    """Some held runs, with their totals."""
+
+    runs: list[Held] = field(default_factory=list)
+    rows: int = 0
+    size: int = 0
+    peak: int = 0
+    """At most so many of their rows are in any one partition."""
+    largest: int = 0
+    """The rows of the largest run."""
+
+    def add(self, run: Held) -> None:
+        self.runs.append(run)
+        self.rows, self.size = self.rows + run.rows, self.size + run.size
+        self.peak, self.largest = self.peak + min(run.peak, run.rows), max(self.largest, run.rows)
+
+
+def groups_of(holders: Iterable[str]) -> list[list[str]]:
+    names = sorted(holders)
+    members = ceil(sqrt(len(names)))
+    return [names[first : first + members] for first in range(0, len(names), members)]
 
 
 def holders_of(held: Iterable[Held]) -> set[str]:
@@ -65,20 +82,14 @@ class Batch:
 
     like: Gather
     """The task for its first partitions."""
+    holders: list[str]
+    rows: int
     made: dict[int, Held] = field(default_factory=dict)
     """By first partition."""
 
     @cached_property
     def inputs(self) -> dict[str, str]:
         return {run.id: run.worker for run in self.like.held}
-
-    @cached_property
-    def holders(self) -> list[str]:
-        return sorted(holders_of(self.like.held))
-
-    @cached_property
-    def rows(self) -> int:
-        return sum(run.rows for run in self.like.held)
 
 
 class Gathering(TaskSet):
@@ -109,6 +120,7 @@ class Gathering(TaskSet):
         self._brackets: Sketches | None = None
         """By section, once they have been looked for."""
         self._row_bytes = 0.0
+        self._planning: Steps[None] | None = None
         self.span = dispatcher.partitions
         """The partitions in each task."""
 
@@ -122,14 +134,11 @@ class Gathering(TaskSet):
         return self._began is not None and self.is_done
 
     def advance(self, now: float) -> None:
-        """Call it while every chunk is counted. If it then `is_done` it is over, unless it has
-        `sketches`."""
+        """Call it while every chunk is counted. It goes on until it `has_gathered`, but waits
+        while it has `sketches`."""
         if self._began is None and self.is_done:
-            tasks = self._thinning_tasks(self.machines(now))
-            if not tasks and self.sketches() is None:
-                self._began, tasks = now, self._gathering_tasks()
-            if tasks:
-                self._add_batches(list(map(Batch, tasks)))
+            self._planning = step_on(self._planning or self._plan_round(now))
+            self.dispatcher.is_behind = True
         else:
             self.schedule(now)
 
@@ -188,10 +197,8 @@ class Gathering(TaskSet):
 
     def lose_inputs(self, ids: set[str], outcome: Failed, now: float) -> None:
         """Whether a holder that did not answer is at fault is left to the reducers to find."""
-        held = self._accumulator.held
-        self._on_missing(
-            {id for id in ids & held.keys() if held[id].worker not in outcome.unreached}
-        )
+        if not outcome.unreached:
+            self._on_missing(ids)
 
     def forget(self, is_lost: Callable[[Held], bool]) -> None:
         self._sources = None
@@ -223,65 +230,79 @@ class Gathering(TaskSet):
                     runs[batch.made[0].id] = batch.made[0]
         return list(runs.values()), ranged
 
-    def _thinning_tasks(self, machines: dict[str, Machine]) -> list[Gather]:
-        """To sketch the runs that have not had their try, or once there are brackets, thin them."""
-        held, count = self._accumulator.held.values(), self.dispatcher.partitions
-        if not (self._brackets or (self._brackets is None and self._may_thin(len(machines)))):
-            return []
-        fresh = [run for run in held if run.id not in self._tried and run.worker in machines]
-        self._tried.update(run.id for run in fresh)
-        batches = _batches(fresh, 4 * self._tuning.task_bytes)
-        if self._brackets:
-            return [Gather(runs, 0, count, brackets=self._brackets) for runs in batches]
-        rows = self.dispatcher.tuning.planner.digest_rows
-        return [
-            Gather(runs, 0, count, sketch_rows=rows * len(runs) // len(held) + 1)
-            for runs in batches
-        ]
+    def _plan_round(self, now: float) -> Steps[None]:
+        stocks: dict[str, Stock] = defaultdict(Stock)
+        for count, run in enumerate(self.sources(0), 1):
+            stocks[run.worker].add(run)
+            if not count % (2 * self.dispatcher.tuning.planner.placed_chunks):
+                yield
+        rows, size = sum(s.rows for s in stocks.values()), sum(s.size for s in stocks.values())
+        self._row_bytes, machines = size / max(1, rows), self.machines(now)
+        may_thin = self._brackets is None and self._may_thin(stocks, rows, size, len(machines))
+        batches = self._thinning(stocks, machines) if self._brackets or may_thin else []
+        if not batches and self.sketches() is None:
+            self._began, batches = now, self._merging(stocks, rows, size)
+        if batches:
+            self._add_batches(batches)
 
-    def _may_thin(self, workers: int) -> bool:
+    def _thinning(self, stocks: dict[str, Stock], machines: dict[str, Machine]) -> list[Batch]:
+        """To sketch the runs that have not had their try, or once there are brackets, thin them."""
+        held, batches = self._accumulator.held, []
+        like = Gather([], 0, self.dispatcher.partitions, brackets=self._brackets or {})
+        for name in filter(machines.__contains__, stocks):
+            fresh = [
+                run for run in stocks[name].runs if run.id in held and run.id not in self._tried
+            ]
+            self._tried.update(run.id for run in fresh)
+            count = sum(run.size for run in fresh) // (4 * self._tuning.task_bytes) + 1
+            for runs in (fresh[first::count] for first in range(min(count, len(fresh)))):
+                rows = self.dispatcher.tuning.planner.digest_rows * len(runs) // len(held) + 1
+                task = replace(like, held=runs, sketch_rows=0 if self._brackets else rows)
+                batches.append(Batch(task, [name], sum(run.rows for run in runs)))
+        return batches
+
+    def _may_thin(self, stocks: dict[str, Stock], rows: int, size: int, workers: int) -> bool:
         """Whether that may pay. For a quantile it costs each row more than reducing it would, but
         all the holders share that work."""
-        held = self._accumulator.held.values()
-        rows, size = sum(run.rows for run in held), sum(run.size for run in held)
         if self._is_top:
             return rows > self._tuning.thinned_rows * workers
         if not fold.thinnable(self._plan):
             return False
-        peak = sum(min(run.peak, run.rows) for run in held)
+        peak = sum(stock.peak for stock in stocks.values())
         is_late = peak > THINNING_COST * rows / max(1, workers) + self._tuning.thinned_rows
         return is_late or peak * size > self._tuning.task_bytes * rows
 
-    def _gathering_tasks(self) -> list[Gather]:
-        count, held, tuning = self.dispatcher.partitions, self.sources(0), self._tuning
-        holders, size = len(holders_of(held)), sum(run.size for run in held)
+    def _merging(self, stocks: dict[str, Stock], rows: int, size: int) -> list[Batch]:
+        def batch(names: list[str], sent: int = -1) -> Batch:
+            runs = list(chain.from_iterable(stocks[name].runs for name in names))
+            return Batch(
+                Gather(runs, 0, self.span, sent), names, sum(stocks[n].rows for n in names)
+            )
+
+        count, holders, tuning = self.dispatcher.partitions, len(stocks), self._tuning
         is_vast = holders <= tuning.many_holders and size >= tuning.dial_bytes * holders**2
         if holders <= tuning.few_holders or is_vast:
-            own = (runs for runs in _by_worker(held).values() if holders > 1 and len(runs) > 1)
-            large = (runs for runs in own if sum(run.size for run in runs) > tuning.task_bytes)
-            return [Gather(runs, 0, count) for runs in large]
-        groups = groups_of(held)
+            own = (name for name, stock in stocks.items() if holders > 1 and len(stock.runs) > 1)
+            return [batch([name]) for name in own if stocks[name].size > tuning.task_bytes]
+        groups = groups_of(stocks)
         sent = -1 if self._brackets else self.dispatcher.tuning.planner.digest_rows // len(groups)
-        largest = max(sum(run.size for run in group) for group in groups)
+        largest = max(sum(stocks[name].size for name in group) for group in groups)
         pieces = 1
-        if max(run.rows for run in held) > sent:  # as only a run of all partitions can be sent
-            fetches = sum(run.rows for run in held) // (holders * max(1, tuning.fetch_rows))
-            pieces = max(1, min(len(holders_of(groups[0])), fetches))
+        if max(s.largest for s in stocks.values()) > sent:  # only a run of all partitions is sent
+            pieces = max(1, min(len(groups[0]), rows // (holders * max(1, tuning.fetch_rows))))
         while self.span > 1 and (
             2 * count <= pieces * self.span or largest * self.span > tuning.task_bytes * count
         ):
             self.span //= 2
-        return [Gather(group, 0, self.span, sent if self.span == count else -1) for group in groups]
+        return [batch(group, sent if self.span == count else -1) for group in groups]
 
     def _add_batches(self, batches: list[Batch]) -> None:
-        held, count = self._accumulator.held.values(), self.dispatcher.partitions
-        self._row_bytes = sum(run.size for run in held) / max(1, sum(run.rows for run in held))
+        count = self.dispatcher.partitions
         firsts = range(0, count, batches[0].like.span)
         self._batches += batches
         self._splits += [(batch, first) for batch in batches for first in firsts]
         self.add(range(len(self._splits) - len(batches) * len(firsts), len(self._splits)))
         self.dispatcher.note(f"shrinking the state on the workers, in {len(self.waiting)} parts")
-        self.dispatcher.is_behind = True
 
     def _due(self, attempt: Attempt) -> float:
         """Each gather that is given up costs the reducers about as long as one takes.
@@ -298,19 +319,3 @@ class Gathering(TaskSet):
     def _speculate(self, late: list[Attempt], now: float) -> None:
         for attempt in late:
             self._write_off(attempt)
-
-
-def _by_worker(held: Iterable[Held]) -> dict[str, list[Held]]:
-    by_worker: dict[str, list[Held]] = defaultdict(list)
-    for run in held:
-        by_worker[run.worker].append(run)
-    return by_worker
-
-
-def _batches(held: list[Held], size: int) -> list[list[Held]]:
-    """Each is on one worker, and has about `size` bytes at most."""
-    batches = []
-    for runs in _by_worker(held).values():
-        count = min(len(runs), sum(run.size for run in runs) // size + 1)
-        batches += [runs[first::count] for first in range(count)]
-    return batches

@@ -57,6 +57,9 @@ class RunningJob(ABC):
         self.wake = 0.0
         self.dispatcher.hear(machine, outcome, self._shared.clock())
 
+    def join(self, name: str) -> None:  # noqa: B027
+        """A worker has connected, perhaps not for the first time."""
+
     def charge(self, cost: float) -> None:
         self.budget.spent += cost
         self.account.spent += cost
@@ -73,7 +76,8 @@ class RunningJob(ABC):
         self.account.settle()
         self.publisher.end(Conclude(self.inputs.job.id, self.inputs.epoch, state, message, loss))
 
-    def release(self, why: str) -> None:
+    def release(self, why: str, *, is_over: bool = True) -> None:
+        self.dispatcher.dismiss(is_over=is_over)
         self._dismiss("over", why)
         self.wake = inf
         self.compute.dismiss()
@@ -145,6 +149,10 @@ class AggregateJob(RunningJob):
     def lose(self, machine: Machine) -> None:
         self.wake = 0.0
         self.output.lose(machine)
+
+    def join(self, name: str) -> None:
+        if self.output.ask_again(name):
+            self.wake = 0.0
 
     def on_estimate(self, estimate: Estimate, scanned: ChunkSet, run: Run | None) -> None:
         is_small = run and run.state.nbytes <= self._tuning.resume_bytes

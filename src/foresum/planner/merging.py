@@ -112,7 +112,7 @@ class MergeTree(TaskSet):
         self._do_without(lambda run: run.id in ids, now)
 
     def lose(self, machine: Machine, now: float) -> None:
-        self._do_without(lambda run: machine.keeps(run.worker), now)
+        self._do_without(lambda run: run.worker == machine.name, now)
         super().lose(machine, now)
 
     def check(self, now: float) -> None:

@@ -81,10 +81,10 @@ class Planner:
         if inputs.key not in self.jobs:
             self.jobs[inputs.key] = HostedJob(self._shared, inputs, brief, make)
 
-    def stop(self, job: str, epoch: int) -> None:
-        """Drop a job that was cancelled or fenced."""
+    def stop(self, job: str, epoch: int, is_over: bool = True) -> None:
+        """Drop a job that was cancelled or fenced. Unless it is over, workers keep its runs."""
         if running := self.jobs.get(f"{job}/{epoch}"):
-            running.release("it was cancelled, or has another owner")
+            running.release("it was cancelled, or has another owner", is_over=is_over)
             running.account.settle()
             self._retire(running)
 
@@ -120,10 +120,13 @@ class Planner:
         self.leave(hello.name)
         self.pool.join(hello, self._shared.clock())
         self._groups.join(self._shared.clock())
+        for job in filter(_is_working, self.jobs.values()):
+            job.join(hello.name)
 
     def leave(self, name: str) -> None:
-        """The link to a worker has closed, and with it all its work is gone."""
+        """The link to a worker has closed, and with it all its tasks are gone."""
         if machine := self.pool.leave(name):
+            self.pool.note_loss(self._shared.clock())
             self._lose([machine, *self._groups.leave(name)])
 
     def hear(self, name: str, report: Report) -> None:
@@ -150,6 +153,7 @@ class Planner:
         began = clock()
         self._lose(self._groups.review(began))
         self.pool.usable(began)  # before any job judges a machine to be silent
+        self.pool.do_chore()
         due = [job for job in self.jobs.values() if job.wake <= began]
         for job in sorted(due, key=lambda job: self._priority(job, began)):
             self._served[job.inputs.job.user] = clock()
@@ -167,8 +171,9 @@ class Planner:
                 self._retire(job)
         for key in [key for key, (due, _) in self._closing.items() if due <= began]:
             self._closing.pop(key)[1].settle()
+        chores = 0.0 if self.pool.chores else inf
         closings = (due for due, _ in self._closing.values())
-        return min([self._groups.due, *closings, *(job.wake for job in self.jobs.values())])
+        return min([self._groups.due, chores, *closings, *(job.wake for job in self.jobs.values())])
 
     def _lose(self, machines: Sequence[Machine]) -> None:
         for machine in machines:

@@ -19,15 +19,18 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import replace
-from pyroaring import AbstractBitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from foresum import fold
+from foresum.model.custody import ResumeReduce
 from foresum.model.plan import Plan
 from foresum.model.tasks import Failed, Held, Outcome, Reduce, Reduced
-from foresum.planner.apportioning import Load, equal_shares, level_shares
+from foresum.planner.apportioning import Load, equal_shares, levelling, without_partitions
+from foresum.planner.custody import Spares
 from foresum.planner.gathering import Gathering, holders_of
 from foresum.scheduler import Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.pacing import Steps, step_on
 from foresum.scheduler.placement import without
 from foresum.scheduler.pool import Machine
 
@@ -42,6 +45,8 @@ class Split(NamedTuple):
     """Of its stage's rows."""
     machine: str | None = None
     """The one that it was sized for."""
+    is_begun: bool = False
+    """Whether an earlier owner gave that machine the task."""
 
 
 class ReduceStage(TaskSet):
@@ -72,12 +77,13 @@ class ReduceStage(TaskSet):
 
     def task(self, splits: list[int], machine: Machine) -> Reduce:
         split = self.splits[splits[0]]
-        self.splits[splits[0]] = split._replace(machine=None)
         return self._whole.complete(self._number, split.task)
 
     def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
         assert isinstance(outcome, Reduced)
         self.outcomes[splits.min()] = outcome
+        if outcome.held and outcome.digest is None:
+            self._whole.spares.protect(outcome.held)
 
     def lose_inputs(self, ids: set[str], outcome: Failed, now: float) -> None:
         self._whole.on_missing(ids, outcome.unreached)
@@ -86,6 +92,17 @@ class ReduceStage(TaskSet):
         if self.waiting and (speed := self.dispatcher.pool.speed(now)):
             self.dispatcher.need = (1 - len(self.done) / len(self.splits)) * self._load.cpu / speed
         super().schedule(now)
+
+    def _send(self, splits: list[int], machine: Machine, now: float) -> int:
+        split = self.splits[splits[0]]
+        self.splits[splits[0]] = Split(split.task, split.share)
+        if split.is_begun and split.machine == machine.name:
+            return self.dispatcher.ask(machine, partial(ResumeReduce, task=split.task), now)
+        return super()._send(splits, machine, now)
+
+    def _peers(self, splits: Iterable[int]) -> set[str]:
+        held = self._whole.sources(self._number, self.splits[min(splits)].task.partition)
+        return holders_of(held).union(run.spare for run in held)
 
     def _shunned(self, now: float) -> set[str]:
         return super()._shunned(now) | self._whole.gathering.shunned
@@ -97,16 +114,19 @@ class Reduction:
         dispatcher: Dispatcher,
         gathering: Gathering,
         plan: Plan,
+        spares: Spares,
         on_missing: Callable[[set[str], list[str]], None],
     ) -> None:
         """`on_missing` takes the ids of runs that cannot be had, and their silent holders."""
         self.dispatcher, self.gathering, self.on_missing = dispatcher, gathering, on_missing
-        self._plan, self._tuning = plan, dispatcher.tuning.state
+        self._plan, self.spares, self._tuning = plan, spares, dispatcher.tuning.state
         self.stages: list[ReduceStage] = []
         """Those that have begun."""
         self.inline: list[fold.Block] | None = None
         """The state that is not held. It is set only while all the runs cover the table."""
-        self._restarts = 0
+        self._restarts, self._lineage = 0, ""
+        self._begun: list[tuple[Reduce, str]] = []
+        self._beginning: Steps[None] | None = None
 
     def is_done(self) -> bool:
         is_whole = bool(self.stages) and self.stages[-1].is_done
@@ -136,13 +156,18 @@ class Reduction:
         doing = _DOING[stage.splits[0].task.stage]
         return f"{doing}: {len(stage.done)} of {len(stage.splits)} parts are done"
 
+    def inherit(self, lineage: str, begun: list[tuple[Reduce, str]]) -> None:
+        """The first stage has this lineage, and so may take over some tasks from their workers."""
+        self._lineage, self._begun = lineage, [each for each in begun if each[0].lineage == lineage]
+
     def advance(self, now: float) -> None:
         """Call it while the `current` stage has its inputs."""
         if not (machines := self.dispatcher.usable(now)):
             return
         if (stage := self.current) == len(self.stages):
             shunned = self.gathering.shunned | self.dispatcher.bars.at(now)
-            self._begin_stage(without(machines, shunned) or machines, now)
+            sound = without(machines, shunned) or machines
+            self._beginning = step_on(self._beginning or self._begin_stage(sound, now))
             self.dispatcher.is_behind = True
             return
         if stage + 1 < len(self.stages) and fold.has_twins(self._plan):
@@ -167,9 +192,14 @@ class Reduction:
         return self._is_whole(stage - 1) if stage else self.inline is not None
 
     def sources(self, stage: int, partition: int) -> list[Held]:
-        if not stage:
-            return self.gathering.sources(partition)
-        return [outcome.held for outcome in self.outcomes(stage - 1) if outcome.held]
+        if stage:
+            runs = [outcome.held for outcome in self.outcomes(stage - 1) if outcome.held]
+        else:
+            runs = self.gathering.sources(partition)
+        return list(map(self.spares.locate, runs)) if self.spares.is_on else runs
+
+    def outputs(self) -> list[Held]:
+        return [made.held for stage in self.stages for made in stage.outcomes.values() if made.held]
 
     def complete(self, stage: int, task: Reduce) -> Reduce:
         """The task, with the inputs that it would read now."""
@@ -188,7 +218,19 @@ class Reduction:
         for dropped in self.stages[stage:]:
             dropped.cancel()
         del self.stages[stage:]
-        self._restarts += 1
+        self._restarts, self._beginning = self._restarts + 1, None
+
+    def _inherited(self) -> list[Split]:
+        """Disjoint tasks of earlier owners, each of which could also be done again as it is."""
+        splits, taken, span = [], BitMap(), self.gathering.span
+        for task, worker in self._begun:
+            own = _partitions(task)
+            if own.min() // span == own.max() // span and not own.intersect(taken):
+                splits.append(Split(task, task.span / self.dispatcher.partitions, worker, True))
+                taken |= own
+        if splits:
+            self.dispatcher.note(f"took over {len(splits)} reduces from its earlier owner")
+        return splits
 
     def _load_of(self, stage: int) -> Load:
         held, sent = self.sources(stage, 0), [] if stage else self.inline or []
@@ -196,7 +238,7 @@ class Reduction:
         size = sum(run.size for run in held) + sum(block.rows.nbytes for block in sent)
         return Load(rows, size, len(holders_of(held)))
 
-    def _begin_stage(self, machines: dict[str, Machine], now: float) -> None:
+    def _begin_stage(self, machines: dict[str, Machine], now: float) -> Steps[None]:
         dispatcher, tuning, number = self.dispatcher, self._tuning, len(self.stages)
         stages, partitions = fold.stages_of(self._plan), dispatcher.partitions
         stage, step, load = stages[number], fold.step_at(stages, number), self._load_of(number)
@@ -219,14 +261,29 @@ class Reduction:
             else:
                 dispatcher.need = load.cpu / dispatcher.pool.speed(now)
                 wait = partial(dispatcher.wait, lane="sweep", now=now)
-                shares = level_shares(
-                    load, count, partitions, ranges, machines, wait, tuning.task_bytes
+                shares = yield from levelling(
+                    load,
+                    count,
+                    partitions,
+                    ranges,
+                    machines,
+                    wait,
+                    tuning.task_bytes,
+                    dispatcher.tuning.planner.placed_chunks,
                 )
-            splits = []
-            for first, span, machine in shares:
+            splits, lineage = ([], "") if number else (self._inherited(), self._lineage)
+            taken = BitMap().union(*(_partitions(split.task) for split in splits))
+            for first, span, machine in without_partitions(shares, taken) if taken else shares:
                 # What a task leaves either grows with its span, or is the same for all.
                 rows = max(rows_sent * span // partitions, rows_sent // len(shares))
-                task = Reduce(first, [], span, stage, {}, rows, step=step)
+                task = Reduce(first, [], span, stage, {}, rows, step=step, lineage=lineage)
                 splits.append(Split(task, span / partitions, machine))
+                if not len(splits) % (2 * dispatcher.tuning.planner.placed_chunks):
+                    yield
+            splits.sort(key=lambda split: split.task.partition)
         self.stages.append(ReduceStage(self, load, splits))
         dispatcher.note(f"{_DOING[stage]}: {load.rows:,} rows in {len(splits)} parts")
+
+
+def _partitions(task: Reduce) -> BitMap:
+    return BitMap(range(task.partition, task.partition + task.span))

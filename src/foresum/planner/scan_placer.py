@@ -9,7 +9,7 @@ if the home is away or so late that this costs no more than has been waited.
 """
 
 from collections.abc import Iterable
-from functools import cached_property
+from functools import cached_property, partial
 from math import inf
 from operator import attrgetter
 
@@ -21,7 +21,8 @@ from foresum.model.table import BYTE_SECONDS, Chunk, bulk
 from foresum.model.tasks import Lane, Outcome
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.placement import Placement, assign, without
+from foresum.scheduler.pacing import Steps, at_once
+from foresum.scheduler.placement import Placement, assigning, without
 from foresum.scheduler.pool import Group, Machine
 
 MEASURED = 4
@@ -69,7 +70,7 @@ class ScanPlacer(TaskSet):
         usable = without(usable, self._resting)
         return usable if self.is_local else without(usable, self.dispatcher.bars.at(now)) or usable
 
-    def assign(
+    def assigning(
         self,
         chunks: list[int],
         machines: dict[str, Machine],
@@ -78,7 +79,7 @@ class ScanPlacer(TaskSet):
         horizon: float = inf,
         *,
         is_rescue: bool = False,
-    ) -> Placement[int]:
+    ) -> Steps[Placement[int]]:
         """A rescue passes over a chunk's home, if that is not among the machines."""
 
         def takers(chunk: int) -> Iterable[str]:
@@ -104,17 +105,20 @@ class ScanPlacer(TaskSet):
         at_home = {chunk: [name] for chunk in blocked if (name := self.home(chunk)) in homes}
         if barred:
             at_home = {chunk: names for chunk, names in at_home.items() if names[0] not in barred}
-        homed = assign(at_home, self.cost, machines, wait, at_home.__getitem__, horizon=horizon)
+        place = partial(assigning, horizon=horizon, each_step=self._tuning.placed_chunks)
+        homed = yield from place(at_home, self.cost, machines, wait, at_home.__getitem__)
         chunks = [chunk for chunk in chunks if chunk not in at_home]
         is_choosy = self.is_local or not failed.isdisjoint(chunks)
         choose = takers if is_choosy else None
         cost = file_cost if self._has_blocks else self.cost
-        placement = assign(chunks, cost, machines, wait_after_blocks, choose, horizon=horizon)
+        placement = yield from place(chunks, cost, machines, wait_after_blocks, choose)
         for name, own in homed.assignments.items():
             placement.assignments[name][:0] = own
         placement.finish = homed.finish | placement.finish
         placement.stranded += homed.stranded
         return placement
+
+    assign = at_once(assigning)
 
     def home(self, chunk: int) -> str:
         """The worker that has its block, if that will do."""

@@ -11,7 +11,7 @@ is granted to single workers from then on.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import chain
 from math import ceil, inf
@@ -25,8 +25,11 @@ from foresum.model.tasks import Failed, Held, Lane, Outcome, Released, Scan, Sca
 from foresum.planner.scan_placer import ScanPlacer
 from foresum.scheduler import Attempt
 from foresum.scheduler.dispatch import Dispatcher
+from foresum.scheduler.pacing import Steps, at_once
 from foresum.scheduler.pool import Group
 
+GRANT_EFFORT = 8
+"""To send a grant takes as long as to place so many chunks."""
 BEGUN_SHARE = 0.75
 """Of a batch that is found to have begun, about so much is taken to be left."""
 
@@ -97,34 +100,54 @@ class Scans(ScanPlacer):
         return self.wanted - self.done
 
     def grant(self, assignments: dict[str, list[int]], reporting: Reporting, now: float) -> None:
+        at_once(self.granting)(assignments, reporting, lambda: now)
+
+    def granting(
+        self, assignments: dict[str, list[int]], reporting: Reporting, clock: Callable[[], float]
+    ) -> Steps[None]:
+        """Of the chunks that still wait, to those of the workers that are still there."""
         if self._is_holding and reporting.inline_rows:
             reporting = replace(reporting, inline_rows=0, kept_rows=0)
         for tranche in self.tranches if reporting.lane == "sweep" else ():
             inside = {n: [c for c in ids if c in tranche] for n, ids in assignments.items()}
-            assignments = {
-                n: [c for c in ids if c not in tranche] for n, ids in assignments.items()
-            }
-            self._grant({name: ids for name, ids in inside.items() if ids}, reporting, now)
-        self._grant({name: ids for name, ids in assignments.items() if ids}, reporting, now)
+            yield from self._grant({n: ids for n, ids in inside.items() if ids}, reporting, clock)
+        yield from self._grant(assignments, reporting, clock)
 
-    def _grant(self, assignments: dict[str, list[int]], reporting: Reporting, now: float) -> None:
+    def _grant(
+        self, assignments: dict[str, list[int]], reporting: Reporting, clock: Callable[[], float]
+    ) -> Steps[None]:
         dispatcher, troubled = self.dispatcher, self._doubled | self._handed_back
         direct = assignments if reporting.is_direct or not reporting.report_every else {}
         if troubled and not direct:
             direct = {n: ids for n, ids in assignments.items() if any(c in troubled for c in ids)}
         rest, bundles = dispatcher.bundle({n: s for n, s in assignments.items() if n not in direct})
-        for name, assignment in (direct | rest).items():
-            self._leave_home(chunk for chunk in assignment if self.home(chunk) != name)
-            machine, chunks = dispatcher.machines[name], [self._chunks[c] for c in assignment]
-            task = Scan(chunks, reporting.report_every, reporting.inline_rows, reporting.kept_rows)
-            number = dispatcher.send(machine, reporting.lane, task, now)
-            work = sum(map(self.cost, assignment))
-            self._open_grant(number, reporting, BitMap(assignment), work, now)
-        for group, shares in bundles.items():
-            self._delegate(group, shares, reporting, now)
+        singles = ((None, {name: ids}) for name, ids in (direct | rest).items())
+        effort = 0
+        for group, planned in chain[tuple[Group | None, dict[str, list[int]]]](
+            singles, bundles.items()
+        ):
+            if effort >= self._tuning.placed_chunks:
+                effort = 0
+                yield
+            there = (name for name in planned if name in dispatcher.machines)
+            waiting = ((name, [c for c in planned[name] if c in self.waiting]) for name in there)
+            if not (shares := {name: ids for name, ids in waiting if ids}):
+                continue
+            effort += GRANT_EFFORT + sum(map(len, shares.values()))
+            if group is None:
+                self._send_grant(*shares.popitem(), reporting, clock())
+            elif dispatcher.pool.has(group):
+                self._delegate(group, shares, reporting, clock())
         if bundles:
             first, count = next(iter(bundles)).scheduler, len(bundles)
             self.dispatcher.note(f"granted through {count} groups, the first scheduled by {first}")
+
+    def _send_grant(self, name: str, share: list[int], reporting: Reporting, now: float) -> None:
+        self._leave_home(chunk for chunk in share if self.home(chunk) != name)
+        machine, chunks = self.dispatcher.machines[name], [self._chunks[c] for c in share]
+        task = Scan(chunks, reporting.report_every, reporting.inline_rows, reporting.kept_rows)
+        number = self.dispatcher.send(machine, reporting.lane, task, now)
+        self._open_grant(number, reporting, BitMap(share), sum(map(self.cost, share)), now)
 
     def _delegate(
         self, group: Group, shares: dict[str, list[int]], reporting: Reporting, now: float
@@ -189,6 +212,15 @@ class Scans(ScanPlacer):
             waiting = list(chunks & self.waiting)
             placement = self.assign(waiting, self.machines(now), reporting.lane, now)
             self.grant(placement.assignments, replace(reporting, report_every=0.0), now)
+
+    def adopt(self, run: Held) -> bool:
+        """Count a run that no grant has reported, unless some of its chunks are not needed."""
+        if not (run.chunks <= self.wanted and self._accumulator.take(run)):
+            return False
+        granted = run.chunks - self.waiting
+        self.waiting -= run.chunks
+        self._drop_needless(granted)
+        return True
 
     def duplicate(self, grant: Grant, assignments: dict[str, list[int]], now: float) -> None:
         self.distrust(grant, now)

@@ -113,7 +113,7 @@ class Scheduler:
         elif isinstance(order, Urgency):
             job.dispatcher.demote(order.need)
         else:
-            self.jobs.pop(order.job).dispatcher.dismiss()
+            self.jobs.pop(order.job).dispatcher.dismiss(is_over=order.is_over)
 
     def hear(self, hello: Hello, report: Report) -> None:
         """A member joins with its first report."""
@@ -174,7 +174,7 @@ class Scheduler:
             job.step(self.clock())
             if self.clock() - began > self.tuning.planner.step:
                 break
-        return min([job.wake for job in self.jobs.values()], default=inf)
+        return min([self.pool.do_chore(), *(job.wake for job in self.jobs.values())])
 
     def _begin(
         self, site: Site, order: Assign, delegation: Delegation

@@ -11,11 +11,13 @@ each state's work. An event only updates a part. `step` then acts on it. Every p
 through the stage's `Dispatcher`, and what the stage finds goes to its `Owner`.
 """
 
+from hashlib import sha256
 from math import inf
 from typing import Protocol
 
 from foresum.estimate import Estimate, Ranking
-from foresum.model.codec import ChunkSet
+from foresum.model.codec import ChunkSet, encode
+from foresum.model.job import EDITION
 from foresum.model.snapshot import Answer, Run
 from foresum.model.tasks import Brief
 from foresum.planner.accumulator import Accumulator
@@ -24,6 +26,7 @@ from foresum.planner.budget import Budget
 from foresum.planner.computations import Prepared, is_quick
 from foresum.planner.compute import Compute
 from foresum.planner.context import Context, Shared
+from foresum.planner.custody import Salvage
 from foresum.planner.finishing import Finishing
 from foresum.planner.inputs import Inputs
 from foresum.planner.lifecycle import Lifecycle, State
@@ -37,10 +40,11 @@ from foresum.planner.status import Status
 from foresum.planner.stragglers import Stragglers
 from foresum.planner.sweep import Sweep, quick_bulk, usual_urgent_wait
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pacing import Pace
+from foresum.scheduler.pacing import Pace, Steps, step_on
 from foresum.scheduler.pool import Machine
 from foresum.synopses.access import chunks_to_scan
 
+SALVAGE_SECONDS = 0.02
 QUEUES = 3
 """A quick job is late once it has taken so many times the usual worker's urgent queue."""
 
@@ -72,10 +76,15 @@ class RunningStage:
         first: State = "direct" if is_direct else "sampling"
         self.life = life = Lifecycle(shared.clock, inputs.age, first)
         size = table.sizes.sum() * table.layout.share(plan.columns)
-        partitions = shared.tuning.state.partitions(len(shared.pool.machines), size)
+        partitions = shared.tuning.state.partitions(size)
         self.leaves = prepared.paths.leaves
         cells = {each.layout: each.cells for each in self.leaves}
-        brief = Brief(job.user, job.submitted, plan, table.layout, job.lookups, partitions, cells)
+        lineage = sha256(encode((plan, job.table, job.lookups, partitions, EDITION))).hexdigest()[
+            :32
+        ]
+        brief = Brief(
+            job.user, job.submitted, plan, table.layout, job.lookups, partitions, cells, lineage
+        )
         self.dispatcher = Dispatcher(
             name, brief, shared.pool, shared.outlet, shared.tuning, job.table, life.note
         )
@@ -106,10 +115,19 @@ class RunningStage:
         self._sweep = Sweep(context, scans, allotment, self._rounds, owner.publisher)
         lineup, floor = prepared.lineup, owner.publisher.floor
         self._waves = lineup and Waves(context, runs, scans, self._sweep, lineup, floor)
-        self.finishing = Finishing(context, runs, scans, self._on_answer)
+        self._salvage, self._salvage_until = Salvage(self.dispatcher, lineage, scans.adopt), -inf
+        self.finishing = Finishing(context, runs, scans, self._salvage, self._on_answer)
         self.status = Status(context, runs, scans, allotment, self.finishing, owner.on_message)
 
+        self._absent: set[str] = set()
+        """The workers that have left with some of its work. They may return with their runs."""
+        if self._is_worth_salvage(inputs):
+            self._salvage.ask(self.dispatcher.machines)
+            self._salvage_until = shared.clock() + shared.pool.silence
+
         self._placing = Pace(shared, 1 - self._tuning.checking_part)
+        self._placement: Steps[None] | None = None
+        """What is left of one that takes several steps."""
         self._checking = Pace(shared, self._tuning.checking_part)
         self._was_complete = False
         """From then on nothing is pruned: a finished part of the answer may list any chunk."""
@@ -132,7 +150,23 @@ class RunningStage:
         self.dispatcher.lose(machine, self._shared.clock())
         self.finishing.lose(machine)
         if (lost := counted - len(self.accumulator.counted)) or had_tasks:
+            self._absent.add(machine.name)
             self.life.note(f"lost {machine.name}, with its tasks and the state of {lost} chunks")
+
+    def ask_again(self, name: str) -> bool:
+        """Have a worker that is back say which runs it still holds. False if it can have none."""
+        if was_absent := name in self._absent:
+            self._absent.remove(name)
+            self._salvage.ask([name])
+        return was_absent
+
+    def _is_worth_salvage(self, inputs: Inputs) -> bool:
+        """In a large pool, to ask every worker must cost less than the work that it may save."""
+        if not (inputs.last or inputs.spent):
+            return False
+        machines = self.dispatcher.machines.values()
+        price = SALVAGE_SECONDS * sum(machine.hello.machine.price for machine in machines) / 3600
+        return not self._shared.pool.groups or self._owner.budget.spent >= price
 
     def chunks_wanted(self) -> int:
         return len(self.wanted)
@@ -191,6 +225,10 @@ class RunningStage:
 
     def step(self, now: float) -> float:
         """Returns when it next has something to do."""
+        self._salvage.schedule(now)
+        if now < self._salvage_until and not self._salvage.is_done:
+            return self._salvage_until
+        self.finishing.keep_spares(now)
         if self.life.is_in("finishing"):
             known = self._recorder and self._recorder.taken.answered
             if known and known.chunks == self.wanted:
@@ -300,15 +338,18 @@ class RunningStage:
         is_put_off = wants_placement and now < self._placing.next
         if life.is_in("queued") and not self._is_answer_on_its_way(now):
             life.move("sweeping", f"sweeping {len(self.scans.waiting)} chunks")
-            self._sweep.begin(now)
-            wants_placement, is_put_off = bool(self.scans.waiting), False
-        if wants_placement and not is_put_off:
+            self._placement = self._place(now, is_first=True)
+        elif wants_placement and not (is_put_off or self._placement):
+            self._placement = self._place(now, is_first=False)
+        if self._placement:
             with self._placing.spending():
-                self._place(now)
+                if step_on(self._placement):
+                    return now
             # To place stranded chunks again and again would leave no time to accept their holders.
-            is_stranded = self._is_sweeping and self.scans.waiting
+            is_stranded = self._is_sweeping and self.scans.waiting.intersect(self.status.stranded)
             most = tuning.give_up if is_stranded else tuning.longest_placement_pause
             self._placing.keep_within(0.0, most)
+            self._placement, is_put_off = None, False
         if is_check_due:
             with self._checking.spending():
                 self._check_stragglers(now)
@@ -342,9 +383,14 @@ class RunningStage:
         is_mending = self.life.is_in("finishing") and self.finishing.needs_scans
         return is_mending or self.life.is_in("sweeping")
 
-    def _place(self, now: float) -> None:
-        if self._is_sweeping:
-            self.status.stranded = self._sweep.spread(now)
+    def _place(self, now: float, *, is_first: bool) -> Steps[None]:
+        if is_first:
+            if len(self.dispatcher.machines) > self._tuning.placed_chunks:
+                yield
+            yield from self._sweep.begin(now)
+        if not self.life.is_in("ranked"):
+            if self.scans.waiting:
+                self.status.stranded = yield from self._sweep.spread(self._shared.clock())
         elif not self._priority_scan.push(now, is_estimated=self._rounds.is_current):
             self.life.move("queued", "its ranked chunks are used up, or out of reach")
 

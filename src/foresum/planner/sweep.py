@@ -21,6 +21,7 @@ from foresum.planner.context import Context
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Reporting, Scans
+from foresum.scheduler.pacing import Steps
 from foresum.scheduler.pool import NEARLY_IDLE, Machine
 
 BUSY_SHARE = 0.4
@@ -83,24 +84,26 @@ class Sweep:
         )
         return share * self._scans.work(chunks) / speed
 
-    def begin(self, now: float) -> None:
+    def begin(self, now: float) -> Steps[None]:
         """On a busy pool, grant the chunks whose usual machine can take them. The others wait."""
         scans, context, source = self._scans, self._context, self._context.source
         scans.recall("early")
         chosen, self._context.dispatcher.need = self._allotment.sweepers(now), self.need(now)
         if not chosen or self._allotment.is_set or not is_busy(chosen, now):
             return
-        affinity = context.shared.affinity.of(
+        affinity = yield from context.shared.affinity.finding(
             source.job.table, source.table, context.dispatcher.machines
         )
         assignments: dict[str, list[int]] = defaultdict(list)
-        for chunk in self._order():
+        for count, chunk in enumerate(self._order(), 1):
+            if not count % (8 * context.shared.tuning.planner.placed_chunks):
+                yield
             name = scans.home(chunk) or affinity.get(chunk)
             if name in chosen and scans.has_never_failed(chunk):
                 assignments[name].append(chunk)
-        scans.grant(assignments, self._reporting(chosen, now), now)
+        yield from scans.granting(assignments, self._reporting(chosen, now), context.shared.clock)
 
-    def spread(self, now: float) -> BitMap:
+    def spread(self, now: float) -> Steps[BitMap]:
         """Grant what waits, where it should end soonest. Returns what no machine can take."""
         scans, chosen = self._scans, self._allotment.sweepers(now)
         order, reporting = (
@@ -108,8 +111,8 @@ class Sweep:
             self._reporting(chosen, now),
         )
         for machines in (chosen, scans.machines(now)):  # the chosen classes may hold no copy
-            placement = scans.assign(order, machines, "sweep", now)
-            scans.grant(placement.assignments, reporting, now)
+            placement = yield from scans.assigning(order, machines, "sweep", now)
+            yield from scans.granting(placement.assignments, reporting, self._context.shared.clock)
             if not (order := placement.stranded):
                 break
         return BitMap(order)

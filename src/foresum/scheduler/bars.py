@@ -23,6 +23,9 @@ class Bars:
         """For as long as the work has taken so far, which is enough to do its part elsewhere."""
         self._until[name] = now + max(LEAST_SECONDS, age)
 
+    def lift(self, name: str) -> None:
+        self._until.pop(name, None)
+
     def culprits(self, caller: str, peers: set[str], unreached: set[str], now: float) -> set[str]:
         """Who is to be barred, as `caller` could not reach some of the `peers` that it needed."""
         if caller in (barred := self.at(now)):

@@ -34,6 +34,7 @@ class Blame:
     def lose(self, name: str, now: float) -> None:
         if name not in self.cramped:
             self._awaited_until = now + self._patience
+            self.bars.lift(name)  # its peers may have seen it go before the planner did
 
     def note_success(self) -> None:
         self._first_bug = inf

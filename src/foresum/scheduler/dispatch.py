@@ -3,8 +3,10 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from itertools import count
+from operator import attrgetter
 from typing import Protocol, TypeVar, cast
 
+from foresum.model.custody import CustodyOrder
 from foresum.model.groups import Delegation, Roster
 from foresum.model.table import BlockPath
 from foresum.model.tasks import (
@@ -21,11 +23,12 @@ from foresum.model.tasks import (
 )
 from foresum.model.tuning import Tuning
 from foresum.scheduler.blame import Blame
+from foresum.scheduler.pacing import Steps, step_on
 from foresum.scheduler.pool import Group, Machine, Pool, Queue
 from foresum.scheduler.speculation import Speculation
 
 T = TypeVar("T")
-WorkerOrder = Order | Roster | Delegation
+WorkerOrder = Order | CustodyOrder | Roster | Delegation
 
 
 class WorkerOutlet(Protocol):
@@ -67,6 +70,8 @@ class Dispatcher:
         self.addresses: dict[str, str] = {}
         """Of peers that are not in the pool: those in other groups."""
         self._briefed: set[Machine] = set()
+        self._keepers: set[Machine] = set()
+        """These keep the job's pieces for this planner, though they may have no brief."""
         self.is_urgent, self.need = True, 0.0
         """As in `Urgency`. Every task carries both."""
         self.open: dict[int, Machine] = {}
@@ -104,6 +109,10 @@ class Dispatcher:
 
     def lose(self, machine: Machine, now: float) -> None:
         self.blame.lose(machine.name, now)
+        if isinstance(machine, Group) and machine in self._briefed:  # the members' runs outlive it
+            for member in self._linked(filter(None, map(self.machines.get, machine.members))):
+                self._keepers.add(member)
+                self._tell(member, Urgency(self._key, self.is_urgent, self.need))
         for owner in dict.fromkeys(self.owners.values()):
             owner.lose(machine, now)
 
@@ -140,6 +149,18 @@ class Dispatcher:
         machine.take_task(now, self.pool.silence)
         self.blame.began = min(self.blame.began, now)
         return order.number
+
+    def ask(self, machine: Machine, make: Callable[[str, int], CustodyOrder], now: float) -> int:
+        """As `send`, for an order that `make` makes of the job's name and a task's number."""
+        self._keepers.add(machine)
+        self._outlet.to_worker(machine.name, order := make(self._key, self.enlist(machine)))
+        machine.take_task(now, self.pool.silence)
+        return order.number
+
+    def addresses_of(self, peers: Iterable[str]) -> dict[str, str]:
+        known, others = self.pool.machines, self.addresses
+        names = (name for name in sorted(peers) if name in known or name in others)
+        return {n: known[n].hello.address if n in known else others[n] for n in names}
 
     def delegate(
         self,
@@ -180,26 +201,30 @@ class Dispatcher:
             self.recall(number, chunks)
         self.close(number)
 
-    def dismiss(self) -> None:
-        """The job is over: free every worker that heard of it."""
+    def dismiss(self, *, is_over: bool = True) -> None:
+        """Free every worker that heard of the job. Unless it is over, they keep its pieces."""
         for number in list(self.open):
             self.close(number)
-        for machine in self._linked(self._briefed):
-            self._tell(machine, Forget(self._key))
+        machines = sorted(self._briefed | self._keepers, key=attrgetter("hello.name"))
+        if rest := step_on(self._tell_all(machines, Forget(self._key, is_over))):
+            self.pool.chores.append(rest)
+        self._keepers.clear()
         self._briefed.clear()
 
     def _assign(self, machine: Machine, lane: Lane, task: Task, peers: Iterable[str]) -> Assign:
-        number, known = self.enlist(machine), self.pool.machines
+        number, addresses = self.enlist(machine), self.addresses_of(peers)
         brief = None if machine in self._briefed else self._brief
-        found = (
-            (n, known[n].hello.address if n in known else self.addresses.get(n)) for n in peers
-        )
-        addresses = dict(sorted((name, address) for name, address in found if address is not None))
         self._briefed.add(machine)
         stretch = self.pool.stretch
         return Assign(
             self._key, number, lane, task, brief, addresses, stretch, self.is_urgent, self.need
         )
+
+    def _tell_all(self, machines: list[Machine], order: Order) -> Steps[None]:
+        for told, machine in enumerate(filter(self.pool.has, machines), 1):
+            self._tell(machine, order)
+            if not told % (4 * self.tuning.planner.burst):
+                yield
 
     def _tell(self, machine: Machine, order: Order) -> None:
         if isinstance(machine, Group):
@@ -208,4 +233,4 @@ class Dispatcher:
             self._outlet.to_worker(machine.name, order)
 
     def _linked(self, machines: Iterable[Machine]) -> list[Machine]:
-        return sorted(filter(self.pool.has, set(machines)), key=lambda machine: machine.name)
+        return sorted(filter(self.pool.has, set(machines)), key=attrgetter("hello.name"))

@@ -8,6 +8,7 @@ from itertools import islice
 from math import inf
 from typing import Generic, TypeVar
 
+from foresum.scheduler.pacing import Steps, at_once
 from foresum.scheduler.pool import Machine
 
 T = TypeVar("T")
@@ -50,7 +51,7 @@ def sample(machines: dict[str, Machine], least: int, turn: int) -> dict[str, Mac
     return dict(islice(machines.items(), turn % stride, None, stride))
 
 
-def assign(
+def assigning(
     items: Iterable[T],
     cost: Callable[[T], float],
     machines: dict[str, Machine],
@@ -60,7 +61,8 @@ def assign(
     horizon: float = inf,
     setup: float = 0.0,
     speed: Callable[[Machine], float] = lambda machine: machine.speed,
-) -> Placement[T]:
+    each_step: int = 1 << 30,
+) -> Steps[Placement[T]]:
     """Give each item in turn to the machine that would finish it soonest.
 
     So the first items go to fast machines, and predicted finish times come out level. `cost` is
@@ -69,6 +71,8 @@ def assign(
 
     A machine spends `setup` before its first item. Among `takers`, that counts once more for each
     user whom it would delay there, so a busy pool is given a few large tasks and not many small.
+
+    A step weighs `each_step` items or machines.
     """
     result: Placement[T] = Placement()
     free: dict[str, float] = {}
@@ -88,10 +92,15 @@ def assign(
         delayed = 0 if name in result.finish else machines[name].users
         return finish + delayed * setup * slowness[name], name
 
-    for item in items:
+    for count, item in enumerate(items, 1):
+        if not count % each_step:
+            yield
         work = cost(item)
         if takers is None:
-            heap = heap or sorted(soonest(machines, work))
+            for entry in () if heap else soonest(machines, work):
+                heapq.heappush(heap, entry)
+                if not len(heap) % each_step:
+                    yield
             choice = heap[0] if heap else None
         else:
             choice = min(soonest(takers(item), work), key=with_delays, default=None)
@@ -103,3 +112,6 @@ def assign(
             if heap:
                 heapq.heapreplace(heap, (free[name] + work * slowness[name], name))
     return result
+
+
+assign = at_once(assigning)

@@ -4,6 +4,8 @@ Other planners use the same workers, and nothing is agreed with them. The view i
 that each report corrects, so being wrong costs time and never an answer.
 """
 
+from bisect import insort
+from collections import deque
 from collections.abc import Sized
 from dataclasses import dataclass, field
 from math import exp, inf
@@ -18,10 +20,12 @@ from foresum.model.groups import KNOWN_TABLES, MemberLoad
 from foresum.model.machine import Hello
 from foresum.model.tasks import Report
 from foresum.model.tuning import PlannerTuning
+from foresum.scheduler.pacing import Steps, step_on
 from foresum.scheduler.recruits import Recruits
 
 Queue = Literal["early", "urgent", "sweep"]
 """What a task waits behind: small urgent work, all urgent work, or everything."""
+LOSSES_KEPT, TOGETHER = 8, 0.1
 NEARLY_IDLE = 0.005
 SURVEY_GAP_EACH = 3e-5
 """The seconds between searches for idle machines, for each machine in the pool."""
@@ -94,10 +98,6 @@ class Machine:
         """It has been given a short task, which should end in so many seconds."""
         self.reads_free = max(self.reads_free, now) + finish - self.read_wait(now)
 
-    def keeps(self, worker: str) -> bool:
-        """Whether the runs held on that worker are lost with this machine."""
-        return worker == self.name
-
     def take_load(self, load: Report | MemberLoad, now: float) -> None:
         self.early_free = now + load.early_backlog
         self.sweep_free = now + load.sweep_backlog
@@ -123,9 +123,6 @@ class Group(Machine):
     revision: int = 0
     known: LRUCache[str, BitMap] = field(default_factory=lambda: LRUCache(KNOWN_TABLES))
     """By table version, the chunks that the scheduler has been sent."""
-
-    def keeps(self, worker: str) -> bool:
-        return worker in self.members
 
 
 def usual_users(machines: dict[str, Machine]) -> float:
@@ -161,7 +158,13 @@ class Pool:
     def __init__(self, tuning: PlannerTuning, least_stretch: float = 1.0) -> None:
         self._tuning, self._least_stretch = tuning, least_stretch
         self.machines: dict[str, Machine] = {}
+        self.names: list[str] = []
+        """Of the machines, in order."""
+        self._losses = deque[float](maxlen=LOSSES_KEPT)
+        """When workers have lately left. Those that leave together count once."""
         self.groups: dict[int, Group] = {}
+        self.chores: deque[Steps[None]] = deque()
+        """What jobs that have ended have yet to tell the workers."""
         self.recruits = Recruits()
         self.duplicates = DuplicateBudget(tuning, self.machines)
         self._usable: dict[str, Machine] = {}
@@ -184,12 +187,29 @@ class Pool:
         return self._tuning.silence * self.stretch
 
     def join(self, hello: Hello, now: float) -> None:
+        if hello.name not in self.machines:
+            insort(self.names, hello.name)
         self.machines[hello.name] = Machine(hello, now + self._tuning.idle_silence, heard=now)
         self._usable_until = -inf
 
     def leave(self, name: str) -> Machine | None:
         self._usable_until = -inf
+        if name in self.machines:
+            self.names.remove(name)
         return self.machines.pop(name, None)
+
+    def do_chore(self) -> float:
+        """Take one step of the `chores`. Returns when the next is due."""
+        if self.chores and not step_on(self.chores[0]):
+            self.chores.popleft()
+        return 0.0 if self.chores else inf
+
+    def note_loss(self, now: float) -> None:
+        if not self.losses_since(now - TOGETHER):
+            self._losses.append(now)
+
+    def losses_since(self, then: float) -> int:
+        return sum(when >= then for when in self._losses)
 
     def hear(self, name: str, report: Report, now: float) -> None:
         machine = self.machines[name]

@@ -11,8 +11,10 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from heapq import nsmallest
+from itertools import chain
 from math import inf
 
+from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.errors import ChunkError, Error
@@ -23,8 +25,13 @@ from foresum.scheduler.pool import Machine
 
 FIRST_BACKOFF, REREAD_SECONDS = 0.125, 5.0
 """The second is for a worker that could not read a chunk: the file may be back by then."""
+USUAL_INPUTS = 16
+"""A burst has fewer tasks if they have more inputs than this."""
+DUPLICATED_AT_ONCE = 4
+"""The most long tasks that one check duplicates."""
 SHORTLIST = 64
 """A check weighs at most so many attempts to help, and machines to take a duplicate."""
+ROUNDING = 1e-12
 UNMEASURED = 2.0
 """A long task is expected to take so many times its prediction, until half of its set are done."""
 
@@ -32,7 +39,7 @@ UNMEASURED = 2.0
 @dataclass(frozen=True)
 class Policy:
     lane: Lane = "sweep"
-    """Tasks of the early lane are short, and go ahead of scans."""
+    """Tasks of the early lane are short, go ahead of scans, and are tried again at once."""
     tries: float = inf
     """If finite, the work is optional: a split is given up once so many workers have tried it."""
     is_batched: bool = False
@@ -94,8 +101,8 @@ class TaskSet(ABC):
        as it takes. A worker that cannot keep or serve data gets only what no other can do. The job
        fails, by an `Error` from `hear`, only for its query, for a chunk that no holder can read,
        for a split that fits on no disk, or for a bug that keeps coming.
-    6. **Optional work** blames nobody and fails no job. It is tried again at once, and a split that
-       no worker is left to try is passed to `give_up` in place of `accept`.
+    6. **Optional work** blames nobody and fails no job. A split that no worker is left to try
+       is passed to `give_up` in place of `accept`.
 
     The dispatcher calls `hear`, `lose` and `check`. A hook may call any public method.
     """
@@ -118,6 +125,8 @@ class TaskSet(ABC):
         self._distrusted: dict[int, Attempt] = {}
         self._loads: dict[Machine, float] = defaultdict(float)
         """The cost of each machine's attempts."""
+        self._sent: dict[int, Mapping[str, str]] = {}
+        """The `inputs` that each attempt was given."""
         self._turn = 0
 
     # Hooks
@@ -204,13 +213,16 @@ class TaskSet(ABC):
         """
         if not self.waiting:
             return
+        resting = BitMap(split for split, h in self._histories.items() if now < h.retry_at)
+        if (first := next(splits := iter(self.runnable(self.waiting - resting)), None)) is None:
+            return
         machines, burst, room = self.machines(now), self.dispatcher.tuning.planner.burst, inf
         if machines and self.policy.lane == "sweep":
+            burst = -(-burst * USUAL_INPUTS // max(USUAL_INPUTS, len(self.inputs(first))))
             trusted = len(self.attempts) - len(self._distrusted)
             if (room := min(burst, self.policy.depth * len(machines) - trusted)) <= 0:
                 return
-        resting = BitMap(split for split, h in self._histories.items() if now < h.retry_at)
-        placement = self._place(self.runnable(self.waiting - resting), machines, now, room)
+        placement = self._place(chain([first], splits), machines, now, room)
         self.stranded, count = BitMap(placement.stranded), placement.count
         self._launch(placement, now)
         self.dispatcher.pool.duplicates.earn(count, now)
@@ -222,7 +234,9 @@ class TaskSet(ABC):
 
     def late(self, now: float) -> list[Attempt]:
         """The trusted attempts that are overdue. Their workers are marked as late."""
-        late = [a for a in self.attempts.values() if a.is_trusted and now > self._due(a)]
+        then = now - self.dispatcher.speculation.slack  # none is late sooner
+        old = (a for a in self.attempts.values() if a.began < then and a.is_trusted)
+        late = [attempt for attempt in old if now > self._due(attempt)]
         for attempt in late:
             self.dispatcher.speculation.note_late(attempt.machine, now)
         return late
@@ -241,8 +255,10 @@ class TaskSet(ABC):
         attempt = self.attempts[outcome.number]
         splits = self._reported(attempt, outcome)
         if isinstance(outcome, Failed):
+            news = self._news_in(outcome, undone := (splits & self.wanted) - self.done)
             self._strike(attempt, splits)
-            self._fail(attempt.machine.name, (splits & self.wanted) - self.done, outcome, now)
+            if news:
+                self._fail(attempt.machine.name, undone, news, now)
         elif splits and splits <= self.wanted and self._claim(splits, outcome):
             self.waiting -= splits
             self._strike(attempt, splits)
@@ -311,10 +327,13 @@ class TaskSet(ABC):
         place = partial(assign, setup=self.policy.setup, speed=self.speed)
         result.extend(place(choosy, self.cost, machines, wait, choosy.__getitem__))
         if free:
-            self._turn += 1
-            among = sample(without(sound, avoided), max(len(free), SHORTLIST) * 4, self._turn)
+            among = self._sample(without(sound, avoided), max(len(free), SHORTLIST) * 4)
             result.extend(place(free, self.cost, among, wait))
         return result
+
+    def _sample(self, machines: dict[str, Machine], least: int) -> dict[str, Machine]:
+        self._turn += 1
+        return sample(machines, least, self._turn)
 
     def _passed_over(self, split: int) -> set[str]:
         """The workers that have failed at a split, or are at it now."""
@@ -343,17 +362,26 @@ class TaskSet(ABC):
                 machine.book_read(finish, now)
             for splits in [own] if self.policy.is_batched else ([split] for split in own):
                 work = sum(map(self.cost, splits))
-                if self.policy.lane == "sweep":
-                    machine.book(dispatcher.queue("sweep"), work / machine.speed, now)
+                self._book(machine, work, now)
                 number = self._send(splits, machine, now)
                 self._open(Attempt(number, machine, BitMap(splits), now, finish, due, work=work))
 
+    def _book(self, machine: Machine, work: float, now: float) -> None:
+        if self.policy.lane == "sweep":
+            machine.book(self.dispatcher.queue("sweep"), work / machine.speed, now)
+
     def _send(self, splits: list[int], machine: Machine, now: float) -> int:
-        task, peers = self.task(splits, machine), self._peers(splits)
-        return self.dispatcher.send(machine, self.policy.lane, task, now, peers)
+        task, inputs = self.task(splits, machine), self._inputs_of(splits)
+        number = self.dispatcher.send(machine, self.policy.lane, task, now, self._peers(splits))
+        self._sent[number] = inputs
+        return number
+
+    def _inputs_of(self, splits: Iterable[int]) -> Mapping[str, str]:
+        each = list(map(self.inputs, splits))
+        return each[0] if len(each) == 1 else {id: n for own in each for id, n in own.items()}
 
     def _peers(self, splits: Iterable[int]) -> set[str]:
-        return set().union(*(self.inputs(split).values() for split in splits))
+        return set(self._inputs_of(splits).values())
 
     def _open(self, attempt: Attempt) -> None:
         self.attempts[attempt.number] = attempt
@@ -362,7 +390,7 @@ class TaskSet(ABC):
         self.waiting -= attempt.left
 
     def _retry(self, now: float) -> None:
-        if self._is_optional:
+        if self.policy.lane == "early":
             self.schedule(now)
 
     # Lateness
@@ -400,10 +428,14 @@ class TaskSet(ABC):
     def _speculate(self, late: list[Attempt], now: float) -> None:
         """Only a worker that has done its own long tasks takes the duplicate of one."""
         speculation, budget = self.dispatcher.speculation, self.dispatcher.pool.duplicates
-        helpers, is_long = speculation.helpers(self.machines(now), now), self.policy.lane == "sweep"
-        for attempt in self.attempts.values() if is_long else ():
-            helpers.pop(attempt.machine.name, None)
-        for attempt in nsmallest(SHORTLIST, late, key=self._due):
+        is_long, machines = self.policy.lane == "sweep", self.machines(now)
+        late = nsmallest(DUPLICATED_AT_ONCE if is_long else SHORTLIST, late, key=self._due)
+        if not any(self.holders(split) for attempt in late for split in attempt.left):
+            machines = self._sample(machines, SHORTLIST)
+        helpers = speculation.helpers(machines, now)
+        for name in [n for n, m in helpers.items() if m in self._loads] if is_long else ():
+            del helpers[name]
+        for attempt in late:
             if not (helpers and budget.has_room(now)):
                 return
             due, splits = self._due(attempt), list(self.runnable(attempt.left))
@@ -449,7 +481,9 @@ class TaskSet(ABC):
     def _close(self, attempt: Attempt) -> None:
         del self.attempts[attempt.number]
         self._distrusted.pop(attempt.number, None)
-        self._loads[attempt.machine] -= attempt.work
+        self._sent.pop(attempt.number, None)
+        if (load := self._loads.pop(attempt.machine, 0.0) - attempt.work) > ROUNDING:
+            self._loads[attempt.machine] = load
 
     def _write_off(self, attempt: Attempt) -> None:
         """Its worker has left, or is not worth waiting for."""
@@ -486,16 +520,23 @@ class TaskSet(ABC):
 
     # Failures
 
+    def _news_in(self, outcome: Failed, splits: BitMap) -> Failed | None:
+        """An input that has since moved, or is being made again, is nobody's failure."""
+        if self._is_optional or not outcome.missing:
+            return outcome
+        same = dict(self._inputs_of(splits).items() & self._sent.get(outcome.number, {}).items())
+        missing = [id for id in outcome.missing if id in same]
+        return replace(outcome, missing=missing) if missing else None
+
     def _fail(self, worker: str, splits: BitMap, outcome: Failed, now: float) -> None:
-        """An input that is already being made again is no news, and is nobody's failure."""
-        inputs = {id: name for split in splits for id, name in self.inputs(split).items()}
+        inputs = self._inputs_of(splits)
         lost = inputs.keys() & outcome.missing
         if self._is_optional:
             for split in splits:
                 self._histories[split].tried[self._worker(worker, split)] = inf
             if outcome.kind == "query":  # it would fail anywhere
                 self._give_up(splits, now)
-        elif lost or not outcome.missing:
+        else:
             self.dispatcher.blame.judge_fault(outcome, now)
             for split in splits:
                 self._judge(worker, split, outcome, now)

@@ -214,6 +214,11 @@ class Timeshare:
         """What each job of a link has cost since the last reading, whatever came of its tasks."""
         return self._spent.pop(origin, {})
 
+    def move_meter(self, old: tuple[int, str], new: tuple[int, str]) -> None:
+        """Each is a link, and the name of one of its jobs."""
+        if cost := self._spent.get(old[0], {}).pop(old[1], 0.0):
+            self._spent[new[0]][new[1]] = self._spent[new[0]].get(new[1], 0.0) + cost
+
     def wake_at(self) -> float:
         wake_at = min((each.abort_at for each in self.slices), default=inf)
         if (current := self._current) is not None:

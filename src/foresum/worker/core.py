@@ -133,6 +133,9 @@ class Core:
     def read_meter(self, origin: int) -> dict[str, float]:
         return self._time.read_meter(origin)
 
+    def move_meter(self, old: tuple[int, str], new: tuple[int, str]) -> None:
+        self._time.move_meter(old, new)
+
     def users(self) -> int:
         return self._queue.users()
 

@@ -53,6 +53,7 @@ from foresum.worker.memory import Memory
 from foresum.worker.pieces import WorkerPieces
 from foresum.worker.queue import Demand
 from foresum.worker.recount import recount
+from foresum.worker.reduces import KeptReduces
 from foresum.worker.running import Runner, start_executors
 from foresum.worker.scheduling import Appointment
 from foresum.worker.transfers import Transfers
@@ -137,7 +138,8 @@ class Worker:
         self._links = Links(config)
         self.pieces = WorkerPieces(folder, self.peer, self._stop_if_drained)
         self.lookups: LookupCache = WorkerLookups(self, config.limits.lookup_mb)
-        self._custody = Custody(name, self.pieces)
+        self._reduces = KeptReduces(partial(self._tell, self._core.receive))
+        self._custody = Custody(name, self.pieces, self._reduces, self._core.move_meter)
         self._transfers = Transfers(self)
         finished = partial(self._tell, self._core.finished)
         self._runner = Runner(self, executors, self._memory, self._is_behind, finished)
@@ -279,7 +281,8 @@ class Worker:
             if appointment := self._appointments.pop(link, None):
                 appointment.end()
             self.pieces.leases.disconnect(origin)
-            self._tell(self._core.disconnect, origin)
+            # The callback keeps the link, so that no other takes its id meanwhile.
+            self._reduces.disconnect(origin, lambda: self._tell(self._core.disconnect, id(link)))
 
         def is_busy() -> bool:
             return self._core.has_work(origin) or self._custody.has_work(origin)
@@ -306,7 +309,7 @@ class Worker:
 
     def _receive(self, planner: Link, order: Order) -> None:
         origin, leases = id(planner), self.pieces.leases
-        self._tell(self._core.receive, origin, order)
+        self._reduces.receive(origin, order)
         reporter = self._reporters[origin]
         if isinstance(order, Assign):
             reporter.busy_beat = BUSY_BEAT * order.stretch
@@ -361,7 +364,9 @@ class Worker:
             case Pause() | Resume() | Abort():
                 self._runner.steer(instruction)
             case Send(origin, outcome):
-                self._reporters[origin].add(outcome)
+                self._reduces.hear(origin, outcome)
+                if reporter := self._reporters.get(origin):
+                    reporter.add(outcome)
             case Prepare(work):
                 then = partial(self._core.prepared, work)
                 self._run_errand(work, self._transfers.prepare(work), then)

@@ -1,12 +1,13 @@
 """Drill-down traffic on a pool whose workers are replaced, or doubled.
 
-    python benchmarks/churn.py FOLDER [--workers 40] [--own-disks] [--runs rolling waves doubling]
+    python benchmarks/churn.py FOLDER [--workers 40] [--own-disks] [--runs rolling waves ...]
 
 Each run starts a cluster, builds the table's synopses for the traffic, and measures the calm pool.
 
     rolling    replaces each worker in turn, one in --gap seconds, every other with no notice
     waves      replaces 30% of the workers at a time, with 30 s of notice, until all are new
     doubling   keeps a pool of half the size busy, and then adds the other half
+    whole      keeps a pool busy that had the full size from the start, which doubling cannot beat
 
 A new worker has a new name and an empty disk. With --own-disks, the files are on the first workers'
 own disks, in two copies. Every exact answer is checked against DuckDB's. The files are written to
@@ -22,7 +23,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from itertools import count, islice
+from functools import partial
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -36,7 +38,9 @@ from foresum.bench.trial import run_trial
 from foresum.model.machine import CLASSES
 
 QUESTIONS, USERS, PATIENCE = 40, 16, 120
-NOTICE_SECONDS, WAVE_SHARE, WINDOW_SECONDS = 30, 0.3, 30
+NOTICE_SECONDS, WAVE_SHARE, SETTLING_SECONDS = 30, 0.3, 20
+SETTLED = "from foresum.coordinator.catalog import traffic; traffic.LEAST_NEW = 10**9"
+"""A large table's synopses rest for hours between two choices. This one's are made to do so."""
 
 
 def say(step, **figures):
@@ -53,6 +57,9 @@ class Bench:
             for number in range(options.chunks):
                 pq.write_table(log.chunk(number), draft / f"chunk-{number:05}.parquet")
             draft.rename(self.files)
+        (self.folder / "sitecustomize.py").write_text(SETTLED)
+        paths = [str(self.folder), *filter(None, [os.environ.get("PYTHONPATH")])]
+        os.environ["PYTHONPATH"] = os.pathsep.join(paths)
         asked = Drilldowns(0, None).questions(random.Random(3))
         self.questions = list(islice((sql for kind, sql in asked if kind != "wide"), QUESTIONS))
         oracle = Oracle(self.files, threads=2)
@@ -146,28 +153,35 @@ def waves(bench):
     in_turns(bench, "waves", at_once, 1.5 * NOTICE_SECONDS, lambda _: NOTICE_SECONDS)
 
 
-def doubling(bench):
-    def keep_asking(_):
-        while time.monotonic() < doubled + 120:
-            jobs.append(bench.ask(next(numbers), time.monotonic()))
+def in_rounds(bench, jobs, seconds):
+    """The jobs a second of each round. One asks every question, or short jobs would crowd it."""
+    rates, end = [], time.monotonic() + seconds
+    with ThreadPoolExecutor(USERS) as threads:
+        while (began := time.monotonic()) < end:
+            jobs.extend(threads.map(lambda n: bench.ask(n, time.monotonic()), range(QUESTIONS)))
+            rates.append(round(QUESTIONS / (time.monotonic() - began), 2))
+    return rates
 
-    jobs, numbers = [], count()
+
+def whole(bench):
+    with bench.pool(bench.options.workers):
+        rates = in_rounds(bench, jobs := [], bench.options.calm)
+        bench.report("whole", jobs, rates=rates)
+
+
+def doubling(bench):
+    rounds = partial(in_rounds, bench, jobs := [])
     with bench.pool(bench.options.workers // 2) as workers:
-        doubled = time.monotonic() + 3 * WINDOW_SECONDS
-        with ThreadPoolExecutor(USERS) as threads:
-            asking = threads.map(keep_asking, range(USERS))
-            time.sleep(doubled - time.monotonic())
-            for _ in workers:
-                bench.add_worker()
-            list(asking)
-        windows = [(job[-1] - doubled) // WINDOW_SECONDS for job in jobs]
-        rates = [round(windows.count(n) / WINDOW_SECONDS, 2) for n in range(-2, 4)]
-        gain = round(np.mean(rates[-2:]) / np.mean(rates[:2]), 2)
-        bench.report("doubling", jobs, before=rates[:2], after=rates[2:], gain=gain)
+        before = rounds(bench.options.calm)
+        for _ in workers:
+            bench.add_worker()
+        at_first, after = rounds(SETTLING_SECONDS), rounds(bench.options.calm)
+        gain = round(float(np.median(after) / np.median(before)), 2)
+        bench.report("doubling", jobs, before=before, at_first=at_first, after=after, gain=gain)
 
 
 def main():
-    runs = {run.__name__: run for run in (rolling, waves, doubling)}
+    runs = {run.__name__: run for run in (rolling, waves, doubling, whole)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--workers", type=int, default=40)

@@ -35,7 +35,6 @@ from foresum.worker.transfers import caller_of
 from foresum.worker.work import (
     Abort,
     Inputs,
-    Missing,
     Pause,
     Product,
     Result,
@@ -147,7 +146,7 @@ class Transfers:
         if lacking:
             kind = type(task).__name__.lower()
             self._world.note("a pack was lacking" if kind == "read" else f"a {kind} lacked a run")
-            raise Missing("some inputs cannot be had", lacking, unreached)
+            raise PiecesMissing("some inputs cannot be had", lacking, unreached)
         return Inputs({}, [])
 
     async def store(self, order: Store) -> list[Page]:

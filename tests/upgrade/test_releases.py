@@ -25,6 +25,16 @@ def are_ports_free():
     return hold is not None
 
 
+@pytest.fixture
+def old_ports():
+    """Tests that need the fixture's own ports take turns, by holding the block below them."""
+    turns = []
+    eventually(lambda: turns.append(ports.reserve(PORT - ports.BLOCK)) or turns[-1])
+    with turns[-1]:
+        eventually(are_ports_free)
+        yield
+
+
 def test_the_folder_of_one_coordinator_keeps_its_samples_too():
     packs = [path for path in Path("one").glob("*/packs/*") if b"_weight" in path.read_bytes()]
     with foresum.LocalCluster("one", workers=2, planners=1) as cluster:
@@ -33,8 +43,8 @@ def test_the_folder_of_one_coordinator_keeps_its_samples_too():
         assert packs and all(path.exists() for path in packs)
 
 
+@pytest.mark.usefixtures("old_ports")
 def test_the_folder_of_three_whose_etcd_leaves_its_open_ports():
-    eventually(are_ports_free)  # another run of this test may hold them
     with foresum.LocalCluster("three", workers=2, planners=1) as cluster:
         check_whole(db := foresum.connect(cluster.url), "three")
         tables = len(db.tables())
@@ -46,8 +56,8 @@ def test_the_folder_of_three_whose_etcd_leaves_its_open_ports():
 
 
 @pytest.mark.parametrize("release", ["format-1"], indirect=True)
+@pytest.mark.usefixtures("old_ports")
 async def test_one_write_off_is_enough_though_each_member_then_moves_to_a_socket():
-    eventually(are_ports_free)
     config = settings.load(Path("three/foresum.toml"))
     *left, gone = config.coordinators
     two = [Replica(config, member, Path("three", member.name)) for member in left]
@@ -64,8 +74,8 @@ async def test_one_write_off_is_enough_though_each_member_then_moves_to_a_socket
 
 
 @pytest.mark.parametrize("release", ["format-1"], indirect=True)
+@pytest.mark.usefixtures("old_ports")
 async def test_three_may_be_given_certificates_in_the_same_stop():
-    eventually(are_ports_free)
     certificates.make(secrets := Path("secrets").absolute(), ["127.0.0.1"], days=1)
     config = settings.load(Path("three/foresum.toml"))
     config = replace(config, certificates=f"{secrets}/127.0.0.1")

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import click
 
-from faults import changes, overload, peak, sandbox, timing
+from faults import changes, overload, peak, sandbox, slow, timing
 from faults.backups import Backups
 from faults.beside import PATIENCE, beside
 from faults.check import check
@@ -255,6 +255,33 @@ def straggler(data: Path, out: Path, query: str, error: float, repeats: int) -> 
         for table in ("shared", "local"):
             for line in timing.straggler(cluster, table, QUERIES[query], error, repeats):
                 click.echo(line)
+
+
+@main.command("slow")
+@data_option
+@out_option
+@click.option("--harm", type=click.Choice(list(slow.HARMS)), default="stalled", show_default=True)
+@click.option("--rate", default=4.0, show_default=True, help="Jobs a second.")
+@click.option("--seconds", default=30.0, show_default=True, help="For each percentile.")
+@seed_option
+def slow_coordinator(
+    data: Path, out: Path, harm: str, rate: float, seconds: float, seed: int
+) -> None:
+    """Make each coordinator twenty times slower, and check that jobs are soon quick again."""
+    cluster = Cluster(out, 3, 3 * ["fast"], settings="planners = 1\ngateways = 1")
+    record = Record(out)
+    record.begin()
+    with cluster.running(record):
+        with cluster.access.connect() as db:
+            db.add_table("plain", str(data), seed=1, rollups=False).wait()
+        traffic = slow.Traffic(cluster, record, data, rate, seed)
+        with Load(cluster.access, record, ["plain"], seed).running(8):  # for the other promises
+            with slow.HARMS[harm](cluster.coordinators[0].pids()):
+                time.sleep(slow.GRACE)
+            time.sleep(1)
+        for line in slow.slow_each(cluster, record, traffic, slow.HARMS[harm], seconds):
+            click.echo(line, err=True)
+    _judge(out, data)
 
 
 @main.command("check")

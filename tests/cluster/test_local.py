@@ -4,9 +4,12 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 import psutil
+import psycopg
 import pytest
 
 import foresum
@@ -42,6 +45,17 @@ def test_classes_are_dealt_by_their_shares_and_a_small_pool_has_each():
     assert shares == {"fast": 2, "standard": 5, "slow": 7, "cheap": 6}
     assert Counter(machine.name for machine in deal(1000))["slow"] == 350
     assert deal(1000)[:20] == deal(20), "a worker keeps its class when the pool grows"
+
+
+def test_no_process_of_a_node_loads_pandas_though_it_is_installed(shared_cluster, db):
+    assert len(db.submit(COUNT, reuse=False).result().to_pandas()) == 1
+    with psycopg.connect(shared_cluster.postgres_url) as connection:
+        connection.execute(COUNT).fetchall()
+    maps = ""
+    for pid in (pid for node in shared_cluster.nodes for pid in node.pids):
+        with suppress(OSError):  # an idle executor may have ended
+            maps += Path(f"/proc/{pid}/maps").read_text()
+    assert "/pyarrow/" in maps and maps.count("/pandas/") == 0
 
 
 def test_a_planner_that_cannot_start_logs_why(tmp_path):

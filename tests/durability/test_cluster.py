@@ -91,7 +91,7 @@ def test_a_job_outlives_a_killed_planner_a_paused_owner_and_a_killed_one(cluster
         os.kill(owner.pids[0], signal.SIGKILL)
         eventually(lambda: not owner.pids)  # its children die with it
         eventually(is_adopted)
-    assert job.result(timeout=120).to_pylist() == true_answer(SQL).to_pylist()
+    assert job.result(120, allow_stale=True).to_pylist() == true_answer(SQL).to_pylist()
 
 
 def test_jobs_and_snapshots_survive_the_loss_of_every_node_at_once(cluster, db, true_answer):
@@ -103,7 +103,8 @@ def test_jobs_and_snapshots_survive_the_loss_of_every_node_at_once(cluster, db, 
     with foresum.LocalCluster(cluster.folder, workers=1, planners=1) as again:
         db = foresum.connect(again.url)
         assert [history(db.job(job.id)) for job in done] == snapshots
-        assert db.job(running.id).result(timeout=120).to_pylist() == true_answer(SQL).to_pylist()
+        answer = db.job(running.id).result(120, allow_stale=True)  # no worker could list its files
+        assert answer.to_pylist() == true_answer(SQL).to_pylist()
 
 
 def test_every_coordinator_is_replaced_by_an_empty_one_in_turn(cluster, db):

@@ -113,7 +113,14 @@ class Coordinator:
         )
         self.planners = Planners(config, self.member, folder / SPILL, forked)
         self.mirror.listeners += [self._preload_tables, self._note_demands]
-        self.detector = FailureDetector(config, self.member, self.ledger, self.mirror, self.workers)
+        self.detector = FailureDetector(
+            config,
+            self.member,
+            self.ledger,
+            self.mirror,
+            self.workers,
+            self._etcd.pace if self._etcd else None,
+        )
         self.ownership = Ownership(
             config, self.member, self.store, manifests, self.planners, self.detector
         )

@@ -15,6 +15,7 @@ from foresum.ledger.etcd import EtcdLedger
 from foresum.ledger.member import BARRIERS, EtcdMember
 from foresum.ledger.memory import MemoryLedger
 from foresum.ledger.mirror import Mirror
+from foresum.ledger.pace import Pace
 from foresum.ledger.sqlite import SqliteLedger
 from foresum.ledger.standing import WriteOff
 
@@ -26,6 +27,7 @@ __all__ = [
     "Ledger",
     "MemoryLedger",
     "Mirror",
+    "Pace",
     "Record",
     "SqliteLedger",
     "Update",

@@ -28,6 +28,7 @@ from msgspec.structs import replace
 
 from foresum.ledger.comparing import Comparer
 from foresum.ledger.etcd import EtcdLedger, etcd_url
+from foresum.ledger.pace import Pace
 from foresum.ledger.process import Blame, Ending, former_url, is_open_port, run_etcd
 from foresum.ledger.scrubbing import scrub
 from foresum.ledger.sealing import Damaged
@@ -76,6 +77,7 @@ class EtcdMember:
         self.ledger, self._own = (EtcdLedger(me.etcd_client, self._tls) for _ in range(2))
         self.ledger.doubt = UNVETTED
         self._comparer = Comparer(self._own, self._ledgers.values(), self.ledger)
+        self.pace = Pace(self._own, self._ledgers, folder / "probe")
         self.complaint = ""
         """Why etcd is not started."""
         self.recovered = asyncio.Event()

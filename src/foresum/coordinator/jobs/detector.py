@@ -10,18 +10,24 @@ was paused or cut off, or a ledger that stalls, accuses nobody. A wrong verdict 
 But it also adds load, as the moved jobs start again, and load makes beats late. So wrong verdicts
 have a budget. A coordinator that is back just after it was found unfit has had a lapse. A few are
 forgiven, and each further one doubles the time that it is given, until they have worn off.
+
+A coordinator can be fit and yet slow. Each beat names those that its writer finds far slower than
+the rest (see `ledger.pace`). One that a majority has named for a while is *slow*: another takes its
+leadership of etcd, the others take its jobs, and clients go elsewhere. It still votes and answers.
 """
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from math import ceil, inf
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from foresum.coordinator.workers import Workers
-from foresum.ledger import Ledger, Mirror, Record
+from foresum.ledger import Ledger, Mirror, Pace, Record
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
 from foresum.model.errors import Unavailable
@@ -34,6 +40,9 @@ FAILOVER_SECONDS = 4 * BEAT_SECONDS
 FORGIVEN, MOST_DOUBLINGS = 3, 4
 LAPSE_SECONDS = 15.0
 """Each counts against a coordinator for so long, after those before it have."""
+SUSPECT_SECONDS, RECOVERY_SECONDS = 1.5, 15.0
+"""For how long a coordinator must be named to become slow, and then go unnamed to be quick."""
+log = logging.getLogger(__name__)
 
 
 class Beat(Struct, frozen=True):
@@ -41,6 +50,10 @@ class Beat(Struct, frozen=True):
     """Whether it has a planner and reaches a majority."""
     has_workers: bool
     format: int = 1
+    slow: frozenset[str] = frozenset()
+    """The coordinators that seem slow to it."""
+    sync_seconds: float | None = None
+    """How long its own disk takes over a write."""
 
 
 class Verdicts:
@@ -51,6 +64,9 @@ class Verdicts:
         self._last_fit = dict.fromkeys(names, 0.0)
         self._last_with_workers: dict[str, float] = {}
         self._clear_at = dict.fromkeys(names, 0.0)
+        self._beats: dict[str, Beat] = {}
+        self._last_unnamed = dict.fromkeys(names, 0.0)
+        self._slow_until = dict.fromkeys(names, 0.0)
 
     def hear(self, name: str, beat: Beat) -> None:
         if name == self._me:
@@ -63,6 +79,20 @@ class Verdicts:
                 most = (FORGIVEN + MOST_DOUBLINGS) * LAPSE_SECONDS
                 self._clear_at[name] = min(clear_at, self._now + most)
             self._last_fit[name] = self._now
+        self._beats[name] = beat
+        if name == self._me:
+            self._find_slow()
+
+    def _find_slow(self) -> None:
+        for name in self._last_fit:
+            if not self.is_named(name):
+                self._last_unnamed[name] = self._now
+            elif self._now - self._last_unnamed[name] >= SUSPECT_SECONDS:
+                self._slow_until[name] = self._now + RECOVERY_SECONDS
+
+    def is_named(self, name: str) -> bool:
+        """Whether a majority's last beats say that this coordinator seems slow."""
+        return 2 * sum(name in beat.slow for beat in self.beats.values()) > len(self._last_fit)
 
     def patience(self, name: str) -> float:
         """For how long it may be unfit before its jobs are taken."""
@@ -77,11 +107,30 @@ class Verdicts:
     def fit(self) -> list[str]:
         return [name for name in self._last_fit if self.unfit_for(name) < FAILOVER_SECONDS]
 
+    @property
+    def beats(self) -> dict[str, Beat]:
+        """The last beat of each fit coordinator."""
+        return {name: self._beats[name] for name in self.fit if name in self._beats}
+
+    @property
+    def slow(self) -> set[str]:
+        """The slow coordinators. There are none unless a majority is fit and quick."""
+        slow = {name for name, until in self._slow_until.items() if self._now < until}
+        return slow if 2 * len(set(self.fit) - slow) > len(self._last_fit) else set()
+
 
 class FailureDetector:
     def __init__(
-        self, config: Config, me: Member, ledger: Ledger, mirror: Mirror, workers: Workers
+        self,
+        config: Config,
+        me: Member,
+        ledger: Ledger,
+        mirror: Mirror,
+        workers: Workers,
+        pace: Pace | None = None,
     ) -> None:
+        """Without a `pace`, this coordinator names none as slow."""
+        self._pace, self.slow = pace, set[str]()
         self._me, self._ledger, self._workers = me.name, ledger, workers
         self._names = [member.name for member in config.coordinators]
         self.verdicts = Verdicts(me.name, self._names)
@@ -96,10 +145,41 @@ class FailureDetector:
         is_in_touch = not self._peers or time.monotonic() - self._own_beat < FAILOVER_SECONDS
         return self.verdicts.fit if is_in_touch else []
 
+    @property
+    def is_slow(self) -> bool:
+        """Whether this coordinator is slow. It knows that even if its own beats do not arrive."""
+        return self._me in self.slow or self.verdicts.is_named(self._me)
+
+    @property
+    def quick(self) -> list[str]:
+        """The fit coordinators that are not slow. Work goes to these."""
+        return [name for name in self.fit if name not in self.slow]
+
     async def run(self, has_planner: Callable[[], bool]) -> None:
+        if self._pace is None:
+            return await self._beat(has_planner)
+        async with asyncio.TaskGroup() as parts:
+            parts.create_task(self._pace.run())
+            parts.create_task(self._relieve_leader(self._pace))
+            return await self._beat(has_planner)
+
+    async def _relieve_leader(self, pace: Pace) -> None:
+        while True:
+            await asyncio.sleep(BEAT_SECONDS)
+            if self.quick[:1] == [self._me]:
+                await pace.take_lead_from(self.slow)
+
+    async def _beat(self, has_planner: Callable[[], bool]) -> None:
         while self._peers:
             due = time.monotonic() + BEAT_SECONDS
             beat = Beat(await self._reaches_majority() and has_planner(), self._workers.any_answer)
+            if pace := self._pace:
+                disks = {
+                    n: b.sync_seconds for n, b in self.verdicts.beats.items() if b.sync_seconds
+                }
+                beat = replace(
+                    beat, slow=frozenset(pace.slow(disks)), sync_seconds=pace.sync_seconds
+                )
             with suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(BEAT_SECONDS):
                     await self._ledger.commit({}, {BEAT + self._me: encode(beat)})
@@ -124,3 +204,8 @@ class FailureDetector:
                 self.verdicts.hear(name, decode(record.value, Beat))
                 if name == self._me:
                     self._own_beat = time.monotonic()
+                before, self.slow = self.slow, self.verdicts.slow
+                for each in self.slow - before:
+                    log.warning("%s is far slower than the others, which take over its work", each)
+                for each in before - self.slow:
+                    log.info("%s is given work again", each)

@@ -229,20 +229,21 @@ class Ownership:
             while True:
                 await asyncio.sleep(TICK)
                 self._leave_lost_planners()
-                if self.planners.answering and (fit := self._detector.fit):
+                if self.planners.answering and (quick := self._detector.quick):
                     for id, status in self._store.running.items():
-                        if id not in self.tenures and self._falls_to_me(status, fit):
+                        if id not in self.tenures and self._falls_to_me(status, quick):
                             self._begin_adoption(status)
         finally:
             self._background.cancel()
 
-    def _falls_to_me(self, status: Status, fit: list[str]) -> bool:
+    def _falls_to_me(self, status: Status, quick: list[str]) -> bool:
         owner, verdicts = status.progress.owner, self._detector.verdicts
         if owner == self._me:
             return True
         allowed = max(patience(status.progress), verdicts.patience(owner))
-        is_orphan = verdicts.unfit_for(owner) >= allowed and len(self._adopting) < ADOPTIONS
-        return is_orphan and rules.heir(status.job.id, fit) == self._me
+        is_orphan = verdicts.unfit_for(owner) >= allowed or owner in self._detector.slow
+        has_room = len(self._adopting) < ADOPTIONS
+        return is_orphan and has_room and rules.heir(status.job.id, quick) == self._me
 
     def _begin_adoption(self, status: Status) -> None:
         tenure = self._open(status.job, status.progress.epoch)

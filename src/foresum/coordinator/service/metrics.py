@@ -60,6 +60,7 @@ class Metrics:
         self._ready = Histogram("ready_seconds", "Submit to ready", buckets=SECONDS, **ours)
         self._exact = Histogram("exact_seconds", "Submit to exact", buckets=SECONDS, **ours)
         self._healthy = Gauge("healthy", "Whether /health says that it is", **ours)
+        self._slow = Gauge("slow", "Whether it is far slower than the others", **ours)
         self._fit = Gauge("coordinators_fit", "Coordinators that can own jobs", **ours)
         self._running = Gauge("jobs_running", "In the whole cluster", ["ready"], **ours)
         self._workers = Gauge("workers", "Connected workers", ["class"], **ours)
@@ -92,7 +93,8 @@ class Metrics:
         return {kind: partial(answer, handle) for kind, handle in handlers.items()}
 
     async def _serve(self, _: Visit, __: GetMetrics) -> tuple[bytes, str]:
-        self._healthy.set((await self._pool.health()).ok)
+        self._healthy.set((health := await self._pool.health()).ok)
+        self._slow.set(health.slow)
         with suppress(Unavailable):
             self._note(await self._pool.pool())
         running = self._pool.store.running.values()

@@ -92,7 +92,8 @@ class PoolAnswers:
     async def health(self) -> Health:
         if not (problem := self.trouble()) and not await self.quorum.is_reached():
             problem = "it cannot reach a quorum"
-        return Health(self.name, not problem, len(self.workers.live), self.jobs.is_crowded, problem)
+        facts = not problem, len(self.workers.live), self.jobs.is_crowded, problem
+        return Health(self.name, *facts, slow=self.detector.is_slow)
 
     async def pool(self) -> PoolInfo:
         loads = await self.planners.least_busy().link.call(Census(), dict[str, Load], SECONDS)

@@ -1,0 +1,107 @@
+"""Measures how quickly each coordinator's machine answers, and moves etcd's leadership.
+
+A coordinator times a small call to each other's etcd. That call passes through neither the Raft log
+nor the other's front process. So it is late if the machine is starved, stalled or badly connected,
+and not if the front process merely has many clients. Only a coordinator itself can time its disk.
+"""
+
+import asyncio
+import logging
+import os
+import random
+import time
+from collections import deque
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from pathlib import Path
+from statistics import median, median_low
+
+from foresum.ledger.etcd import EtcdLedger
+from foresum.model.errors import Unavailable
+
+PROBE_SECONDS, LONGEST_PROBE = 0.4, 1.0
+SAMPLES = 9
+"""A figure is the median of so many, so a short stall counts for nothing."""
+SLOWER = 4
+CALL_SLACK, SYNC_SLACK = 0.005, 0.02
+"""In seconds. A coordinator is slow if it takes `SLOWER` times as long, and so much more."""
+log = logging.getLogger(__name__)
+
+
+def laggards(seconds: Mapping[str, float], slack: float) -> set[str]:
+    """The names that take far longer than the others do. Load that slows all alike gives none."""
+
+    def usual(name: str) -> float:
+        return median_low([each for other, each in seconds.items() if other != name])
+
+    return {n for n in seconds if len(seconds) > 1 and seconds[n] > SLOWER * usual(n) + slack}
+
+
+class Pace:
+    def __init__(self, own: EtcdLedger, others: Mapping[str, EtcdLedger], scratch: Path) -> None:
+        """`scratch` is a file to write, on the disk that has the member's log."""
+        self._own, self._others, self._scratch = own, dict(others), scratch
+        self._calls = {name: deque[float](maxlen=SAMPLES) for name in others}
+        self._syncs = deque[float](maxlen=SAMPLES)
+        self._leaders: set[str] = set()
+        """The others that led etcd when they last answered."""
+
+    @property
+    def sync_seconds(self) -> float | None:
+        """How long a write to this coordinator's disk takes, once that is known."""
+        return median(self._syncs) if len(self._syncs) == SAMPLES else None
+
+    def slow(self, sync_seconds: Mapping[str, float]) -> set[str]:
+        """The coordinators that seem slow from here, given what each says of its disk."""
+        calls = {name: median(each) for name, each in self._calls.items() if len(each) == SAMPLES}
+        return laggards(calls, CALL_SLACK) | laggards(sync_seconds, SYNC_SLACK)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as probes:
+            probes.create_task(self._time_disk())
+            while True:  # the calls leave together, so this process's own delays fall on all alike
+                await asyncio.gather(_rest(), *map(self._time_call, self._others))
+
+    async def take_lead_from(self, names: Collection[str]) -> None:
+        """Make this member etcd's leader, if one of these is. The caller tries again if need be."""
+        for name in self._leaders.intersection(names):
+            with suppress(Unavailable):
+                id = (await self._own.request("maintenance/status", {}))["header"]["member_id"]
+                await self._others[name].request(
+                    "maintenance/transfer-leadership", {"targetID": id}
+                )
+                self._leaders.discard(name)
+                log.warning("took the lead of etcd from %s, which is slow", name)
+
+    async def _time_call(self, name: str) -> None:
+        began = time.monotonic()
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(LONGEST_PROBE):
+                    status = await self._others[name].request("maintenance/status", {})
+                leads = status.get("leader") == status["header"]["member_id"]
+                (self._leaders.add if leads else self._leaders.discard)(name)
+        except Unavailable:  # to be down is not to be slow
+            self._calls[name].clear()
+        else:
+            self._calls[name].append(time.monotonic() - began)
+
+    async def _time_disk(self) -> None:
+        while True:
+            await _rest()
+            with suppress(OSError):
+                self._syncs.append(await asyncio.to_thread(self._sync))
+
+    def _sync(self) -> float:
+        file = os.open(self._scratch, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
+        try:
+            began = time.monotonic()
+            os.write(file, b".")
+            return time.monotonic() - began
+        finally:
+            os.close(file)
+
+
+async def _rest() -> None:
+    """The time varies, or the probes could keep in step with a machine's regular stalls."""
+    await asyncio.sleep(PROBE_SECONDS * random.uniform(0.5, 1.5))

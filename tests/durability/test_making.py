@@ -14,6 +14,7 @@ from foresum.model.api import Outline
 from foresum.model.codec import encode
 from foresum.model.errors import Fenced, TableError
 from foresum.model.job import Request
+from foresum.model.service import Sent
 from tests.durability.rig import ANN, until
 
 MAKE, DROP = Request("CREATE TABLE made AS SELECT count(*) FROM events"), Request("DROP TABLE made")
@@ -36,8 +37,14 @@ async def node(start):
     return node
 
 
+async def write(node, id, caller, request):
+    """As a client does, it first reads the ledger's revision."""
+    await node.store.mirror.sync()
+    await node.jobs.submit(id, caller, request, sent=Sent(node.store.mirror.revision))
+
+
 async def make(node, id="make"):
-    await node.jobs.submit(id, ANN, MAKE)
+    await write(node, id, ANN, MAKE)
     await node.publish(id, 1, exact=True)
 
 
@@ -80,7 +87,7 @@ async def test_writes_to_other_tables_do_not_fail_it(node, ledger):
 async def test_a_statement_under_an_id_that_was_forgotten_takes_effect(node, ledger):
     for id in "first", "second":
         await make(node, id)
-        await node.jobs.submit("tidy", ANN, DROP)
+        await write(node, "tidy", ANN, DROP)
         assert MADE not in ledger.records
         await node.jobs.delete("tidy")
         await ledger.commit({}, {}, ["deleted/tidy"])
@@ -88,7 +95,7 @@ async def test_a_statement_under_an_id_that_was_forgotten_takes_effect(node, led
 
 async def test_a_drop_that_has_taken_effect_is_not_called_cancelled(node):
     await make(node)
-    await node.jobs.submit("a", ANN, DROP)
+    await write(node, "a", ANN, DROP)
     await node.jobs.cancel("a")
     await node.publish("a", 1, exact=True)
     assert (await node.jobs.status("a")).progress.state == "exact"
@@ -110,9 +117,9 @@ async def test_a_view_in_flight_cannot_close_a_circle(node, start, ledger):
     for name in "ab":
         await node.jobs.submit(name, ANN, Request(f"CREATE VIEW {name} AS SELECT 1"))
     node.wire.is_holding = True
-    node.spawn(node.jobs.submit("c", ANN, Request("CREATE OR REPLACE VIEW a AS FROM b")))
+    node.spawn(write(node, "c", ANN, Request("CREATE OR REPLACE VIEW a AS FROM b")))
     await until(lambda: any("job/c" in put for _, put, _ in node.wire.held))
-    await other.jobs.submit("d", ANN, Request("CREATE OR REPLACE VIEW b AS FROM a"))
+    await write(other, "d", ANN, Request("CREATE OR REPLACE VIEW b AS FROM a"))
     assert await ledger.commit(*next(held for held in node.wire.held if "job/c" in held[1])) is None
 
 
@@ -150,7 +157,7 @@ async def test_only_its_own_users_idle_drop_fails_an_earlier_releases_job(node, 
     await node.store.mirror.sync()
     node.store.jobs["a"] = node.store.running["a"] = node.store.jobs["a"]._replace(job=job)
     await record_old_intents(node.store)
-    await node.jobs.submit("b", Caller(user, False, False), Request("DROP TABLE IF EXISTS made"))
+    await write(node, "b", Caller(user, False, False), Request("DROP TABLE IF EXISTS made"))
     with suppress(Fenced):
         await node.publish("a", 1, exact=True)
     assert (MADE in ledger.records) == (user == "eve")

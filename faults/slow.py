@@ -64,7 +64,7 @@ class Traffic:
     def __init__(
         self, cluster: Cluster, record: Record, data: Path, rate: float, seed: int
     ) -> None:
-        self._cluster, self._record, self._rate = cluster, record, rate
+        self._cluster, self._record, self.rate = cluster, record, rate
         self._dice, oracle = random.Random(seed), Oracle(data, threads=1)
         self._truths = {q: oracle.answer(QUERIES[q].sql("events"))[0] for q in ASKED}
         self.checked = 0
@@ -82,7 +82,7 @@ class Traffic:
 
     def _arrivals(self, seconds: float) -> Iterator[str]:
         end = (due := time.monotonic()) + seconds
-        while (due := due + self._dice.expovariate(self._rate)) < end:
+        while (due := due + self._dice.expovariate(self.rate)) < end:
             time.sleep(max(0.0, due - time.monotonic()))
             yield self._dice.choice(ASKED)
 
@@ -127,6 +127,7 @@ def slow_each(
             _complain(record, f"jobs stayed slow with {node.name}: p95 {figures}")
 
     verdicts = logged("is far slower")
+    traffic.rate /= 4 if harm is starved else 1  # or they would take many minutes to catch up
     with ExitStack() as stack:
         everyone = [node.pids() for node in cluster.coordinators]
         for pids in [list(itertools.chain(*everyone))] if harm is starved else everyone:

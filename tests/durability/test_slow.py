@@ -12,7 +12,7 @@ from faults.inject import slowed
 from foresum.client import slow
 from foresum.coordinator.jobs.detector import BEAT_SECONDS, RECOVERY_SECONDS, Beat, Verdicts
 from foresum.ledger import EtcdLedger
-from foresum.ledger.pace import CALL_SLACK, laggards
+from foresum.ledger.pace import CALL_SLACK, laggards, slow_to_answer
 from tests.ledger.rig import insist
 from tests.waiting import eventually
 
@@ -30,6 +30,13 @@ from tests.waiting import eventually
 )
 def test_only_a_minority_that_is_far_behind_is_named(milliseconds, found):
     assert laggards({n: each / 1000 for n, each in milliseconds.items()}, CALL_SLACK) == set(found)
+
+
+def test_none_is_named_while_all_are_strained_or_for_a_short_stall():
+    calm, far, strained, stalled = ([seconds] * 9 for seconds in (0.002, 0.06, 0.06, 0.9))
+    assert slow_to_answer({"a": far + far, "b": far + stalled}) == {"b"}
+    assert not slow_to_answer({"a": calm + strained, "b": calm + stalled})
+    assert not slow_to_answer({"a": calm, "b": calm + stalled[:4]})
 
 
 def hear(verdicts, seconds, **named):

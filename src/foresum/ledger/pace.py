@@ -25,6 +25,8 @@ SAMPLES = 9
 SLOWER = 4
 CALL_SLACK, SYNC_SLACK = 0.005, 0.02
 """In seconds. A coordinator is slow if it takes `SLOWER` times as long, and so much more."""
+HISTORY, STRAIN_SECONDS = 1500, 0.025
+"""A coordinator is strained if it takes so much longer than the best of so many calls."""
 log = logging.getLogger(__name__)
 
 
@@ -37,11 +39,21 @@ def laggards(seconds: Mapping[str, float], slack: float) -> set[str]:
     return {n for n in seconds if len(seconds) > 1 and seconds[n] > SLOWER * usual(n) + slack}
 
 
+def slow_to_answer(calls: Mapping[str, Collection[float]]) -> set[str]:
+    """The laggards, by the seconds that calls to each have taken, oldest first.
+
+    There are none while all are strained, as overloaded machines differ widely by chance.
+    """
+    now = {n: median(list(each)[-SAMPLES:]) for n, each in calls.items() if len(each) >= SAMPLES}
+    is_any_calm = any(now[name] < min(calls[name]) + STRAIN_SECONDS for name in now)
+    return laggards(now, CALL_SLACK) if is_any_calm else set()
+
+
 class Pace:
     def __init__(self, own: EtcdLedger, others: Mapping[str, EtcdLedger], scratch: Path) -> None:
         """`scratch` is a file to write, on the disk that has the member's log."""
         self._own, self._others, self._scratch = own, dict(others), scratch
-        self._calls = {name: deque[float](maxlen=SAMPLES) for name in others}
+        self._calls = {name: deque[float](maxlen=HISTORY) for name in others}
         self._syncs = deque[float](maxlen=SAMPLES)
         self._leaders: set[str] = set()
         """The others that led etcd when they last answered."""
@@ -53,8 +65,7 @@ class Pace:
 
     def slow(self, sync_seconds: Mapping[str, float]) -> set[str]:
         """The coordinators that seem slow from here, given what each says of its disk."""
-        calls = {name: median(each) for name, each in self._calls.items() if len(each) == SAMPLES}
-        return laggards(calls, CALL_SLACK) | laggards(sync_seconds, SYNC_SLACK)
+        return slow_to_answer(self._calls) | laggards(sync_seconds, SYNC_SLACK)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as probes:

@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 from inotify_simple import INotify, flags
 from msgspec import Struct
+from msgspec.structs import replace
 
 from foresum.tables import commits, listing, mounts, s3, storage
 from foresum.tables.confirming import Changes, Listings, Stirs, apply
@@ -152,6 +153,8 @@ class Watch:
         self._descriptors: set[int] = set()
         self._heard: deque[tuple[str | None, int]] = deque()
         """Paths to look at again, each with its event. None calls for a whole listing."""
+        self._open: set[str] = set()
+        """The files that are being written. Only their owner could ask the kernel that."""
         self._has_new_folder = False
         self._footing: object = None
         self._deleted: set[str] = set()
@@ -183,7 +186,10 @@ class Watch:
         is_due = began - before.listed >= WHOLE_SECONDS * (1 if order.within else 2)
         if walk and not (is_thorough or is_due or None in heard or self._has_shifted(walk)):
             paths = walk.linked.union(filter(None, heard))
-            sound, doubt = self._listings.add(paths, walk.again(paths), stirs), ""
+            sound, doubt = (
+                self._listings.add(paths, self._marked(walk.again(paths).values()), stirs),
+                "",
+            )
             self._walk, self._latest_times = walk, before._replace(updated=began)
         else:
             deleted = self._deleted.copy()
@@ -192,7 +198,7 @@ class Watch:
             self._watch_log()
             if self._listings.may_lack and self._walking and not (self._walk or declared):
                 stirs = stirs._replace(has_changed_folder=self._walking.has_changed_folder())
-            found = {file.path: file for file in files}
+            found = self._marked(files)
             sound = self._listings.add(found.keys() | self._listings.latest.keys(), found, stirs)
             self._latest_times = _Times(began, began, began if is_thorough else before.thorough)
             self._took = time.monotonic() - began
@@ -228,6 +234,12 @@ class Watch:
         walk = self._walking
         if walk and mask & flags.DELETE_SELF:
             self._deleted.add(folder)
+        if walk and mask & flags.MODIFY:
+            self._open.add(listing.join(folder, name))
+        elif mask & (flags.CLOSE_WRITE | ARRIVALS | DEPARTURES):
+            self._open.discard(listing.join(folder, name))
+        elif mask & (flags.Q_OVERFLOW | flags.MOVE_SELF):
+            self._open.clear()
         if walk is None or not name:  # a log or the folder itself has changed, or events were lost
             self._heard.append((None, ARRIVALS | DEPARTURES if mask & flags.Q_OVERFLOW else 0))
             self._stir(walk is not None and not mask & flags.ATTRIB)
@@ -243,6 +255,9 @@ class Watch:
     def close(self) -> None:
         if self._notifier:
             self._notifier.remove(self, self._descriptors)
+
+    def _marked(self, files: Iterable[Listed]) -> dict[str, Listed]:
+        return {f.path: replace(f, is_open=True) if f.path in self._open else f for f in files}
 
     def _watch_log(self) -> None:
         if self._declared and self._notifier:
@@ -320,4 +335,4 @@ def _hash(file: Listed | None) -> int:
     if file is None:
         return 0
     text = f"{file.size} {file.stamp} {file.path}{file.logged or ''}{file.inode or ''}".encode()
-    return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest())
+    return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest()) + file.is_open

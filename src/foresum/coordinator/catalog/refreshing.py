@@ -110,7 +110,8 @@ class Refresher:
         found = await surveying.resurvey(self._workers, *facts, is_hasty=True, busy=busy)
         if found.is_settling and found.is_partial and may_wait and not entry.refresh_problem:
             raise Unsettled(f"its files are changing: {found.problem}")
-        if found.is_settling and not (found.is_partial or entry.refresh_problem):
+        is_stale = entry.refresh_problem and not _has_taken_all(places, found)
+        if found.is_settling and not (found.is_partial or is_stale):
             found = found._replace(left_out=[], unsure=[])
         is_news = (found.places, found.problem) != (places, entry.refresh_problem)
         if _is_same(before, found.table) and not is_news:
@@ -269,6 +270,14 @@ class Refresher:
 
     async def _load_places(self, blob: str) -> Places:
         return await self._entries.load(blob, Places)
+
+
+def _has_taken_all(before: Places, found: Surveyed) -> bool:
+    """Whether some files were left out before, and the table now has them all."""
+    old, new = (
+        {p for paths in each.pending.values() for p in paths} for each in (before, found.places)
+    )
+    return bool(old) and all(path in found.table.by_path and path not in new for path in old)
 
 
 def _is_overtaken(found: Surveyed) -> bool:

@@ -127,7 +127,9 @@ class Follower:
         is_noted = entry.refresh_problem not in (None, self.entry.refresh_problem)
         if is_noted and entry.survey == self.entry.survey:  # a refresh has failed
             self.stir(self._looker.holders(entry.source), is_loss=True)
-        if entry.surveys > self.entry.surveys and (self.doubts or self.unchecked or self.absent):
+        is_mended = self.entry.refresh_problem and not entry.refresh_problem
+        had_doubts = self.doubts or self.unchecked or self.absent or is_mended
+        if entry.surveys > self.entry.surveys and had_doubts:
             self.stir(list(self.doubts))
             self.doubts, self.unchecked, self.relearnt = {}, "", time.monotonic()
         if entry.surveys > self.entry.surveys:

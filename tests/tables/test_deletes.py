@@ -9,11 +9,14 @@ import pyarrow as pa
 import pytest
 
 import foresum
+from foresum import native
 from foresum.model.errors import TableError
+from foresum.scan import decode
 from foresum.tables.lakes import deletes, delta
 from tests.tables.deleting import LAKES
-from tests.tables.rig import add, ask, summary
+from tests.tables.rig import SOURCE, add, ask, summary
 from tests.tables.test_lakes import by_x, read, rows
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|new version)")
 QUERIES = [
@@ -49,6 +52,15 @@ def test_a_delete_makes_new_chunks_of_just_its_own_files(engine, make):
     assert (summary(table, "nulls", "x"), summary(table, "nulls", "y")) == ([0] * 3, [None, 0, 0])
     later = ask(engine, table, "SELECT x, _block FROM t", blocks=lambda _, n: range(1, n))
     assert later == [(4, 2)]
+
+
+def test_the_decoder_reads_a_renamed_column(engine, make):
+    lake = make(rows(1, 2, y=[3, 4]))
+    lake.rename({"x": "y", "y": "x"})
+    table = add(engine, lake.source)
+    eventually(native.is_ready)
+    with decode.open_chunk(SOURCE, table.layout, table.chunks[0], ["x"], decode.Texts()) as file:
+        assert file.read("x", [0]).by_row()[1:].tolist() == [3, 4]
 
 
 def test_a_deleted_value_fails_no_query(engine, make):

@@ -1,5 +1,6 @@
 """Folders as other systems write them, and new files that would change what a column means."""
 
+import gzip
 import json
 
 import pyarrow as pa
@@ -87,6 +88,16 @@ def test_a_writers_side_files_count_only_if_they_are_named(engine, tmp_path, sou
         path.write_text(json.dumps({"v": value}))
     for glob, total in ("", 1), ("/**/*.json", 1), (f"/{other.partition('/')[0]}", 10):
         assert ask(engine, add(engine, source + glob), SUM) == [(total,)]
+
+
+def test_gzip_is_read_under_a_name_that_does_not_say_so(engine, tmp_path):
+    (tmp_path / "logs-1-2024-03-01-7c1e").write_bytes(gzip.compress(b'{"v": 1}{"v": 2}'))
+    assert ask(engine, add(engine, tmp_path, format="jsonl"), SUM) == [(3,)]
+
+
+def test_a_warning_blames_the_number_whose_point_is_in_doubt(engine, tmp_path):
+    table = table_of(engine, tmp_path, "v;spend\n3;80,25\n1.200;3.400,75\n7;12,50\n")
+    assert "'1.200'" in dict(table.layout.notes)["v"]
 
 
 def partitioned(engine, folder, *values, previous=None):

@@ -4,6 +4,7 @@ Scans skip row groups by them, so one may be false though the file's whole range
 """
 
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -13,46 +14,58 @@ from foresum.scan.pieces import Entries, Piece
 from foresum.scan.source import ChunkSource
 from foresum.tables import parquet, proving
 
-Claims = dict[str, list[parquet.Stored]]
-"""By column, for each row group that has rows."""
+
+class Claims(NamedTuple):
+    """Statistics are made only as they are needed. All those of a long footer take gigabytes."""
+
+    groups: list[pq.RowGroupMetaData]
+    """Those that have rows."""
+    leaves: dict[str, int]
+    """Where each column is stored."""
+
+    def of(self, name: str, group: int) -> pq.Statistics | None:
+        return self.groups[group].column(self.leaves[name]).statistics
 
 
 def claims_of(source: ChunkSource, layout: Layout, chunk: Chunk) -> Claims:
     """Those that are believed, and that its inspection did not prove."""
     if layout.format != "parquet" or proving.is_proved(chunk.path, chunk.size):
-        return {}
+        return Claims([], {})
     with source.local(layout, chunk, [column.name for column in layout.columns], False) as path:
         footer = parquet.read_footer(Path(path))
-    stored, columns = parquet.stored_columns(footer), layout.shapes[chunk.shape].columns
-    return {
-        column.name: stored[leaf]
-        for leaf, column in proving.flat_columns(footer, columns).items()
-        if column in layout.columns
+    groups = [footer.row_group(number) for number in range(footer.num_row_groups)]
+    columns = layout.shapes[chunk.shape].columns
+    names = dict(zip(layout.shapes[chunk.shape].written or columns, columns, strict=True))
+    leaves = {
+        column.name: leaf
+        for leaf, written in proving.flat_columns(footer, list(names)).items()
+        if (column := names[written]) in layout.columns
         and layout.is_plain(chunk.shape, [column.name], proving.AS_STORED)
     }
+    return Claims([group for group in groups if group.num_rows and leaves], leaves)
 
 
 class Witness:
     def __init__(self, claims: Claims) -> None:
-        self.columns, self._claims, self._is_exceeded = list(claims), claims, False
-        self._starts = np.cumsum([0, *(group.rows for group in next(iter(claims.values()), ()))])
-        self._nulls = {name: np.zeros(len(groups), np.int64) for name, groups in claims.items()}
+        self.columns, self._claims, self._is_exceeded = list(claims.leaves), claims, False
+        self._starts = np.cumsum([0, *(group.num_rows for group in claims.groups)])
+        self._nulls = {name: np.zeros(len(claims.groups), np.int64) for name in claims.leaves}
 
     @property
     def has_disproved(self) -> bool:
         """Once it has had every row."""
         return self._is_exceeded or any(
-            group.statistics and proving.miscounts(group.statistics, nulls)
-            for name, groups in self._claims.items()
-            for group, nulls in zip(groups, self._nulls[name].tolist(), strict=True)
+            (stated := self._claims.of(name, number)) and proving.miscounts(stated, nulls)
+            for name, counts in self._nulls.items()
+            for number, nulls in enumerate(counts.tolist())
         )
 
     def add(self, piece: Piece) -> None:
         edges = np.clip(self._starts - piece.start, 0, piece.count)
         for number in np.flatnonzero(np.diff(edges)).tolist():
             rows = slice(int(edges[number]), int(edges[number + 1]))
-            for name, groups in self._claims.items():
-                if stated := groups[number].statistics:
+            for name in self.columns:
+                if stated := self._claims.of(name, number):
                     self._nulls[name][number] += self._check(piece.entries(name), rows, stated)
 
     def _check(self, entries: Entries, rows: slice, stated: pq.Statistics) -> int:

@@ -97,6 +97,12 @@ def read_head(path: Path, compression: str, stated: ReaderOptions, is_tsv: bool 
     return Head(dialect, _tidy(names), *quoted, rows[0])
 
 
+def compression_of(path: Path) -> str:
+    """By its first bytes. Firehose passes on compressed records under names that do not say so."""
+    with path.open("rb") as file:
+        return {b"\x1f\x8b\x08": "gzip", b"\x28\xb5\x2f": "zstd"}.get(file.read(3), "none")
+
+
 def verify_archive(path: Path, compression: str) -> None:
     """Raises `ValueError` if it is cut short or fails its checksum. DuckDB may notice neither."""
     with open_bytes(path, compression) as stream:

@@ -37,7 +37,7 @@ from foresum.tables import (
     storage,
     unfinished,
 )
-from foresum.tables.dialect import verify_archive
+from foresum.tables.dialect import compression_of, verify_archive
 from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.deletes import positions
@@ -125,6 +125,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                 if form == "parquet":
                     shape, row = _read_footer(engine, local, described, old_fields, order, path)
                 else:
+                    compression = compression_of(local) if compression == "none" else compression
                     verify_archive(local, compression)
                     facts = engine, local, compression, order.reader, stated
                     is_tsv = ".tsv" in Path(path.lower()).suffixes

@@ -76,7 +76,7 @@ class TextFile:
             if one is TEXT and re.match("[ -9]", summary[f"min{i}"].as_py() or ""):
                 summary[f"odd{i}"] = self.find(
                     i, f"NOT {spelling.is_spelt(fields[i], DECIMAL_POINT)}"
-                )
+                ) or self.find(i, f"contains({fields[i]}, '.')")
         columns = tuple(Column(name, one.type) for name, one in zip(names, kept, strict=True))
         summary["worded"] = [n for i, n in enumerate(names) if summary.pop(f"words{i}", 0)]
         facts = {n: v for n, v in summary.items() if not re.match("fits|rounded|point|sure", n)}

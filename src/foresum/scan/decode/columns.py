@@ -39,6 +39,8 @@ class Stored(NamedTuple):
     """Of its values, in that unit, if it could be storing others."""
     is_believed: bool
     """Whether its statistics are."""
+    name: str
+    """As the file has it."""
 
 
 def find_columns(footer: pq.FileMetaData, shape: Shape, kinds: dict[str, str]) -> dict[str, Stored]:
@@ -77,7 +79,9 @@ def _describe(number: int, leaf: pq.ColumnSchema, kind: str, quirks: set[Quirk])
         day = 1 if kind == "DATE" else 86_400 * 10**9 // _UNITS.get(kind, 1000)
         limits = STANDARD_TIME_DAY * day, 2**63 - 1
     is_believed = "statistics" not in quirks
-    return Stored(number, kind, physical, width, form, bool(levels), factor, limits, is_believed)
+    return Stored(
+        number, kind, physical, width, form, bool(levels), factor, limits, is_believed, leaf.name
+    )
 
 
 def _is_allowed(kind: str, physical: str, logical: dict[str, Any]) -> bool:

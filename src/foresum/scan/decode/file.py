@@ -154,9 +154,8 @@ class ParquetChunk:
         if column.kind == "VARCHAR" and sum(sizes) > self._texts.most_new:
             require(sum(part.total_compressed_size for part in parts) < TEXT_BYTES * sum(sizes))
         with _left_to_duckdb():
-            require(
-                all((p.physical_type, p.path_in_schema) == (column.physical, name) for p in parts)
-            )
+            own = column.physical, column.name
+            require(all((p.physical_type, p.path_in_schema) == own for p in parts))
             data, table = inflate(self._file, parts, sizes, column.is_optional)
         if table[headers.HAS_CHECKSUM :: headers.FIELDS].any():
             self._verify(name)

@@ -98,7 +98,7 @@ def test_a_commit_whose_deletes_cannot_be_read_is_not_taken(engine, make, is_mis
 
 
 def test_delta_names_its_vectors_in_z85():
-    """The first is the example in Delta Lake's protocol."""
+    """The first and the last are the examples in Delta Lake's protocol."""
     vector = {"storageType": "u", "pathOrInlineDv": "ab^-aqEH.-t@S}K{vb[*k^", "offset": 4}
     vector |= {"sizeInBytes": 36, "cardinality": 2}
     name = "deletion_vector_d2c639aa-8816-431a-aaf6-d3fe2512ff61.bin"
@@ -108,6 +108,9 @@ def test_delta_names_its_vectors_in_z85():
         "pathOrInlineDv": "^Bg9^0rr910000000000iXQKl0rr91000315c8Xg0@@Ma",
     }
     assert list(deletes.positions((delta._deletes(vector, "/t"),))) == [3, 7]
+    vector |= {"pathOrInlineDv": "wi5b=000010000siXQKl0rr91000f55c8Xg0@@D72lkbi5=-{L"}
+    vector |= {"sizeInBytes": 40, "cardinality": 6}
+    assert list(deletes.positions((delta._deletes(vector, "/t"),))) == [3, 4, 7, 11, 18, 29]
 
 
 def test_answers_follow_random_deletes_updates_and_renames(shared_cluster, make, request):

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, Field, write_deltalake
 from pyiceberg import manifest, types
@@ -331,6 +332,19 @@ def test_iceberg_takes_from_its_log_a_partition_that_a_file_lacks(engine, catalo
     own.add_files([str(path := write(tmp_path / "a.parquet", rows(1, day=[NOON.date()])))])
     write(path, rows(1))
     assert read(engine, add(engine, hinted(own))) == [{"x": 1, "day": NOON.date()}]
+
+
+def test_iceberg_refuses_a_file_that_lacks_a_nested_partition_field(engine, catalog):
+    given = rows(1, geo=[{"country": "AT", "city": "Graz"}])
+    own = catalog.create_table("n.t", given.schema)
+    own.update_spec().add_identity("geo.country").commit()
+    own.append(given)
+    table = add(engine, hinted(own))
+    assert read(engine, table) == given.to_pylist()
+    path = table.chunks[0].path
+    pq.write_table(pq.ParquetFile(path).read(["x", "geo.city"]), path)
+    with pytest.raises(TableError, match=r"lacks the field geo\.country"):
+        add(engine, hinted(own))
 
 
 def test_a_folder_is_read_only_at_a_metadata_file_that_is_known_to_be_committed(engine, catalog):

@@ -18,7 +18,7 @@ from foresum.model.entry import Entry, Places
 from foresum.model.errors import ChunkError, TableError
 from foresum.tables import SHARED, inspection, storage, unfinished
 from foresum.tables.listing import list_files
-from foresum.tables.watching import Seen
+from foresum.tables.watching import Look, Notifier, Seen, Watch
 from tests.tables.rig import add, ask, flip
 from tests.waiting import eventually
 
@@ -133,6 +133,47 @@ def test_a_table_says_that_it_waits_and_then_takes_the_file_by_itself(shared_clu
             eventually(lambda name=name: "export.jsonl" not in repr(db.table(name).info))
             assert db.submit(f"SELECT sum(i) FROM {name}").result(50)[0][0].as_py() == 110
             db.table(name).drop()
+
+
+def test_a_writer_that_always_has_a_file_open_does_not_keep_a_table_stale(shared_cluster, log):
+    with foresum.connect(shared_cluster.url) as db, log.with_stem("1").open("wb", 0) as first:
+        first.write(lines(3))
+        assert db.add_table("rolling", log.parent, samples=False).info.stale
+        with log.with_stem("2").open("wb", buffering=0) as second:
+            first.close()
+            eventually(lambda: second.write(b" ") and db.table("rolling").info.rows == 4)
+            eventually(lambda: second.write(b" ") and not db.table("rolling").info.stale)
+        db.table("rolling").drop()
+
+
+async def test_an_open_file_holds_up_no_deletion_unless_it_was_a_chunk(engine, log, take):
+    table = add(engine, log.parent)
+    with log.with_stem("export").open("wb"), log.open("ab"):
+        log.rename(log.with_stem("renamed"))
+        with pytest.raises(Unsettled):
+            await take(table)
+        log.with_stem("renamed").unlink()
+        found = await take(table)
+    assert (ask(engine, found.table, SUM), found.problem) == ([(1, 100)], None)
+
+
+def test_a_watch_tells_that_another_users_file_is_open(engine, log, monkeypatch):
+    def problems():
+        notifier.drain()
+        for _ in range(3):
+            watch.update(order, time.monotonic())
+        listed = {file.path: file for file in watch.seen(order, 0).files}
+        asked = inspection.Inspect(list(listed), listed=listed, is_patient=False)
+        return list(inspection.inspect(engine, asked, Path()).problems)
+
+    monkeypatch.setattr(unfinished, "_has_writer", lambda *_: None)
+    notifier, order = Notifier(), Look(str(log.parent))
+    watch = Watch(order.source, Path(), notifier, lambda _: None)
+    assert problems() == []
+    with log.with_stem("export").open("wb", buffering=0) as export:
+        export.write(lines(3))
+        assert problems() == [export.name]
+    assert problems() == []
 
 
 async def test_a_file_that_is_opened_again_for_long_is_left_out(engine, log, take):

@@ -51,7 +51,7 @@ from foresum.tables.listing import Listed, kind_of, list_files, settle
 from foresum.tables.misreading import was_misread
 from foresum.tables.schema import stated_types, unify
 from foresum.tables.storage import is_conclusive
-from foresum.tables.unfinished import UNFINISHED
+from foresum.tables.unfinished import OPEN, UNFINISHED
 
 SHARED = ""
 
@@ -112,9 +112,10 @@ class Survey:
         self.left_out: list[str] = []
         """Once the table is made: why some paths are left as they were."""
         self.uncounted: set[str] = set()
-        """And those paths, but for new ones that hold no rows yet."""
+        """And those paths, but for new ones that cannot have the rows of a chunk that has gone."""
         self._rowless: set[str] = set()
-        self._written: set[str] = set()
+        self._written: dict[str, int] = {}
+        """The inode of each file that is new or changed."""
         self._busy = set(busy)
         self.put_off: set[str] = set()
         """Paths whose hashes will come too late. Their new copies are left out for now."""
@@ -138,7 +139,7 @@ class Survey:
                 if old and is_untouched:
                     self._copies[file.path][holder] = old
                 else:
-                    self._written.add(file.path)
+                    self._written[file.path] = file.inode
                 is_known = old and is_untouched and old.shape not in self._outdated
                 if not is_known and file.path not in strays:
                     self.wanted[holder].append(file)
@@ -161,6 +162,9 @@ class Survey:
     def receive(self, holder: str, findings: Findings) -> None:
         self._rowless.update(path for path in findings.rowless if path not in self._old)
         for path, problem in findings.problems.items():
+            inodes = (inode for chunk in self._old.values() for inode in chunk.inodes or [0])
+            if OPEN in problem and path not in self._old and self._written[path] not in inodes:
+                self._rowless.add(path)
             self._problems[path] = f"{problem} (on {holder})" if holder else problem
         for group in findings.groups:
             shape = self._shapes.setdefault(

@@ -215,7 +215,7 @@ def _held_still(
 @contextmanager
 def _held_finished(listed: Listed, folder: Path, order: Inspect) -> Iterator[Held]:
     """Raises unless this text file is closed, has lain still, and is as it was listed."""
-    seconds = unfinished.require_closed(folder / listed.path)
+    seconds = unfinished.require_closed(folder / listed.path, listed.is_open)
     if order.is_patient and seconds and listed.is_like(_describe(listed.path, folder)):
         time.sleep(seconds)
     with _held_still(listed.path, folder) as held:

@@ -59,6 +59,8 @@ class Listed(Struct, frozen=True, array_like=True, omit_defaults=True):
     logged: Logged | None = None
     inode: int = 0
     """0 if it is unknown."""
+    is_open: bool = False
+    """Whether a watch has heard a write to it, and no close since."""
 
     def is_like(self, other: "Listed") -> bool:
         """Whether nothing shows them to be different files, or different versions of one."""

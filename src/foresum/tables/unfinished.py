@@ -20,8 +20,11 @@ from foresum.tables.listing import kind_of
 
 CLOSED_SECONDS, UNKNOWN_SECONDS = 1.5, 5.0
 """How long it must lie still if no program has it open, and if that cannot be known."""
+HEARD_SECONDS = 600.0
+"""For so long a file is taken to be open on a watch's word. A truncation by path has no close."""
 BLOCK_BYTES = 4096
 UNFINISHED = "it is still being written"
+OPEN = f"{UNFINISHED}, and counts once its writer has closed it"
 
 
 def ending_of(path: Path) -> Ending:
@@ -33,14 +36,14 @@ def ending_of(path: Path) -> Ending:
     return "open" if size % BLOCK_BYTES else "block"
 
 
-def require_closed(path: Path) -> float:
+def require_closed(path: Path, was_heard_open: bool = False) -> float:
     """Raises `ValueError` if the file is open for writing. Gives how long it must yet lie still."""
     with path.open("rb", buffering=0) as file:
         is_open, status = _has_writer(path, file.fileno()), os.fstat(file.fileno())
-    if is_open:
-        raise ValueError(f"{UNFINISHED}, and counts once its writer has closed it")
-    still = UNKNOWN_SECONDS if is_open is None else CLOSED_SECONDS
     age = time.time() - min(status.st_mtime, status.st_ctime)  # a rename is no write
+    if is_open or (is_open is None and was_heard_open and age < HEARD_SECONDS):
+        raise ValueError(OPEN)
+    still = UNKNOWN_SECONDS if is_open is None else CLOSED_SECONDS
     return max(still - max(age, 0.0), 0.0) if age > -still else 0.0
 
 

@@ -21,6 +21,8 @@ from foresum.tables.lakes.commit import contents
 
 MAGIC = struct.pack("<i", 1681511377)
 """Delta Lake and Iceberg both begin a vector so, before a 64-bit Roaring bitmap."""
+NATIVE = {struct.pack(f"{order}I", 1681511376): order for order in "<>"}
+"""Delta Lake's older vectors begin with one of these, which gives their byte order."""
 KEPT_BYTES = 32 << 20
 MOST_ROWS = 2**31 - 2
 
@@ -77,7 +79,14 @@ def _vector(vector: Deletes) -> BitMap:
         data = framed[4:-4]
         if framed != struct.pack(">I", len(data)) + data + struct.pack(">I", zlib.crc32(data)):
             raise damaged
-    if not data.startswith(MAGIC) or len(rows := BitMap64.deserialize(data[4:])) != vector.count:
+    rows: BitMap | BitMap64
+    if data.startswith(MAGIC):
+        rows = BitMap64.deserialize(data[4:])
+    elif (order := NATIVE.get(data[:4])) and data[4:8] == struct.pack(f"{order}I", 1):
+        rows = BitMap.deserialize(data[12:])  # after the number of bitmaps, and the first's length
+    else:
+        raise damaged
+    if len(rows) != vector.count:
         raise damaged
     return _checked(np.array(rows.to_array(), np.uint64), name)
 

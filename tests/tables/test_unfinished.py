@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 import foresum
 from foresum.coordinator.catalog import losses, surveying
+from foresum.coordinator.catalog.follower import Follower
 from foresum.coordinator.catalog.looking import Looks
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.model.entry import Entry, Places
@@ -133,6 +134,15 @@ def test_a_table_says_that_it_waits_and_then_takes_the_file_by_itself(shared_clu
             eventually(lambda name=name: "export.jsonl" not in repr(db.table(name).info))
             assert db.submit(f"SELECT sum(i) FROM {name}").result(50)[0][0].as_py() == 110
             db.table(name).drop()
+
+
+async def test_a_refresh_that_ends_a_wait_has_the_next_job_look_again():
+    """Or else the job would be stale for the time that the follower had waited."""
+    waiting = Entry(name="t", source="/t", refresh_problem="a.csv is still being written")
+    follower = Follower(waiting, True, Mock(), Mock(), Mock())
+    follower.tried = time.monotonic()
+    follower.learn(replace(waiting, surveys=1, refresh_problem=None))
+    assert follower.relearnt > follower.tried
 
 
 def test_a_writer_that_always_has_a_file_open_does_not_keep_a_table_stale(shared_cluster, log):

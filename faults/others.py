@@ -1,4 +1,4 @@
-"""Clients that list rows and join to a lookup, through Python and through the Postgres protocol.
+"""Clients that ask for rows, joins and windows, through Python and through the Postgres protocol.
 
 Only exact answers are asked for, and each is compared with DuckDB's as it comes.
 """
@@ -30,19 +30,38 @@ QUERIES = {
     "a lookup join": "SELECT inches, count(*), sum(price_micros) FROM {} "
     "JOIN screens USING (device) GROUP BY 1 ORDER BY 1",
 }
+JOINS = {
+    "a large join": "SELECT a.device, count(b.ts), sum(a.price_micros - b.price_micros) "
+    "FROM {0} a FULL JOIN {0} b ON a.auction_id = b.auction_id + 1 AND b.won GROUP BY 1 ORDER BY 1",
+    "a rare side's join": "SELECT c.region, count(*), sum(epoch_us(c.ts) - epoch_us(e.ts)) "
+    "FROM {0} c ASOF JOIN {0} e ON c.user_id = e.user_id AND c.ts > e.ts WHERE c.clicked "
+    "GROUP BY 1 ORDER BY 1",
+    "sessions": "SELECT user_id, count_if(gap > INTERVAL 30 MINUTE) FROM (SELECT user_id, "
+    "ts - lag(ts) OVER (PARTITION BY user_id ORDER BY ts) AS gap FROM {0}) GROUP BY 1 ORDER BY 1",
+}
+"""These run as graphs of fragments."""
 PASSING = ("08", "53000", "54000", "57P")
 """How the SQLSTATEs begin that a client must expect while faults are on."""
 
 
+def chosen_queries(others: bool, joins: bool) -> dict[str, str]:
+    return (QUERIES if others else {}) | (JOINS if joins else {})
+
+
 @contextmanager
 def other_clients(
-    access: Access, record: Record, data: Path, tables: list[str], seed: int
+    access: Access,
+    record: Record,
+    data: Path,
+    tables: list[str],
+    seed: int,
+    queries: dict[str, str] = QUERIES,
 ) -> Iterator[None]:
     """The faults belong inside the block."""
     duck = duckdb.connect(config={"threads": 2})
     duck.register("screens", SCREENS)
     files = f"read_parquet('{data}/*.parquet')"
-    truths = {name: duck.sql(sql.format(files)).fetchall() for name, sql in QUERIES.items()}
+    truths = {name: duck.sql(sql.format(files)).fetchall() for name, sql in queries.items()}
     with access.connect() as db:
         db.upload("screens", SCREENS, private=False)
 
@@ -52,8 +71,8 @@ def other_clients(
         dice, has_answer = random.Random(f"{seed} {client}"), False
         while not (over.is_set() and has_answer):
             time.sleep(dice.uniform(0, 1))
-            name = dice.choice(list(QUERIES))
-            if (rows := ask(access, QUERIES[name].format(dice.choice(tables)))) is not None:
+            name = dice.choice(list(queries))
+            if (rows := ask(access, queries[name].format(dice.choice(tables)))) is not None:
                 has_answer = True
                 record.add(Asked(client, name, "right" if rows == truths[name] else "wrong"))
 
@@ -67,7 +86,7 @@ def other_clients(
 
 def failed(jobs: Iterable[foresum.Job], tables: list[str]) -> Iterator[Asked]:
     """A client that had lost its connection never heard of its job's failure."""
-    names = {sql.format(table): name for name, sql in QUERIES.items() for table in tables}
+    names = {sql.format(table): name for name, sql in (QUERIES | JOINS).items() for table in tables}
     for job in jobs:
         if job.request.sql in names and job.progress.state == "failed":
             yield Asked(f"job {job.id}", names[job.request.sql], "failed", job.progress.message)

@@ -176,10 +176,10 @@ class Play:
             self.at(self._step_at, self._step)
 
     def _step(self) -> None:
-        self._step_at = inf
+        self._step_at, self._dispatcher.is_behind = inf, False
         with self._timed(wakes=False):
             due = self.execution.step(self.now)
-        if due <= self.now:
+        if due <= self.now or self._dispatcher.is_behind:
             self._wake()
 
     def _check(self) -> None:

@@ -132,6 +132,16 @@ def test_a_cancelled_job_leaves_nothing(running, gate):
         eventually(lambda: not left_behind(cluster))
 
 
+def test_a_purge_takes_the_exchanged_rows_of_a_running_job(running, gate):
+    cluster, db = running
+    with held_at(gate, "relay", db) as job:
+        assert left_behind(cluster)
+        db.purge("bots")
+        assert not left_behind(cluster)
+    with pytest.raises(foresum.NotFound):
+        job.result(PATIENCE)
+
+
 def test_an_answer_past_the_limit_is_refused(running):
     cluster, db = running
     with pytest.raises(foresum.Error, match="4 MB"):

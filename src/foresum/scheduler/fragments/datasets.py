@@ -1,8 +1,9 @@
 """The outputs of many tasks as one relation, with what has been measured of it."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain
 from operator import itemgetter
 
 import numpy as np
@@ -10,6 +11,7 @@ import numpy as np
 from foresum.model.exchange import AnyRoute, ByHash, HotKey, TaskOutput
 from foresum.model.table import Column
 from foresum.scheduler.fragments.lineage import Bundle, Output
+from foresum.scheduler.fragments.stepping import Planning, for_each
 
 Order = tuple[int, ...]
 """Sorts the splits of a fragment by their partitions."""
@@ -77,10 +79,24 @@ class Relation:
 
     def __init__(self, name: str, columns: tuple[Column, ...], datasets: Sequence[Dataset]) -> None:
         self.name, self.columns, self.datasets = name, columns, datasets
-        self.outputs = [each for dataset in datasets for each in dataset.outputs() if each.size()]
+        self.outputs: list[Output] = []
+        """Those that have any rows."""
         self.rows = sum(dataset.rows for dataset in datasets)
         self.size = sum(dataset.size for dataset in datasets)
         self._bundles: dict[tuple[int, int], Bundle] = {}
+
+    @classmethod
+    def of(
+        cls, name: str, columns: tuple[Column, ...], datasets: Sequence[Dataset]
+    ) -> Planning["Relation"]:
+        def take(output: Output) -> None:
+            if output.size():
+                relation.outputs.append(output)
+
+        relation = cls(name, columns, datasets)
+        for dataset in datasets:
+            yield from for_each(dataset.outputs(), take)
+        return relation
 
     def bundle(self, start: int = 0, stop: int | None = None) -> Bundle:
         """The outputs from `start` up to `stop`."""
@@ -89,9 +105,11 @@ class Relation:
             self._bundles[span] = Bundle(self.outputs[start:stop])
         return self._bundles[span]
 
-    def sort_by_holder(self) -> None:
+    def sort_by_holder(self) -> Planning[None]:
         """Makes each later bundle lie on few workers, so that its reader has few to call on."""
-        self.outputs.sort(key=lambda output: output.holders[0] if output.holders else "")
+        held = defaultdict[str, list[Output]](list)
+        yield from for_each(self.outputs, lambda o: held[min(o.holders, default="")].append(o))
+        self.outputs = list(chain.from_iterable(map(held.__getitem__, sorted(held))))
         self._bundles.clear()
 
     def size_of(self, first: int, end: int) -> int:

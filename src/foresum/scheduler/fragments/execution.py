@@ -7,7 +7,6 @@ The large side of a join waits until the other side has been measured. If that i
 broadcast, and the join runs inside the large side's own tasks, whose rows then never move.
 """
 
-from collections import deque
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from math import inf
@@ -34,7 +33,6 @@ from foresum.scheduler.fragments.forecast import Forecast, TableScan
 from foresum.scheduler.fragments.inheriting import Inheritance
 from foresum.scheduler.fragments.shuffling import (
     Consumer,
-    Planning,
     Relays,
     Shuffle,
     in_mb,
@@ -42,10 +40,9 @@ from foresum.scheduler.fragments.shuffling import (
     samples_for,
 )
 from foresum.scheduler.fragments.stage import Outputs, Program, Stage
+from foresum.scheduler.fragments.stepping import MOVE, WAIT, Planning, Stepper
 from foresum.scheduler.pool import Machine
 
-MOVES = 48
-"""The most that planning advances in one step. A move makes about one split."""
 INLINE_BYTES = 1 << 20
 """An answer that one task makes is sent in its outcome, up to this size."""
 FILTER_BITS, LEAST_FILTER_BITS, MOST_FILTER_BYTES = 16, 6, 16 << 20
@@ -96,8 +93,11 @@ class FragmentExecution:
         """The output of each fragment that has begun."""
         fused = self._forecast.large_sides.values()
         waiting = {each.fragments[0] for each in fused}
-        self._active = deque(self._run(f) for f in graph.fragments if f.id not in waiting)
-        self._asleep: list[Planning[None]] = [self._conclude()]
+        self._stepper = Stepper()
+        for fragment in graph.fragments:
+            if fragment.id not in waiting:
+                self._stepper.spawn(self._run(fragment))
+        self._stepper.spawn(self._conclude())
         self.skew: list[str] = []
         """In words, each key that could not be split."""
 
@@ -109,13 +109,14 @@ class FragmentExecution:
     def step(self, now: float) -> float:
         if self._inheritance and not self._inheritance.is_settled(now):
             return inf
-        self._plan()
-        if not (self._active or self._asleep):  # the answer has been given
+        has_moved = self._stepper.step()
+        if self._stepper.is_done:  # the answer has been given
             return inf
         self._dispatcher.need = self._outputs.cpu_left / max(1, len(self._dispatcher.machines))
+        self._outputs.effort = 0
         for stage in self._stages:
             stage.schedule(now)
-        return now if self._copies.step(now) or self._active else inf
+        return now if self._copies.step(now) or has_moved else inf
 
     def lose(self, machine: Machine, now: float) -> None:
         self._outputs.lineage.lose(machine.name)
@@ -131,20 +132,6 @@ class FragmentExecution:
         setbacks = [f"trying again: {stage.setback}" for stage in busy if stage.setback]
         state = f"fragment {number} of {count}: {done:,} of {wanted:,} tasks are done"
         return "; ".join([state, *self.skew[:3], *setbacks[:1]])
-
-    def _plan(self) -> None:
-        """Whatever one generator does may wake the others."""
-        self._active += self._asleep
-        self._asleep, moves, has_moved = [], 0, False
-        while self._active and moves < MOVES:
-            is_active = next(self._active[0], None)
-            if is_active is not False:
-                moves, has_moved = moves + 1, True
-            if not is_active:
-                planning = self._active.popleft()
-                self._asleep += [planning] * (is_active is False)
-        if has_moved and not self._active:
-            self._active, self._asleep = deque(self._asleep), []
 
     def _new_stage(self, program: Program) -> Stage:
         self._stages.append(Stage(self._dispatcher, self._outputs, program))
@@ -176,14 +163,14 @@ class FragmentExecution:
                 raise QueryError(refusal)
             if len(begun) == len(fragments) and all(dataset.is_measured for dataset in begun):
                 return begun
-            yield False
+            yield WAIT
 
     def _relation(
         self, fragment: Fragment, read: Input, most: float = inf, refusal: str = ""
     ) -> Planning[Relation]:
         datasets = yield from self._measured(read.fragments, most, refusal)
         columns = self._graph.fragments[read.fragments[0]].columns
-        return Relation(_name(fragment, read.relation), columns, datasets)
+        return (yield from Relation.of(_name(fragment, read.relation), columns, datasets))
 
     def _pipeline(self, fragment: Fragment) -> Planning[Pipeline]:
         """Waits until the fragment can run, or until it is known to run in its input's tasks."""
@@ -268,7 +255,7 @@ class FragmentExecution:
             splits = pipeline.scan.splits(program.scan.columns, target)
             for number, (chunks, size) in enumerate(splits):
                 stage.add_split(into, (number,), size, chunks=chunks)
-                yield True
+                yield MOVE
         elif pipeline.sides:
             consumer = Consumer(
                 stage,
@@ -277,7 +264,7 @@ class FragmentExecution:
                 pipeline.splittable,
                 pipeline.key,
                 self._relays(fragment),
-                self._spawn,
+                self._stepper.spawn,
                 self._name_skew,
             )
             yield from Shuffle(consumer, pipeline.sides).divide()
@@ -286,7 +273,6 @@ class FragmentExecution:
         into.is_closed = True
         if isinstance(into.route, ToAnswer) and len(stage.wanted) == 1:
             into.route = ToAnswer(INLINE_BYTES)
-        yield True
 
     def _route(self, fragment: Fragment, tasks: float) -> AnyRoute:
         output = fragment.output
@@ -313,10 +299,7 @@ class FragmentExecution:
         stage.add_split(into, (), rare.size, [rare.whole()])
         into.is_closed = True
         yield from measured(into)
-        return Relation("filter", (), [into]).whole(is_broadcast=True)
-
-    def _spawn(self, planning: Planning[None]) -> None:
-        self._active.append(planning)
+        return (yield from Relation.of("filter", (), [into])).whole(is_broadcast=True)
 
     def _name_skew(self, words: str) -> None:
         self.skew.append(words)

@@ -10,19 +10,15 @@ need more:
   partition, and its relays cut it at keys that its outputs have sampled.
 - **A hot key** cannot be cut by its hash. If the fragment allows, its large side is shared out by
   source, and each share reads the other sides' partition whole. If not, the key is named.
-
-Planning is done by generators, so that no step is long. Each yields True if it has more to do now,
-and False while it waits for tasks.
 """
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
 from math import ceil, isqrt, log2
-from typing import TypeAlias, TypeVar
 
 from msgspec.structs import replace
 
@@ -31,9 +27,7 @@ from foresum.model.exchange import ByHash, ByRange, HotKey, Together
 from foresum.model.tuning import ExchangeTuning
 from foresum.scheduler.fragments.datasets import MOST_SAMPLES, Dataset, Order, Read, Relation
 from foresum.scheduler.fragments.stage import Program, Stage
-
-T = TypeVar("T")
-Planning: TypeAlias = Generator[bool, None, T]
+from foresum.scheduler.fragments.stepping import MOVE, WAIT, Planning
 
 MOST_LEVELS = 3
 """Of relays, between a writer and a reader."""
@@ -41,7 +35,7 @@ MOST_LEVELS = 3
 
 def measured(*datasets: Dataset) -> Planning[None]:
     while not all(dataset.is_measured for dataset in datasets):
-        yield False
+        yield WAIT
 
 
 def partitions_for(tasks: float, tuning: ExchangeTuning) -> int:
@@ -82,10 +76,10 @@ class Relays:
                 bundle = relation.bundle(start, start + step)
                 size = sum(output.size() for output in bundle.outputs)
                 self.stage(relation).add_split(into, (start,), size, [Read(relation, bundle, size)])
-                yield True
+                yield MOVE
             into.is_closed = True
             yield from measured(into)
-            relation = Relation(relation.name, relation.columns, [into])
+            relation = yield from Relation.of(relation.name, relation.columns, [into])
         return relation
 
 
@@ -120,8 +114,7 @@ class Shuffle:
         may_relay = len(self._order) < MOST_LEVELS
         is_wide = may_relay and self._has_too_many_sources()
         for side in self._sides if is_wide else ():
-            side.sort_by_holder()
-            yield True
+            yield from side.sort_by_holder()
         limit = self._target * (isqrt(self._sources) if is_wide else 1)
         sizes = sum((dataset.sizes for dataset in self._datasets[1:]), self._datasets[0].sizes)
         most = 4 * self._target if len(sizes) == 1 else self._tuning.task_bytes
@@ -133,9 +126,9 @@ class Shuffle:
                 self._consumer.spawn(self._relay(first, end, size))
             else:
                 yield from self._add_splits(first, end, size, hot)
-            yield True
+            yield MOVE
         while self._open_bands:
-            yield False
+            yield WAIT
 
     def _has_too_many_sources(self) -> bool:
         """One call fetches all that a worker holds, so a small pool needs relays less soon."""
@@ -165,7 +158,7 @@ class Shuffle:
         for start, stop, own in runs_of(sizes, max(self._target, rest)):
             share = [Read(side, side.bundle(start, stop), own, first, end), *others]
             consumer.stage.add_split(consumer.into, (*order, start), own + rest, share, skew=skew)
-            yield True
+            yield MOVE
 
     def _judge(self, size: int, hot: HotKey | None) -> str:
         """Names the key for which a task must read `size` bytes, if that holds the job up."""
@@ -192,13 +185,13 @@ class Shuffle:
                 share = own * len(bundle.outputs) // len(side.outputs)
                 reads = [Read(side, bundle, share, first, end)]
                 self._consumer.relays.stage(side).add_split(into, (start,), share, reads)
-                yield True
+                yield MOVE
             into.is_closed = True
             relayed.append(into)
         yield from measured(*relayed)
-        sides = [
-            Relation(s.name, s.columns, [d]) for s, d in zip(self._sides, relayed, strict=True)
-        ]
+        sides = []
+        for side, into in zip(self._sides, relayed, strict=True):
+            sides.append((yield from Relation.of(side.name, side.columns, [into])))
         yield from Shuffle(self._consumer, sides, (*self._order, first)).divide()
         self._open_bands -= 1
 

@@ -31,6 +31,8 @@ TASK_CPU, BYTE_CPU = 0.01, 8e-9
 """The seconds that any task is expected to take, and those for each byte that it reads."""
 SERVED_BYTES, LEAST_FAN_OUT = 128 << 20, 4
 """Each holder of a broadcast is asked for about so many bytes at once, or for so many copies."""
+MOST_EFFORT, TASK_EFFORT = 512, 16
+"""A step sends tasks that name about so many sources in all. A task itself counts as so many."""
 LEAST_REDUCTION = 2
 """A partial aggregation is worth its time if it leaves one row of so many."""
 _PASSING = "-passing"
@@ -64,6 +66,8 @@ class Outputs:
     """By id, what the job's earlier owners had made, and its holders."""
     answers: dict[Output, Reduced] = field(default_factory=dict)
     chunks_read: int = 0
+    effort: int = 0
+    """What the current step has spent of `MOST_EFFORT`."""
     cpu_left: float = 0.0
     """The predicted seconds of the splits that have never been done."""
 
@@ -172,19 +176,28 @@ class Stage(TaskSet):
         return chunks[0].holders if (chunks := self._splits[split].chunks) else ()
 
     def runnable(self, splits: AbstractBitMap) -> Iterator[int]:
+        """Only a duplicate is never put off."""
+        is_first, outputs = splits <= self.waiting, self._outputs
+        room = self._room_for_broadcasts() if is_first else inf
+        for number in splits - self.blocked:
+            if room <= 0:
+                return
+            if is_first and outputs.effort >= MOST_EFFORT:
+                self.dispatcher.is_behind = True
+                return
+            if self._lineage.can_make(output := self._splits[number].output):
+                if number not in self.stranded:  # those must not keep the rest from their turn
+                    room -= 1
+                    outputs.effort += TASK_EFFORT + sum(len(b.outputs) for b in output.inputs)
+                yield number
+
+    def _room_for_broadcasts(self) -> float:
         """A broadcast spreads as a tree: each worker that ends a task then serves it too."""
-        can_make = self._lineage.can_make
-        ready = (n for n in splits - self.blocked if can_make(self._splits[n].output))
-        if not self._broadcasts:
-            return ready
-        served = min(
+        fan_outs = (
             len(output.holders) * max(LEAST_FAN_OUT, SERVED_BYTES // output.size())
             for output in self._broadcasts
         )
-        if served >= len(self._splits) or not splits <= self.waiting:  # a duplicate never waits
-            return ready
-        trusted = sum(attempt.is_trusted for attempt in self.attempts.values())
-        return islice(ready, max(0, served - trusted))
+        return min(fan_outs, default=inf) - len(self.attempts) + len(self._distrusted)
 
     def task(self, splits: list[int], machine: Machine) -> RunFragment:
         (number,), program, asked = splits, self.program, dict[Output, str]()

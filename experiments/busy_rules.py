@@ -20,8 +20,7 @@ from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
 from foresum.model.synopsis import Synopsis
 from foresum.model.tuning import PlannerTuning, Tuning, WorkerTuning
-from foresum.planner import pack_tasks
-from foresum.scheduler import placement
+from foresum.scheduler import placement, tasks
 from foresum.synopses.samples.holders import spread
 from foresum.worker import timeshare
 from foresum.worker.kinds.rollups import RollupKind
@@ -55,7 +54,7 @@ WITHOUT = {
     "nothing": lambda: ExitStack(),
     "swept in a crowd": lambda: ExitStack(),
     "shared slice first": lambda: patch.object(timeshare, "SEVERAL_USERS", inf),
-    "fewer reads": lambda: patch.object(pack_tasks, "assign", blind_to_users),
+    "fewer reads": lambda: patch.object(tasks, "assign", blind_to_users),
     "closing work first": lambda: patch.object(RollupKind, "is_closing", False),
     "floods behind": lambda: ExitStack(),
 }

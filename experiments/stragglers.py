@@ -5,12 +5,13 @@
 One job needs its top 40 of 512 chunks to be ready, on 40 workers of the standard classes.
 """
 
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 
 import numpy as np
 
 from foresum.model.job import Request
 from foresum.model.synopsis import Synopsis
+from foresum.planner.scans import Scans
 from foresum.planner.stragglers import Stragglers
 from foresum.synopses.samples.holders import spread
 from simulation.cluster import Cluster, layer_of, table_of
@@ -21,8 +22,16 @@ from simulation.scale import Setting
 from simulation.world import Violation, World
 
 SEEDS, START, TROUBLE = 40, 1.0, 8.0
+
+
+@contextmanager
+def patient():
+    with patched(Stragglers, check=lambda *_: None), patched(Scans, check=lambda *_: None):
+        yield
+
+
 DESIGNS = {
-    "wait for every task": lambda: patched(Stragglers, check=lambda *_: None),
+    "wait for every task": patient,
     "duplicate, add what arrives": PLANTS["a duplicate is counted"].planted,
     "ours": nullcontext,
 }

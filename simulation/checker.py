@@ -15,7 +15,7 @@ from foresum.model.control import Conclude, Publish
 from foresum.model.groups import GroupReport
 from foresum.model.job import Job, Progress
 from foresum.model.snapshot import Manifest
-from foresum.model.tasks import Failed, Gathered, Released, Report, Scanned
+from foresum.model.tasks import Failed, Gathered, Holding, Released, Report, Scanned
 from foresum.planner import Planner
 from foresum.planner.job import AggregateJob
 from foresum.planner.scans import Scans
@@ -78,6 +78,9 @@ class Checker:
                     self._world.note("a chunk was reported twice")
             elif job and isinstance(outcome, Gathered):
                 self._world.note(f"a gathered run {_fate(job.output, outcome)}")
+            elif isinstance(outcome, Holding) and outcome.held:
+                what = "a reduce" if outcome.reduces else "a run"
+                self._world.note(f"{what} was found or copied")
             elif isinstance(outcome, Failed) and outcome.chunk is not None:
                 chunk = self._load.table.by_id[outcome.chunk]
                 refusals = self._refusals.get(chunk.id, set())

@@ -58,6 +58,9 @@ PLANTS = {
         "self.stages[stage].is_done",
         "stage + 1 < len(self.stages) or self.stages[stage].is_done",
     ),
+    "a reduce that is taken over is also done anew": Plant(
+        Reduction, "_begin_stage", "if taken else", "if False else"
+    ),
     "brackets rest on some of the runs": Plant(Gathering, "sketches", "is_all and ", ""),
     "a lost worker keeps its attempts": Plant(TaskSet, "lose", "a.machine is machine", "False"),
     "a missing run is asked for again": Plant(Finishing, "_lose_runs", "r.id in ids", "False"),

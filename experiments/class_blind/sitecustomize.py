@@ -12,6 +12,7 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 from msgspec.structs import replace
 
 from foresum.planner.allotment import Allotment
+from foresum.planner.scans import Scans
 from foresum.planner.stragglers import Stragglers
 from foresum.scheduler.pool import Machine
 from foresum.worker import node
@@ -28,4 +29,4 @@ node.Hello = alike
 Machine.observe = lambda self, speed_ratio: None
 Allotment.sweepers = lambda self, now: self._scans.machines(now)
 if os.environ.get("FORESUM_BLIND") == "static":
-    Stragglers.check = lambda self, helpers, now: None
+    Scans.check = Stragglers.check = lambda *_: None

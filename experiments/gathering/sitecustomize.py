@@ -11,7 +11,8 @@ import random
 
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
-from foresum.worker import links, transfers
+from foresum.pieces import fetching
+from foresum.worker import links
 
 PULLS = 32
 dial_peer = links.Links._dial_peer
@@ -22,27 +23,13 @@ async def dial_slowly(self, address):
     return await dial_peer(self, address)
 
 
-def pull_from_each(self, _, machines, now):
+def pull_from_each(self, stocks, *_):
     """A gather of one holder's own runs, all of which it may send."""
-    own = {}
-    for run in self._accumulator.held.values():
-        own.setdefault(run.worker, []).append(run)
-    self.unpulled = list(own.items())
-    for _ in range(PULLS):
-        pull_next(self, now)
-
-
-def pull_next(self, now):
-    if self.unpulled:
-        name, runs = self.unpulled.pop()
-        machine = self._dispatcher.pool.machines[name]
-        task = gathering.Gather(runs, 0, self.span, 10**9)
-        self.open[self._dispatcher.send(machine, "sweep", task, now)] = task
-
-
-def hear_and_pull(self, outcome, now):
-    hear(self, outcome, now)
-    pull_next(self, now)
+    self.policy = gathering.Policy(tries=1, depth=PULLS / len(self.dispatcher.machines))
+    return [
+        gathering.Batch(gathering.Gather(stock.runs, 0, self.span, 10**9), [name], stock.rows)
+        for name, stock in stocks.items()
+    ]
 
 
 if os.environ.get("FORESUM_SLOW_DIALS") == "1":
@@ -51,9 +38,8 @@ if way := os.environ.get("FORESUM_WAY"):
     from foresum.planner import gathering
 
     if way == "pull":
-        hear, gathering.GATHER_SLACK = gathering.Gathering.hear, 1e9
-        gathering.Gathering._send, gathering.Gathering.hear = pull_from_each, hear_and_pull
+        gathering.Gathering._merging, gathering.GATHER_SLACK = pull_from_each, 1e9
     else:
-        gathering.Gathering._gathering_tasks = lambda _: []
+        gathering.Gathering._merging = lambda *_: []
     if way == "dials":
-        transfers.DIALS = 10**9
+        fetching.DIALS = 10**9

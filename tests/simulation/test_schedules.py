@@ -26,6 +26,8 @@ RARE = [
     "a job ended stopped",
     "a pack was lacking",
     "a reduce lacked a run",
+    "a reduce was found or copied",
+    "a run was found or copied",
     "a write was fenced",
     "a write was refused",
     "an attempt outlived its call",

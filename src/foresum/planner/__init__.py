@@ -1,21 +1,22 @@
 """Jobs as state machines. Time is passed in and messages are passed out, so they run anywhere.
 
-`planner` gives each job its turns. A `job` has the `publisher` and the `budget`. Its `stage` moves
-through the states of `lifecycle`, and drives one small part for each kind of work:
+`planner` gives each job its turns. A `job` has a `publisher`, a `budget` and `billing`. Its `stage`
+moves through the states of `lifecycle`, and drives one small part for each kind of work:
 
-    rollups    exact runs without a scan, read through `pack_tasks`
-    rounds     estimation rounds, whose reads go through `pack_tasks`
+    rollups    exact runs without a scan, read through `reads`
+    rounds     estimation rounds, whose reads go through `reads`
     priority   scans of the top-ranked chunks    ┐ both grant chunks through `scans`,
     sweep      scans of all the rest             ┘ whose runs the `accumulator` counts
     collecting what workers hold for a round, through the trees of `merging`
     finishing  the exact answer, by `gathering` and `reduction` if the state is large
+    custody    held runs, when owners, links and workers are lost
     allotment  the machines that the budget pays for; and `status`, the job's message
 
 In a large pool, `groups` appoints a `scheduler` on one worker of every few tens. That runs `scans`,
-`pack_tasks` and `merging` over its members, for the tasks that are `delegated` to it.
+`reads` and `merging` over its members, for the tasks that are `delegated` to it.
 
-Workers are reached through `dispatch`, and executors through `compute`. Only `computations` and
-`checkpoint` run in an executor, and only they touch a user's expressions.
+Every part that has workers do something is a `scheduler.TaskSet`. Executors are reached through
+`compute`. Only `computations` and `checkpoint` run in one, and only they run a user's expressions.
 """
 
 from foresum.planner.computations import Prepared, hold, plan_of, prepare, tables_named, warm

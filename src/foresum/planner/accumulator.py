@@ -31,6 +31,8 @@ class Accumulator:
         self._fresh_rows = 0
         self._is_merging = False
         self.held: dict[str, Held] = {}
+        self.largest = 0
+        """The rows of the largest run that has been held."""
         self.revision = 0
         """It rises with each change to `held`."""
         self.on_held: list[Callable[[Held], None]] = []
@@ -46,6 +48,7 @@ class Accumulator:
         self.counted |= run.chunks
         if isinstance(run, Held):
             self.held[run.id], self.revision = run, self.revision + 1
+            self.largest = max(self.largest, run.rows)
             for listener in self.on_held:
                 listener(run)
             return True

@@ -25,6 +25,10 @@ class Account:
             self._billed, self.recorded_at = self.spent, self._shared.clock()
             self._shared.outlet.bill(Bill(self._job, self._epoch, self.spent))
 
+    def settle_first(self) -> None:
+        if not self._billed:
+            self.settle()
+
     def settle_if_due(self, now: float) -> None:
         tuning = self._shared.tuning.planner
         gap = min(tuning.round_gap * (now - self._opened), tuning.longest_snapshot_gap)

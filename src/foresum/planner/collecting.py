@@ -13,7 +13,7 @@ from foresum.model.snapshot import Run
 from foresum.model.tasks import ALL_ROWS, Held, Measure, Measured
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.merging import MergeTree, Partial
-from foresum.planner.pack_tasks import Reads, items_of, part_of
+from foresum.planner.reads import Reads, items_of, part_of
 from foresum.scheduler.dispatch import Dispatcher
 
 Then = Callable[[Measure, pa.Table | None], None]

@@ -31,7 +31,7 @@ from foresum.model.tasks import (
     Scanned,
 )
 from foresum.planner.merging import MergeTree, Partial, Then
-from foresum.planner.pack_tasks import PackTask, Reads, items_of, part_of
+from foresum.planner.reads import PackTask, Reads, items_of, part_of
 from foresum.planner.scans import Reporting, Scans
 from foresum.planner.stragglers import Stragglers
 from foresum.scheduler.dispatch import Dispatcher

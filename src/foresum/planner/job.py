@@ -176,6 +176,8 @@ class AggregateJob(RunningJob):
         now = self.stepped = self._shared.clock()
         if not self.life.is_in("stopping"):
             self.output.take_stock()
+            if self.output.accumulator.largest > self._tuning.merged_rows:
+                self.account.settle_first()  # a next owner looks for runs only if it has a cost
             self._heed_limits(now)
         if self.life.is_in("stopping"):
             self.wake = self._stop_by

@@ -13,7 +13,7 @@ from foresum.model.table import Chunk
 from foresum.model.tasks import RolledUp, RollupRead
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.context import Context
-from foresum.planner.pack_tasks import Reads
+from foresum.planner.reads import Reads
 from foresum.planner.scans import Scans
 from foresum.tables.s3 import is_url
 

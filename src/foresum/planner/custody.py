@@ -11,6 +11,7 @@ each run a second holder, once the pool loses workers more than once in a job's 
 from bisect import bisect
 from collections.abc import Callable, Iterable
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap
@@ -18,6 +19,7 @@ from pyroaring import AbstractBitMap
 from foresum.model.costs import FETCH_BYTE_SECONDS, FETCH_SECONDS, QUERY_CPU
 from foresum.model.custody import CopyRuns, FindRuns
 from foresum.model.tasks import Held, Holding, Outcome, Reduce
+from foresum.pieces.leases import LEASE_SECONDS
 from foresum.scheduler import Attempt, Dispatcher, Machine, Policy, TaskSet
 
 LOSSES = 2
@@ -33,12 +35,38 @@ class Salvage(TaskSet):
         """`take` counts a run, unless the job has no use for it."""
         super().__init__(dispatcher, Policy(tries=1))
         self.lineage, self._take = lineage, take
-        self._names: list[str] = []
-        self._taken = 0
         self.reduces: list[tuple[Reduce, str]] = []
         """The tasks that earlier owners began, each with the worker that has its outcome."""
+        self.absent: set[str] = set()
+        """The workers that have left with some of the job's work."""
+        self._names: list[str] = []
+        self._found: list[Held] = []
+        self._waits_until = self._asks_until = -inf
 
-    def ask(self, names: Iterable[str]) -> None:
+    def take_over(self, now: float) -> None:
+        """Ask every worker. A planner that has just started has yet to meet some of them."""
+        self._ask(self.dispatcher.machines)
+        self._waits_until = now + 2 * self.dispatcher.pool.silence
+        self._asks_until = now + LEASE_SECONDS
+
+    def join(self, name: str, now: float) -> None:
+        if name in self.absent or now < self._asks_until:
+            self.absent.discard(name)
+            self._ask([name])
+
+    def step(self, now: float) -> float:
+        """Returns the time until which the job should begin no scan, unless it hears more."""
+        self.schedule(now)
+        pool = self.dispatcher.pool
+        until = pool.first_met + pool.silence if self.is_done else inf
+        if now >= (until := min(until, self._waits_until)) and self._found:
+            # A duplicate of one chunk must not shut out the run that it was a duplicate of.
+            found, self._found = sorted(self._found, key=lambda run: -len(run.chunks)), []
+            if taken := sum(len(run.chunks) for run in found if self._take(run)):
+                self.dispatcher.note(f"took over the state of {taken} chunks from the workers")
+        return until
+
+    def _ask(self, names: Iterable[str]) -> None:
         first = len(self._names)
         self._names += names
         self.add(range(first, len(self._names)))
@@ -52,16 +80,10 @@ class Salvage(TaskSet):
     def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
         assert isinstance(outcome, Holding)
         self.reduces += [(task, worker) for task in outcome.reduces]
-        self._taken += sum(len(run.chunks) for run in outcome.held if self._take(run))
-        self._tell()
+        self._found += outcome.held
 
-    def give_up(self, splits: AbstractBitMap, now: float) -> None:
-        self._tell()
-
-    def _tell(self) -> None:
-        if self._taken and self.is_done:
-            self.dispatcher.note(f"took over the state of {self._taken} chunks from the workers")
-            self._taken = 0
+    def _speculate(self, late: list[Attempt], now: float) -> None:
+        """No other worker can answer."""
 
     def _send(self, splits: list[int], machine: Machine, now: float) -> int:
         return self.dispatcher.ask(machine, partial(FindRuns, lineage=self.lineage), now)

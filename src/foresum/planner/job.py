@@ -151,7 +151,8 @@ class AggregateJob(RunningJob):
         self.output.lose(machine)
 
     def join(self, name: str) -> None:
-        if self.output.ask_again(name):
+        self.output.salvage.join(name, self._shared.clock())
+        if self.output.salvage.waiting:
             self.wake = 0.0
 
     def on_estimate(self, estimate: Estimate, scanned: ChunkSet, run: Run | None) -> None:

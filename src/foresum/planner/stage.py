@@ -115,15 +115,12 @@ class RunningStage:
         self._sweep = Sweep(context, scans, allotment, self._rounds, owner.publisher)
         lineup, floor = prepared.lineup, owner.publisher.floor
         self._waves = lineup and Waves(context, runs, scans, self._sweep, lineup, floor)
-        self._salvage, self._salvage_until = Salvage(self.dispatcher, lineage, scans.adopt), -inf
-        self.finishing = Finishing(context, runs, scans, self._salvage, self._on_answer)
+        self.salvage = Salvage(self.dispatcher, lineage, scans.adopt)
+        self.finishing = Finishing(context, runs, scans, self.salvage, self._on_answer)
         self.status = Status(context, runs, scans, allotment, self.finishing, owner.on_message)
 
-        self._absent: set[str] = set()
-        """The workers that have left with some of its work. They may return with their runs."""
         if self._is_worth_salvage(inputs):
-            self._salvage.ask(self.dispatcher.machines)
-            self._salvage_until = shared.clock() + shared.pool.silence
+            self.salvage.take_over(shared.clock())
 
         self._placing = Pace(shared, 1 - self._tuning.checking_part)
         self._placement: Steps[None] | None = None
@@ -150,15 +147,8 @@ class RunningStage:
         self.dispatcher.lose(machine, self._shared.clock())
         self.finishing.lose(machine)
         if (lost := counted - len(self.accumulator.counted)) or had_tasks:
-            self._absent.add(machine.name)
+            self.salvage.absent.add(machine.name)
             self.life.note(f"lost {machine.name}, with its tasks and the state of {lost} chunks")
-
-    def ask_again(self, name: str) -> bool:
-        """Have a worker that is back say which runs it still holds. False if it can have none."""
-        if was_absent := name in self._absent:
-            self._absent.remove(name)
-            self._salvage.ask([name])
-        return was_absent
 
     def _is_worth_salvage(self, inputs: Inputs) -> bool:
         """In a large pool, to ask every worker must cost less than the work that it may save."""
@@ -225,9 +215,9 @@ class RunningStage:
 
     def step(self, now: float) -> float:
         """Returns when it next has something to do."""
-        self._salvage.schedule(now)
-        if now < self._salvage_until and not self._salvage.is_done:
-            return self._salvage_until
+        if now < (until := self.salvage.step(now)):
+            self.dispatcher.check(now)
+            return min(until, now + self._tuning.straggler_slack)
         self.finishing.keep_spares(now)
         if self.life.is_in("finishing"):
             known = self._recorder and self._recorder.taken.answered

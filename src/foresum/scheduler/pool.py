@@ -160,6 +160,8 @@ class Pool:
         self.machines: dict[str, Machine] = {}
         self.names: list[str] = []
         """Of the machines, in order."""
+        self.first_met = inf
+        """When the first worker joined. The others that were up then do so a moment later."""
         self._losses = deque[float](maxlen=LOSSES_KEPT)
         """When workers have lately left. Those that leave together count once."""
         self.groups: dict[int, Group] = {}
@@ -187,6 +189,7 @@ class Pool:
         return self._tuning.silence * self.stretch
 
     def join(self, hello: Hello, now: float) -> None:
+        self.first_met = min(self.first_met, now)
         if hello.name not in self.machines:
             insort(self.names, hello.name)
         self.machines[hello.name] = Machine(hello, now + self._tuning.idle_silence, heard=now)

@@ -34,6 +34,7 @@ class Rig:
         self.planner = Planner(self, lambda: self.now, Tuning(), Limits())
         for name, kind in workers.items():
             self.planner.join(Hello(name, name, CLASSES[kind]))
+        self.planner.pool.first_met = -60.0
 
     def to_worker(self, name, message) -> None:
         self.sent.append((name, message))

@@ -24,6 +24,7 @@ from foresum.model.errors import Error, Unavailable
 from foresum.model.job import Job
 from foresum.model.machine import Hello
 from foresum.model.snapshot import Manifest
+from foresum.tables.replicas import HandOver
 from foresum.wire import Handlers, Link, listen
 from simulation.checker import Checker
 from simulation.network import Network, Process
@@ -184,6 +185,7 @@ class Coordinator(Process):
     async def _run(self) -> None:
         handlers: Handlers = {
             Hello: self._greet,
+            HandOver: lambda *_: None,  # no simulated worker has a file to hand over
             control.Attach: lambda link, attach: self._planners.attach(link, attach.number),
             control.Publish: self._publish,
             control.Conclude: lambda _, order: self._ownership.conclude(order),

@@ -21,7 +21,7 @@ from faults.cluster import TABLES, Cluster, wait_until
 from faults.inject import Scene
 from faults.load import Load
 from faults.oracle import Oracle
-from faults.others import other_clients
+from faults.others import chosen_queries, other_clients
 from faults.purges import Purger
 from faults.queries import QUERIES
 from faults.raw import Access
@@ -36,6 +36,10 @@ least_layout_rows = 0
 least_block_rows = 0
 cell_rows = 100
 total_budget = 10"""
+EXCHANGE = """[tuning.exchange]
+task_bytes = 1000000
+most_sources = 8
+"""
 HELD = """[tuning.planner]
 sent_rows = 20000
 kept_rows = 2000
@@ -112,6 +116,7 @@ def watch(
 @click.option("--layout", is_flag=True, help="Give the tables a layout, however small they are.")
 @click.option("--held", is_flag=True, help="Hold and reduce state on workers, though it is small.")
 @click.option("--others", is_flag=True, help="Add row queries, lookup joins and a Postgres client.")
+@click.option("--joins", is_flag=True, help="Add joins and windows, with exchanges in two levels.")
 @click.option("--statements", is_flag=True, help="Make and drop tables and views, and cancel jobs.")
 @click.option("--purges", is_flag=True, help="Keep planting a value in a table, and purging it.")
 @click.option("--restores", default=0, help="Keep taking backups, and restore so many in the end.")
@@ -128,6 +133,7 @@ def run(
     layout: bool,
     held: bool,
     others: bool,
+    joins: bool,
     statements: bool,
     purges: bool,
     restores: int,
@@ -150,7 +156,8 @@ def run(
         coordinators,
         [CLASSES[number % len(CLASSES)] for number in range(workers)],
         sandboxed=sandboxed,
-        settings=f"planners = {1 + seed % 2}\naudit.batch = 100\n{HELD * held}{LAYOUT * layout}",
+        settings=f"planners = {1 + seed % 2}\naudit.batch = 100\n"
+        f"{HELD * held}{LAYOUT * layout}{EXCHANGE * joins}",
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
     )
     record = Record(out)
@@ -169,8 +176,9 @@ def run(
         clients |= {"the canceller": load.cancel_some} if statements else {}
         clients |= {"the purger": Purger(cluster, record).keep_purging} if purges else {}
         clients |= {"the taker of backups": backups.keep_taking} if restores else {}
-        asking = other_clients(cluster.access, record, data, TABLES, seed)
-        with asking if others else contextlib.nullcontext(), load.running(jobs):
+        queries = chosen_queries(others, joins)
+        asking = other_clients(cluster.access, record, data, TABLES, seed, queries)
+        with asking if queries else contextlib.nullcontext(), load.running(jobs):
             with beside(record, clients):
                 wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
                 play(scene, record, kinds, seed, faults)

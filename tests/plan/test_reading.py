@@ -48,7 +48,7 @@ def test_the_clock_is_stopped_in_the_jobs_zone_unless_a_column_has_its_name(runn
 
 def test_nanoseconds_are_cut_off():
     last = pa.table({"t": pa.array([86_400 * 10**9 - 1], pa.timestamp("ns"))})
-    sql = "SELECT t::TIMESTAMP::DATE AS day, day(t) AS number FROM log"
+    sql = "SELECT t::TIMESTAMP::DATE AS day, date_part('day', t) AS number FROM log"
     found = Runner({"log": [last]}, {}).answer(sql)
     assert found.to_pylist() == [{"day": date(1970, 1, 1), "number": 1}]
 

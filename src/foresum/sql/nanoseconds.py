@@ -18,7 +18,7 @@ _NAMES = """
     dayname dayofmonth dayofweek dayofyear days_in_month decade era isodow isoyear julian last_day
     millennium month monthname quarter time_bucket week weekday weekofyear year yearweek
 """
-_FUNCTIONS = frozenset(_NAMES.split())
+CALENDAR_FUNCTIONS = frozenset(_NAMES.split())
 _TYPES = {"DATE", "TIME", "DATETIME", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP WITH TIME ZONE"}
 
 
@@ -64,6 +64,6 @@ def _rounded(node: Node) -> list[Node]:
     """The operands that this node takes in microseconds."""
     if node.get("class") == "CAST" and node["type_expr"].get("type_name", "").upper() in _TYPES:
         return [node["child"]]
-    if node.get("class") == "FUNCTION" and node["function_name"].lower() in _FUNCTIONS:
+    if node.get("class") == "FUNCTION" and node["function_name"].lower() in CALENDAR_FUNCTIONS:
         return [argument["expression"] for argument in node["arguments"]]
     return []

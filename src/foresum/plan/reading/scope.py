@@ -25,6 +25,7 @@ from foresum.plan.reading.constants import constant_sql, number_sql, type_sql
 from foresum.plan.reading.fields import Node, check_fields
 from foresum.plan.tree import NULL_SAFE
 from foresum.sql.mistake import unsupported
+from foresum.sql.nanoseconds import CALENDAR_FUNCTIONS
 
 COMPARISONS = {
     "COMPARE_EQUAL": "=",
@@ -175,6 +176,8 @@ def _uncast(x: Expr) -> Expr:
 
 def _function(node: Node, args: tuple[Expr, ...], type: str) -> Expr:
     name = node["qname"]["path"][-1]
+    if name in CALENDAR_FUNCTIONS:
+        args = tuple(map(_in_whole_micros, args))
     labels = node["named_arguments"]
     if name == "struct_pack":
         labels = [each["first"] for each in node["return_type"]["type_info"]["child_types"]]
@@ -208,11 +211,14 @@ def _operator(node: Node, args: tuple[Expr, ...], type: str) -> Expr:
     raise unsupported(f"{words} with a large table")
 
 
-def _cast(x: Expr, type: str, is_tried: bool) -> Expr:
+def _in_whole_micros(x: Expr) -> Expr:
     """Nanoseconds are cut off, where DuckDB would round them into the next second or day."""
-    is_coarser = (is_moment(type) or type == "TIME") and not type.endswith("_NS")
-    if x.type in ("TIMESTAMP_NS", "TIMESTAMPTZ_NS") and is_coarser:
-        x = function(WHOLE_MICROS, x.type, x)
+    return function(WHOLE_MICROS, x.type, x) if x.type in ("TIMESTAMP_NS", "TIMESTAMPTZ_NS") else x
+
+
+def _cast(x: Expr, type: str, is_tried: bool) -> Expr:
+    if (is_moment(type) or type == "TIME") and not type.endswith("_NS"):
+        x = _in_whole_micros(x)
     if is_tried:
         return Expr(f"TRY_CAST({{}} AS {escaped(type)})", type, (x,), "try_cast")
     return cast(x, type)

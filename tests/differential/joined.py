@@ -22,6 +22,7 @@ from typing import NamedTuple
 import click
 import duckdb
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 import foresum
@@ -119,7 +120,17 @@ def on_a_cluster(seed: int, large, lookups) -> Iterator[Ask]:
             db.submit(f"CREATE VIEW {name} AS SELECT * EXCLUDE (ballast) FROM all_{name}").result()
         for name, rows in lookups.items():
             db.upload(name, rows)
-        yield lambda sql, **options: db.submit(sql, reuse=False, **options).result(120)
+
+        def ask(sql: str, **options) -> pa.Table:
+            """Outside fragments, a group of both zeros may show either, so signs are dropped."""
+            job = db.submit(sql, reuse=False, **options)
+            rows = job.result(120)
+            if job.snapshot().manifest.fragments:
+                return rows
+            columns = [pc.add(c, 0.0) if c.type == pa.float64() else c for c in rows.columns]
+            return pa.Table.from_arrays(columns, schema=rows.schema)
+
+        yield ask
 
 
 def bits(rows: pa.Table) -> str:

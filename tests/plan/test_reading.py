@@ -59,7 +59,6 @@ def test_nanoseconds_are_cut_off():
         ("SELECT random() FROM visits", "The function random"),
         ("FROM read_csv('x.csv')", "The table function read_csv"),
         ("FROM visits USING SAMPLE 3", "SAMPLE"),
-        ("SELECT user FROM visits", "Asking for the caller"),
         ("FROM visits POSITIONAL JOIN orders", "POSITIONAL JOIN"),
         ("FROM visits LIMIT 10%", "LIMIT"),
         ("SELECT first(a) FROM visits", "give it an ORDER BY"),
@@ -74,6 +73,11 @@ def test_what_could_differ_between_attempts_is_refused_by_name(runner, sql, word
     with pytest.raises(QueryError, match=words) as refusal:
         runner.plan(sql)
     assert refusal.value.is_unsupported
+
+
+def test_a_malformed_constant_is_an_error_before_any_row_meets_it(runner):
+    with pytest.raises(QueryError, match="soon"):
+        runner.plan("FROM visits JOIN orders o USING (a) WHERE o.t > 'soon'")
 
 
 def test_a_query_sees_only_the_tables_that_it_is_given(runner):

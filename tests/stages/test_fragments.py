@@ -33,6 +33,9 @@ QUERIES = {
     "a long list": "SELECT count(*) FROM older WHERE auction_id IN (SELECT auction_id FROM events)",
     "no chunk": """SELECT count(*) AS n FROM events e JOIN older USING (user_id)
         WHERE e.ts < '2000-01-01'""",
+    "a lateral list": """SELECT n, count(*) AS items
+        FROM (SELECT [device, region] AS list FROM events),
+        unnest(list) WITH ORDINALITY v(item, n) GROUP BY n""",
     "no row": "SELECT e.ts FROM events e JOIN older USING (user_id) WHERE false",
 }
 
@@ -116,6 +119,11 @@ def test_views_parameters_made_tables_and_postgres(cluster, db, duck):
     assert found == [tuple(row.values()) for row in truth.to_pylist()]
     for drop in ("DROP TABLE kept", "DROP VIEW met"):
         db.submit(drop).result(60)
+
+
+def test_a_target_must_name_a_column(db):
+    with pytest.raises(foresum.Error, match="Did you mean spend"):
+        db.submit(JOIN, targets={"spent": 0.1})
 
 
 def test_a_job_stops_at_its_max_cost(db):

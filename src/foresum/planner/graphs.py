@@ -20,6 +20,7 @@ from foresum.model.types import INTEGERS
 from foresum.model.versions import reusable
 from foresum.plan import TableFacts, lookup_facts, plan_query
 from foresum.planner.scripts import Question, headline_of, reads_of
+from foresum.sql.compile import check_targets
 from foresum.sql.staging import blank
 from foresum.sql.summary import Summaries
 from foresum.synopses.access import pruned_by_summaries
@@ -68,6 +69,7 @@ def prepare_graph(
     facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
     facts |= {name: _facts(job, each) for name, each in by_name.items()}
     graph = plan_query(job.request, facts, job.submitted)
+    check_targets(job.request, [column.name for column in graph.columns])
     engine.use_time_zone(graph.time_zone)
     uses: list[tuple[int | None, TableRead]] = [(f.id, f.scan) for f in graph.fragments if f.scan]
     unread = by_name.keys() - {read.table for _, read in uses}

@@ -22,6 +22,7 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer
 from foresum.model.table import Layout, Table
 from foresum.model.types import is_numeric
+from foresum.plan import Binder, TableFacts, lookup_facts
 from foresum.sql.compile import check_targets
 from foresum.sql.reads import columns_read
 from foresum.sql.staging import Script, Stage, blank, cut_up, plans_of
@@ -83,8 +84,13 @@ def course_of(engine: Engine, question: Question, results: Results) -> Course:
     """Raises `QueryError` if the query is refused."""
     request, submitted, layouts, lookups = question
     engine.use_time_zone(request.time_zone)
-    script = cut_up(engine, request, layouts, lookups, results, submitted)
-    plans = plans_of(engine, script, request, layouts, lookups)
+    try:
+        script = cut_up(engine, request, layouts, lookups, results, submitted)
+        plans = plans_of(engine, script, request, layouts, lookups)
+    except QueryError as error:
+        if layouts and str(error).startswith("Binder Error") and _binds(question):
+            error.is_unsupported = True  # DuckDB refuses only what was made of the query.
+        raise
     course = Course(script, plans, [], {})
     if script.columns is None or not plans:
         return course
@@ -95,6 +101,15 @@ def course_of(engine: Engine, question: Question, results: Results) -> Course:
     )
     check_targets(request, [course.names[i] for i in course.measures])
     return course
+
+
+def _binds(question: Question) -> bool:
+    request, submitted, layouts, lookups = question
+    tables = {name: lookup_facts(rows) for name, rows in lookups.items()}
+    tables |= {name: TableFacts(layout.columns) for name, layout in layouts.items()}
+    with suppress(QueryError):
+        return bool(Binder(tables, request.time_zone, submitted).bind(request.sql, request.params))
+    return False
 
 
 def _ending_in_a_stage(course: Course, request: Request) -> Course:

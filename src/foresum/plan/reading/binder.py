@@ -12,12 +12,13 @@ from foresum.engine import Engine, literal, quote
 from foresum.model.errors import QueryError
 from foresum.model.parameters import Parameters
 from foresum.model.table import Column
+from foresum.plan.expressions import listed
 from foresum.plan.reading.fields import Node
 from foresum.plan.reading.reader import STAND_IN, Reader
 from foresum.plan.reading.text import prepare
-from foresum.plan.tree import Project, TableFacts, Tree
+from foresum.plan.tree import Filter, Project, TableFacts, Tree
 from foresum.plan.trimming import trim
-from foresum.sql.functions import CLOCKS, USERS
+from foresum.sql.functions import CLOCKS
 from foresum.sql.mistake import pointing_into, unsupported
 
 PASSES = (
@@ -44,26 +45,44 @@ class Binder:
 
     def bind(self, sql: str, params: Parameters | None = None) -> Tree:
         """The query's views must have been spelled out. Raises `QueryError` if it is refused."""
-        with _lock:
-            engine = _engine()
-            engine.use_time_zone(self._time_zone)
+        with self._engine() as engine:
             text = prepare(engine, sql, params or [], self._tables)
             tables = {name: self._tables[name] for name in text.tables}
             engine.show(tables)
-            with pointing_into(text.filled), _fixed_names(engine, text.filled, self._now):
+            with pointing_into(text.filled), _stopped_clock(engine, text.filled, self._now):
                 plan = _plan_of(engine, text.bound, text.filled)
                 columns = engine.describe(text.named)
         with pointing_into(text.filled):
             reader = Reader({name: [c.name for c in t.columns] for name, t in tables.items()})
             rel, scope = reader.read(plan)
             root = Project([rel], {reader.fresh(column.type): column for _, column in scope})
-            return trim(Tree(root, columns, reader.ctes, tables, reader.fresh, text.has_bare_picks))
+            tree = trim(Tree(root, columns, reader.ctes, tables, reader.fresh, text.has_bare_picks))
+            self._check_constants(tree)
+            return tree
+
+    def _check_constants(self, tree: Tree) -> None:
+        """Raise now for a condition such as `ts > 'soon'`. DuckDB waits until a row meets it."""
+        conditions = (x for rel in tree.walk() if isinstance(rel, Filter) for x in rel.conditions)
+        casts = (
+            arg for x in conditions if x.name != "CASE" for arg in x.args if arg.name == "cast"
+        )
+        if unfolded := [x for x in casts if x.args[0].name == "constant"]:
+            with self._engine() as engine:
+                try:
+                    engine.execute(f"SELECT {listed(unfolded)}")
+                except QueryError as error:  # The place that it shows is in our text.
+                    raise QueryError(str(error).partition("\n\nLINE")[0]) from None
+
+    @contextmanager
+    def _engine(self) -> Iterator["_BindingEngine"]:
+        with _lock:
+            _engine().use_time_zone(self._time_zone)
+            yield _engine()
 
     def describe(self, sql: str) -> list[Column]:
         """The columns of SQL of our own, which names no table."""
-        with _lock:
-            _engine().use_time_zone(self._time_zone)
-            return _engine().describe(sql)
+        with self._engine() as engine:
+            return engine.describe(sql)
 
 
 class _BindingEngine(Engine):
@@ -100,14 +119,13 @@ def _stand_in(name: str, table: TableFacts) -> str:
 
 
 @contextmanager
-def _fixed_names(engine: Engine, sql: str, now: float) -> Iterator[None]:
-    """Hide the functions for the present and the caller behind macros.
+def _stopped_clock(engine: Engine, sql: str, now: float) -> Iterator[None]:
+    """Hide the functions for the present behind macros.
 
-    So DuckDB itself decides where a word such as `current_date` is a column. The macros for the
-    caller need an argument, which makes their use an error.
+    So DuckDB itself decides where a word such as `current_date` is a column.
     """
     words = set(re.findall(r"[a-z_]+", sql.lower()))
-    macros = dict.fromkeys(words & USERS, "(x) AS x")
+    macros: dict[str, str] = {}
     for name in words & CLOCKS.keys():
         moment = f"TIMESTAMPTZ '{datetime.fromtimestamp(now, UTC)}'"
         moment += "::TIMESTAMP" * (CLOCKS[name] == "TIME")
@@ -120,11 +138,6 @@ def _fixed_names(engine: Engine, sql: str, now: float) -> Iterator[None]:
         for name, body in macros.items():
             engine.execute(f"CREATE OR REPLACE TEMP MACRO {quote(name)}{body}")
         yield
-    except QueryError as error:
-        if asked := [word for word in sorted(USERS) if re.search(f'Macro "?{word}', str(error))]:
-            hint = "Pass the name as a parameter. If you mean a column, name its table too."
-            raise unsupported(f"Asking for the caller with {asked[0]}", hint=hint) from None
-        raise
     finally:
         for name in macros:
             engine.execute(f"DROP MACRO IF EXISTS temp.{quote(name)}")

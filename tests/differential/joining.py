@@ -271,6 +271,9 @@ class Joiner:
         return self.pick(self.joined(name, name), above, f"FROM {name} UNION ALL {above}")
 
     def where(self, depth: int) -> str:
+        if self.rng.random() < 0.3:  # The cast would fail on the rows that are left out.
+            guard = self.pick("s IN ('1', '2')", "ascii(s) - 49 IN (0, 1)")
+            return f"SELECT {self.items(a='s')} FROM {self.pick(*LARGE)} WHERE {guard}"
         items = self.pick("*", self.items(a="b % 3"), self.items(a="b", b="a"), "DISTINCT *")
         return f"SELECT {items} FROM {self.relation(depth)} WHERE {self.condition()}"
 

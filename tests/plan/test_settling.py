@@ -113,6 +113,12 @@ def test_a_row_that_another_condition_excludes_raises_no_error(runner, duck, res
     assert runner.answer(f"SELECT {rest}")[0].to_pylist() == [truth]
 
 
+def test_a_joins_key_raises_no_error_for_a_row_that_an_earlier_join_drops(runner, duck):
+    numbers = "(FROM visits SEMI JOIN (VALUES ('1'), ('2'), ('z')) v(s) USING (s))"
+    sql = f"SELECT count(*) FROM orders o LEFT JOIN {numbers} n ON o.a = n.s::INT"
+    assert runner.answer(sql) == duck.sql(sql).to_arrow_table()
+
+
 @pytest.mark.parametrize(
     ("sql", "words"),
     [

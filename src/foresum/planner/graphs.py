@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
@@ -25,6 +26,8 @@ from foresum.sql.staging import blank
 from foresum.sql.summary import Summaries
 from foresum.synopses.access import pruned_by_summaries
 
+TEXT_ROW_BYTES = 10
+"""A low guess at the size of a row, for a text file whose rows have not been counted."""
 Floors = Mapping[str, ChunkStates]
 """By version of a table, the chunks that the job's earlier snapshots listed."""
 
@@ -123,7 +126,7 @@ def _facts(job: Job, pinned: PinnedTable) -> TableFacts:
     known = Summaries(table.layout, (pinned.synopsis or table).summaries)
     counts = {column.name: _most_values(known, column.name) for column in columns}
     distinct = {name: count for name, count in counts.items() if count}
-    rows = pc.sum(table.summaries["rows"]).as_py() or 0
+    rows = int(np.where(np.isnan(known.rows), table.sizes / TEXT_ROW_BYTES, known.rows).sum())
     return TableFacts(columns, rows, int(table.sizes.sum()), True, distinct)
 
 

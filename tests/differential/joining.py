@@ -60,10 +60,16 @@ class Joiner:
     def some(self, least: int, most: int, names=TYPES) -> list[str]:
         return self.rng.sample(list(names), self.rng.randint(least, most))
 
+    def keys(self, least: int, most: int, names=TYPES) -> list[str]:
+        """A query's operators often share a key, since only then can they share an exchange."""
+        others = self.some(least, most, names)
+        return self.pick([self.key], [*dict.fromkeys([self.key, *others[1:]])], others)
+
     def query(self) -> Joined:
+        self.key = self.pick("a", "a", "b")
         self.is_open, self.ctes, self.features = self.rng.random() < 0.25, [], set()
         rows = self.relation(self.pick(1, 2, 2, 3))
-        keys = ", ".join(self.some(1, 2))
+        keys = ", ".join(self.keys(1, 2))
         calls = ", ".join(f"{self.any_aggregate()} AS m{i}" for i in range(self.pick(1, 2, 4)))
         sql = self.pick(
             f"SELECT * FROM {rows}",
@@ -109,6 +115,8 @@ class Joiner:
         ).format(of)
 
     def equality(self) -> str:
+        if self.rng.random() < 0.5:
+            return f"l.{self.key} {self.pick('=', '=', '=', 'IS NOT DISTINCT FROM')} r.{self.key}"
         return self.pick(
             *("l.a = r.a", "l.a = r.a", "l.b = r.b", "l.b = r.b", "l.a = r.b", "l.s = r.s"),
             *("l.a IS NOT DISTINCT FROM r.a", "l.x = r.x", "l.d = r.a", "l.x = r.b"),
@@ -132,7 +140,7 @@ class Joiner:
         return self.joined(*self.rng.sample([self.relation(depth), self.other(depth)], 2))
 
     def asof(self, depth: int) -> str:
-        keys, right = self.some(0, 2, "abs"), self.other(depth)
+        keys, right = self.keys(0, 2, "abs"), self.other(depth)
         if not self.is_open:
             least = {name: f"min({name})" for name in TYPES if name not in (*keys, "t")}
             right = f"(SELECT {self.items(**least)} FROM {right} GROUP BY ALL)"
@@ -141,7 +149,11 @@ class Joiner:
         return f"SELECT {self.mixed()} FROM {left} JOIN {right} r ON {' AND '.join(on)}"
 
     def subquery(self, depth: int) -> str:
-        rows, no, key = f"FROM {self.other(depth)} r", self.pick("", "NOT"), self.pick(*"abs")
+        rows, no, key = (
+            f"FROM {self.other(depth)} r",
+            self.pick("", "NOT"),
+            self.pick(self.key, *"abs"),
+        )
         some, own = f"{rows} WHERE {self.condition('r.')}", f"{rows} WHERE {self.on()}"
         test = self.pick(
             f"l.{key} {no} IN (SELECT r.{key} {self.pick(rows, some, some, own)})",
@@ -162,7 +174,7 @@ class Joiner:
         return f"SELECT {self.mixed()} FROM {self.relation(depth)} l {kind} JOIN ({rows}) r ON true"
 
     def partition(self) -> str:
-        keys = self.pick("a", "a", "b", "s", "a, s", "t::DATE", "x", "")
+        keys = self.pick(*[self.key] * 4, "s", "a, s", "t::DATE", "x", "")
         return f"PARTITION BY {keys}" if keys else ""
 
     def window(self, depth: int) -> str:
@@ -204,7 +216,7 @@ class Joiner:
         return f"FROM {self.relation(depth)} QUALIFY {call} {test}"
 
     def distinct_on(self, depth: int) -> str:
-        keys = ", ".join(self.some(1, 2))
+        keys = ", ".join(self.keys(1, 2))
         return f"SELECT DISTINCT ON ({keys}) * FROM {self.relation(depth)} ORDER BY {self.order()}"
 
     def aggregate(self) -> tuple[str, str]:
@@ -247,7 +259,7 @@ class Joiner:
         return self.pick(self.aggregate()[1], self.aggregate()[1], self.pick(*rounded, *others))
 
     def group(self, depth: int) -> str:
-        keys = self.pick(["a"], ["b"], self.some(1, 3))
+        keys = self.keys(1, 3)
         calls = {name: f"max({name})" for name in TYPES} | dict(self.aggregate() for _ in range(3))
         items = self.items(**{name: call for name, call in calls.items() if name not in keys})
         by = self.pick("{}", "{}", "{}", "ROLLUP ({})", "GROUPING SETS (({0}), ({0}))")

@@ -7,9 +7,9 @@ from tests.differential.joining import OPERATORS
 
 
 def test_composed_operators_give_duckdbs_answer_and_the_same_bits_twice():
-    counts, faults = joined.run_round(seed=1, queries=60)
+    counts, faults = joined.run_round(seed=1, queries=80)
     assert not faults
-    assert counts["right"] + counts["same twice"] == 60
+    assert counts["right"] + counts["same twice"] == 80
     assert all(counts[operator] for operator in OPERATORS)
 
 

@@ -83,6 +83,12 @@ def test_what_one_task_must_read_whole_is_named(plan, sql, words):
     assert words in name
 
 
+@pytest.mark.parametrize("rows", ["true", "a IS NOT NULL", "a IS NULL", "b > 99"])
+def test_one_null_or_no_row_in_an_in_list_matters_to_every_partition(runner, duck, rows):
+    sql = f"SELECT b, b IN (SELECT a FROM orders WHERE {rows}) AS found FROM visits ORDER BY b"
+    assert runner.answer(sql, partitions=7) == duck.sql(sql).to_arrow_table()
+
+
 def test_the_top_rows_of_a_few_partitions_are_found_before_they_move(plan):
     scan = plan("FROM visits QUALIFY row_number() OVER (PARTITION BY s ORDER BY t) <= 3")[0]
     assert "row_number" in scan.sql

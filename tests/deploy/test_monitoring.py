@@ -97,7 +97,7 @@ def test_freshness_and_builds(cluster, ad_log, tmp_path):
         with suppress(foresum.TableError):
             table.refresh()
         with pytest.warns(UserWarning, match="may differ"):
-            db.submit("SELECT count(*) FROM late").result()
+            db.submit("SELECT count(*) FROM late").result(allow_stale=True)
         assert value(cluster, "tables", freshness="stale") == 1
         assert value(cluster, "stale_jobs_total") == 1
         cluster.nodes[1].kill()

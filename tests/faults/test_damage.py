@@ -101,7 +101,8 @@ def test_a_bad_copy_is_read_from_its_other_holder(
     db.add_table("events", "workers:logs", replace=True, rollups=False, pinned=True).wait()
     for number, file in enumerate(sorted(first.iterdir())):
         damage((first, second)[number % 2] / file.name)
-    assert db.submit(SQL.format("events"), reuse=False).result().to_pylist() == expected
+    job = db.submit(SQL.format("events"), reuse=False, allow_stale=True)
+    assert job.result().to_pylist() == expected
 
     damage(first / VICTIM)
     with pytest.raises(foresum.JobStopped, match=VICTIM):

@@ -22,7 +22,7 @@ cluster, db = test_leftovers.cluster, test_leftovers.db
 
 
 def emails(db, name):
-    return sorted(db.submit(f"SELECT email FROM {name}").result(60)["email"].to_pylist())
+    return sorted(db.submit(f"FROM {name}", allow_stale=True).result(60)["email"].to_pylist())
 
 
 def test_a_file_is_restored_under_another_name_until_it_is_accepted(db, tmp_path):

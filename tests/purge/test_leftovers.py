@@ -252,5 +252,5 @@ def test_a_forgotten_worker_holds_up_no_purge_and_brings_back_no_file(cluster, d
     eventually(lambda: "b.parquet on worker-1" in str(db.submit(count).wait_exact().stale))
     with pytest.raises(foresum.TableError, match="purged"):
         table.refresh()
-    assert db.submit(count).result()[0][0].as_py() == len(OTHERS)
+    assert db.submit(count).result(allow_stale=True)[0][0].as_py() == len(OTHERS)
     assert table.refresh(accept_erased=True).info.rows == len(OTHERS) + 1

@@ -282,7 +282,7 @@ def test_a_build_and_a_large_job_that_are_under_way_leave_nothing(lone, db, tmp_
 
 
 def test_a_dropped_table_and_a_replaced_upload_leave_nothing(lone, db, tmp_path):
-    write(tmp_path / "people", 1, is_planted=True)
+    write(tmp_path / "people", 9, is_planted=True)
     write(tmp_path / "other", 0)
     db.add_table("people", tmp_path / "people").wait()
     db.add_table("other", tmp_path / "other")

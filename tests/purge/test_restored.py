@@ -25,7 +25,7 @@ def saved(tmp_path_factory):
         db.add_table("people", "workers:people", samples=False)
         stop(db, cluster.nodes[-1])
         purge(db, "people")
-        (job := db.submit("SELECT max(email) FROM people")).result(allow_stale=True)
+        (job := db.submit("SELECT max(email) FROM people")).result()
         db.table("people").drop()
         operate.backup(cluster.config, folder / "backup.tar")
     return folder / "backup.tar", job.id

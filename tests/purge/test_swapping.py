@@ -59,7 +59,8 @@ class Swapped:
     def emails(self):
         """Those of a table that is added now."""
         self.add()
-        return sorted(self.db.submit(f"FROM {self.name}").result(120)["email"].to_pylist())
+        job = self.db.submit(f"FROM {self.name}", allow_stale=True)
+        return sorted(job.result(120)["email"].to_pylist())
 
 
 @pytest.fixture

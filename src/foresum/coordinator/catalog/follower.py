@@ -47,6 +47,8 @@ HOLDER_SECONDS = 10.0
 """A worker whose own disk hangs holds up the others' changes for no longer."""
 UNSETTLED_SECONDS = 30.0
 """Files that never hold still are taken as they come after so long, and the table is then stale."""
+JOIN_SECONDS = 3.0
+"""A coordinator that has just started waits so long for workers, before it calls them absent."""
 UPGRADE_GAP = 0.2
 GATHER_SECONDS = 0.02
 """Changes come in bursts."""
@@ -211,8 +213,10 @@ class Follower:
 
     async def _round(self) -> None:
         source, workers = self.entry.source, self._looker.workers
-        if not self._asked:  # this coordinator may have just started
-            await await_workers(workers, await self._holders() - {SHARED})
+        if not self._asked:
+            await await_workers(workers, ())
+            left = self._looker.first_asked + JOIN_SECONDS - time.monotonic()
+            await await_workers(workers, await self._holders() - {SHARED}, max(left, 0.0))
         gap, holders = self._present_gap(), self._looker.holders(source)
         links = {h: workers.live[h].link if h else None for h in holders}
         stirred, self._stirred = self._stirred, set()

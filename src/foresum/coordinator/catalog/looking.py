@@ -12,6 +12,7 @@ import time
 import zlib
 from collections.abc import Collection
 from contextlib import suppress
+from functools import cached_property
 from typing import NamedTuple
 
 from cachetools import TTLCache
@@ -112,6 +113,11 @@ class Looker:
         self._agreed: TTLCache[str, None] = TTLCache(4096, AGREED_SECONDS)
         self._dissenters: TTLCache[str, str] = TTLCache(4096, 3600)
         """The sources whose empty folders are so on other workers, and else one that differs."""
+
+    @cached_property
+    def first_asked(self) -> float:
+        """The monotonic time at which a follower first had workers to ask."""
+        return time.monotonic()
 
     def holders(self, source: str) -> Collection[str]:
         """Those that can be asked now."""

@@ -364,9 +364,11 @@ def _by_holders(chunks: list[Chunk]) -> list[tuple[list[Chunk], tuple[str, ...]]
     ]
 
 
-async def await_workers(workers: Workers, names: Collection[str]) -> set[str]:
+async def await_workers(
+    workers: Workers, names: Collection[str], most: float = math.inf
+) -> set[str]:
     """Wait a while for these workers, and for at least one. Gives those still absent."""
-    deadline = time.monotonic() + WORKER_WAIT_SECONDS
+    deadline = time.monotonic() + min(most, WORKER_WAIT_SECONDS)
     while (absent := set(names) - workers.live.keys()) or not workers.live:
         if time.monotonic() > deadline:
             break

@@ -71,6 +71,14 @@ def test_a_staged_folder_takes_the_place_of_another(cluster, db, name):
     assert answer(db, f"SELECT sum(x) FROM {name}") == (2, "")
 
 
+def test_a_folder_is_renamed_within_the_source_and_begun_anew(db, name, tmp_path):
+    put(tmp_path / "current/a.parquet", x=[1])
+    table = db.add_table(name, tmp_path, samples=False, pinned=True)
+    (tmp_path / "current").rename(tmp_path / "monday")
+    (tmp_path / "current").mkdir()
+    assert (table.refresh().info.rows, table.info.stale) == (1, "")
+
+
 @pytest.fixture
 def mounted(monkeypatch):
     points = []

@@ -41,8 +41,9 @@ class History(Struct, frozen=True):
     """These two are of the files that have counted since the last purge. The second is a blob."""
     erased: str | None = None
     """The blob of those that purges have erased."""
+    source: str = ""
     places: Places = Places()
-    """What 0.3.0 noted in place of digests."""
+    """These two are what 0.3.0 noted in place of digests."""
 
     @property
     def blobs(self) -> set[str]:

@@ -39,6 +39,12 @@ class HandOver(Struct, frozen=True):
     name: str
 
 
+class IsHolder(Struct, frozen=True):
+    """Asks any coordinator whether a table has files on that worker."""
+
+    name: str
+
+
 def wanted(chunk: Chunk, stated: int | None = None) -> int:
     """How many live copies it should have. Unless that is stated, as many as users have made."""
     return stated or max(chunk.wanted, len(chunk.stamps))

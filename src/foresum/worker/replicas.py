@@ -12,17 +12,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from foresum.model.errors import Error
+from foresum.model.errors import Error, Unavailable
 from foresum.model.pieces import Lease, Piece, PiecesMissing, Replicate
 from foresum.model.table import Chunk
 from foresum.pieces import LocalPiece
 from foresum.pieces.serving import PlainPiece
 from foresum.tables import storage
-from foresum.tables.replicas import LEASE, HandOver, MakeReplica, Offer
+from foresum.tables.replicas import LEASE, HandOver, IsHolder, MakeReplica, Offer
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
 
-OFFER_SECONDS = 3600.0
+OFFER_SECONDS, RETRY_SECONDS = 3600.0, 0.25
 
 
 def handlers(host: WorkerHost) -> Handlers:
@@ -54,9 +54,15 @@ def handlers(host: WorkerHost) -> Handlers:
 
 
 async def hand_over(host: WorkerHost, seconds: float) -> None:
-    """Returns at once if no coordinator can see to that, as when the whole cluster is stopping."""
+    """It outlasts a change of coordinators, but not the loss of all, as when the cluster stops."""
     with suppress(Error):
-        await host.ask_coordinator(HandOver(host.name), type(None), seconds)
+        while True:
+            with suppress(Unavailable):
+                return await host.ask_coordinator(HandOver(host.name), type(None), seconds)
+            if not await host.ask_coordinator(IsHolder(host.name), bool, seconds):
+                break
+            await asyncio.sleep(RETRY_SECONDS)
+    return None
 
 
 def _prove(path: Path, chunk: Chunk) -> int:

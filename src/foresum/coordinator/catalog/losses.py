@@ -51,11 +51,16 @@ async def check_folders(
     found = Checked({}, {}, {})
 
     def missing_from(holder: str) -> tuple[dict[str, str], list[Listed]]:
-        """The folders that hold files, and what is missing from those that keep none as it was."""
+        """The folders that hold files, and what is missing from those that keep none as it was.
+
+        A file that has moved with its folder is not missing.
+        """
         files, before = {file.path: file for file in now[holder]}, held.get(holder, [])
         sound = {folder_of(f.path) for f in before if files.get(f.path) == f}
         sound.update(looks.seen[holder].deleted)
         missing = [f for f in before if f.path not in files and folder_of(f.path) not in sound]
+        moved = {(f.size, f.stamp, f.inode) for f in files.values()} if missing else ()
+        missing = [f for f in missing if (f.size, f.stamp, f.inode) not in moved]
         return _folders(now[holder]), missing
 
     async def check(holder: str, holding: dict[str, str], missing: list[Listed]) -> None:

@@ -36,6 +36,9 @@ async def after_purge(
         if len(found := np.intersect1d(missing, await _found_at(looker, source, table))):
             sources.append(source)
             elsewhere = np.union1d(elsewhere, found)
+    if history.source and len(found := await _found_at(looker, history.source, table)):
+        sources.append(history.source)  # 0.3.0 dropped it, so its folders are barred but for these
+        elsewhere = np.union1d(elsewhere, found)
     erased = np.union1d(await histories.load(history.erased), departed)
     erased = np.setdiff1d(erased, np.union1d(present, elsewhere))
     blobs = await histories.store(elsewhere), await histories.store(erased)

@@ -100,10 +100,15 @@ class FileRepair:
         self._muster()
         if member := self._members.get(name):
             member.is_leaving = True
+            member.may_leave.clear()
             self._wake.set()
             await member.may_leave.wait()
-        if not self._is_in_charge():
-            raise Unavailable("another coordinator now repairs the tables' files")
+        if member is None or self._members.get(name) is not member:
+            raise Unavailable(f"this coordinator no longer repairs the files of {name}")
+
+    async def is_holder(self, name: str) -> bool:
+        tables = [await self._catalog.refresher.table(entry) for entry in self._tables()]
+        return any(name in table.holders for table in tables)
 
     async def run(self) -> None:
         try:
@@ -126,7 +131,7 @@ class FileRepair:
         if not self._members or CLOSED in self._mirror.records:
             return
         pool, members = await self._pool(), dict(self._members)
-        tables = [e for e in self._catalog.access.tables(OPERATOR) if _is_on_workers(e)]
+        tables = self._tables()
         self._reckoned = {e.lineage: r for e in tables if (r := self._reckoned.get(e.lineage))}
         short, is_recorded = list[tuple[Need, Chunk]](), True
         for entry in tables:
@@ -144,6 +149,9 @@ class FileRepair:
             facts = self._entries, self._mirror, self._workers, pool.stocks
             removed = await strays.remove_strays(*facts)
             self._swept = None if self._restock(removed) else state
+
+    def _tables(self) -> list[Entry]:
+        return [e for e in self._catalog.access.tables(OPERATOR) if e.source.startswith(ON_WORKERS)]
 
     def _muster(self) -> None:
         live = self._workers.live if self._is_in_charge() else {}
@@ -270,7 +278,3 @@ class FileRepair:
             del target.queued[copy.key]
             target.stocked = -inf
             self._wake.set()
-
-
-def _is_on_workers(entry: Entry) -> bool:
-    return entry.source.startswith(ON_WORKERS)

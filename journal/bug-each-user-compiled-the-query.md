@@ -11,8 +11,8 @@ query's column `user` in a subquery was silently the caller, and so was an alias
 Otherwise up to eight places of each word are probed. Past that, `user` is left alone, and one place stands for all of another
 word's. A word that is a column of a table which the query names and the caller may list is never replaced.
 
-**What is left.** An outer query's column `user` of a view that the caller may not list is still the caller, as in Postgres. So is
-such a view's own `current_role`, or its like, if the word is in over eight places and the one that is probed is the call.
+**What that left open.** An outer query's column `user`, of a view that the caller may not list, was still the caller. It is now
+refused, with the advice to name its table: see [that entry](bug-user-was-duckdbs-name.md). Such a view's own `current_role`, or
+its like, may still be the caller if the bare word is in over eight places. That is Postgres's meaning, as it reserves those words.
 
-**Test.** `tests/postgres/test_user_columns.py`.
-`test_an_unlisted_column_of_an_outer_view_comes_first`, in `tests/postgres/test_users.py`, shows what is left, and is expected to fail.
+**Tests.** `tests/postgres/test_user_columns.py` and `tests/postgres/test_users.py`.

@@ -11,10 +11,14 @@ gateway knew of no stall. A pipelined request followed a reply, which was taken 
 **Fix.** The time before a gateway starts is a stall. An HTTP request that is read before the last one has been answered takes
 that one's date, and so do Postgres messages that come within four turns of the event loop after the buffer is emptied.
 
-**Cost.** Of two raw HTTP writes to one table that are pipelined, the second may have to be sent again.
+**What that left open.** Bytes that were still in the sender's own buffer had not arrived, so a slow network could still make a
+request seem new.
 
-**Limit.** Bytes that are still in the sender's own buffer have not arrived. If a slow network delivers them just at a
-request's boundary, that request seems new, as one that a proxy held back does.
+**Why it can no longer happen.** No write is dated by its arrival any more, and the code above is gone. An HTTP write names a revision
+that its client read before sending it, or is refused. A Postgres write is dated by the reply before it. A delay cannot make either
+date later. See [that entry](bug-postgres-writes-outlived-their-transaction.md), which also has the limit with a pooler.
+A Postgres client that pipelines a write is in the same case: if those bytes are held until after the reply before them, they are just
+what a client that had waited for that reply would send.
 
-**Tests.** The last two in `tests/http/test_arrivals.py`, and `test_a_bare_write_behind_another_request_cannot_undo_a_later_one`
-in `tests/tables/test_writes.py`.
+**Tests.** `test_a_postgres_write_that_is_held_up_undoes_no_later_one` and
+`test_a_bare_write_that_is_held_up_before_it_arrives_undoes_no_later_one`, in `tests/stages/test_effects.py`.

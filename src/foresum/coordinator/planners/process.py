@@ -124,7 +124,7 @@ class PlannerProcess:
         orders: Handlers = {
             Preload: self._preload,
             Start: self._start,
-            Stop: lambda _, order: self.stop(order.job, order.epoch),
+            Stop: lambda _, order: self.stop(order.job, order.epoch, order.is_over),
             Compile: self._plan,
             Sketch: self._outline,
             Rerun: self._rerun,
@@ -409,9 +409,9 @@ class PlannerProcess:
         lookups = (rows for x in args if isinstance(x, Question) for rows in x.lookups.values())
         return await self.compile(key, user, function, args, tuple(lookups), purpose)
 
-    def stop(self, job: str, epoch: int) -> None:
+    def stop(self, job: str, epoch: int, is_over: bool = True) -> None:
         self._starting.discard(key := f"{job}/{epoch}")
-        self._planner.stop(job, epoch)
+        self._planner.stop(job, epoch, is_over)
         self._staged.stop(job, epoch)
         self._calls.withdraw(key)
         self._stepper.wake()
@@ -421,6 +421,8 @@ class PlannerProcess:
 
     async def send(self, message: Publish | Conclude) -> None:
         if isinstance(message, Conclude):
+            if message.state != "running":
+                self._planner.settle(message.job, message.epoch)
             return self._coordinator.send(message)
         return await publish(self._coordinator, message, lambda: True)
 

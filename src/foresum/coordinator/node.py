@@ -42,6 +42,8 @@ from foresum.coordinator.purging.beginning import Beginning
 from foresum.coordinator.purging.cleaning import Cleaner
 from foresum.coordinator.purging.inspecting import Inspector
 from foresum.coordinator.purging.unlearning import Unlearning
+from foresum.coordinator.repair.files import FileRepair
+from foresum.coordinator.repair.packs import PackRepair
 from foresum.coordinator.restoring import christen, why_closed
 from foresum.coordinator.retention import Retention
 from foresum.coordinator.service.dispatch import Door
@@ -68,6 +70,7 @@ from foresum.model.machine import Hello
 from foresum.model.purge import PURGE_CLEARED, PURGES, Purge
 from foresum.sql import table_names
 from foresum.system import take_precedence
+from foresum.tables.replicas import HandOver, IsHolder
 from foresum.tables.watching import Stirred
 from foresum.wire import Handlers, Link, bulk, listen
 from foresum.wire.tls import node_context, require_tls
@@ -144,6 +147,8 @@ class Coordinator:
         cleaning = Inspector(*shared), self.planners, self._sweep, self._scrub
         unlearning = Unlearning(*shared[:2], catalog.traffic, self.ownership)
         self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
+        self._repair = FileRepair(catalog, shared[0], self.mirror, self.workers, self._is_first_fit)
+        self._pack_repair = PackRepair(shared[0], self.mirror, self.workers, self._is_first_fit)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
         self._archive = Archive(config.audit, self.mirror, self.blobs)
         self._door = Door(name, self.store, self.catalog, self._tokens, self._recorder)
@@ -159,6 +164,11 @@ class Coordinator:
             await self._etcd.scrub(purge)
         if self._lone:
             await self._lone.scrub()
+
+    async def _hand_over(self, worker: str) -> None:
+        """Files go first, so that the layout's blocks can follow them."""
+        await self._repair.hand_over(worker)
+        await self._pack_repair.hand_over(worker)
 
     def _is_first_fit(self) -> bool:
         return min(self.detector.fit, default="") == self.member.name
@@ -207,6 +217,8 @@ class Coordinator:
                 parts.create_task(self.catalog.run(self._pinned_synopses))
                 parts.create_task(self.retention.run())
                 parts.create_task(self._cleaner.run())
+                parts.create_task(self._repair.run())
+                parts.create_task(self._pack_repair.run())
                 parts.create_task(self._archive.run(self._is_first_fit))
                 names = [member.name for member in self.config.coordinators]
                 parts.create_task(keep_expiring(self.mirror, self._dates, self.member.name, names))
@@ -270,6 +282,8 @@ class Coordinator:
             **(self._etcd.handlers if self._etcd else {}),
             **self._backups.handlers,
             Hello: self._greet,
+            HandOver: lambda _, call: self._hand_over(call.name),
+            IsHolder: lambda _, call: self._repair.is_holder(call.name),
             Stirred: lambda _, news: self.catalog.following.hear(news),
             control.Attach: lambda link, attach: self.planners.attach(link, attach.number),
             control.Publish: lambda _, order: self.ownership.publish(order),

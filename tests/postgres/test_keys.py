@@ -10,6 +10,11 @@ import pytest
 import foresum
 
 
+def digits(number):
+    """Those that a double is sure of."""
+    return f"{float(number):.14g}"
+
+
 @pytest.mark.parametrize("cast", ["k::numeric", "CAST(k AS numeric)"])
 @pytest.mark.parametrize("keys", [[1234567890123456789, 1234567890123456790], [1000.1, 1000.1001]])
 def test_keys_that_are_also_divided_stay_apart(db, pg, cast, keys):
@@ -17,10 +22,9 @@ def test_keys_that_are_also_divided_stay_apart(db, pg, cast, keys):
     sql = f"SELECT {cast}, {cast} / 2 FROM divided GROUP BY 1 HAVING {cast} / 2 > 0 ORDER BY 1"
     rows = pg.execute(sql).fetchall()
     table.drop()
-    assert rows == [(Decimal(repr(key)), pytest.approx(key / 2, rel=1e-15)) for key in keys]
+    assert rows == [(Decimal(repr(key)), Decimal(repr(key / 2))) for key in keys]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="such a key has 18 places")
 def test_those_that_differ_past_18_places_stay_apart(pg):
     keys = "(VALUES (1e-20), (2e-20)) t(k)"
     sql = f"SELECT k::numeric, k::numeric / 2 FROM {keys} GROUP BY 1"
@@ -41,12 +45,9 @@ KEYS = {
     "cents": pa.array([Decimal("1.10"), Decimal("2.25")], pa.decimal128(12, 2)),
     "deep": pa.array([Decimal(1), Decimal(2)], pa.decimal128(38, 30)),
 }
-OF_18_PLACES = pytest.mark.xfail(
-    raises=(AssertionError, psycopg.Error), strict=True, reason="such a key is a DECIMAL(38,18)"
-)
-UNHELD = [
+TOO_WIDE = pytest.mark.xfail(raises=psycopg.DataError, strict=True, reason="it needs 39 digits")
+WIDE = [
     ("whole", "{} * {} / 2", "50 200"),
-    ("word", "{} * {} / 2", "55.125 200"),
     ("huge", "{} * {} > 1", "0 1"),
     ("tiny", "{}", "1e-20 2e-20"),
     ("tiny", "{} / 2", "5e-21 1e-20"),
@@ -71,7 +72,8 @@ def keyed(shared_cluster, tmp_path_factory):
 @pytest.mark.parametrize(
     ("key", "item", "expected"),
     [
-        *(pytest.param(*case, marks=OF_18_PLACES) for case in UNHELD),
+        *WIDE,
+        pytest.param("word", "{} * {} / 2", "55.125 200", marks=TOO_WIDE),
         ("single", "{}", "0.1 12.5"),
         ("price", "floor({} * 100)", "29 267"),
         ("price", "round({}, 2)", "0.29 2.68"),
@@ -81,14 +83,14 @@ def keyed(shared_cluster, tmp_path_factory):
         ("whole", "coalesce(nullif({}, 10), '0.25')", "0.25 20"),
         ("whole", "lag({}, 1, 0.5) OVER (ORDER BY {})", "0.5 10"),
         ("cents", "{} > '2.246'", "0 1"),
-        ("deep", "{} < 1000000000", "1 1"),
+        pytest.param("deep", "{} < 1000000000", "1 1", marks=TOO_WIDE),
     ],
 )
 @pytest.mark.parametrize("cast", ["{}::numeric", "CAST({} AS numeric)"])
 def test_a_divided_key_has_a_type_that_holds_it(pg, cast, key, item, expected):
     sql = f"SELECT {item} FROM keyed GROUP BY {{}} HAVING {{}} / 2 >= 0 ORDER BY {{}}"
     found = pg.execute(sql.replace("{}", cast.format(key))).fetchall()
-    assert [str(float(value)) for (value,) in found] == [str(float(x)) for x in expected.split()]
+    assert [digits(value) for (value,) in found] == list(map(digits, expected.split()))
 
 
 @pytest.mark.parametrize(
@@ -101,9 +103,9 @@ def test_a_divided_key_has_a_type_that_holds_it(pg, cast, key, item, expected):
         ("(1), (2), (3), (4)", "percentile_cont(0.5) WITHIN GROUP (ORDER BY x)", "2.5"),
     ],
 )
-def test_an_outer_query_computes_with_a_divided_key_in_decimal(pg, keys, item, expected):
+def test_an_outer_query_computes_with_a_divided_key(pg, keys, item, expected):
     groups = f"SELECT k::numeric AS x, count(*) / k::numeric FROM (VALUES {keys}) t(k) GROUP BY 1"
-    assert pg.execute(f"SELECT {item} FROM ({groups})").fetchall() == [(Decimal(expected),)]
+    assert digits(*pg.execute(f"SELECT {item} FROM ({groups})").fetchone()) == expected
 
 
 @pytest.mark.usefixtures("keyed")
@@ -132,16 +134,11 @@ def test_a_create_may_have_a_divided_key(pg, kind, key):
 
 
 @pytest.mark.usefixtures("keyed")
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="these have 18 places")
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT {0} * 100, {0} / 2 FROM keyed GROUP BY {0}".format("tiny::numeric"),
-        "SELECT {0}, {0} / 2 FROM keyed GROUP BY 1".format("tiny::text::numeric"),
-    ],
-)
-def test_a_computed_float_and_a_text_keep_all_their_places(pg, sql):
-    assert pg.execute(sql).fetchone()[0] > 0
+def test_a_float_keeps_all_its_places_and_a_text_that_would_not_fails(pg):
+    sql = "SELECT {0} * 100, {0} / 2 FROM keyed GROUP BY {0}"
+    assert pg.execute(sql.format("tiny::numeric")).fetchone()[0] > 0
+    with pytest.raises(psycopg.DataError, match="Cast it to float8"):
+        pg.execute(sql.format("tiny::text::numeric"))
 
 
 @pytest.mark.usefixtures("keyed")

@@ -89,13 +89,13 @@ def test_sqlalchemy_keeps_the_digits_of_a_quotient(shared_cluster, db, prepare_t
     assert of_means == (Decimal("0.004"), 4) and type(of_means[1]) is float
 
 
-@pytest.mark.xfail(reason="it is sent as `/`, which here keeps the fraction", strict=True)
-def test_sqlalchemys_floor_division_is_floored(shared_cluster):
+def test_sqlalchemys_floor_division_is_refused_and_its_true_one_is_not(shared_cluster):
     engine = sqlalchemy.create_engine(shared_cluster.postgres_url.replace(":", "+psycopg:", 1))
     with engine.connect() as connection:
-        found = connection.scalar(sqlalchemy.select(sqlalchemy.literal(15) // 10))
+        assert connection.scalar(sqlalchemy.select(sqlalchemy.literal(15) / 10)) == 1.5
+        with pytest.raises(sqlalchemy.exc.NotSupportedError, match="between integers"):
+            connection.scalar(sqlalchemy.select(sqlalchemy.literal(15) // 10))
     engine.dispose()
-    assert found == 1
 
 
 @needs_jdbc

@@ -1,4 +1,6 @@
-"""A bare `user` is the caller, unless it is a column. Other protocols refuse it."""
+"""A bare `user` is a column or is refused. Over Postgres, `current_user` may also be the caller."""
+
+import re
 
 import psycopg
 import pyarrow as pa
@@ -6,6 +8,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import foresum
+
+REFUSAL = "(?i)Asking for the caller|no column (current_|session_)?(user|role)"
 
 
 @pytest.fixture(scope="module")
@@ -31,7 +35,7 @@ def al(shared_cluster, tmp_path_factory):
             table.drop()
 
 
-def test_the_bare_word_user_is_the_caller(pg):
+def test_with_no_table_it_is_the_caller(pg):
     assert pg.execute("SELECT user").fetchone() == ("local",)
 
 
@@ -39,20 +43,18 @@ def test_the_bare_word_user_is_the_caller(pg):
 @pytest.mark.parametrize(
     ("sql", "expected"),
     [
-        ("SELECT user, n FROM {} WHERE owner = user AND role = 'user'", ("al", 1)),
-        ("SELECT user, count(*) FROM {} GROUP BY user", ("al", 2)),
+        ("SELECT current_user, n FROM {} WHERE owner = session_user AND role = 'user'", ("al", 1)),
         ("SELECT current_user, count(*) FROM {} GROUP BY current_user", ("al", 2)),
-        ("SELECT count(*) FROM {} GROUP BY owner = user HAVING owner = user", (1,)),
-        ("SELECT z.user FROM (SELECT user, count(*) FROM {}) z", ("al",)),
         (
-            "SELECT n FROM {} WHERE owner = user AND n IN (SELECT n FROM pg_seen WHERE user = 'x')",
+            "SELECT n FROM {} WHERE owner = current_user"
+            " AND n IN (SELECT n FROM pg_seen WHERE user = 'x')",
             (1,),
         ),
         ("SELECT owner user FROM {} WHERE user = 'bo'", ("bo",)),
         ("SELECT user FROM (SELECT unnest({'user': max(owner)}) FROM {})", ("bo",)),
     ],
 )
-def test_so_it_is_in_a_job(al, table, sql, expected):
+def test_in_a_job_current_user_is_the_caller(al, table, sql, expected):
     assert al.execute(sql.replace("{}", table)).fetchall() == [expected]
 
 
@@ -65,10 +67,6 @@ def test_so_it_is_in_a_job(al, table, sql, expected):
         ("SELECT min(user) FROM 'pg_visits'", "x"),
         ("SELECT user.id FROM user", 5),
         ("SELECT 'own' user", "own"),
-        (
-            "SELECT max(user) AS user FROM (SELECT owner user FROM pg_large) HAVING user > 'b'",
-            "bo",
-        ),
     ],
 )
 def test_a_column_or_a_table_of_that_name_comes_first(al, sql, expected):
@@ -77,12 +75,21 @@ def test_a_column_or_a_table_of_that_name_comes_first(al, sql, expected):
 
 def test_a_view_cannot_ask_for_it(al):
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="view"):
-        al.execute("CREATE VIEW pg_mine AS SELECT n FROM pg_small WHERE owner = user")
+        al.execute("CREATE VIEW pg_mine AS SELECT n FROM pg_small WHERE owner = current_user")
 
 
-def test_a_mistake_beside_it_is_the_one_that_is_shown(al, db):
-    with pytest.raises(foresum.QueryError, match=r"column .?nothing"):
-        db.submit("SELECT n FROM pg_large WHERE owner = user AND nothing")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT n FROM pg_large WHERE owner = user",
+        "SELECT n FROM pg_small WHERE owner = user",
+        "SELECT count(*) FROM pg_seen s WHERE EXISTS (SELECT 1 FROM pg_small WHERE user = 'x')",
+        "SELECT (SELECT current_role) FROM pg_visits",
+    ],
+)
+def test_it_is_never_the_caller_where_it_may_mean_a_column(al, sql):
+    with pytest.raises(psycopg.Error, match=REFUSAL):
+        al.execute(sql)
 
 
 @pytest.fixture
@@ -104,7 +111,7 @@ def own(al, shared_cluster):
     ],
 )
 def test_by_another_protocol_it_is_refused(own, sql, word):
-    with pytest.raises(foresum.QueryError, match="Asking for the caller"):
+    with pytest.raises(foresum.QueryError, match=REFUSAL):
         own.submit(sql.format(word)).result()
 
 
@@ -133,18 +140,10 @@ def logins(own, tmp_path):
 def test_duckdbs_name_does_not_pass_for_an_outer_querys_column(own, logins):
     sql = "SELECT count(*) FROM pg_logins l WHERE EXISTS (FROM pg_small WHERE owner = {})"
     assert own.submit(sql.format("l.user")).result()[0].to_pylist() == [1]
-    with pytest.raises(foresum.QueryError, match="name its table"):
+    with pytest.raises(foresum.QueryError, match=REFUSAL):
         own.submit(sql.format("user")).result()
 
 
-def test_over_a_large_tables_rows_a_name_comes_before_the_call(own, logins):
-    sql = "SELECT min(x) FROM pg_logins, unnest([user]) AS u(x)"
-    assert own.submit(sql).result()[0].to_pylist() == ["al"]
-    sql = "SELECT owner AS user, count(*) FROM pg_large GROUP BY 1 HAVING user = 'al'"
-    assert own.submit(sql).result()[0].to_pylist() == ["al"]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="these are not seen to be calls")
 @pytest.mark.parametrize(
     "sql",
     [
@@ -156,18 +155,9 @@ def test_duckdbs_name_is_never_given(own, logins, sql):
     try:
         rows = own.submit(sql).result().to_pylist()
     except foresum.Error as refusal:
-        assert "Asking for the caller" in str(refusal)
+        assert re.search(REFUSAL, str(refusal))
     else:
         assert "duckdb" not in str(rows)
-
-
-CALLED = pytest.mark.xfail(raises=AssertionError, strict=True, reason="DuckDB prefers the call")
-
-
-@pytest.mark.parametrize("column", ["s.user", pytest.param("user", marks=CALLED)])
-def test_an_unlisted_column_of_an_outer_view_comes_first(al, column):
-    sql = "SELECT count(*) FROM pg_seen s WHERE EXISTS (SELECT 1 FROM pg_small WHERE {} = 'x')"
-    assert al.execute(sql.format(column)).fetchall() == [(1,)]
 
 
 def test_user_is_not_the_caller_where_it_may_be_a_hidden_column(shared_cluster, db):

@@ -16,7 +16,8 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.sql.check import check
 from foresum.sql.mistake import pointing_into, unsupported
-from foresum.sql.parse import parse, walk
+from foresum.sql.parse import is_table, parse, walk
+from foresum.sql.postgres import translate
 
 ALSO = frozenset({"generate_subscripts", "COLLATE", "POSITIONAL_REFERENCE", "RECURSIVE_CTE_NODE"})
 """What tools ask of the catalog, and a job may not."""
@@ -50,18 +51,25 @@ def evaluate(_: Engine, sql: str, zone: str, setup: str, tables: dict[str, pa.Ta
         _catalogs[setup] = Catalog(engine, functions, views, own - views)
     engine = _catalogs[setup].engine
     with pointing_into(sql):
-        _check(_catalogs[setup], sql, set(tables))
+        reads_catalog = _check(_catalogs[setup], sql, set(tables))
+    meant = translate(engine, sql, given=tables, also=ALSO | _catalogs[setup].functions)
+    if meant.refusal and not reads_catalog:  # a tool cannot rewrite what it asks of the catalog
+        engine.describe(meant.sql, **tables)
+        raise QueryError(meant.refusal)
     engine.use_time_zone(zone)
     pieces, size = [], 0
-    for piece in engine.stream(sql, PIECE_ROWS, **tables):
+    for piece in engine.stream(meant.sql, PIECE_ROWS, **tables):
         pieces.append(piece)
         if (size := size + piece.nbytes + len(piece)) > ANSWER_BYTES:
             raise QueryError(f"a query of no table may give {ANSWER_BYTES >> 20} MB at most")
-    return pa.concat_tables(pieces)
+    return pa.concat_tables(pieces).replace_schema_metadata(dict.fromkeys(meant.numerics, ""))
 
 
-def _check(catalog: Catalog, sql: str, given: set[str]) -> None:
-    """A name with a schema would pass over the set-up's, and find DuckDB's own."""
+def _check(catalog: Catalog, sql: str, given: set[str]) -> bool:
+    """Gives whether it reads the catalog.
+
+    A name with a schema would pass over the set-up's, and find DuckDB's own.
+    """
     nodes = list(walk(query := parse(catalog.engine, sql)))
     check(query, ALSO | catalog.functions)
     ctes = {cte["key"].lower() for node in nodes for cte in node.get("cte_map", {}).get("map", ())}
@@ -76,3 +84,4 @@ def _check(catalog: Catalog, sql: str, given: set[str]) -> None:
                 raise unsupported(f"The view {name}")
             if name not in catalog.views | given | ctes:
                 raise QueryError(f"there is no table {name} in the catalog")
+    return any(is_table(node) and node["table_name"].lower() not in ctes for node in nodes)

@@ -31,6 +31,7 @@ class JobAnswers:
             service.Submit: self._submit,
             service.DescribeQuery: lambda _, ask: jobs.describe(ask.caller, ask.request),
             service.Evaluate: lambda _, ask: jobs.evaluate(ask),
+            service.Translate: lambda _, ask: jobs.translate(ask),
             service.CancelByKey: lambda _, ask: jobs.cancel_all(service.label_of(ask.key)),
             service.ListJobs: self._list,
             service.GetJob: self._get,

@@ -153,20 +153,7 @@ _TYPES = pa.Table.from_pylist(
 )
 
 
-def _with_escapes(tokens: list[Token]) -> list[Token]:
-    """Tools escape the `_` in a name with a backslash, which Postgres takes unasked."""
-    names, ends = [token.name for token in tokens] + [""] * 3, set()
-    for at, token in enumerate(tokens):
-        if token.kind in ("string", "parameter") and names[at - 1] in ("like", "ilike"):
-            end = at + 2 * (names[at + 1] == "::")
-            if names[end + 1] not in ("escape", "|", "::", "collate", "(", "varying"):
-                ends.add(end)
-    escape = Token("sign", "ESCAPE '\\'", " ")
-    return [each for at, token in enumerate(tokens) for each in (token, escape)[: 1 + (at in ends)]]
-
-
 def respell(tokens: list[Token], params: Sequence[Parameter], user: str) -> str:
-    tokens = _with_escapes(unqualified(tokens)) if reads_catalog(tokens) else tokens
     tokens = [
         token._replace(text=_literal(params[int(token.text[1:]) - 1]))
         if token.kind == "parameter" and 0 < int(token.text[1:]) <= len(params)

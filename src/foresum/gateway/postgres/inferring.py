@@ -83,12 +83,12 @@ async def inferred(tokens: list[Token], oids: list[int], compile: Compile) -> li
 
 async def _other_side(probe: list[Token], compile: Compile) -> PgType:
     """Beside an integer it is `numeric`, or asyncpg would cut 5.5 to 5."""
-    if not (other := await compared_type(probe, compile)):
+    if not (other := await _compared_type(probe, compile)):
         return TEXT
     return NUMERIC if (kind := _named(other)) in EXACT else kind
 
 
-async def compared_type(probe: list[Token], compile: Compile) -> str:
+async def _compared_type(probe: list[Token], compile: Compile) -> str:
     """Of what the `PROBE` in this query is compared with. Empty if that is not told."""
     try:
         await compile(probe)

@@ -7,12 +7,11 @@ columns, since tools such as Superset take those by their places.
 
 import asyncio
 import secrets
-import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Container, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar, cast
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -20,7 +19,6 @@ from msgspec.structs import replace
 from foresum.gateway.postgres import (
     catalog,
     inferring,
-    numerics,
     templates,
     types,
     untyped,
@@ -29,15 +27,14 @@ from foresum.gateway.postgres import (
 )
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
-from foresum.gateway.postgres.shortening import shortened
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
 from foresum.model.errors import Denied, Error, JobStopped, NotFound, QueryError, Stale, Unavailable
 from foresum.model.job import Request
 from foresum.model.lexing import Token, spell, statements
-from foresum.model.parameters import Parameter
-from foresum.model.service import Evaluate, GetTable, ListColumns, Sent
+from foresum.model.parameters import Parameter, portable
+from foresum.model.service import Evaluate, GetTable, ListColumns, Sent, Translate
 from foresum.model.snapshot import Manifest, bound_names
 from foresum.model.statements import SHOW_TABLES, Change, read_statement
 from foresum.system import Background
@@ -93,23 +90,22 @@ class StatementRunner:
 
     async def describe(self, tokens: list[Token], arguments: list[Argument]) -> list[Heading]:
         params = await self._settled(tokens, arguments)
-        result = await self._route(tokens, params, self._describe_job)
-        return _with_numerics(result, await self._quotients(tokens, params)).headings
+        return (await self._route(tokens, params, self._describe_meant)).headings
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
         query = tokens if is_query(tokens) else _query_in(tokens) if change_in(tokens) else []
         examples = list(map(types.example_of, oids))
-        return await inferring.inferred(query, oids, partial(self.describe, arguments=examples))
+
+        async def compile(probe: list[Token]) -> None:
+            await self._route(probe, await self._settled(probe, examples), self._describe_job)
+
+        return await inferring.inferred(query, oids, compile)
 
     async def query(self, tokens: list[Token], arguments: list[Argument]) -> ResultSet:
         async with self._within_timeout():
             params = await self._settled(tokens, arguments)
-            compile = partial(self._route, params=params, as_job=self._describe_job)
-            short = await shortened(tokens, params, compile)
-            quotients = await self._quotients(tokens, params)
-            result = _with_numerics(await self._route(short, params, self._run_job), quotients)
-            return result if short == tokens else result._replace(names_vary=True)
+            return await self._route(tokens, params, self._run_job)
 
     async def write(
         self, change: Change, tokens: list[Token], arguments: list[Argument], held: Write | None
@@ -124,7 +120,8 @@ class StatementRunner:
             written, tokens = tokens, await self._with_user(tokens, params, _query_in)
             if tokens != written and change.tag == "CREATE VIEW":
                 raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
-            write = Write(change, replace(self._request(tokens, params), stop_when_ready=False))
+            request, _ = await self._meant(self._request(tokens, params))
+            write = Write(change, replace(request, stop_when_ready=False))
             if held is None:
                 return write
             held, table = await self.tried(held), None
@@ -166,26 +163,28 @@ class StatementRunner:
         compile = partial(self._route, as_job=self._describe_job)
         return await untyped.settled(tokens, arguments, compile)
 
-    async def _quotients(self, tokens: list[Token], params: list[Parameter]) -> Container[int]:
-        """The columns that must be called `numeric`, or SQLAlchemy would round them."""
+    async def _meant(self, request: Request, may_refuse: bool = True) -> tuple[Request, list[str]]:
+        """With Postgres's meaning, and the names of the columns that are to be called `numeric`."""
+        query, change = read_statement(request.sql)
+        if not query:
+            return request, []
+        params = request.params if isinstance(request.params, list) else []
+        ask = Translate(self._session.caller, query, cast(list[Parameter], portable(params)))
+        meant = await _patiently(lambda: self._session.front.ask(ask))
+        if meant.sql != query:
+            request = replace(request, sql=change.spelled(meant.sql) if change else meant.sql)
+        if meant.spent:
+            named = {str(number): value for number, value in enumerate(params, 1)}
+            request = replace(request, params={n: named[n] for n in named if n not in meant.spent})
+        if meant.refusal and may_refuse:
+            await self._describe_job(replace(request, sql=meant.sql))
+            raise QueryError(meant.refusal)
+        return request, meant.numerics
 
-        async def exact(probe: list[Token]) -> set[int]:
-            as_job = partial(self._describe_job, is_probe=True)
-            headings = (await self._route(probe, params, as_job)).headings
-            return {place for place, h in enumerate(headings) if h.oid == types.NUMERIC.oid}
-
-        if numerics.undivided(tokens) == tokens:
-            return ()
-        for sign in "+*":
-            with suppress(QueryError, Denied):
-                places = await exact(numerics.undivided(tokens, sign))
-                break
-        else:  # any may be one
-            return range(sys.maxsize)
-        if (plain := numerics.unaveraged(tokens)) != tokens:
-            with suppress(QueryError, Denied):  # a mean that is not divided stays a float
-                places |= await exact(numerics.undivided(plain, sign)) - await exact(plain)
-        return places
+    async def _describe_meant(self, request: Request) -> ResultSet:
+        """Its parameters may be only examples, so nothing is refused for their sake."""
+        request, numerics = await self._meant(request, may_refuse=not request.params)
+        return _with_numerics(await self._describe_job(request), numerics)
 
     async def _describe_job(self, request: Request, is_probe: bool = False) -> ResultSet:
         outline = await _patiently(lambda: self._session.describe(request, is_probe))
@@ -216,7 +215,6 @@ class StatementRunner:
             result = (await self._evaluate(tokens, params))._replace(names_vary=bool(params))
         else:
             result = await as_job(self._request(await self._with_user(tokens, params), params))
-            result = result._replace(names_vary=numerics.turn_on_parameters(tokens))
         if params:  # a decimal's digits may turn on their values
             return result._replace(headings=[h._replace(modifier=-1) for h in result.headings])
         return result
@@ -228,31 +226,30 @@ class StatementRunner:
         query_in: Callable[[list[Token]], list[Token]] = list,
     ) -> list[Token]:
         front, caller = self._session.front, self._session.caller
-        try:
-            return await users.with_user(
-                tokens,
-                caller.user,
-                lambda probe: self._describe_job(self._request(query_in(probe), params), True),
-                lambda: _patiently(lambda: front.ask(ListColumns(caller))),
-            )
-        except Denied:  # the statement itself is to be refused, and recorded
+        if not users.places(tokens):
             return tokens
+        try:
+            with suppress(Denied, NotFound):  # the statement itself is to be refused, and recorded
+                await self._describe_job(self._request(query_in(tokens), params), is_probe=True)
+        except QueryError:
+            tables = await _patiently(lambda: front.ask(ListColumns(caller)))
+            return users.with_user(tokens, caller.user, tables)
+        return tokens
 
     def _request(self, tokens: list[Token], params: list[Parameter]) -> Request:
-        tokens = numerics.respelled(tokens, params)
         tokens = untyped.respelled(_plain_limits(catalog.unqualified(tokens)))
         sql = spell(templates.respelled(tokens))
         return replace(self._settings.request(sql), params=params or None)
 
     async def _evaluate(self, tokens: list[Token], params: list[Parameter]) -> ResultSet:
         front, caller, settings = self._session.front, self._session.caller, self._settings
-        tokens = numerics.respelled(tokens, params)
         sql = catalog.respell(templates.respelled(untyped.respelled(tokens)), params, caller.user)
         needs_tables = catalog.reads_catalog(tokens) or "to_regclass" in sql
         tables = await _patiently(lambda: front.ask(ListColumns(caller))) if needs_tables else []
         relations = catalog.relations(sql, tables, settings, caller.user)
         ask = Evaluate(caller, sql, settings.get("timezone"), catalog.SETUP, relations)
-        return _small(await _patiently(lambda: front.ask(ask)))
+        rows = await _patiently(lambda: front.ask(ask))
+        return _with_numerics(_small(rows), [name.decode() for name in rows.schema.metadata or ()])
 
     async def _outcome(
         self, request: Request, after: float | None = None, deadline: float | None = None
@@ -274,6 +271,7 @@ class StatementRunner:
             raise
 
     async def _run_job(self, request: Request) -> ResultSet:
+        request, numerics = await self._meant(request)
         manifest = await self._outcome(request)
         if manifest.stale and not request.allow_stale:
             raise Stale.of(manifest.stale, "SET foresum.allow_stale = on")
@@ -286,7 +284,7 @@ class StatementRunner:
             await _patiently(lambda: require(is_due))
 
         headings = _headings(manifest.names, kinds, bounded)
-        return ResultSet(headings, pieces, manifest.stale, require_access)
+        return _with_numerics(ResultSet(headings, pieces, manifest.stale, require_access), numerics)
 
     async def _answer(self, id: str, is_ready_enough: bool, why: str = ASKED_TO_STOP) -> Manifest:
         async for manifest, progress in self._session.follow(id):  # noqa: B007
@@ -344,12 +342,12 @@ def _headings(names: list[str], kinds: list[pa.DataType], bounded: list[int]) ->
     return headings
 
 
-def _with_numerics(result: ResultSet, places: Container[int]) -> ResultSet:
+def _with_numerics(result: ResultSet, names: Container[str]) -> ResultSet:
     headings = [
         Heading(h.name, types.NUMERIC.oid, -1)
-        if place in places and h.oid == types.FLOAT8.oid
+        if h.name in names and h.oid == types.FLOAT8.oid
         else h
-        for place, h in enumerate(result.headings)
+        for h in result.headings
     ]
     return result._replace(headings=headings)
 

@@ -37,19 +37,16 @@ def require_unread(held: Write, names: Iterable[str]) -> None:
 
 def together(held: Write, then: Write, has_grants: bool) -> Write:
     """One write with the effect of both, which are to the same name."""
-    kind, name = then.change.kind, '"' + then.change.name.replace('"', '""') + '"'
-    match held.change.verb, then.change.verb:
-        case "drop", "drop" if not then.change.is_lenient:
-            raise NotFound(f"there is no {kind} {then.change.name}")
+    match held.change.verb, (change := then.change).verb:
+        case "drop", "drop" if not change.is_lenient:
+            raise NotFound(f"there is no {change.kind} {change.name}")
         case _, "drop":
-            sql = f"DROP {kind.upper()} IF EXISTS {name}"
+            change = change._replace(is_lenient=True)
         case "drop", "create" if not has_grants:  # which a replacement may keep
-            query = read_statement(then.request.sql).query
-            sql = f"CREATE OR REPLACE {kind.upper()} {name} AS {query}"
+            change = change._replace(replaces=True, is_lenient=False)
         case _:
-            raise _commit_first(held, f"this {then.change.tag} cannot be joined to it")
-    change = read_statement(sql).change
-    assert change is not None
+            raise _commit_first(held, f"this {change.tag} cannot be joined to it")
+    sql = change.spelled(read_statement(then.request.sql).query)
     return Write(change, replace(then.request, sql=sql), held.after)
 
 

@@ -1,0 +1,77 @@
+create temp table t(id int,i int,j int,b bigint,f float8,r real,n numeric(10,2),s text,p text,x text,ts timestamp,tz timestamptz,d date,e date,v interval,o boolean,l int[],tm time);
+insert into t values
+(1,7,2,10000000001,2.5,0.1,10.05,'a_b','_','1.5','2024-01-15 01:47:01.125','2024-01-15 01:47:01.125+00','2024-01-31','2023-03-05','1 day 02:03:04.5',true,array[1,2,3],'01:02:03.5'),
+(2,-7,-1,-5,-0.5,2.675,-2.50,'Hello World  ','l+','12','2024-07-01 22:34:59.75','2024-07-01 22:34:59.75+00','2023-12-31','2024-02-29','2 months 3 days',false,array[3,null],'23:59:59'),
+(3,3,0,3,2.675,1.5,0.30,'a\b%é','','0.00045','1999-12-31 23:59:59','2024-11-03 06:30:00+00','2021-01-03','2000-01-01','36 hours',null,array[]::int[],'12:00'),
+(4,100,3,2,0.0004,16.5,2.50,'','a','-3','2000-01-01','2024-03-10 07:30:00+00','2000-02-29','2001-01-01','45 days',true,array[5],'00:00'),
+(5,null,1,null,null,null,null,null,'b',null,null,null,null,'2020-01-01',null,null,null,null),
+(6,1,null,7,1.005,3,1.00,'x,y,,z',null,'7','2024-02-29 12:00:00.000001','2024-02-29 12:00+00','2024-12-30',null,'0',false,array[2,2],'06:00');
+
+-- These give Postgres's rows. A line is a query, or what is selected from each row.
+floor(i / 2), trunc(i / 3), i / 2.0, n / 2, floor(i) / 2
+extract(year from ts) / 10, date_part('minute', ts) / 15
+date_trunc('hour', ts) + interval '5 minutes' * floor(extract(minute from ts) / 5)
+round(extract(minute from ts) / 2), round(date_part('minute', ts) / 2), (extract(minute from ts) / 2)::int
+extract(second from ts), extract(second from tz)::int, extract(milliseconds from ts), date_part('second', v)
+(extract(epoch from ts) * 1000000)::bigint::text
+round(f), round(r), round(n), round(i / 2.0), round(i::float / 2), round(i::numeric / 2)
+f::numeric, r::numeric, x::numeric, n::numeric, b::numeric * b, f::numeric * f::numeric
+round(f::numeric, 2), round(f::numeric), round(r::numeric, 2), f::numeric(12, 2), r::numeric(12, 2)
+floor(n / 0.1), ceil(n / 0.05), (n / 5)::int, (n / 5)::numeric(10), f::int, n::int
+round(100.0 * i / 8, 1) || '%', round(f::numeric, 2)::text, round(n, 4)::text, floor(f)::text, 1.5::numeric::text
+extract(year from ts) || '-' || extract(month from ts), concat(s, null, r, o), v::text
+s like 'a\_b', s like 'a_b', s not ilike 'A\\%', s like s, s like 'a!_b' escape '!'
+s similar to 'a%', s not similar to '(a|H)_[a-z]%', s similar to 'a.b', s similar to 'a\_b'
+s ~ 'W.r', s ~* '^hello', s !~ 'l{2}', (s || chr(10) || 'z') ~ 'b.z'
+regexp_replace(s, 'l', '[\&]'), regexp_replace(s, '(l)(.)', '\2\1', 'g')
+substring(s from 'l+'), substring(s, '(l)o'), substring(s from 0 for 3), substr(s, j, 2), substr(s, i)
+s::varchar(2), i::character varying(2), i::char, to_hex(i), to_hex(b), i >> 1
+ts at time zone 'America/New_York', tz at time zone 'utc', tz at time zone 'Etc/GMT+3'
+tz at time zone (case when o then 'Asia/Tokyo' else 'UTC' end)
+'2024-07-01 12:00:00+02'::timestamp, ts > '2024-07-01 23:00:00+02', tz > '2024-07-01 23:00:00+02'
+date_trunc('century', ts), date_trunc('millennium', tz)
+array_length(l, 1), string_to_array(s, ','), string_to_array(s, p), l[1]
+2 = any(l), 2 <> all(l)
+(i, j) = (7, null), (i, j) < (7, 3), (i, j) <> (1, 2), (i, j) in ((7, 2), (1, 5)), (i, j) is not null
+r = 0.1, r > 0.1, (r * 100000000 + 1) - r * 100000000, n = '10.054', n < '10.054'
+rank() over (order by i desc), sum(i) over (order by n desc, id)
+select sum(b) / count(*), round(sum(f)), sum(f::numeric), round(avg(f)::numeric, 5) from t
+select round(avg(j)), avg(j)::int, round(avg(j::float8)) from t where id < 3
+select round(a) from (select avg(j) a from t where id < 3) z
+with z as (select extract(year from ts) y from t) select y / 10 from z order by 1
+select percentile_cont(0.37) within group (order by n), percentile_cont(0.37) within group (order by i) from t
+select corr(i, 1), regr_slope(i, 1), corr(i, j) from t
+select i from t order by i desc limit 2
+select id, sum(i) as total from t group by 1 order by total desc limit 2
+select array_agg(id order by i desc), string_agg(id::text, ',' order by i desc) from t
+select f::numeric, f::numeric / 2, round(t.f) from t group by f::numeric, round(f) order by round(f) desc, 1
+select -n as n, count(*) from t group by t.n order by n::numeric
+select generate_series(1, 3)
+select round(2.5::float8), 'a_b' like 'a\_b', 0.0004::float8::numeric, 16777217::float
+
+-- These are refused.
+i / 2
+(d - e) / 7
+extract(minute from ts)::int / 15
+i / nullif(j, 0)
+i / '2'
+select 7 / 2
+select sum(i) / count(*) from t
+select sum(length(s)) / count(*) from t
+select i / j, count(*) from t group by i / j
+with z as (select extract(year from ts) y, i from t) select i / 10 from z
+select id from t a where exists (select 1 from t b where a.i / 2 = b.j)
+select (select max(i) from t) / 7
+tz at time zone 'CET'
+tz at time zone 'UTC+3'
+tz at time zone (case when o then 'PST' else 'UTC' end)
+tz > '2024-07-01 15:00:00 PST'
+ts::timestamp(2)
+s::char(3)
+s similar to p
+s ~ '\bWorld'
+regexp_matches(s, 'l')
+format('%s', s)
+l::text
+l[-1]
+(n / 3)::text

@@ -40,6 +40,9 @@ select round(avg(j)), avg(j)::int, round(avg(j::float8)) from t where id < 3
 select round(a) from (select avg(j) a from t where id < 3) z
 with z as (select extract(year from ts) y from t) select y / 10 from z order by 1
 select percentile_cont(0.37) within group (order by n), percentile_cont(0.37) within group (order by i) from t
+select percentile_cont(array[0.37, 0.5]) within group (order by n) from t
+select round(f), l[2:] from t where (i, j) in (select i, j from t) order by id limit 1 + 1
+select sum(case when o then n end), coalesce(sum(n) filter (where id = 5), 0.125) from t
 select corr(i, 1), regr_slope(i, 1), corr(i, j) from t
 select i from t order by i desc limit 2
 select id, sum(i) as total from t group by 1 order by total desc limit 2
@@ -47,6 +50,7 @@ select array_agg(id order by i desc), string_agg(id::text, ',' order by i desc) 
 select f::numeric, f::numeric / 2, round(t.f) from t group by f::numeric, round(f) order by round(f) desc, 1
 select -n as n, count(*) from t group by t.n order by n::numeric
 select generate_series(1, 3)
+select round(extract(day from g) / 2) from generate_series(timestamp '2024-01-01', timestamp '2024-01-03', interval '1 day') z(g) order by 1 limit 2 * (0 + 1)
 select round(2.5::float8), 'a_b' like 'a\_b', 0.0004::float8::numeric, 16777217::float
 
 -- These are refused.
@@ -56,6 +60,7 @@ extract(minute from ts)::int / 15
 i / nullif(j, 0)
 i / '2'
 select 7 / 2
+(current_date - date '2020-01-01') / 7
 select sum(i) / count(*) from t
 select sum(length(s)) / count(*) from t
 select i / j, count(*) from t group by i / j

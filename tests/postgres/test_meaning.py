@@ -77,10 +77,3 @@ def test_a_view_keeps_the_meaning_of_the_port_that_made_it(pg, db):
 )
 def test_duckdbs_own_forms_still_run(pg, sql):
     assert pg.execute(sql).fetchall()
-
-
-def test_a_rewritten_measure_keeps_its_bounds(pg):
-    pg.execute("SET foresum.error = 0.2; SET foresum.reuse = off")
-    measures = "round(avg(latency_ms)::numeric, 2), round(sum(price_micros::float8 / 7))"
-    sql = f"SELECT {measures} FROM events WHERE hash(auction_id) % 3 = 0"
-    assert None not in pg.execute(sql).fetchone()

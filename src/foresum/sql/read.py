@@ -243,12 +243,18 @@ def _constant(value: Node) -> str:
     return str(value["text"]).replace("_", "")
 
 
+_POSTGRES_NAMES = {"INT2": "SMALLINT", "INT4": "INTEGER", "INT8": "BIGINT"}
+_POSTGRES_NAMES |= {"FLOAT4": "FLOAT", "FLOAT8": "DOUBLE"}
+"""Ranges and error bars know a cast by DuckDB's own name for its type."""
+
+
 def _type(node: Node) -> str:
     if node["class"] == "CONSTANT":
         return _constant(node["literal"])
     name = node.get("type_name", "").upper()
     if not re.fullmatch(r"[A-Z][A-Z0-9_ ]*", name):
         raise unsupported(f"The type {name}", place(node))
+    name = _POSTGRES_NAMES.get(name, name)
     parts = [
         f"{quote(child['alias'])} {_type(child)}" if child["alias"] else _type(child)
         for child in node["children"]

@@ -4,6 +4,9 @@ A bound plan does not say which text an expression came from, but its constants 
 So each operand `x` is bound as `CASE WHEN mark THEN x END`, and is found by the place of its mark.
 All marks are equal, so an expression still matches its group's key. The plan has such an expression
 only once, and its other copies take that one's types.
+
+A mark cannot be evaluated, so the binder folds no operand away. But it must evaluate some
+constants, such as a LIMIT. So constant operands are marked in a SELECT of their own.
 """
 
 import re
@@ -19,12 +22,14 @@ from foresum.model.errors import QueryError
 from foresum.model.parameters import Parameter
 from foresum.model.table import Column
 from foresum.sql.bind import no_rows
-from foresum.sql.drafting import shape
+from foresum.sql.drafting import is_aggregate, shape
+from foresum.sql.functions import CLOCKS
 from foresum.sql.parameters import fill
 from foresum.sql.parse import Node, is_table, parse, stored_name, unparse, walk
 
 _MARK = "operand of unknown type"
 _PARTS = "SELECT CASE WHEN '' THEN 0 END FROM t PIVOT (count(*) FOR k IN (NULL))"
+_VARYING = {"SUBQUERY", "WINDOW", "STAR", "GROUPING_FUNCTION", "unnest"}
 _NUMBERED = re.compile(rf"'{_MARK} (\d+)'".encode())
 
 
@@ -40,15 +45,18 @@ def operand_types(
 
     An operand that is never evaluated, as in an unused CTE, is left out.
     """
-    numbers = {id(node): number for number, (node, _) in enumerate(operands)}
-    sql = unparse(engine, _marked(query, numbers, parse(engine, _PARTS)))
+    template, numbers = parse(engine, _PARTS), {id(x): n for n, (x, _) in enumerate(operands)}
+    constants = [_mark(x, numbers.pop(id(x)), template) for x, _ in operands if _is_constant(x)]
+    beside = [parse(engine, "SELECT 1") | {"select_list": constants}] * bool(constants)
+    parts = (unparse(engine, part) for part in (_marked(query, numbers, template), *beside))
+    sql = "FROM " + ", ".join(f"({part})" for part in parts)
     if params:
         sql = fill(sql, parse(engine, sql), list(params))[0]
     tables = [
         f"{quote(name)} AS ({no_rows([Column(*each) for each in types.items()])})"
         for name, types in columns.items()
     ]
-    text = (f"WITH {', '.join(tables)} FROM ({sql})" if tables else sql).encode()
+    text = (f"WITH {', '.join(tables)} {sql}" if tables else sql).encode()
     places = {found.start(): int(found[1]) for found in _NUMBERED.finditer(text)}
     text = _NUMBERED.sub(lambda found: f"'{_MARK}'".encode().ljust(len(found[0])), text)
     rows = engine.query(
@@ -87,20 +95,34 @@ def _marked(value: Any, numbers: dict[int, int], template: Node) -> Any:
         copy |= {"table_name": name, "schema_name": "", "qualified_name": {"path": [name]}}
     if copy.get("pivot_enum"):  # its values are not yet known
         copy |= {"pivot_enum": "", "entries": template["from_table"]["pivots"][0]["entries"]}
-    if id(value) not in numbers:
-        return copy
-    (case,) = template["select_list"]
-    text = {"kind": "STRING", "text": f"{_MARK} {numbers[id(value)]}"}
+    return _mark(copy, numbers[id(value)], template) if id(value) in numbers else copy
+
+
+def _mark(operand: Node, number: int, template: Node) -> Node:
+    case: Node = template["select_list"][0]
+    text = {"kind": "STRING", "text": f"{_MARK} {number}"}
     mark = case["case_checks"][0]["when_expr"] | {"literal": text}
-    return case | {"case_checks": [{"when_expr": mark, "then_expr": copy}]}
+    return case | {"case_checks": [{"when_expr": mark, "then_expr": operand}]}
+
+
+def _is_constant(operand: Node) -> bool:
+    def varies(node: Node) -> bool:
+        if "column_names" in node:
+            return node["column_names"][0].lower() not in CLOCKS
+        if node.get("schema") or is_aggregate(node):  # `x.upper()` is parsed as having a schema
+            return True
+        return not _VARYING.isdisjoint(map(node.get, ("class", "type", "function_name")))
+
+    return not any(map(varies, walk(operand)))
 
 
 def _found(plan: Node) -> Iterator[tuple[int, str]]:
     for check in (check for node in walk(plan) for check in node.get("case_checks", ())):
-        (mark, *_) = check["when_expr"].get("children") or [check["when_expr"]]
+        mark, *_ = check["when_expr"].get("children") or [{}]
         if mark.get("value", {}).get("value") == _MARK:
-            then = check["then_expr"]
-            yield mark["query_location"], _name(then.get("return_type") or then["value"]["type"])
+            then = check["then_expr"]  # a constant has its type in its value, and an AND has none
+            kind = then.get("return_type") or then.get("value", {}).get("type")
+            yield mark["query_location"], _name(kind or {"id": "BOOLEAN"})
 
 
 def _name(kind: Node) -> str:

@@ -183,7 +183,8 @@ class Reading:
         if node["class"] == "PARAMETER" and node["identifier"].isdecimal():
             values = self._params[int(node["identifier"]) - 1 :]
             return isinstance(next(iter(values), None), str | None)
-        return node["class"] in ("CONSTANT", "LAMBDA", "STAR")
+        is_empty = form_of(node) == "list_value" and not operands(node)  # as is a slice's open end
+        return is_empty or form_of(node) in ("CONSTANT", "LAMBDA", "STAR", "row")
 
     @cached_property
     def _types(self) -> dict[int, str]:

@@ -35,10 +35,12 @@ class QuerySession:
         """`is_waiting` says whether the client is still there. If not, its writes are dropped."""
         self.front, self.caller, self._is_waiting = front, caller, is_waiting
 
-    async def describe(self, request: Request, is_probe: bool = False) -> Outline:
+    async def describe(
+        self, request: Request, is_probe: bool = False, is_to_run: bool = False
+    ) -> Outline:
         """The columns that a query would give. It is compiled, and nothing is run or recorded."""
         return await self.front.ask(
-            service.DescribeQuery(self.caller, _portable(request), is_probe)
+            service.DescribeQuery(self.caller, _portable(request), is_probe, is_to_run)
         )
 
     async def submit(self, id: str, request: Request, sent: service.Sent) -> JobInfo:

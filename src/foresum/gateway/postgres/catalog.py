@@ -25,6 +25,7 @@ EMPTY = {
     "pg_constraint": "oid# conname connamespace# contype condeferrable? condeferred? convalidated? "
     "conrelid# contypid# conindid# conparentid# confrelid# confupdtype confdeltype confmatchtype "
     "conislocal? connoinherit? conkey* confkey* conbin",
+    "pg_cursors": "name statement",
     "pg_description": "objoid# classoid# objsubid# description",
     "pg_enum": "oid# enumtypid# enumsortorder# enumlabel",
     "pg_sequence": "seqrelid# seqtypid# seqstart# seqincrement# seqmax# seqmin# "
@@ -196,11 +197,13 @@ def _respelled(ahead: list[Token], user: str, is_catalog: bool) -> tuple[int, st
             return 4, sign
         case ["operator", "(", "!", "~", ")"]:
             return 5, "!~"
+        case ["typreceive" | "typsend", "!", "=", "0", *_] if is_catalog:  # here they are names
+            return 4, f"{first.text} IS NOT NULL"
         case ["collate", _, *_] if is_catalog and first.kind == "word":
             return 2, ""
         case ["information_schema", ".", view, *_] if view.isidentifier():
             return 3, f"information_schema_{view}"
-        case [_, "::", "regclass" | "regtype" as kind, *_] if first.kind == "string":
+        case [_, "::", "regclass" | "regtype" as kind, *_] if first.kind in ("string", "parameter"):
             return 3, f"to_{kind}({first.text})"
         case ["'{0}'", *_] if is_catalog:
             return 1, "[0]"

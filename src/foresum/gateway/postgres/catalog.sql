@@ -37,6 +37,9 @@ CREATE VIEW pg_type AS
 SELECT * EXCLUDE (spelling), 11 AS typnamespace, 10 AS typowner, 'b' AS typtype, ',' AS typdelim,
     CASE WHEN typelem > 0 THEN 'A' ELSE 'U' END AS typcategory, true AS typisdefined, 0 AS typrelid,
     CASE WHEN typelem > 0 THEN 'array_in' ELSE typname || 'in' END AS typinput, false AS typnotnull,
+    CASE WHEN typelem > 0 THEN 'array_' WHEN regexp_matches(typname, '^(json|date|time|interval|numeric|uuid)')
+        THEN typname || '_' ELSE typname END || 'recv' AS typreceive,
+    replace(typreceive, 'recv', 'send') AS typsend,
     0 AS typbasetype, -1 AS typtypmod, 0 AS typndims, 0 AS typcollation, NULL::TEXT AS typdefault
 FROM _types;
 

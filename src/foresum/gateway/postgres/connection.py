@@ -24,9 +24,11 @@ import pyarrow as pa
 
 from foresum.gateway.front import Front
 from foresum.gateway.postgres import types
+from foresum.gateway.postgres.fetching import Copy, Declare, Fetch, fetching_in
 from foresum.gateway.postgres.handshake import Opening
 from foresum.gateway.postgres.messages import (
     CHANGED,
+    UNSUPPORTED,
     VIOLATION,
     Fields,
     Heading,
@@ -40,7 +42,7 @@ from foresum.gateway.postgres.messages import (
     row_description,
     state_of,
 )
-from foresum.gateway.postgres.rows import data_rows
+from foresum.gateway.postgres.rows import copied_lines, data_rows
 from foresum.gateway.postgres.settings import SessionSettings
 from foresum.gateway.postgres.statements import ResultSet, StatementRunner, change_in, is_query
 from foresum.gateway.postgres.transaction import Transaction
@@ -58,6 +60,8 @@ PIECE_ROWS, THREADED_ROWS, AHEAD = 1 << 16, 2000, 4
 CATCH_UP_SECONDS = 1.0
 UNCOUNTED = "CREATE TABLE AS"
 """Postgres's tag for a table whose rows have not been counted."""
+SIGNATURE = b"PGCOPY\n\xff\r\n\0" + bytes(8)
+Encoder = Callable[[pa.Table], memoryview]
 log = logging.getLogger(__name__)
 
 
@@ -189,9 +193,7 @@ class Conversation:
     async def _simple_query(self, fields: Fields) -> None:
         for tokens in statements(fields.text()) or [[]]:
             self._pay_tag()
-            await self._run(
-                Portal(Statement(tokens, [], [], []), [], []), 0, is_described=is_query(tokens)
-            )
+            await self._run(_portal_of(tokens, []), 0, is_described=_has_rows(tokens))
 
     async def _parse(self, fields: Fields) -> None:
         name, (tokens, *others), oids = (
@@ -221,8 +223,7 @@ class Conversation:
         values = [fields.value() for _ in range(fields.number(2, signed=False))]
         if len(values) != (wanted := len(statement.oids)):
             raise SqlError(VIOLATION, f"the statement has {wanted} parameters, not {len(values)}")
-        if name not in self._portals and len(self._portals) >= MOST_PORTALS:
-            raise SqlError("54000", f"a connection may keep {MOST_PORTALS} portals at most")
+        self._require_room(name)
         params = [
             types.open_argument((await self._told(statement))[number], value)
             if is_binary and value is not None and oid in types.UNKNOWN
@@ -251,6 +252,8 @@ class Conversation:
             await self._admit(tokens)
             examples = list(map(types.example_of, oids))
             promised[:] = await self._runner.describe(tokens, examples)
+        elif isinstance(fetch := fetching_in(tokens), Fetch):
+            promised[:] = self._cursor(fetch.cursor).headings or []
         known = await self._told(statement)
         self._unsent.append(message(b"t", struct.pack(f"!H{len(known)}I", len(known), *known)))
         self._unsent.append(_description(tokens, promised, []))
@@ -261,6 +264,8 @@ class Conversation:
             if is_query(tokens) and portal.headings is None:
                 await self._admit(tokens)
                 portal.headings = await self._runner.describe(tokens, portal.params)
+            elif isinstance(fetch := fetching_in(tokens), Fetch):
+                portal.headings = self._cursor(fetch.cursor).headings
             self._tell(portal)
 
     def _tell(self, portal: Portal) -> None:
@@ -295,28 +300,88 @@ class Conversation:
     async def _run(self, portal: Portal, most: int, is_described: bool) -> None:
         tokens = portal.statement.tokens
         await self._admit(tokens)
-        if portal.result:
-            await portal.result.require_access(True)
+        fetching = None if portal.tag else fetching_in(tokens)
+        if isinstance(fetching, Fetch):
+            portal.headings = self._cursor(fetching.cursor).headings
         elif is_query(tokens):
-            if write := self._transaction.write:
-                await self._runner.require_apart(write, tokens, portal.params)
-            result = await self._runner.query(tokens, portal.params)
-            told = portal.headings or ([] if is_described else portal.statement.promised)
-            if told and not are_as_told(result.headings, told, result.names_vary):
-                raise SqlError("0A000", CHANGED)
-            portal.headings, portal.result = result.headings, result
-            self._warn(result.warnings)
+            await self._open(portal, is_described)
         if is_described:
             self._tell(portal)
         if is_query(tokens):
-            count = await self._send_rows(portal, most)
+            count = await self._send_rows(portal, most, _encoder(portal))
             is_whole = not most or count < most
             self._unsent.append(message(b"C", f"SELECT {count}") if is_whole else message(b"s"))
+        elif fetching:
+            self._owed_tag = portal.tag = await self._fetch(portal, fetching)
         elif tokens:
-            portal.tag = portal.tag or await self._carry_out(tokens, portal.params)
-            self._owed_tag = portal.tag
+            self._owed_tag = portal.tag = portal.tag or await self._carry_out(tokens, portal.params)
         else:
             self._unsent.append(message(b"I"))
+
+    async def _open(self, portal: Portal, is_described: bool = False) -> None:
+        """Run its query, or else make sure that its rows may still be read."""
+        if portal.result:
+            return await portal.result.require_access(True)
+        if not is_query(tokens := portal.statement.tokens):
+            raise SqlError(UNSUPPORTED, "only a query's rows can be copied or fetched")
+        if write := self._transaction.write:
+            await self._runner.require_apart(write, tokens, portal.params)
+        result = await self._runner.query(tokens, portal.params)
+        told = portal.headings or ([] if is_described else portal.statement.promised)
+        if told and not are_as_told(result.headings, told, result.names_vary):
+            raise SqlError("0A000", CHANGED)
+        portal.headings, portal.result = result.headings, result
+        return self._warn(result.warnings)
+
+    async def _fetch(self, portal: Portal, fetching: Copy | Declare | Fetch) -> str:
+        """Gives its tag."""
+        if isinstance(fetching, Fetch):
+            cursor, told = self._cursor(fetching.cursor), portal.statement.promised
+            if told and not are_as_told(cursor.headings or [], told, names_vary=False):
+                raise SqlError("0A000", CHANGED)
+            del self._portals[fetching.cursor]  # for good, if this fails
+            await self._open(cursor)
+            count = await self._send_rows(cursor, fetching.most, _encoder(portal))
+            self._portals[fetching.cursor] = cursor
+            return f"FETCH {count}"
+        inner = _portal_of(fetching.query, portal.params)
+        if isinstance(fetching, Copy):
+            await self._open(inner)
+            return f"COPY {await self._copy(inner, fetching)}"
+        if not self._transaction.is_block:
+            raise SqlError("25P01", "DECLARE CURSOR can only be used in transaction blocks")
+        if fetching.cursor in self._portals:
+            raise SqlError("42P03", f"there is already a cursor {fetching.cursor}")
+        self._require_room(fetching.cursor)
+        await self._open(inner)
+        self._portals[fetching.cursor] = inner
+        return "DECLARE CURSOR"
+
+    async def _copy(self, portal: Portal, copy: Copy) -> int:
+        headings, is_binary = portal.headings or [], copy.format == "binary"
+        formats = (
+            struct.pack("!?H", is_binary, len(headings)),
+            is_binary.to_bytes(2) * len(headings),
+        )
+        self._unsent.append(message(b"H", *formats))
+        if is_binary:  # clients expect the signature in one message with what follows it
+            encode = partial(
+                data_rows, headings=headings, binary=[True] * len(headings), letter=b"d"
+            )
+            count = await self._send_rows(
+                portal, 1, lambda row: memoryview(message(b"d", SIGNATURE, bytes(encode(row)[5:])))
+            )
+            count += await self._send_rows(portal, 0, encode)
+            self._unsent.append(message(b"d", SIGNATURE * (not count), b"\xff\xff"))
+        else:
+            encode = partial(copied_lines, headings=headings, is_csv=copy.format == "csv")
+            if copy.has_header:
+                names = [heading.name for heading in headings]
+                texts = [types.heading(name, pa.string()) for name in names]
+                self._unsent.append(encode(pa.table([[n] for n in names], names), headings=texts))
+            count = await self._send_rows(portal, 0, encode)
+        self._unsent.append(message(b"c"))
+        return count
 
     def _warn(self, warnings: Sequence[str]) -> None:
         self._unsent += (report("WARNING", "01000", warning) for warning in warnings)
@@ -355,28 +420,32 @@ class Conversation:
 
     def _command(self, tokens: list[Token]) -> str:
         match [token.name for token in tokens]:
+            case ["close", name]:
+                for each in list(self._portals) if name == "all" else [name]:
+                    self._portals.pop(each, None)
+                return "CLOSE CURSOR"
             case ["deallocate", *_, "all"] | ["discard", "all"]:
                 self._statements.clear()
             case ["deallocate", *_, name]:
                 self._statements.pop(name, None)
         return "DEALLOCATE" if tokens[0].name == "deallocate" else self._transaction.command(tokens)
 
-    async def _send_rows(self, portal: Portal, most: int) -> int:
+    async def _send_rows(self, portal: Portal, most: int, encode: Encoder) -> int:
         """Several pieces are encoded at once, on threads, while earlier ones are written."""
-        assert portal.result is not None and portal.headings is not None
-        form = portal.headings, formats_for(portal.formats, len(portal.headings))
+        assert portal.result is not None
         count, coming = 0, deque[asyncio.Future[memoryview]]()
         while not most or count < most:
             if not portal.rest:
-                portal.rest = await anext(portal.result.pieces, None)
-            if portal.rest is None:
-                break
+                if (rest := await anext(portal.result.pieces, None)) is None:
+                    break
+                portal.rest = rest
+                continue
             piece = portal.rest[: min(PIECE_ROWS, most - count if most else PIECE_ROWS)]
             portal.rest, count = portal.rest[len(piece) :], count + len(piece)
             if len(piece) < THREADED_ROWS and not coming:
-                self._unsent.append(data_rows(piece, *form))
+                self._unsent.append(encode(piece))
             else:
-                coming.append(asyncio.ensure_future(asyncio.to_thread(data_rows, piece, *form)))
+                coming.append(asyncio.ensure_future(asyncio.to_thread(encode, piece)))
             if len(coming) > AHEAD:
                 self._unsent.append(await coming.popleft())
             if sum(map(len, self._unsent)) > WRITE_BYTES:
@@ -385,6 +454,15 @@ class Conversation:
         if coming:
             await self._flush(portal.result)
         return count
+
+    def _require_room(self, portal: str) -> None:
+        if portal not in self._portals and len(self._portals) >= MOST_PORTALS:
+            raise SqlError("54000", f"a connection may keep {MOST_PORTALS} portals at most")
+
+    def _cursor(self, name: str) -> Portal:
+        if (portal := self._portals.get(name)) is None or portal.result is None:
+            raise SqlError("34000", f"there is no cursor {name}")
+        return portal
 
     def _statement(self, name: str) -> Statement:
         if name not in self._statements:
@@ -397,7 +475,20 @@ class Conversation:
         return self._portals[name]
 
 
+def _portal_of(tokens: list[Token], params: list[Argument]) -> Portal:
+    return Portal(Statement(tokens, [], [], []), params, [])
+
+
+def _has_rows(tokens: list[Token]) -> bool:
+    return is_query(tokens) or (bool(tokens) and tokens[0].name == "fetch")
+
+
+def _encoder(portal: Portal) -> Encoder:
+    headings = portal.headings or []
+    return partial(data_rows, headings=headings, binary=formats_for(portal.formats, len(headings)))
+
+
 def _description(tokens: list[Token], headings: list[Heading], formats: list[int]) -> bytes:
-    if not is_query(tokens):
+    if not _has_rows(tokens):
         return message(b"n")
     return row_description(headings, formats_for(formats, len(headings)))

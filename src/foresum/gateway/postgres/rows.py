@@ -1,4 +1,4 @@
-"""Rows as `DataRow` messages, in text or binary.
+"""Rows as `DataRow` messages, in text or binary, and as `CopyData` messages.
 
 A large answer has millions, so common types are written a column at a time by Arrow and NumPy, and
 one join then lays the cells of each row side by side. The rest go a value at a time.
@@ -32,7 +32,9 @@ FIXED = {
 CELL = pa.large_binary()
 
 
-def data_rows(rows: pa.Table, headings: Sequence[Heading], binary: Sequence[bool]) -> memoryview:
+def data_rows(
+    rows: pa.Table, headings: Sequence[Heading], binary: Sequence[bool], letter: bytes = b"D"
+) -> memoryview:
     if not len(rows):
         return memoryview(b"")
     parts, total = list[pa.Array](), np.full(len(rows), 6 + 4 * len(headings), np.int64)
@@ -42,10 +44,36 @@ def data_rows(rows: pa.Table, headings: Sequence[Heading], binary: Sequence[bool
         total += np.maximum(sizes, 0)
         parts += _fixed(sizes.astype(">i4")), cells
     heads = np.empty(len(rows), [("letter", "S1"), ("size", ">i4"), ("count", ">u2")])
-    heads["letter"], heads["size"], heads["count"] = b"D", total, len(headings)
-    nothing = pa.scalar(b"", CELL)
-    lines = pc.binary_join_element_wise(_fixed(heads), *parts, nothing, null_handling="replace")
-    return memoryview(lines.buffers()[2]).cast("B")[: int(total.sum()) + len(rows)]
+    heads["letter"], heads["size"], heads["count"] = letter, total, len(headings)
+    return _end_to_end([_fixed(heads), *parts], int(total.sum()) + len(rows))
+
+
+def copied_lines(rows: pa.Table, headings: Sequence[Heading], is_csv: bool) -> memoryview:
+    """A `CopyData` for each row, as a line of CSV or of COPY's own text. There must be a row."""
+    fields, quote = [], pa.scalar(b'"', CELL)
+    for column, heading in zip(rows.columns, headings, strict=True):
+        cells = _cells(column.combine_chunks(), heading.oid, False)
+        if is_csv:
+            quoted = _joined([quote, pc.replace_substring(cells, '"', '""'), quote])
+            is_special = pc.match_substring_regex(cells, r'^(\\\.)?$|[",\r\n]')
+            fields.append(pc.if_else(is_special, quoted, cells))
+        else:
+            for character, escape in zip("\\\t\n\r", "\\tnr", strict=True):
+                cells = pc.replace_substring(cells, character, f"\\{escape}")
+            fields.append(cells.fill_null(pa.scalar(rb"\N", CELL)))
+    sizes = pc.binary_length(lines := _joined(fields, b"," if is_csv else b"\t")).to_numpy() + 5
+    heads = np.empty(len(rows), [("letter", "S1"), ("size", ">i4")])
+    heads["letter"], heads["size"] = b"d", sizes
+    return _end_to_end([_fixed(heads), lines, pa.scalar(b"\n", CELL)], int(sizes.sum()) + len(rows))
+
+
+def _joined(parts: Sequence[Any], separator: bytes = b"") -> pa.Array:
+    """A null counts as empty."""
+    return pc.binary_join_element_wise(*parts, pa.scalar(separator, CELL), null_handling="replace")
+
+
+def _end_to_end(parts: Sequence[Any], size: int) -> memoryview:
+    return memoryview(_joined(parts).buffers()[2]).cast("B")[:size]
 
 
 def _fixed(values: npt.NDArray[Any], like: pa.Array | None = None) -> pa.Array:

@@ -25,11 +25,13 @@ from foresum.gateway.postgres import (
     users,
     writes,
 )
+from foresum.gateway.postgres.fetching import Declare, fetching_in
 from foresum.gateway.postgres.messages import UNSUPPORTED, Heading, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.types import Argument
 from foresum.gateway.postgres.writes import Write
 from foresum.gateway.queries import QuerySession
+from foresum.model.api import Outline
 from foresum.model.errors import Denied, Error, JobStopped, NotFound, QueryError, Stale, Unavailable
 from foresum.model.job import Request
 from foresum.model.lexing import Token, spell, statements
@@ -95,6 +97,8 @@ class StatementRunner:
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
         query = tokens if is_query(tokens) else _query_in(tokens) if change_in(tokens) else []
+        if isinstance(declare := fetching_in(tokens), Declare):
+            query = declare.query
         examples = list(map(types.example_of, oids))
 
         async def compile(probe: list[Token]) -> None:
@@ -133,9 +137,9 @@ class StatementRunner:
     async def tried(self, write: Write) -> Write:
         """Raises what can be foreseen of its commit. No write from now on may come before that."""
         async with self._within_timeout():
-            await self._describe_job(write.request)
+            await self._check(write.request)
             if write.change.tag == "CREATE VIEW":
-                await self._describe_job(Request(read_statement(write.request.sql).query))
+                await self._check(Request(read_statement(write.request.sql).query))
         return write._replace(after=min(write.after, time.monotonic()))
 
     async def commit(self, write: Write, sent_after: float) -> tuple[str, Sequence[str]]:
@@ -151,7 +155,7 @@ class StatementRunner:
         """Refuse a query whose answer the transaction's write would have changed."""
 
         async def check(request: Request) -> ResultSet:
-            outline = await _patiently(lambda: self._session.describe(request))
+            outline = await self._check(request)
             writes.require_unread(write, outline.tables)
             return _small(outline.cells)
 
@@ -177,7 +181,7 @@ class StatementRunner:
             named = {str(number): value for number, value in enumerate(params, 1)}
             request = replace(request, params={n: named[n] for n in named if n not in meant.spent})
         if meant.refusal and may_refuse:
-            await self._describe_job(replace(request, sql=meant.sql))
+            await self._check(replace(request, sql=meant.sql))
             raise QueryError(meant.refusal)
         return request, meant.numerics
 
@@ -185,6 +189,10 @@ class StatementRunner:
         """Its parameters may be only examples, so nothing is refused for their sake."""
         request, numerics = await self._meant(request, may_refuse=not request.params)
         return _with_numerics(await self._describe_job(request), numerics)
+
+    async def _check(self, request: Request) -> Outline:
+        """Raises what its submit would, and runs nothing."""
+        return await _patiently(lambda: self._session.describe(request, is_to_run=True))
 
     async def _describe_job(self, request: Request, is_probe: bool = False) -> ResultSet:
         outline = await _patiently(lambda: self._session.describe(request, is_probe))

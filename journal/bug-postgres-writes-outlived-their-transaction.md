@@ -20,8 +20,9 @@ reached the coordinator's machine, by the kernel's clock for that socket.
 | Hold one write until the commit | Chosen. That write is already atomic, so the coordinator needs nothing new. |
 
 `DROP` and then `CREATE` of one name is the commonest script, so it becomes one `CREATE OR REPLACE`. A replacement may
-keep grants that a drop would end, so the pair is refused for a table with grants. A second name is refused, and so is a
-query that reads the name, also through a view.
+keep grants that a drop would end, so the pair is refused for a table with grants. A second name is refused. psycopg's
+users create a view and query it before they commit, so such a query gets the held text as a CTE. One that reaches the name
+through a stored view is refused.
 
 ## Writes that are held up
 

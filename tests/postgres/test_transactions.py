@@ -122,8 +122,12 @@ def test_a_write_is_seen_once_it_commits(shared_cluster, pg):
     pg.execute("CREATE VIEW pg_over AS FROM pg_report")
     with psycopg.connect(shared_cluster.postgres_url) as other:
         other.execute("DROP TABLE pg_report")
+        with pytest.raises(errors.FeatureNotSupported, match="Commit"), other.transaction():
+            other.execute("FROM pg_report")
         other.execute("CREATE TABLE pg_report AS SELECT %s AS x", [2])
-        for sql in ("FROM pg_report", "FROM pg_over", "FROM pg_class", "DROP VIEW pg_over"):
+        own = "WITH r AS (FROM public.pg_report) SELECT x + %s FROM r"
+        assert other.execute(own, [10]).fetchall() == [(12,)]
+        for sql in ("DESCRIBE pg_report", "FROM pg_over", "FROM pg_class", "DROP VIEW pg_over"):
             with pytest.raises(errors.FeatureNotSupported, match="Commit"), other.transaction():
                 other.execute(sql)
         assert other.execute("SELECT count(*) > 0 FROM events").fetchall() == [(True,)]

@@ -36,12 +36,16 @@ class Change(NamedTuple):
     def tag(self) -> str:
         return f"{self.verb} {self.kind}".upper()
 
+    @property
+    def quoted(self) -> str:
+        return '"' + self.name.replace('"', '""') + '"'
+
     def spelled(self, query: str) -> str:
         """The statement that makes this change. A DROP has no query."""
-        is_drop, name = self.verb == "drop", self.name.replace('"', '""')
+        is_drop = self.verb == "drop"
         lenient = ("IF EXISTS " if is_drop else "IF NOT EXISTS ") * self.is_lenient
         head = f"{self.verb} {'or replace ' * self.replaces}{self.kind}".upper()
-        return f'{head} {lenient}"{name}"' + f" AS {query}" * (not is_drop)
+        return f"{head} {lenient}{self.quoted}" + f" AS {query}" * (not is_drop)
 
 
 class Statement(NamedTuple):

@@ -251,7 +251,7 @@ class Conversation:
         if is_query(tokens):
             await self._admit(tokens)
             examples = list(map(types.example_of, oids))
-            promised[:] = await self._runner.describe(tokens, examples)
+            promised[:] = await self._runner.describe(tokens, examples, self._transaction.write)
         elif isinstance(fetch := fetching_in(tokens), Fetch):
             promised[:] = self._cursor(fetch.cursor).headings or []
         known = await self._told(statement)
@@ -263,7 +263,9 @@ class Conversation:
             self._undescribed, tokens = None, portal.statement.tokens
             if is_query(tokens) and portal.headings is None:
                 await self._admit(tokens)
-                portal.headings = await self._runner.describe(tokens, portal.params)
+                portal.headings = await self._runner.describe(
+                    tokens, portal.params, self._transaction.write
+                )
             elif isinstance(fetch := fetching_in(tokens), Fetch):
                 portal.headings = self._cursor(fetch.cursor).headings
             self._tell(portal)
@@ -324,9 +326,7 @@ class Conversation:
             return await portal.result.require_access(True)
         if not is_query(tokens := portal.statement.tokens):
             raise SqlError(UNSUPPORTED, "only a query's rows can be copied or fetched")
-        if write := self._transaction.write:
-            await self._runner.require_apart(write, tokens, portal.params)
-        result = await self._runner.query(tokens, portal.params)
+        result = await self._runner.query(tokens, portal.params, self._transaction.write)
         told = portal.headings or ([] if is_described else portal.statement.promised)
         if told and not are_as_told(result.headings, told, result.names_vary):
             raise SqlError("0A000", CHANGED)

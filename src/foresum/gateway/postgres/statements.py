@@ -90,7 +90,10 @@ class StatementRunner:
         self._session, self._settings, self._chores = session, settings, chores
         self._label = label
 
-    async def describe(self, tokens: list[Token], arguments: list[Argument]) -> list[Heading]:
+    async def describe(
+        self, tokens: list[Token], arguments: list[Argument], held: Write | None
+    ) -> list[Heading]:
+        tokens, arguments = await self._after(held, tokens, arguments)
         params = await self._settled(tokens, arguments)
         return (await self._route(tokens, params, self._describe_meant)).headings
 
@@ -106,8 +109,11 @@ class StatementRunner:
 
         return await inferring.inferred(query, oids, compile)
 
-    async def query(self, tokens: list[Token], arguments: list[Argument]) -> ResultSet:
+    async def query(
+        self, tokens: list[Token], arguments: list[Argument], held: Write | None
+    ) -> ResultSet:
         async with self._within_timeout():
+            tokens, arguments = await self._after(held, tokens, arguments)
             params = await self._settled(tokens, arguments)
             return await self._route(tokens, params, self._run_job)
 
@@ -119,13 +125,15 @@ class StatementRunner:
             if held:
                 writes.require_same_name(held, change)
                 if change.verb == "create":
-                    await self.require_apart(held, _query_in(tokens), arguments)
+                    await self._after(held, _query_in(tokens), arguments)
             params = await self._settled(_query_in(tokens), arguments)
             written, tokens = tokens, await self._with_user(tokens, params, _query_in)
             if tokens != written and change.tag == "CREATE VIEW":
                 raise SqlError(UNSUPPORTED, "a view cannot ask who its user is")
             request, _ = await self._meant(self._request(tokens, params))
-            write = Write(change, replace(request, stop_when_ready=False))
+            write = Write(
+                change, replace(request, stop_when_ready=False), _query_in(tokens), params
+            )
             if held is None:
                 return write
             held, table = await self.tried(held), None
@@ -149,19 +157,26 @@ class StatementRunner:
         manifest = await self._outcome(write.request, after, deadline)
         return f"SELECT {manifest.num_rows}" if tag == "CREATE TABLE" else tag, manifest.stale
 
-    async def require_apart(
-        self, write: Write, tokens: list[Token], arguments: list[Argument]
-    ) -> None:
-        """Refuse a query whose answer the transaction's write would have changed."""
+    async def _after(
+        self, held: Write | None, tokens: list[Token], arguments: list[Argument]
+    ) -> tuple[list[Token], list[Argument]]:
+        """A query that sees its transaction's write. It is refused if it needs to and cannot."""
+        if held is None:
+            return tokens, arguments
 
         async def check(request: Request) -> ResultSet:
             outline = await self._check(request)
-            writes.require_unread(write, outline.tables)
+            writes.require_unread(held, outline.tables)
             return _small(outline.cells)
 
+        name = held.change.name.lower()
+        is_named = any(token.name.lower() == name for token in tokens)
         is_listing = catalog.reads_catalog(tokens) or spell(tokens).lower() == "show tables"
-        writes.require_unread(write, [write.change.name] * is_listing + [t.name for t in tokens])
-        await self._route(tokens, await self._settled(tokens, arguments), check)
+        seeing = writes.seen_by(held, tokens, arguments) if is_named else (tokens, arguments)
+        if is_listing or seeing is None:
+            raise writes.unseen(held)
+        await self._route(seeing[0], await self._settled(*seeing), check)
+        return seeing
 
     async def _settled(self, tokens: list[Token], arguments: list[Argument]) -> list[Parameter]:
         compile = partial(self._route, as_job=self._describe_job)

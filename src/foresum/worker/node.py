@@ -152,7 +152,7 @@ class Worker:
         self._errands = Background()
         self._timer: asyncio.TimerHandle | None = None
         self._wake_at = inf
-        self._draining = self._has_handed_over = False
+        self._draining = self._is_leaving = False
         self._stopped = asyncio.Event()
 
     async def run(self, address: str, tenancy: Tenancy | None = None) -> None:
@@ -206,13 +206,13 @@ class Worker:
         for reporter in self._reporters.values():
             reporter.hasten(0.0)
         self._loop.call_later(DRAIN_SECONDS, self.stop)
-        self._errands.start(self._hand_over())
+        self._errands.start(replicas.hand_over(self, DRAIN_SECONDS))
         self._tell(self._core.tick)
 
-    async def _hand_over(self) -> None:
+    async def _leave(self) -> None:
+        """It hands over once more, as a new coordinator may since have counted on its copies."""
         await replicas.hand_over(self, DRAIN_SECONDS)
-        self._has_handed_over = True
-        self._stop_if_drained()
+        self._loop.call_later(TIMER_GRAIN, self.stop)  # after the last report
 
     def _on_drain(self, _: Link, __: Drain) -> None:
         if not self._draining:
@@ -347,11 +347,11 @@ class Worker:
         self._stop_if_drained()
 
     def _stop_if_drained(self) -> None:
-        is_idle = self._has_handed_over and all(
-            each.is_idle for each in self._appointments.values()
-        )
+        is_due = self._draining and not self._is_leaving
+        is_idle = is_due and all(each.is_idle for each in self._appointments.values())
         if is_idle and self._core.is_idle and not self.pieces.server.has_jobs():
-            self._loop.call_later(TIMER_GRAIN, self.stop)  # after the last report
+            self._is_leaving = True
+            self._errands.start(self._leave())
 
     def _wake(self) -> None:
         self._wake_at = inf

@@ -107,7 +107,7 @@ class FragmentExecution:
         return self._outputs.chunks_read, sum(len(scan.chunks) for scan in self._scans.values())
 
     def step(self, now: float) -> float:
-        if self._inheritance and not self._inheritance.is_settled(now):
+        if self._inheritance and not self._inheritance.step(now):
             return inf
         has_moved = self._stepper.step()
         if self._stepper.is_done:  # the answer has been given

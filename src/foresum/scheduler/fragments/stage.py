@@ -64,12 +64,21 @@ class Outputs:
     lineage: Lineage = field(default_factory=Lineage)
     inherited: dict[str, tuple[TaskOutput, list[str]]] = field(default_factory=dict)
     """By id, what the job's earlier owners had made, and its holders."""
+    unmade: dict[str, tuple["Stage", "Split"]] = field(default_factory=dict)
+    """By id, the splits that have never been done."""
     answers: dict[Output, Reduced] = field(default_factory=dict)
     chunks_read: int = 0
     effort: int = 0
     """What the current step has spent of `MOST_EFFORT`."""
     cpu_left: float = 0.0
     """The predicted seconds of the splits that have never been done."""
+
+    def inherit(self, found: TaskOutput, worker: str) -> None:
+        first, holders = self.inherited.setdefault(id := _plain(found.id), (found, []))
+        if (first.id, first.digest) == (found.id, found.digest):
+            holders.append(worker)
+        if id in self.unmade:
+            Stage.inherit_late(*self.unmade[id])
 
 
 @dataclass(slots=True, eq=False)
@@ -130,23 +139,34 @@ class Stage(TaskSet):
             [(read.bundle.digest, read.first, read.end) for read in reads],
             [(chunk.path, chunk.fingerprint, chunk.shape) for chunk in chunks],
         )
-        id += _PASSING * (id + _PASSING in self._outputs.inherited)
         output = Output(id, self, len(self._splits), [r.bundle for r in (*reads, *self._shared)])
         cpu = TASK_CPU + BYTE_CPU * (size + sum(read.size for read in self.program.wholes))
         self._splits.append(split := Split(output, into, chunks, reads, size, cpu, skew))
         into.expect(order, output)
         self._outputs.cpu_left += cpu
         self.add([output.number])
-        measured, holders = self._outputs.inherited.pop(id, (None, []))
-        if measured:
-            self._measure(split, measured)
-        for name in filter(self.dispatcher.machines.__contains__, holders):
-            self._lineage.add_holder(output, name)
-        if output.holders:
-            self.done.add(output.number)
-            self.waiting.remove(output.number)
-        else:
+        if not self._inherit(split):
             self._lineage.want(output)
+            self._outputs.unmade[id] = self, split
+
+    def inherit_late(self, split: Split) -> None:
+        """An earlier owner's output has been found, for a split that may have been sent."""
+        if self._inherit(split):
+            self._lineage.made(split.output)
+
+    def _inherit(self, split: Split) -> bool:
+        output = split.output
+        measured, names = self._outputs.inherited.pop(_plain(output.id), (None, []))
+        if not (measured and (holders := [n for n in names if n in self.dispatcher.machines])):
+            return False
+        output.id = measured.id
+        self.withdraw([output.number])
+        self.done.add(output.number)
+        self.add([output.number])
+        self._measure(split, measured)
+        for name in holders:
+            self._lineage.add_holder(output, name)
+        return True
 
     def hear(self, outcome: Outcome, now: float) -> None:
         attempt = self.attempts[outcome.number]
@@ -281,9 +301,15 @@ class Stage(TaskSet):
         return self._groups * LEAST_REDUCTION > self._grouped_bytes * self.rows_per_byte
 
     def _measure(self, split: Split, measured: TaskOutput) -> None:
+        self._outputs.unmade.pop(_plain(measured.id), None)
         if not measured.id.endswith(_PASSING):
             self._grouped_bytes += split.size
             self._groups += measured.rows
         split.into.measure(split.output, measured)
         self._outputs.chunks_read += len(split.chunks)
         self._outputs.cpu_left -= split.cpu
+
+
+def _plain(id: str) -> str:
+    """Names an output's split, whichever SQL made it."""
+    return id.removesuffix(_PASSING)

@@ -38,6 +38,8 @@ from foresum.bench.trial import run_trial
 from foresum.model.machine import CLASSES
 
 QUESTIONS, USERS, PATIENCE = 40, 16, 120
+ROUND = 3 * QUESTIONS
+"""The pool idles while a round's last job ends, so a round must be far longer than that."""
 NOTICE_SECONDS, WAVE_SHARE, SETTLING_SECONDS = 30, 0.3, 20
 SETTLED = "from foresum.coordinator.catalog import traffic; traffic.LEAST_NEW = 10**9"
 """A large table's synopses rest for hours between two choices. This one's are made to do so."""
@@ -158,8 +160,8 @@ def in_rounds(bench, jobs, seconds):
     rates, end = [], time.monotonic() + seconds
     with ThreadPoolExecutor(USERS) as threads:
         while (began := time.monotonic()) < end:
-            jobs.extend(threads.map(lambda n: bench.ask(n, time.monotonic()), range(QUESTIONS)))
-            rates.append(round(QUESTIONS / (time.monotonic() - began), 2))
+            jobs.extend(threads.map(lambda n: bench.ask(n, time.monotonic()), range(ROUND)))
+            rates.append(round(ROUND / (time.monotonic() - began), 2))
     return rates
 
 

@@ -106,7 +106,7 @@ class PackRepair:
         if not self._is_in_charge():
             raise Unavailable("another coordinator repairs the tables' packs")
         if worker := self._workers.live.get(name):
-            may_go = self._leaving.setdefault(name, asyncio.Event())
+            (may_go := self._leaving.setdefault(name, asyncio.Event())).clear()
             worker.link.closed.add_done_callback(lambda _: self._leaving.pop(name, may_go).set())
             self._wake.set()
             await may_go.wait()

@@ -38,5 +38,4 @@ come into the schema. Its old summaries call that column all null.
 
 ## Left out
 
-Any live delete file refuses an Iceberg table, even one that no longer applies to a data file. Renames could be
-applied by id, but the decoder, summaries and synopses all find columns by name.
+Deletes and renames were refused at first. [lake-deletes-and-renames.md](lake-deletes-and-renames.md) says how they came to be read.

@@ -168,7 +168,7 @@ def test_the_top_chunk_goes_to_its_only_holder_however_far_that_lags_behind_the_
     job = rig.planner.jobs[KEY].output
     job.scans._lags[rig.planner.pool.machines["late"]], priority = 60.0, job._priority_scan
     priority.follow(Ranking(np.arange(39, -1, -1), np.ones(40), needed=30), scanned=0)
-    priority.push(rig.now, is_estimated=True)
+    list(priority.push(rig.now, is_estimated=True))
     assert rig.assignments("late") == [[39]]
 
 

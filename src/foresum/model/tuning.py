@@ -81,7 +81,7 @@ class PlannerTuning(Section, frozen=True):
     """Of planning, between two looks at the network."""
     burst: int = 32
     """The most long tasks that a task set sends in one step."""
-    placed_chunks: int = 512
+    placed_chunks: int = 256
     """About the most chunks that a sweep places or grants in one step."""
     planning_share: float = 0.2
     """Of the planner's time, that its jobs together may spend on placing and checking work."""

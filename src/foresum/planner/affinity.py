@@ -29,7 +29,7 @@ OVERFULL = 1.05
 """Of that, for a machine to give up chunks that have another holder."""
 ROUNDS = 12
 PAIRS_AT_ONCE = 1 << 16
-CHUNKS_A_STEP, PARTS_A_STEP = 2048, 32
+CHUNKS_A_STEP, PARTS_A_STEP = 1024, 16
 
 
 class Affinity:

@@ -12,6 +12,7 @@ from foresum.estimate import Ranking
 from foresum.planner.allotment import Allotment
 from foresum.planner.context import Context
 from foresum.planner.scans import Reporting, Scans
+from foresum.scheduler.pacing import Steps
 from foresum.scheduler.pool import usual_users
 
 REPORT_EVERY = 0.02
@@ -20,7 +21,7 @@ REPORT_EVERY = 0.02
 class PriorityScan:
     def __init__(self, context: Context, scans: Scans, allotment: Allotment) -> None:
         self._scans, self._allotment, self._tuning = scans, allotment, context.shared.tuning.planner
-        self._dispatcher = context.dispatcher
+        self._dispatcher, self._clock = context.dispatcher, context.shared.clock
         self._best: list[int] = []
         self._needed = 0
         self._is_begun = self._is_crowded = False
@@ -40,14 +41,16 @@ class PriorityScan:
         """Whether so many chunks, scanned since the last ranking, may well be enough."""
         return fresh >= self._needed or not self._scans.grants
 
-    def push(self, now: float, *, is_estimated: bool) -> bool:
+    def push(self, now: float, *, is_estimated: bool) -> Steps[bool]:
         """Top up the job's queues. False if it must go to the sweep."""
         scans, machines = self._scans, self._allotment.priority_scanners(now)
         chunks = [chunk for chunk in self._best if chunk in scans.waiting]
         if not (chunks and machines):  # what it waits for may be too large to fold here
             return bool(scans.grants) or not (is_estimated or chunks)
         speed = queued = 0.0
-        for machine in machines.values():
+        for count, machine in enumerate(machines.values(), 1):
+            if not count % (4 * self._tuning.placed_chunks):
+                yield
             speed += machine.speed
             queued += machine.speed * machine.wait("early", now)
         own = scans.work(scans.uncounted - scans.waiting)
@@ -56,7 +59,7 @@ class PriorityScan:
         need = (own + len(chunks) * scans.cost(chunks[0])) / speed
         horizon = others + self._tuning.horizon if need > self._tuning.short_need else inf
         chunks = self._allotment.afford(chunks, machines)
-        placement = scans.assign(chunks, machines, "early", now, horizon)
+        placement = yield from scans.assigning(chunks, machines, "early", now, horizon)
         if not (placement.assignments or scans.grants):  # its holders may never come so near
             placement = scans.assign(chunks[:1], machines, "early", now)
         self._dispatcher.need = need
@@ -66,5 +69,5 @@ class PriorityScan:
         reporting = Reporting(
             "early", REPORT_EVERY, rows, self._tuning.priority_sent_rows, self._allotment.is_set
         )
-        scans.grant(placement.assignments, reporting, now)
+        yield from scans.granting(placement.assignments, reporting, self._clock)
         return bool(scans.grants or not placement.stranded)

@@ -375,13 +375,13 @@ class RunningStage:
 
     def _place(self, now: float, *, is_first: bool) -> Steps[None]:
         if is_first:
-            if len(self.dispatcher.machines) > self._tuning.placed_chunks:
-                yield
             yield from self._sweep.begin(now)
         if not self.life.is_in("ranked"):
             if self.scans.waiting:
                 self.status.stranded = yield from self._sweep.spread(self._shared.clock())
-        elif not self._priority_scan.push(now, is_estimated=self._rounds.is_current):
+            return
+        stays = yield from self._priority_scan.push(now, is_estimated=self._rounds.is_current)
+        if not stays and self.life.is_in("ranked"):
             self.life.move("queued", "its ranked chunks are used up, or out of reach")
 
     def _check_stragglers(self, now: float) -> None:

@@ -88,9 +88,11 @@ class Sweep:
         """On a busy pool, grant the chunks whose usual machine can take them. The others wait."""
         scans, context, source = self._scans, self._context, self._context.source
         scans.recall("early")
+        yield from self._pause()
         chosen, self._context.dispatcher.need = self._allotment.sweepers(now), self.need(now)
         if not chosen or self._allotment.is_set or not is_busy(chosen, now):
             return
+        yield from self._pause()
         affinity = yield from context.shared.affinity.finding(
             source.job.table, source.table, context.dispatcher.machines
         )
@@ -101,21 +103,34 @@ class Sweep:
             name = scans.home(chunk) or affinity.get(chunk)
             if name in chosen and scans.has_never_failed(chunk):
                 assignments[name].append(chunk)
-        yield from scans.granting(assignments, self._reporting(chosen, now), context.shared.clock)
+        reporting = self._reporting(chosen, now)
+        yield from self._pause()
+        yield from scans.granting(assignments, reporting, context.shared.clock)
 
     def spread(self, now: float) -> Steps[BitMap]:
         """Grant what waits, where it should end soonest. Returns what no machine can take."""
+        yield from self._pause()
         scans, chosen = self._scans, self._allotment.sweepers(now)
         order, reporting = (
             self._allotment.afford(self._order(), chosen),
             self._reporting(chosen, now),
         )
         for machines in (chosen, scans.machines(now)):  # the chosen classes may hold no copy
+            yield from self._pause()
             placement = yield from scans.assigning(order, machines, "sweep", now)
+            yield from self._pause()
             yield from scans.granting(placement.assignments, reporting, self._context.shared.clock)
             if not (order := placement.stranded):
                 break
         return BitMap(order)
+
+    def _pause(self) -> Steps[None]:
+        """In a large pool, one pass over the machines is enough for a step."""
+        if (
+            len(self._context.dispatcher.machines)
+            > self._context.shared.tuning.planner.placed_chunks
+        ):
+            yield
 
     def _order(self) -> list[int]:
         waiting = self._scans.waiting

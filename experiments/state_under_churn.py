@@ -105,12 +105,12 @@ if __name__ == "__main__":
         db.add_table("t", folder, samples=False)
         run()
         calm = [run() for _ in range(REPEATS)]
-        seconds, work = (median(column) for column in zip(*calm, strict=True))
+        work = median(used for _, used in calm)
         print("calm:", *(f"{s:.1f} s, {w:.1f} s of CPU;" for s, w in calm), flush=True)
         for how in signal.SIGKILL, signal.SIGTERM:
             took, used = run(lambda job, how=how: lose_owner(job, how))
             print(f"owner, {how.name}: {took:.1f} s, {used / work - 1:.0%} more work", flush=True)
         for _ in range(REPEATS):
-            took, _ = run(lose_workers)
-            print(f"a worker every {GAP} s: {took:.1f} s, {took / seconds:.2f} times", flush=True)
             run()  # which warms the new workers
+            (usual, _), (took, _) = run(), run(lose_workers)
+            print(f"a worker every {GAP} s: {took:.1f} s, {took / usual:.2f} times", flush=True)

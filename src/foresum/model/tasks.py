@@ -2,7 +2,7 @@
 
 A planner pushes `Assign`, `Recall`, `Urgency` and `Forget`. A worker pushes `Report`, with the
 outcomes for all of that planner's jobs in one frame. Nothing is retried on a link: when it closes,
-both ends forget all the work that was on it.
+both ends forget the tasks that were on it. `model.custody` recovers what those had made.
 """
 
 from typing import Literal

@@ -6,8 +6,8 @@ worker stays in its group, and one that joins fills a gap. Work goes through a s
 members that it has lately heard from, so it never matters that a group is half formed.
 
 A scheduler holds nothing that cannot be made again. One that is lost or silent is replaced by
-another member, and its group's work is granted anew. That adds load, so silence may replace only a
-few in a while: if many are silent, the fault is more likely the planner's own.
+another member, and its unreported work is granted anew. That adds load, so silence may replace only
+a few in a while: if many are silent, the fault is more likely the planner's own.
 """
 
 from collections import deque

@@ -242,6 +242,8 @@ class Reduction:
         dispatcher, tuning, number = self.dispatcher, self._tuning, len(self.stages)
         stages, partitions = fold.stages_of(self._plan), dispatcher.partitions
         stage, step, load = stages[number], fold.step_at(stages, number), self._load_of(number)
+        if len(machines) > dispatcher.tuning.planner.placed_chunks:
+            yield
         # Only runs that were gathered for the same partitions can be fetched together.
         ranges = 1 if number else partitions // self.gathering.span
         reducers = load.reducers(machines, tuning, ranges, is_urgent=dispatcher.is_urgent)

@@ -192,3 +192,5 @@ def test_blocks_follow_speed_and_stay_with_their_files():
     stocks = {"old": calls.Stock(1, {pack.id for pack in packs}, set(), set(), set(), set())}
     moves = moves_for(packs, Pool(sites, stocks), lambda _: ("old", "fast"), LEAST_SHARE)
     assert homes(move.new for move in moves) == {"fast": 75}
+    moves = moves_for(packs, Pool(sites, stocks), lambda _: ("fast",), 0.0)
+    assert homes(move.new for move in moves) == {"fast": 100}

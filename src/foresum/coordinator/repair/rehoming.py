@@ -92,17 +92,24 @@ def _rehouse(
     speeds: Mapping[str, float],
     homes: Callable[[Pack], Collection[str]],
 ) -> list[Pack]:
-    """A leaving worker's blocks go to the workers that have the fewest bytes for their speed."""
+    """A block whose worker is leaving, or no longer has its file, goes to the least loaded."""
     load = Counter[str]()
     for block in blocks:
         load[block.holders[0]] += block.size
 
+    def fullness(name: str) -> tuple[float, str]:
+        return (load[name] + 1) / speeds[name], name
+
+    emptiest = sorted(map(fullness, speeds))
+
     def rehoused(block: Pack) -> Pack:
-        if staying(block.holders, sites):
+        if staying(block.holders, sites) and block.holders[0] in (homes(block) or block.holders):
             return block
-        if not (able := [name for name in homes(block) or speeds if name in speeds]):
+        while emptiest[0] != fullness(emptiest[0][1]):
+            heapq.heapreplace(emptiest, fullness(emptiest[0][1]))
+        if not (able := [name for name in homes(block) or [emptiest[0][1]] if name in speeds]):
             return block
-        home = min(able, key=lambda name: ((load[name] + block.size) / speeds[name], name))
+        home = min(able, key=fullness)
         load[home] += block.size
         return replace(block, holders=(home,))
 

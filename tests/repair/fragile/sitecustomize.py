@@ -1,0 +1,38 @@
+"""On a node's PYTHONPATH, this shortens a repair's waits, and lets a worker die in each phase.
+
+The first worker to reach a phase for which there is a file in $PHASES takes that file, and dies.
+"""
+
+import os
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+from foresum.coordinator.catalog import surveying
+from foresum.coordinator.repair import files
+from foresum.pieces.store import Draft
+from foresum.worker import replicas
+
+files.GRACE_SECONDS, files.SETTLED_SECONDS, files.REST_SECONDS = 0.5, 1.0, 1.0
+files.ROUND_SECONDS, files.LEAST_GAP, files.STOCK_SECONDS = 0.1, 0.05, 2.0
+surveying.WORKER_WAIT_SECONDS = 0.5
+
+
+def die_after(owner, name, phase):
+    real = getattr(owner, name)
+
+    def fragile(*args):
+        result = real(*args)
+        with suppress(FileNotFoundError):
+            Path(os.environ["PHASES"], phase).unlink()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return result
+
+    setattr(owner, name, fragile)
+
+
+die_after(replicas, "_prove", "offered")
+die_after(replicas, "_read", "read")
+die_after(Draft, "extend", "written")
+die_after(replicas, "_is_sound", "checked")
+die_after(Draft, "commit", "committed")

@@ -1,0 +1,185 @@
+"""Lost copies of a table's files are made again, and go with their files."""
+
+import os
+import secrets
+import shutil
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import numpy as np
+import pytest
+
+import foresum
+from faults.decoding import files_with
+from foresum.model.errors import Unavailable
+from foresum.worker.replicas import hand_over
+from tests.tables.rig import PLAIN, write
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*(may differ from its files|waiting|new version)")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parent / "fragile"), os.pathsep)
+        patch.setenv("PHASES", str(tmp_path_factory.mktemp("phases")))
+        with foresum.LocalCluster(workers=4, planners=1) as cluster:
+            yield cluster
+
+
+class Pool:
+    def __init__(self, cluster, db):
+        self.cluster, self.db, self.workers = cluster, db, cluster.nodes[1:]
+        self.name = "t" + secrets.token_hex(4)
+
+    def path(self, worker, file="a.parquet"):
+        return self.workers[worker].folder / "chunks" / self.name / file
+
+    def put(self, workers, file="a.parquet", **columns):
+        for path in (self.path(worker, file) for worker in workers):
+            write(path.with_name(".draft"), columns, **PLAIN).rename(path)
+
+    def add(self, **options):
+        return self.db.add_table(self.name, f"workers:{self.name}", **{"samples": False} | options)
+
+    def total(self):
+        sql = f"SELECT sum(x) FROM {self.name} WHERE sin(x) < 2"
+        last = self.db.submit(sql, reuse=False).wait_exact(90)
+        return last.stale or last.values[0][0].as_py()
+
+    def keepers(self):
+        """A worker's number for each replica or draft."""
+        folders = (worker.folder / "file-copies/all" for worker in self.workers)
+        return [n for n, folder in enumerate(folders) for _ in folder.glob("*")]
+
+    def standing(self):
+        columns = "short_files, unreachable_files, absent_workers"
+        sql = f"SELECT {columns} FROM system.tables WHERE name = '{self.name}'"
+        return tuple(self.db.submit(sql).result(60).to_pylist()[0].values())
+
+    def lose(self, *workers, with_disk=True):
+        for worker in workers:
+            self.workers[worker].kill()
+        for worker in workers if with_disk else ():
+            shutil.rmtree(self.workers[worker].folder)
+        eventually(lambda: {self.workers[n].name for n in workers} <= set(self.standing()[2]))
+
+    def heal(self):
+        eventually(lambda: self.standing()[0] == 0)
+
+    def start_all(self):
+        for worker in self.workers:
+            if not worker.is_running:
+                worker.kill()
+                worker.start()
+        self.cluster.wait()
+
+
+@pytest.fixture
+def pool(cluster):
+    with foresum.connect(cluster.url) as db:
+        yield (pool := Pool(cluster, db))
+        db.table(pool.name).drop()
+        pool.start_all()
+        eventually(lambda: not pool.keepers())
+
+
+def test_a_file_outlives_all_its_originals_until_it_is_written_anew_or_removed(pool):
+    pool.put([0, 1], "day=1/large.parquet", x=np.ones(1_500_000, np.int64))
+    pool.put([0, 1], "day=2/small.parquet", x=[7])
+    table = pool.add()
+    for worker in 0, 1:
+        pool.lose(worker)
+        pool.heal()
+    assert pool.total() == 1_500_007 and pool.standing() == (0, 0, ["worker-0", "worker-1"])
+    with pytest.raises(foresum.TableError, match="only the pool's copies are left"):
+        pool.add(replace=True, forget_absent=True)
+    table.refresh(forget_absent=True)
+    assert pool.db.purge(pool.name).is_clean
+    table.alter(samples=True).wait()
+    assert pool.total() == 1_500_007 and pool.keepers() == [2, 2, 3, 3]
+    pool.put([2, 3], "day=2/small.parquet", x=[9])
+    eventually(lambda: pool.total() == 1_500_009)
+    table.refresh(remove="*.parquet")
+    assert pool.total() == 9
+    eventually(lambda: not pool.keepers())
+
+
+@pytest.mark.parametrize("phase", ["offered", "read", "written", "checked", "committed"])
+def test_a_worker_dies_in_each_phase_of_a_repair(pool, phase):
+    pool.put([0, 1], x=np.ones(1_500_000, np.int64))
+    (trigger := Path(os.environ["PHASES"], phase)).touch()
+    pool.add(copies=3)
+
+    def is_whole():
+        assert pool.total() == 1_500_000
+        short, _, absent = pool.standing()
+        return absent and not short and not trigger.exists()
+
+    eventually(is_whole)
+    pool.start_all()
+    eventually(lambda: len(pool.keepers()) == 1)
+    pool.heal()
+    pool.lose(0, 1, with_disk=False)
+    assert pool.total() == 1_500_000
+
+
+@pytest.mark.parametrize("how", ["deleted", "rewritten"])
+def test_no_erased_row_comes_back_from_a_replica(pool, how):
+    pool.put([0, 1], x=[1], who=["ann@erased.org"])
+    pool.put([1], "b.parquet", x=[10], who=["bob"])
+    pool.add()
+    pool.lose(0)
+    pool.heal()
+    pool.lose(pool.keepers()[0], with_disk=False)
+    pool.heal()
+    pool.path(1).unlink() if how == "deleted" else pool.put([1], x=[0], who=["nobody"])
+    assert len(pool.db.purge(pool.name).absent) == 2
+    assert pool.total() == 10
+    pool.start_all()
+    eventually(lambda: pool.db.last_purge(pool.name).is_clean)
+    assert files_with("ann@erased.org", pool.cluster.folder) == []
+    assert pool.total() == 10
+
+
+def test_a_drain_hands_over_the_files_that_have_no_other_copy(pool):
+    for worker, file in (0, "alone.csv"), (0, "shared.csv"), (1, "shared.csv"):
+        pool.path(worker).parent.mkdir(parents=True, exist_ok=True)
+        pool.path(worker, file).write_text("x\n1\n")
+    pool.add(copies=1)
+    pool.db.drain("worker-0")
+    eventually(lambda: not pool.workers[0].is_running)
+    assert pool.total() == 2 and len(pool.keepers()) == 1
+    pool.path(0, "alone.csv").unlink()
+    pool.start_all()
+    eventually(lambda: pool.total() == 1 and not pool.keepers())
+
+
+def test_a_file_whose_last_replica_goes_with_its_disk_is_lost(pool):
+    pool.put([0], x=[1])
+    pool.put([1, 2, 3], "b.parquet", x=[10])
+    table = pool.add(copies=1)
+    pool.db.drain("worker-0")
+    eventually(lambda: not pool.workers[0].is_running)
+    pool.lose(0, *pool.keepers())
+    pool.start_all()
+    eventually(lambda: "a.parquet is lost" in pool.db.table(pool.name).info.stale)
+    assert pool.standing() == (1, 1, [])
+    table.refresh(forget_absent=True)
+    assert pool.total() == 10
+
+
+async def test_a_drain_outlasts_a_change_of_coordinators():
+    replies = [Unavailable("it died"), True, Unavailable("another repairs"), True, None]
+    host = Mock(ask_coordinator=AsyncMock(side_effect=replies))
+    await hand_over(host, 60)
+    assert host.ask_coordinator.call_count == len(replies)
+
+
+def test_copies_is_refused_for_shared_storage(pool, tmp_path):
+    table = pool.db.add_table(pool.name, write(tmp_path / "a.parquet", {"x": [1]}), samples=False)
+    with pytest.raises(foresum.TableError, match="only for files on the workers' own disks"):
+        table.alter(copies=2)
+    with pytest.raises(foresum.Error, match="copies"):
+        pool.add(copies=0, replace=True)

@@ -1,0 +1,86 @@
+# Scheduling fragments over an exchange
+
+## The problem
+
+Joins and windows need rows moved by key. The shuffle of large state could not serve. Its width
+followed the pool, its runs were named by their holders, one lost run stopped every reduce, and
+nothing split a hot key.
+
+Figures marked *simulated* come from `python -m simulation exchange`, which runs the real scheduler
+over modelled workers. All others are from one shared 32-core machine with a load of 20 to 90, so
+CPU times are inflated, and each was run once.
+
+## Splits never change
+
+A scan of large state may regroup its chunks when it is retried. A fragment's split is fixed once it
+is made, and its output's id is a digest of its SQL, route, chunks and inputs' ids. Regrouping would
+balance retries better. But a reader of partition 1 may have used the old grouping, and a reader of
+partition 2 the new. That is only right if no row's partition depends on its task. Spread nulls,
+shares of a hot key and partial aggregates all do. Fixed splits make every one of them safe, and let
+a new owner find its predecessor's outputs by name.
+
+Each output reports the sum of its keys' hashes. If a second attempt's differs, the job fails. With
+`ORDER BY random()`, mixing two attempts would otherwise repeat some rows and lose others.
+
+## One mechanism for three needs
+
+A relay is a task whose SQL is `FROM input`. It reads a band of partitions, and cuts it finer. That
+gives the second level on a large pool, mends a partition count that was guessed too low, and cuts a
+sort into ranges. The other way to sort is a sampling pass before the scan. It would move the rows
+once and not twice, but compute a join's output twice. It was not built.
+
+So a writer never makes over 256 partitions. A frame costs about 14 µs to write and 5 µs to read, and
+16,384 partitions of 20,000 outputs would be 330 million frames. With relays, that job made 3.4
+million fetches in 44,400 tasks, and no task named over 256 sources (simulated).
+
+A wrong guess: that a pool of 40 never needs relays, since one call fetches all that a worker holds.
+For 800 outputs of 32 MB, every partition was then too large, and was relayed by itself: 207,000
+fetches and 2,339 tasks, against 30,000 and 1,856 (simulated). Relays are now skipped only while the
+partitions fit.
+
+## Broadcast is decided after the small side has run
+
+The plan hashes both sides, and marks the one that may be split. The scheduler holds back the side
+that is forecast to be larger. If the other proves small, the join's SQL is wrapped around the large
+side's own, so its rows are never written. Each task builds the small side's hash table again, so
+the limit is half a task's bytes. A broadcast by the plan's own guess, of 5.7 MB to 24 tasks, took
+2.3 s of CPU, where DuckDB took 1.3 s for the whole query.
+
+## Steady losses need copies
+
+One of 40 workers is replaced every 0.6 s. Seconds to the answer, simulated:
+
+| Chunks of 64 MB | Calm | Lineage alone | With second copies |
+| --- | --- | --- | --- |
+| 200 | 3.4 | 10.6 | 4.4 |
+| 800 | 17.5 | 49.8 | 20.8 |
+
+Each reader needs every writer's output. A loss blocks them all for a task's time, which is about
+the gap between losses. Copying from the start would double every calm job's traffic, so a job
+begins once it has lost two holders and 1% of its copies.
+
+The first model was harsher than a worker: a task failed if a source died at any time before the
+task's end, and small copies queued behind large ones. In it, lineage alone took 144 s, and copies
+in the order of their making took 32 s. Copying the smallest outputs first was added in the same
+change as the corrected model, so its own gain is not known.
+
+On real processes, with one of 20 cheap workers replaced every 1.2 s, a join of 40 million rows took
+37.0 s against 23.0, and a sessionization 31.2 s against 19.6. That is 1.6 times, and the aim was
+1.5. A real replacement takes a second or more to start, which the model leaves out.
+
+## Short steps
+
+Planning is written as generators, which reads as plain code and lets a step end anywhere. Readers
+share a *bundle* of outputs, so links do not grow as readers times writers. At 3,000 workers and
+20,000 chunks, 624 of 46,000 steps first took over 10 ms. Most were placement, which the task set
+now does in bursts. The rest named thousands of sources, or listed 20,000 outputs at once.
+
+That job still takes about 20 s of one planner's CPU, at 0.45 ms a task, where its workers need
+under 8 s. Cells that make their members' tasks would mend that. They were not built.
+
+## Not done
+
+- Outputs stay until the job ends. Releasing each once its readers are done would save disk, but a
+  later loss would then reach back to the scans.
+- A key that is small on both sides but makes very many pairs is not seen as hot.
+- The right side of an `ASOF` join could keep only each chunk's winners. It is named instead.

@@ -7,12 +7,11 @@ import pytest
 from foresum.fold import Block
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
-from foresum.model.pieces import Fetch, RunRows, job_lease
+from foresum.model.pieces import Fetch, PiecesMissing, RunRows, job_lease
 from foresum.model.tasks import Held, Reduce
 from foresum.worker.pieces import WorkerPieces
 from foresum.worker.queue import Demand
 from foresum.worker.transfers import Transfers
-from foresum.worker.work import Missing
 
 JOB = "job/1"
 BLOCK = Block("groups", pa.table({"k0": range(1, 7)}), [0, 2, 3, 6])
@@ -86,7 +85,7 @@ async def test_partitions_come_back_until_their_job_ends(peer, fetch):
     assert peer.held.server.has_jobs()
     peer.held.server.release(job_lease(JOB))
     assert not peer.held.server.has_jobs()
-    with pytest.raises(Missing, match="held on peer") as failure:
+    with pytest.raises(PiecesMissing, match="held on peer") as failure:
         await fetch([id], 2)
     assert failure.value.ids == [id]
 

@@ -14,7 +14,7 @@ from foresum.model.errors import ChunkError, Crashed, Error, OutOfMemory, QueryE
 from foresum.model.pieces import PiecesMissing
 from foresum.model.tasks import Failed, Outcome
 from foresum.worker.kinds import kind_of
-from foresum.worker.work import Missing, Slice, Work
+from foresum.worker.work import Slice, Work
 
 
 def narrow(work: Work, failed: Slice, error: Exception, tries: int) -> Exception | None:
@@ -47,7 +47,7 @@ def narrow(work: Work, failed: Slice, error: Exception, tries: int) -> Exception
 
 def outcome_of(work: Work, error: Exception) -> Callable[..., Outcome]:
     """For an error that ends the task."""
-    if isinstance(error, Missing | PiecesMissing):
+    if isinstance(error, PiecesMissing):
         return partial(Failed, "missing", str(error), missing=error.ids, unreached=error.unreached)
     if isinstance(error, ChunkError) and not work.is_scan:
         return partial(Failed, "chunk", str(error), error.chunk)

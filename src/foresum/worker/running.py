@@ -15,6 +15,7 @@ from foresum.engine import Engine
 from foresum.executors import Call, Executors
 from foresum.executors.pool import GRACE
 from foresum.model.errors import Unavailable
+from foresum.model.pieces import PiecesMissing
 from foresum.model.tasks import Scan
 from foresum.synopses.samples.loan import PackLoan, UnreadablePack
 from foresum.system import Background
@@ -26,7 +27,6 @@ from foresum.worker.work import (
     MOST_CHUNKS,
     Abort,
     Job,
-    Missing,
     Pause,
     Product,
     Result,
@@ -122,7 +122,8 @@ class Runner:
             return error
         store, task = self._host.packs, failed.works[0].task
         store.remove(error.pack_id)
-        return Missing(str(error), [p.id for p in kind_of(task).packs(task) if not store.has(p.id)])
+        lacking = [pack.id for pack in kind_of(task).packs(task) if not store.has(pack.id)]
+        return PiecesMissing(str(error), lacking)
 
 
 def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:

@@ -24,7 +24,7 @@ from foresum.worker.held import extents_of
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import kind_of
 from foresum.worker.packs import ensure_packs
-from foresum.worker.work import Inputs, Missing, Store, Work
+from foresum.worker.work import Inputs, Store, Work
 from foresum.worker.yielding import kind_of_fetch
 
 UPLOADS = 2
@@ -64,7 +64,7 @@ class Transfers:
         if packs := kind_of(task).packs(task):
             lacking = await ensure_packs(self._host, packs, work.peers)
             if lacking:
-                raise Missing("some sample packs cannot be had", lacking)
+                raise PiecesMissing("some sample packs cannot be had", lacking)
         blobs = work.job.brief.lookups
         if isinstance(task, Gather) or (isinstance(task, Reduce) and task.stage != "answer"):
             blobs = {}
@@ -107,7 +107,7 @@ class Transfers:
     async def fetch_parts(
         self, work: Work, wanted: Sequence[Wanted], parts: Parts, user: object
     ) -> list[LocalPiece]:
-        """Those parts of each of the job's pieces, in the order of `wanted`. Raises `Missing`.
+        """Those parts of each of the job's pieces, in order. Raises `PiecesMissing`.
 
         The worker's own pieces are read where they lie. The others are in one file, which is
         deleted once `user` is collected.
@@ -165,10 +165,5 @@ class Transfers:
     ) -> dict[str, LocalPiece]:
         me, lease = self._host.name, job_lease(work.job.name)
         wanted = [w._replace(holders=[n for n in w.holders if n != me]) for w in wanted]
-        try:
-            await self._host.pieces.fetcher.fetch(
-                caller_of(work), lease, wanted, select, spool.take
-            )
-        except PiecesMissing as error:
-            raise Missing(str(error), error.ids, error.unreached) from error
+        await self._host.pieces.fetcher.fetch(caller_of(work), lease, wanted, select, spool.take)
         return await spool.finish()

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from foresum import scan
 from foresum.fold import Extent, Partition
-from foresum.model.errors import Error
 from foresum.model.exchange import TaskOutput
 from foresum.model.snapshot import Run
 from foresum.model.table import BYTE_SECONDS, Chunk, Layout
@@ -33,16 +32,6 @@ TABLE_WORK = "\0tables"
 
 Computing = Literal["light", "heavy", "nothing urgent"]
 """What has the core now."""
-
-
-class Missing(Error):
-    """Packs or held runs cannot be had. The `unreached` holders may still have theirs."""
-
-    def __init__(
-        self, message: str, ids: list[str] | None = None, unreached: list[str] | None = None
-    ) -> None:
-        super().__init__(message)
-        self.ids, self.unreached = ids or [], unreached or []
 
 
 @lru_cache(maxsize=64)

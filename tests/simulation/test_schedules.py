@@ -8,11 +8,13 @@ import pytest
 
 from foresum.planner import Inputs
 from simulation import schedule
+from simulation.counting import Counting
 from simulation.faults import FAULTS, GROUP_FAULTS
 from simulation.plants import PLANTS
 from simulation.schedule import REAL_EVERY, play
 
 COUNTING_SEEDS = [seed for seed in range(5000) if seed % REAL_EVERY]
+LARGE_HELD_RUNS = {"rows": 600_000, "groups": 10**7, "needs": None}
 RARE = [
     "a chunk was reported twice",
     "a commit applied after its timeout",
@@ -35,8 +37,16 @@ RARE = [
 ]
 
 
-def test_no_schedule_breaks_an_invariant_and_every_fault_is_met():
+def reshape(monkeypatch, **shape):
+    """Give every job this shape, to meet what ordinary schedules meet once in thousands."""
+    usual = schedule._query
+    monkeypatch.setattr(schedule, "_query", lambda *draw: replace(usual(*draw), **shape))
+
+
+def test_no_schedule_breaks_an_invariant_and_every_fault_is_met(monkeypatch):
     outcomes = [play(seed) for seed in COUNTING_SEEDS[:500]]
+    monkeypatch.setattr(Counting, "most_inline", 0)  # so that small runs are gathered
+    outcomes += [play(seed) for seed in COUNTING_SEEDS[:30]]
     assert {o.seed: o.problem for o in outcomes if o.problem} == {}
     seen = sum((outcome.seen for outcome in outcomes), Counter())
     assert [what for what in [*RARE, *(f.__name__ for f in FAULTS)] if not seen[what]] == []
@@ -69,11 +79,12 @@ def test_real_snapshots_match_duckdb_under_faults():
 
 @pytest.mark.parametrize("bug", PLANTS)
 def test_a_planted_bug_is_caught(bug, monkeypatch):
-    if "brackets" in bug:  # ordinary schedules meet it once in thousands
-        usual, large = schedule._query, {"rows": 600_000, "groups": 10**7, "needs": None}
-        monkeypatch.setattr(
-            schedule, "_query", lambda *draw: replace(usual(*draw), has_quantile=True, **large)
-        )
+    if "brackets" in bug:
+        reshape(monkeypatch, has_quantile=True, **LARGE_HELD_RUNS)
+    elif "beside its parts" in bug:
+        monkeypatch.setattr(Counting, "most_inline", 0)  # so that small runs are gathered
+    elif "taken over" in bug:
+        reshape(monkeypatch, **LARGE_HELD_RUNS)
     with PLANTS[bug].planted():
         seed = next(seed for seed in COUNTING_SEEDS if play(seed).problem)
     assert play(seed).problem is None

@@ -66,6 +66,7 @@ class Trial:
     answers: list[Answer] = field(default_factory=list)
     growth: float = 1.0
     """Files a second, if it is a growing one."""
+    copies: int | None = None
 
     @property
     def name(self) -> str:
@@ -177,7 +178,8 @@ def _churning(scene: Scene, world: churn.World, trials: list[Trial], seed: int) 
         try:
             for trial in trials:
                 dice = random.Random(f"{seed} {trial.name}")
-                db.add_table(trial.name, next(steps := trial.source(world, trial.history, dice)))
+                steps = trial.source(world, trial.history, dice)
+                db.add_table(trial.name, next(steps), copies=trial.copies)
                 tasks.append(pool.submit(trial.change, steps, dice, ending))
                 tasks += [pool.submit(keep_asking, trial, n) for n in range(ASKERS)]
             yield
@@ -198,9 +200,11 @@ def _pace(trials: list[Trial], growth: float) -> None:
 @click.option("--calm", default=60.0, show_default=True, help="Seconds of all sources, no fault.")
 @click.option("--growth", default=1.0, show_default=True, help="Files a second, of two tables.")
 @click.option("--faults", default=50, show_default=True, help="To inject, at least.")
+@click.option("--copies", type=int, help="For the pool to keep, of the files on a worker.")
 @click.option("--seed", default=0, show_default=True)
-def main(out: Path, calm: float, growth: float, faults: int, seed: int) -> None:
+def main(out: Path, calm: float, growth: float, faults: int, copies: int | None, seed: int) -> None:
     sandboxed, trials = sandbox.enter(), [Trial(each, growth=growth) for each in churn.SOURCES]
+    trials[churn.SOURCES.index(churn.on_a_worker)].copies = copies
     warnings.simplefilter("ignore", UserWarning)
     with _world(out, sandboxed) as (world, variables):
         options = {"sandboxed": sandboxed, "settings": "planners = 1", "environment": variables}

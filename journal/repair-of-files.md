@@ -31,9 +31,12 @@ The first drain gave up when no coordinator was in charge, so that stopping a cl
 change of coordinators left in 0.2 s with its files. A worker now keeps asking while any coordinator says that it holds
 files, and asks once more before it exits. That wave took 3.5 s.
 
+`python -m faults.sources --calm 50 --faults 15 --seed 4 --copies 2` repaired files while they were moved, rewritten and
+unmounted. Of that table's 230 answers, 227 were fresh and right, and 3 said that they were stale.
+
 ## Not done
 
 - A replica that rots is not noticed until it is read, and is not made again.
-- A pinned table's copies are made again for absent workers, but for a replaced disk only after a refresh.
+- A pinned table is repaired after a disk is replaced, but is stale until it is refreshed.
 - Replicas are not moved to new workers, nor off a host that has two.
 - Nothing was measured with large files, or on more than ten workers.

@@ -170,6 +170,25 @@ def test_a_file_whose_last_replica_goes_with_its_disk_is_lost(pool):
     assert pool.total() == 10
 
 
+def test_a_pinned_table_is_repaired_when_its_disks_are_replaced(pool):
+    pool.put([0, 1], x=[1])
+    table = pool.add(pinned=True)
+    for worker in 0, 1:
+        pool.workers[worker].kill()
+        shutil.rmtree(pool.workers[worker].folder)
+        pool.start_all()
+        eventually(lambda worker=worker: len(pool.keepers()) > worker)
+    eventually(lambda: not isinstance(outcome(table.refresh), foresum.TableError))
+    assert pool.total() == 1
+
+
+def outcome(call):
+    try:
+        return call()
+    except foresum.Error as error:
+        return error
+
+
 async def test_a_drain_outlasts_a_change_of_coordinators():
     replies = [Unavailable("it died"), True, Unavailable("another repairs"), True, None]
     host = Mock(ask_coordinator=AsyncMock(side_effect=replies))

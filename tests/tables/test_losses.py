@@ -128,10 +128,7 @@ def test_a_job_that_keeps_losing_files_scans_the_oldest_first():
         assert Sweep(context, scans, Mock(), Mock(), Mock())._order() == order
 
 
-@pytest.mark.xfail(reason="the rows that its earlier bounds rested on are gone", strict=True)
-def test_the_exact_answer_of_a_job_that_moved_lies_within_its_earlier_bounds(
-    cluster, db, name, doomed
-):
+def test_a_job_whose_earlier_bounds_lose_their_rows_says_that_it_moved(cluster, db, name, doomed):
     db.add_table(name, f"workers:{name}", samples=False)
     with last_worker_down(cluster, db):
         job = db.submit(COUNT.format(name))
@@ -139,7 +136,8 @@ def test_the_exact_answer_of_a_job_that_moved_lies_within_its_earlier_bounds(
         first = job.snapshot()
         for path in [doomed, *(cluster.nodes[1].folder / "chunks" / name).glob("[234].parquet")]:
             path.unlink()
-    assert first.low[0][0].as_py() <= only(job)
+    assert only(job) == 2 * ROWS < first.low[0][0].as_py()
+    assert job.snapshot().moves > first.moves
 
 
 async def test_a_job_that_cannot_keep_ahead_of_a_deletion_waits_for_its_end():
@@ -151,9 +149,8 @@ async def test_a_job_that_cannot_keep_ahead_of_a_deletion_waits_for_its_end():
     assert (following.has_lost.call_count, moves._move.call_count) == (3, 1)
 
 
-@pytest.mark.xfail(reason="no version can be read whole if files go faster than scans", strict=True)
-async def test_a_job_moves_however_often_it_loses_a_file():
+async def test_a_job_ends_if_files_go_faster_than_it_can_ever_read_them():
     job = Job("j", "ann", 0.0, Request(""), "old", None, moves=MOST_MOVES)
     moves = Moves(Mock(), Mock(), Mock())
     moves._await_change = moves._move = AsyncMock(return_value=True)
-    assert await moves.after_loss(job, 1, Loss("old", 0))
+    assert not await moves.after_loss(job, 1, Loss("old", 0))

@@ -74,8 +74,8 @@ class Follower:
         """By holder, how its files are known to differ."""
         self.deletes = ""
         """Why its rows must not be counted at all, as its log has deleted some."""
-        self.drifted: set[str] = set()
-        """Of a pinned table, the holders that have lost some of its files."""
+        self.drifted: dict[str, list[str]] = {}
+        """Of a pinned table, the paths that each holder has lost, if it has lost any."""
         self.stirred_at = self.lost_at = -inf
         """When a worker last told of a possible loss, and when one was last seen or told of."""
         self.loss_round = -inf
@@ -135,7 +135,7 @@ class Follower:
             self.stir(list(self.doubts))
             self.doubts, self.unchecked, self.relearnt = {}, "", time.monotonic()
         if entry.surveys > self.entry.surveys:
-            self.deletes, self.drifted = "", set()
+            self.deletes, self.drifted = "", {}
         if entry.surveys >= self.entry.surveys:
             self.entry = entry
 
@@ -401,14 +401,14 @@ class Follower:
 
     async def _compare(self, entry: Entry, looks: Looks) -> None:
         """Of a pinned table."""
-        doubts, drifted = {}, self.drifted - looks.seen.keys()
+        doubts, drifted = {}, {h: lost for h, lost in self.drifted.items() if h not in looks.seen}
         for holder, seen in looks.seen.items():
             if seen.doubt:
                 doubts[holder] = seen.doubt
             if seen.files or seen.gone or seen.is_whole:
                 found = differences(await self._refresher.table(entry), holder, seen)
                 if found.lost:
-                    drifted.add(holder)
+                    drifted[holder] = found.lost
                     doubts[holder] = (
                         f"{in_brief(found.lost)} has changed or gone since it was pinned"
                     )

@@ -182,13 +182,19 @@ class Following:
 
     def checked_since(self, lineage: str, times: Mapping[str, float]) -> set[str]:
         """Those of these workers whose files have been checked since their own times."""
-        follower = self._followers.get(lineage)
-        return {name for name, at in times.items() if follower and follower.has_checked([name], at)}
+        if (follower := self._followers.get(lineage)) is None or follower.tried < follower.relearnt:
+            return set()
+        return {name for name, at in times.items() if follower.has_checked([name], at)}
 
     def failing(self, lineage: str) -> set[str]:
         """The holders whose files are in doubt, as when their disks cannot be read."""
         follower = self._followers.get(lineage)
         return set(follower.doubts if follower and not follower.entry.pinned else ())
+
+    def drifted(self, lineage: str) -> dict[str, list[str]]:
+        """By holder, the files of a pinned table that it no longer has as they were."""
+        follower = self._followers.get(lineage)
+        return follower.drifted if follower else {}
 
     async def refuse_lost(self, entry: Entry, chunk: Chunk | None) -> None:
         """Raises `TableError` if the chunk went with a disk."""

@@ -186,9 +186,11 @@ class FileRepair:
         early = time.monotonic() - SETTLED_SECONDS
         joined = {name: m.joined for name, m in self._members.items() if m.joined < early}
         trust = following.checked_since(entry.lineage, joined), following.failing(entry.lineage)
-        facts = entry.table, entry.places, entry.copies, pool, trust
+        drifted = following.drifted(entry.lineage)
+        facts = entry.table, entry.places, entry.copies, pool, trust, drifted
         if (last := self._reckoned.get(entry.lineage)) is None or last[0] != facts:
             table, places = await refresher.table(entry), await refresher.places(entry)
+            places = replace(places, pending=places.pending | drifted)
             found = await asyncio.to_thread(reckon, entry, table, places, pool, *trust)
             last = self._reckoned[entry.lineage] = facts, found
         return last[1]

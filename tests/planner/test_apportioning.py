@@ -6,6 +6,7 @@ import pytest
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.tuning import StateTuning
 from foresum.planner.apportioning import Load, level_shares
+from foresum.scheduler.pacing import at_once
 from foresum.scheduler.pool import Machine
 
 LOAD, TASK_BYTES = Load(10**7, 10**8, 100), 10**9
@@ -24,7 +25,7 @@ def test_shares_have_each_partition_once_and_keep_within_a_range_and_a_tasks_byt
         2 ** rng.randint(0, 8),
     )
     most, count = rng.choice([1, 10**6, 10**7, 10**9]), rng.randint(1, 400)
-    shares = level_shares(LOAD, count, 256, ranges, machines, lambda _: rng.random(), most)
+    shares = at_once(level_shares)(LOAD, count, 256, ranges, machines, lambda _: rng.random(), most)
     assert [n for first, span, _ in shares for n in range(first, first + span)] == [*range(256)]
     assert len({share.machine for share in shares}) <= count
     for first, span, _ in shares:
@@ -34,7 +35,7 @@ def test_shares_have_each_partition_once_and_keep_within_a_range_and_a_tasks_byt
 
 def test_unlike_machines_have_one_task_each_and_end_together():
     machines = pool(["fast", "standard", "slow", "cheap"])
-    shares = level_shares(LOAD, 8, 1024, 1, machines, lambda _: 0.0, TASK_BYTES)
+    shares = at_once(level_shares)(LOAD, 8, 1024, 1, machines, lambda _: 0.0, TASK_BYTES)
     assert Counter(share.machine for share in shares) == Counter(list(machines))
     ends = [span * LOAD.seconds(machines[name].speed) for _, span, name in shares]
     assert max(ends) < 1.02 * min(ends)
@@ -42,7 +43,9 @@ def test_unlike_machines_have_one_task_each_and_end_together():
 
 def test_a_few_tasks_go_to_the_fastest_machines_that_are_free():
     machines = pool(["cheap", "fast", "fast", "standard"])
-    shares = level_shares(LOAD, 2, 256, 1, machines, lambda m: 60 * (m.name == "w1"), TASK_BYTES)
+    shares = at_once(level_shares)(
+        LOAD, 2, 256, 1, machines, lambda m: 60 * (m.name == "w1"), TASK_BYTES
+    )
     assert {share.machine for share in shares} == {"w2", "w3"}
 
 

@@ -17,7 +17,7 @@ from pyroaring import AbstractBitMap
 
 from foresum.model.costs import FETCH_BYTE_SECONDS, FETCH_SECONDS, STATE_ROW_CPU
 from foresum.model.tuning import StateTuning
-from foresum.scheduler.pacing import Steps, at_once
+from foresum.scheduler.pacing import Steps
 from foresum.scheduler.placement import assigning
 from foresum.scheduler.pool import Machine
 
@@ -70,7 +70,7 @@ def equal_shares(count: int, partitions: int, ranges: int) -> list[Share]:
     return [Share(first, end - first) for first, end in pairwise(firsts)]
 
 
-def levelling(
+def level_shares(
     load: Load,
     count: int,
     partitions: int,
@@ -108,9 +108,6 @@ def levelling(
             shares.append(Share(first, ceil(left / ceil(left / most)), name))
             first += shares[-1].span
     return shares
-
-
-level_shares = at_once(levelling)
 
 
 def without_partitions(shares: list[Share], taken: AbstractBitMap) -> Iterator[Share]:

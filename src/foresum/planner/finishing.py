@@ -104,7 +104,7 @@ class Finishing:
             self._find_brackets(sketches)
         elif self.gathering.has_gathered:
             self.reduction.inline = self._split
-            if not (self._context.plan.listing or self.gathering.kept):
+            if not (self._context.plan.listing or self.gathering.has_thinned):
                 chunks = sha256(accumulator.counted.to_array()).hexdigest()[:32]
                 self.reduction.inherit(self._salvage.lineage + chunks, self._salvage.reduces)
         self._context.dispatcher.is_behind = not (self._is_answering or self._is_computing)

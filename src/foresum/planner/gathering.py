@@ -133,6 +133,10 @@ class Gathering(TaskSet):
     def has_gathered(self) -> bool:
         return self._began is not None and self.is_done
 
+    @property
+    def has_thinned(self) -> bool:
+        return bool(self._brackets)
+
     def advance(self, now: float) -> None:
         """Call it while every chunk is counted. It goes on until it `has_gathered`, but waits
         while it has `sketches`."""

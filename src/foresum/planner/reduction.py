@@ -25,7 +25,7 @@ from foresum import fold
 from foresum.model.custody import ResumeReduce
 from foresum.model.plan import Plan
 from foresum.model.tasks import Failed, Held, Outcome, Reduce, Reduced
-from foresum.planner.apportioning import Load, equal_shares, levelling, without_partitions
+from foresum.planner.apportioning import Load, equal_shares, level_shares, without_partitions
 from foresum.planner.custody import Spares
 from foresum.planner.gathering import Gathering, holders_of
 from foresum.scheduler import Policy, TaskSet
@@ -263,7 +263,7 @@ class Reduction:
             else:
                 dispatcher.need = load.cpu / dispatcher.pool.speed(now)
                 wait = partial(dispatcher.wait, lane="sweep", now=now)
-                shares = yield from levelling(
+                shares = yield from level_shares(
                     load,
                     count,
                     partitions,

@@ -288,8 +288,8 @@ class Scans(ScanPlacer):
         self._resting[worker] = now + self._tuning.failure_rest
         self.failing_since = min(self.failing_since, now)
         if outcome.kind == "disk":
-            for able in set(map(self.holders, self.uncounted)):
-                blame.judge_disk(worker, outcome, able or self.dispatcher.machines, 1, now)
+            for holders in set(map(self.holders, self.uncounted)):
+                blame.judge_disk(worker, outcome, holders, 1, now)
 
     def _take_back(self, grant: Grant, outcome: Released, now: float) -> None:
         chunks, machine = outcome.chunks, grant.machine

@@ -4,23 +4,45 @@ A worker that cannot keep or serve data is barred, as `bars` has it. A job fails
 query, for a bug that every worker meets, or for state that has outgrown every disk.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
 from math import inf
 
-from foresum.model.errors import Error, QueryError
+from foresum.model.errors import ChunkError, Error, QueryError
 from foresum.model.tasks import Failed
 from foresum.model.tuning import Tuning
 from foresum.scheduler.bars import Bars
 
+FIRST_BACKOFF, REREAD_SECONDS = 0.125, 5.0
+"""The second is for a worker that could not read a chunk: the file may be back by then."""
 MOST_DISKS = 16
 """One task is taken to fit nowhere once it has outgrown so many."""
 
 
+@dataclass
+class History:
+    """What has gone wrong with one split."""
+
+    tried: dict[str, float] = field(default_factory=dict)
+    """The workers that have failed at it. Each may try again at its time, if no other is left."""
+    failures: int = 0
+    retry_at: float = 0.0
+    bugs: list[float] = field(default_factory=list)
+    """When it met each."""
+    workers: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    """By kind of failure, the workers that reported one."""
+
+
 class Blame:
-    def __init__(self, tuning: Tuning, note: Callable[[str], None]) -> None:
-        self._patience, self._note = tuning.state.reduce_patience, note
-        self._bug_seconds, self._first_bug = tuning.planner.bug_seconds, inf
-        """The second is when a task first met a bug, if none has succeeded since."""
+    def __init__(
+        self, tuning: Tuning, workers: Collection[str], note: Callable[[str], None]
+    ) -> None:
+        """`workers` is a view of the pool's."""
+        self._tuning, self._workers, self._note = tuning, workers, note
+        self._patience = tuning.state.reduce_patience
+        self._first_bug = inf
+        """When a task first met a bug, if none has succeeded since."""
         self.bars = Bars()
         self.began = inf
         """When the job sent its first task."""
@@ -45,16 +67,47 @@ class Blame:
             raise QueryError(outcome.message)
         if outcome.kind == "internal":
             self._first_bug = min(self._first_bug, now)
-            if now > self._first_bug + self._bug_seconds:
+            if now > self._first_bug + self._tuning.planner.bug_seconds:
                 raise Error(f"internal error on a worker: {outcome.message}")
 
-    def judge_disk(
-        self, worker: str, outcome: Failed, able: Collection[str], outgrown: int, now: float
+    def judge_split(
+        self,
+        worker: str,
+        outcome: Failed,
+        history: History,
+        holders: Collection[str],
+        is_running: bool,
+        now: float,
     ) -> None:
-        """Raises if none of the `able` workers has room for a task that has `outgrown` so many."""
+        """Add a failure to a split's history. Raises if the split can be done nowhere.
+
+        `is_running` says whether the split has another attempt.
+        """
+        history.failures += 1
+        (failed := history.workers[outcome.kind]).add(worker)
+        if outcome.kind == "chunk":
+            history.tried[worker] = now + REREAD_SECONDS
+            is_tried = not holders and len(failed) >= self._tuning.planner.tries
+            if is_tried or failed.issuperset(holders or self._workers):
+                raise ChunkError(outcome.message, outcome.chunk)
+            return
+        pause = min(FIRST_BACKOFF * 2 ** min(history.failures, 16), self._patience / 8)
+        history.tried[worker] = history.retry_at = now + pause
+        if outcome.kind == "disk":
+            self.judge_disk(worker, outcome, holders, len(failed), now)
+        elif outcome.kind == "internal":
+            history.bugs.append(now)
+            count, is_long = len(history.bugs), now >= history.bugs[0] + self._patience
+            if count >= self._tuning.state.reduce_tries and is_long and not is_running:
+                raise Error(f"a task has failed {count} times: {outcome.message}, on {worker}")
+
+    def judge_disk(
+        self, worker: str, outcome: Failed, holders: Collection[str], outgrown: int, now: float
+    ) -> None:
+        """Raises if no worker that could do a task has room for it, or it has `outgrown` many."""
         self.cramped.add(worker)
         self._bar(worker, "has too little disk", now)
-        is_hopeless = self.cramped.issuperset(able) or outgrown >= MOST_DISKS
+        is_hopeless = self.cramped.issuperset(holders or self._workers) or outgrown >= MOST_DISKS
         if is_hopeless and now >= self._awaited_until:
             raise QueryError(outcome.message)
 

@@ -79,7 +79,7 @@ class Dispatcher:
         self.owners: dict[int, Owner] = {}
         self.is_behind = False
         """Whether work was put off to keep a step short, so that the next is due at once."""
-        self.blame = Blame(tuning, note)
+        self.blame = Blame(tuning, pool.machines, note)
         self.bars = self.blame.bars
 
     @property

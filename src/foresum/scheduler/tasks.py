@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from bisect import insort
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from heapq import nsmallest
 from itertools import chain
@@ -17,14 +17,12 @@ from math import inf
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
-from foresum.model.errors import ChunkError, Error
 from foresum.model.tasks import Failed, Lane, Outcome, Task
+from foresum.scheduler.blame import History
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.placement import Placement, assign, sample, without
 from foresum.scheduler.pool import Machine
 
-FIRST_BACKOFF, REREAD_SECONDS = 0.125, 5.0
-"""The second is for a worker that could not read a chunk: the file may be back by then."""
 USUAL_INPUTS = 16
 """A burst has fewer tasks if they have more inputs than this."""
 DUPLICATED_AT_ONCE = 4
@@ -67,20 +65,6 @@ class Attempt:
     """No duplicate is looked for before this, as the last search found none."""
     work: float = 0.0
     """Its part of its machine's load."""
-
-
-@dataclass
-class History:
-    """What has gone wrong with one split."""
-
-    tried: dict[str, float] = field(default_factory=dict)
-    """The workers that have failed at it. Each may try again at its time, if no other is left."""
-    failures: int = 0
-    retry_at: float = 0.0
-    bugs: list[float] = field(default_factory=list)
-    """When it met each."""
-    workers: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
-    """By kind of failure, the workers that reported one."""
 
 
 class TaskSet(ABC):
@@ -522,9 +506,10 @@ class TaskSet(ABC):
 
     def _news_in(self, outcome: Failed, splits: BitMap) -> Failed | None:
         """An input that has since moved, or is being made again, is nobody's failure."""
-        if self._is_optional or not outcome.missing:
+        sent = self._sent.get(outcome.number, {})
+        if self._is_optional or sent.keys().isdisjoint(outcome.missing):
             return outcome
-        same = dict(self._inputs_of(splits).items() & self._sent.get(outcome.number, {}).items())
+        same = dict(self._inputs_of(splits).items() & sent.items())
         missing = [id for id in outcome.missing if id in same]
         return replace(outcome, missing=missing) if missing else None
 
@@ -537,33 +522,12 @@ class TaskSet(ABC):
             if outcome.kind == "query":  # it would fail anywhere
                 self._give_up(splits, now)
         else:
-            self.dispatcher.blame.judge_fault(outcome, now)
+            blame, self.setback = self.dispatcher.blame, f"{outcome.message}, on {worker}"
+            blame.judge_fault(outcome, now)
             for split in splits:
-                self._judge(worker, split, outcome, now)
-            lost = self.dispatcher.blame.judge_fetch(worker, inputs, outcome, now)
+                history = self._histories[split]
+                is_running = split not in self.waiting or bool(self._busy_with(split))
+                blame.judge_split(worker, outcome, history, self.holders(split), is_running, now)
+            lost = blame.judge_fetch(worker, inputs, outcome, now)
         if lost:
             self.lose_inputs(lost, outcome, now)
-
-    def _judge(self, worker: str, split: int, outcome: Failed, now: float) -> None:
-        """Raises if the job cannot go on."""
-        dispatcher, history, holders = self.dispatcher, self._histories[split], self.holders(split)
-        tuning, able = dispatcher.tuning.state, holders or dispatcher.machines
-        self.setback, history.failures = f"{outcome.message}, on {worker}", history.failures + 1
-        if outcome.kind == "chunk":
-            history.tried[worker] = now + REREAD_SECONDS
-        else:
-            pause = min(FIRST_BACKOFF * 2 ** min(history.failures, 16), tuning.reduce_patience / 8)
-            history.tried[worker] = history.retry_at = now + pause
-        (failed := history.workers[outcome.kind]).add(worker)
-        if outcome.kind == "disk":
-            dispatcher.blame.judge_disk(worker, outcome, able, len(failed), now)
-        elif outcome.kind == "chunk":
-            is_tried = not holders and len(failed) >= dispatcher.tuning.planner.tries
-            if is_tried or failed.issuperset(able):
-                raise ChunkError(outcome.message, outcome.chunk)
-        elif outcome.kind == "internal":
-            history.bugs.append(now)
-            is_long = now >= history.bugs[0] + tuning.reduce_patience
-            is_open = any(split in attempt.left for attempt in self.attempts.values())
-            if len(history.bugs) >= tuning.reduce_tries and is_long and not is_open:
-                raise Error(f"a task has failed {len(history.bugs)} times: {self.setback}")

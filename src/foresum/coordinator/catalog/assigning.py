@@ -28,10 +28,10 @@ from foresum.model.tasks import (
 )
 from foresum.model.tuning import Tuning
 from foresum.scheduler import Policy, TaskSet, WorkerOrder
+from foresum.scheduler.blame import REREAD_SECONDS
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.placement import Placement
 from foresum.scheduler.pool import Machine, Pool
-from foresum.scheduler.tasks import REREAD_SECONDS
 from foresum.system import wait_for
 
 TICK = 0.1

@@ -27,6 +27,7 @@ TICK = 0.25
 """How often a supervised child shows its parent that it runs."""
 PRECEDENCE = 10
 """In steps of niceness. A process that has it gets about nine times the CPU of one that has not."""
+STEPS, SHORTEST_STEP = 20, 0.05
 PR_SET_PDEATHSIG = 1
 _libc = ctypes.CDLL(None)
 
@@ -101,6 +102,33 @@ def die_with(parent: int) -> None:
         _libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent:
         os._exit(1)
+
+
+@asynccontextmanager
+async def fair_timeout(seconds: float) -> AsyncIterator[None]:
+    """As `asyncio.timeout`, but it does not blame the other side for this process's own delays.
+
+    A call takes several turns of the event loop, however quickly it is answered. Where turns are
+    long, a timeout by the clock ends every call. That closes its connection, so the next try needs
+    a handshake too, and the load feeds itself. Here the time is counted in up to `STEPS` steps, and
+    a step that comes late counts for no more than one on time.
+    """
+    loop, length = asyncio.get_running_loop(), max(seconds / STEPS, SHORTEST_STEP)
+    timer: asyncio.TimerHandle
+
+    def step(left: float) -> None:
+        nonlocal timer
+        if left > 0:
+            timer = loop.call_later(min(left, length), step, left - length)
+        else:
+            timeout.reschedule(loop.time())
+
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(min(seconds, length), step, seconds - length)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 class _NoPandas:

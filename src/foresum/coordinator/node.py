@@ -171,7 +171,7 @@ class Coordinator:
         await self._pack_repair.hand_over(worker)
 
     def _is_first_fit(self) -> bool:
-        return min(self.detector.fit, default="") == self.member.name
+        return min(self.detector.quick, default="") == self.member.name
 
     def _dates(self) -> dict[str, float]:
         return self._archive.ends() | self._tokens.ends()

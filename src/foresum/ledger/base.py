@@ -6,9 +6,11 @@ A commit that raises, or is cancelled, may still take effect, even later.
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 from typing import NamedTuple, Protocol, TypeVar
 
 from foresum.model.errors import Refused
+from foresum.system import fair_timeout
 
 T = TypeVar("T")
 
@@ -97,14 +99,16 @@ async def retried(read: Callable[[], Awaitable[T]], tries: Sequence[float]) -> T
     Earlier tries go on, as they may only be slow. To end one would close its connection, and on a
     starved machine the next has no time to open another.
     """
-    sent = set[asyncio.Future[T]]()
+    sent = list[asyncio.Future[T]]()
     try:
         for seconds in tries:
-            sent.add(each := asyncio.ensure_future(read()))
+            sent.append(each := asyncio.ensure_future(read()))
             each.add_done_callback(lambda done: done.cancelled() or done.exception())
-            done, _ = await asyncio.wait(sent, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
-            if done:
-                return done.pop().result()
+            with suppress(TimeoutError):
+                async with fair_timeout(seconds):
+                    await asyncio.wait(sent, return_when=asyncio.FIRST_COMPLETED)
+            if done := [each for each in sent if each.done()]:
+                return done[0].result()
         raise TimeoutError
     finally:
         for left in sent:

@@ -27,9 +27,10 @@ from foresum.ledger.base import SYNC_TRIES, Record, Update, extra_seconds, retri
 from foresum.ledger.sealing import TAG, Damaged, seal, unseal
 from foresum.ledger.sockets import socket_folder
 from foresum.model.errors import Unavailable
+from foresum.system import fair_timeout
 
 CALL_SECONDS, SLOW_SECONDS = 5.0, 600.0
-FOR_EVER = aiohttp.ClientTimeout(total=None, connect=5)
+FOR_EVER, UNTIMED = aiohttp.ClientTimeout(connect=5), aiohttp.ClientTimeout()
 KEYS_A_PAGE = 2000
 NO_KEY = "\0"
 
@@ -228,8 +229,11 @@ class EtcdLedger:
         return await self.request("kv/range", {**query, **at})
 
     async def _ask(self, method: str, body: Mapping[str, object], seconds: float) -> Any:
-        async with self._post(method, body, aiohttp.ClientTimeout(total=seconds)) as response:
-            return json.decode(await response.read())
+        try:
+            async with fair_timeout(seconds), self._post(method, body, UNTIMED) as response:
+                return json.decode(await response.read())
+        except TimeoutError as error:
+            raise Unavailable("cannot reach the ledger: timed out") from error
 
     @asynccontextmanager
     async def _post(

@@ -5,6 +5,7 @@ import ssl
 from typing import TypeVar
 
 from foresum.model.errors import Unavailable
+from foresum.system import fair_timeout
 from foresum.wire.link import Link, dial
 
 T = TypeVar("T")
@@ -23,7 +24,7 @@ class Channel:
         async with self._slots:
             link = None
             try:
-                async with asyncio.timeout(timeout):
+                async with fair_timeout(timeout):
                     link = await self._open()
                     return await link.call(message, reply)
             except TimeoutError:

@@ -24,7 +24,7 @@ from msgspec import Struct
 
 from foresum.model.codec import decode, encode
 from foresum.model.errors import Error, Unavailable, rebuild
-from foresum.system import Background
+from foresum.system import Background, fair_timeout
 from foresum.wire.accepting import accept
 from foresum.wire.allowance import Hold, rank_of
 from foresum.wire.flow import ROOM, Flow
@@ -283,7 +283,7 @@ async def dial(
 ) -> Link:
     loop = asyncio.get_running_loop()
     try:
-        async with asyncio.timeout(timeout):
+        async with fair_timeout(timeout):
             _, link = await loop.create_connection(
                 lambda: Link(handlers, is_dialled=True), *_split(address), ssl=tls
             )

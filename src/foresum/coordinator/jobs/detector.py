@@ -31,6 +31,7 @@ from foresum.ledger import Ledger, Mirror, Pace, Record
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
 from foresum.model.errors import Unavailable
+from foresum.system import fair_timeout
 from foresum.wire import Channel, Ping
 from foresum.wire.tls import node_context
 
@@ -181,7 +182,7 @@ class FailureDetector:
                     beat, slow=frozenset(pace.slow(disks)), sync_seconds=pace.sync_seconds
                 )
             with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(BEAT_SECONDS):
+                async with fair_timeout(BEAT_SECONDS):
                     await self._ledger.commit({}, {BEAT + self._me: encode(beat)})
             await asyncio.sleep(due - time.monotonic())
 

@@ -14,6 +14,7 @@ from foresum.ledger import Change, Mirror, Record, View, extra_seconds
 from foresum.model.codec import decode
 from foresum.model.errors import NotFound, Unavailable
 from foresum.model.job import Job, Progress
+from foresum.system import fair_timeout
 
 COMMIT_SECONDS = 1.0
 """A commit in flight when etcd's leader dies is never answered, so it is soon tried again."""
@@ -66,7 +67,7 @@ class JobStore:
         while change := rule(self.mirror.records):
             unanswered += 1
             with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(COMMIT_SECONDS + extra_seconds(change.put)):
+                async with fair_timeout(COMMIT_SECONDS + extra_seconds(change.put)):
                     if await self.mirror.commit(change):
                         return
                     unanswered = 0

@@ -49,7 +49,9 @@ async def test_it_is_as_well_checked_as_the_last_look_that_they_have_overtaken()
     )
     entries = SimpleNamespace(read=AsyncMock(side_effect=lambda _: (entry, 0)))
     workers = SimpleNamespace(live={"w": None})
-    looker = SimpleNamespace(workers=workers, holders=lambda _: [SHARED], look=look)
+    looker = SimpleNamespace(
+        workers=workers, holders=lambda _: [SHARED], look=look, first_asked=0.0
+    )
     follower = Follower(entry, True, entries, looker, refresher)
     following = asyncio.create_task(follower.run())
     try:

@@ -46,11 +46,12 @@ class Workers:
         self.left = LRUCache[str, float](REMEMBERED)
         """When each worker that has left did so."""
         self.on_join: list[Callable[[Worker], object]] = []
-        self._heard = 0.0
+        self._silent_turns = 0
+        """Since any worker answered. A busy loop takes fewer turns, and so blames no worker."""
 
     @property
     def any_answer(self) -> bool:
-        return bool(self.live) and time.monotonic() - self._heard < 1.5 * PING_SECONDS
+        return bool(self.live) and self._silent_turns < 1.5 * TURNS
 
     def join(self, link: Link, hello: Hello) -> None:
         if old := self.live.get(hello.name):
@@ -64,6 +65,7 @@ class Workers:
     async def run(self) -> None:
         for turn in cycle(range(TURNS)):
             await asyncio.sleep(PING_SECONDS / TURNS)
+            self._silent_turns += 1
             for name, worker in islice(self.live.items(), turn, None, TURNS):
                 worker.missed += 1
                 if worker.missed == 1:
@@ -80,7 +82,7 @@ class Workers:
         worker.link.begin_call(Ping(), type(None)).add_done_callback(answered)
 
     def _hear(self, worker: Worker) -> None:
-        worker.missed, self._heard = 0, time.monotonic()
+        worker.missed = self._silent_turns = 0
 
     def _leave(self, worker: Worker) -> None:
         if self.live.get(worker.hello.name) is worker:

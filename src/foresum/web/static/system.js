@@ -26,6 +26,7 @@ function text(column, value) {
   if (value === null || value === false) return "";
   if (column in FORMATS) return FORMATS[column](value);
   if (value === true) return "yes";
+  if (Array.isArray(value)) return visible(value.join(", "));
   return isNumber(value) ? count(value) : visible(value);
 }
 

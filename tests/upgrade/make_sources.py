@@ -48,7 +48,9 @@ PURGED = ("people", "own", "dropped")
 def state(db):
     """What must be the same in every later release."""
     tables = db.tables()
-    answers = {t.name: db.submit(TOTALS.format(t.name), reuse=False).result(60) for t in tables}
+    answers = {
+        t.name: db.submit(TOTALS.format(t.name), reuse=False).wait_exact(60).values for t in tables
+    }
     found = {
         "answers": {name: rows.to_pylist() for name, rows in answers.items()},
         "options": {t.name: [t.info.pinned, t.info.private, t.info.readers] for t in tables},

@@ -84,6 +84,8 @@ class Play:
         self._serial, self._names = count(), (f"w{number}" for number in count())
         self._pool, self._step_at = Pool(tuning.planner), inf
         self.workers: dict[str, Worker] = {}
+        self.frozen = set[str]()
+        """The workers that say nothing. A fetch from one never ends."""
         for _ in range(workers):
             self._join()
         self._own(is_resumed=False)
@@ -191,6 +193,8 @@ class Play:
             self._report(worker)
 
     def _report(self, worker: Worker) -> None:
+        if worker.name in self.frozen:
+            return
         backlog = sum(getattr(order.task, "cpu", 0.0) for order in worker.queue)
         self._pool.hear(worker.name, Report([], 0.0, backlog, urgent_backlog=backlog), self.now)
 
@@ -204,6 +208,8 @@ class Play:
         make: Callable[..., Outcome]
         if not isinstance(task := order.task, RunFragment):
             make, seconds = partial(Produced, list(worker.held.values())), 0.0
+        elif self.frozen and any(each.holder in self.frozen for each in sources_of(task)):
+            return
         elif failure := self._miss(task):
             make, seconds = failure, 0.0
         else:
@@ -247,7 +253,11 @@ class Play:
         return self._perform(worker.name, task)
 
     def _send(self, worker: Worker, outcome: Outcome) -> None:
-        if worker.name not in self.workers or outcome.job != self._key:
+        if (
+            worker.name not in self.workers
+            or worker.name in self.frozen
+            or outcome.job != self._key
+        ):
             return
         with self._timed():
             self._dispatcher.hear(self._pool.machines[worker.name], outcome, self.now)

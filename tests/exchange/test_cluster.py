@@ -94,6 +94,19 @@ def test_a_worker_and_a_holder_of_its_inputs_die_in_each_phase(running, logs, ga
     eventually(lambda: not left_behind(cluster))
 
 
+def test_a_job_goes_on_without_a_holder_that_has_frozen(running, logs, gate):
+    cluster, db = running
+    with held_at(gate, "join", db) as job:
+        holder = tasks_in(gate, "join")[0][-1]
+        frozen = next(node.pids[0] for node in cluster.nodes if node.name == holder)
+        os.kill(frozen, signal.SIGSTOP)
+    try:
+        assert rows_of(job.result(PATIENCE)) == logs.rows(EVERY_PHASE)
+    finally:
+        os.kill(frozen, signal.SIGCONT)
+    eventually(lambda: not left_behind(cluster))
+
+
 def test_a_new_owner_scans_nothing_again(running, logs, gate):
     cluster, db = running
     (owner,) = (node for node in cluster.nodes if node.role == "coordinator")

@@ -192,6 +192,14 @@ def test_an_output_that_nobody_needs_is_not_made_again(logs, rig):
     assert len(played.ran) == 14
 
 
+def test_a_frozen_holder_is_written_off_before_its_link_closes(logs, rig):
+    job, truth = window(logs, "views")
+    played = rig(job)
+    played.at(0.03, lambda: played.frozen.add("w1"))
+    assert rows_of(played.result()) == truth
+    assert 3 < played.now < Tuning().planner.give_up
+
+
 def test_a_damaged_piece_is_made_again(logs, rig):
     job, truth = window(logs, "clicks")
     played = rig(job)

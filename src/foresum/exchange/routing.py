@@ -5,6 +5,7 @@ a month and 30 days. The plan has given the keys one type on all sides of a join
 """
 
 from collections.abc import Iterator, Sequence
+from functools import reduce
 from zlib import crc32
 
 import numpy as np
@@ -27,23 +28,26 @@ def hash_sql(keys: Sequence[str]) -> str:
     return f"hash({', '.join(map(quote, keys))})"
 
 
-def routing_sql(route: Partitioner) -> str | None:
-    """The hash of a row's keys, if the route has any. It is null for a row that may go anywhere."""
+def routing_sql(route: Partitioner, columns: Sequence[str]) -> str | None:
+    """The hash of a row's keys, if the route has any. A row that may go anywhere hashes whole."""
     if not isinstance(route, ByHash):
         return hash_sql([route.key]) if isinstance(route, ByRange) else None
     if not route.spreads_nulls:
         return hash_sql(route.keys)
     is_known = " AND ".join(f"{quote(key)} IS NOT NULL" for key in route.keys)
-    return f"CASE WHEN {is_known} THEN {hash_sql(route.keys)} END"
+    return f"CASE WHEN {is_known} THEN {hash_sql(route.keys)} ELSE {hash_sql(columns)} END"
 
 
-def by_hash(route: ByHash, hashes: pa.ChunkedArray, task: str) -> tuple[Positions, Places]:
+def by_hash(
+    route: ByHash, rows: pa.Table, hashes: pa.ChunkedArray, task: str
+) -> tuple[Positions, Places]:
     """Each row's position and partition."""
-    mixed = (hashes.fill_null(0) if hashes.null_count else hashes).to_numpy() * _MULTIPLIER
+    mixed, width = hashes.to_numpy() * _MULTIPLIER, route.high - route.low
     mixed >>= 32
-    width = route.high - route.low
-    if hashes.null_count:
-        mixed[hashes.is_null().to_numpy()] = route.low + crc32(task.encode()) % width
+    nulls = [rows[key].is_null() for key in route.keys if rows[key].null_count]
+    if nulls and route.spreads_nulls:  # the task's id spreads even rows that are all alike
+        free = reduce(pc.or_, nulls).to_numpy()
+        mixed[free] = route.low + (mixed[free] + crc32(task.encode())) % width
     positions = mixed.astype(np.uint32)
     mixed -= route.low
     if mixed.max() >= width:  # the compiled loops that take these check no index

@@ -71,7 +71,7 @@ def _partition(
     engine: Engine, task: RunFragment, route: Partitioner, space: Workspace, draft: Draft
 ) -> TaskOutput:
     select, width = typed(task.columns), len(task.columns)
-    if hashed := routing.routing_sql(route):
+    if hashed := routing.routing_sql(route, [column.name for column in task.columns]):
         select += f", {hashed} AS {_ROUTE}"
     if test := task.test:
         select += f", {routing.hash_sql(test.keys)} AS {_TEST}"

@@ -40,7 +40,7 @@ class PartitionWriter:
         if hashes is not None:
             self._digest = (self._digest + (pc.sum(hashes).as_py() or 0)) % 2**64
         if isinstance(route := self._route, ByHash):
-            positions, places = routing.by_hash(route, hashes, self._id)
+            positions, places = routing.by_hash(route, rows, hashes, self._id)
             self._positions.append(positions)
             self._places.append(places)
         elif isinstance(route, ByRange):

@@ -70,7 +70,7 @@ class ByHash(Route, frozen=True):
     keys: tuple[str, ...]
     count: int
     spreads_nulls: bool = False
-    """Whether rows with a null key take a position that follows from the task's id."""
+    """Whether a row with a null key takes its position from all its values, and the task's id."""
     low: int = 0
     high: int = POSITIONS
 

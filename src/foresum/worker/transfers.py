@@ -1,7 +1,7 @@
 """What a task exchanges with other nodes: lookups, packs and pieces before it, and pages after."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -49,6 +49,23 @@ def _wanted(run: Held, span: int) -> Wanted:
     return Wanted(run.id, [*filter(None, (run.worker, run.spare))], int(share * run.size))
 
 
+async def _while_wanted(work: Work, fetches: list[Coroutine[None, None, None]]) -> None:
+    """Awaits them all, but ends them if one fails or the task is recalled.
+
+    A call to a holder that has frozen would otherwise keep its room from the tasks that follow.
+    """
+    waiting = set(map(asyncio.create_task, fetches))
+    try:
+        while waiting and work.state == "preparing":
+            done, waiting = await asyncio.wait(
+                waiting, timeout=RETRY_SECONDS, return_when=asyncio.FIRST_EXCEPTION
+            )
+            await asyncio.gather(*done)
+    finally:
+        for each in waiting:
+            each.cancel()
+
+
 class Transfers:
     def __init__(self, host: WorkerHost) -> None:
         self._host = host
@@ -60,7 +77,7 @@ class Transfers:
         if isinstance(task := work.task, RunFragment):
             return await self._prepare_fragment(work, task)
         if isinstance(task, CopyOutput):
-            await self._keep_copy(work, task.source)
+            await _while_wanted(work, [self._keep_copy(work, task.source)])
         if packs := kind_of(task).packs(task):
             lacking = await ensure_packs(self._host, packs, work.peers)
             if lacking:
@@ -128,10 +145,8 @@ class Transfers:
                 inputs.parts[read.relation, part.piece.id] = part
 
         inputs = Inputs(await self._host.lookups.get_all(task.lookups), [])
-        await asyncio.gather(
-            *(self._keep_copy(work, source) for source in task.broadcasts),
-            *(fetch(read) for read in task.reads if not read.is_broadcast),
-        )
+        copies = [self._keep_copy(work, source) for source in task.broadcasts]
+        await _while_wanted(work, copies + [fetch(r) for r in task.reads if not r.is_broadcast])
         return inputs
 
     async def _keep_copy(self, work: Work, source: Source) -> None:

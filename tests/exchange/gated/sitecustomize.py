@@ -17,6 +17,8 @@ gate, prepare, store = Path(os.environ["GATE"]), Transfers.prepare, Transfers.st
 def phase_of(task):
     if task.scan:
         return "broadcast" if task.broadcasts else "scan"
+    if not task.reads:
+        return "lookup"
     if isinstance(task.route, ToFilter | ToAnswer):
         return "filter" if isinstance(task.route, ToFilter) else "answer"
     return "relay" if task.sql.startswith("FROM") else "join"

@@ -43,6 +43,8 @@ from foresum.scheduler.fragments.stage import Outputs, Program, Stage
 from foresum.scheduler.fragments.stepping import MOVE, WAIT, Planning, Stepper
 from foresum.scheduler.pool import Machine
 
+SILENCE = 3.0
+"""The seconds past a holder's due report, after which its outputs count as lost."""
 INLINE_BYTES = 1 << 20
 """An answer that one task makes is sent in its outcome, up to this size."""
 FILTER_BITS, LEAST_FILTER_BITS, MOST_FILTER_BYTES = 16, 6, 16 << 20
@@ -93,7 +95,7 @@ class FragmentExecution:
         """The output of each fragment that has begun."""
         fused = self._forecast.large_sides.values()
         waiting = {each.fragments[0] for each in fused}
-        self._stepper = Stepper()
+        self._stepper, self._next_roll_call = Stepper(), 0.0
         for fragment in graph.fragments:
             if fragment.id not in waiting:
                 self._stepper.spawn(self._run(fragment))
@@ -113,6 +115,8 @@ class FragmentExecution:
         if self._stepper.is_done:  # the answer has been given
             return inf
         self._dispatcher.need = self._outputs.cpu_left / max(1, len(self._dispatcher.machines))
+        if now >= self._next_roll_call:
+            self._write_off_silent_holders(now)
         self._outputs.effort = 0
         for stage in self._stages:
             stage.schedule(now)
@@ -132,6 +136,16 @@ class FragmentExecution:
         setbacks = [f"trying again: {stage.setback}" for stage in busy if stage.setback]
         state = f"fragment {number} of {count}: {done:,} of {wanted:,} tasks are done"
         return "; ".join([state, *self.skew[:3], *setbacks[:1]])
+
+    def _write_off_silent_holders(self, now: float) -> None:
+        """A frozen worker's link stays open, and a fetch from it would wait long to fail."""
+        self._next_roll_call, lineage = now + SILENCE / 6, self._outputs.lineage
+        for name, machine in self._dispatcher.machines.items():
+            if machine.is_silent(now - SILENCE) and lineage.is_holder(name):
+                self._dispatcher.note(f"{name} is silent, so its outputs are made again")
+                lineage.lose(name)
+                for stage in self._stages:
+                    stage.recall_readers(name)
 
     def _new_stage(self, program: Program) -> Stage:
         self._stages.append(Stage(self._dispatcher, self._outputs, program))

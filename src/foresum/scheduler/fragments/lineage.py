@@ -97,6 +97,9 @@ class Lineage:
     def holds(self, worker: str, output: Output) -> bool:
         return output in self._held.get(worker, ())
 
+    def is_holder(self, worker: str) -> bool:
+        return bool(self._held.get(worker))
+
     def want(self, output: Output) -> None:
         """The output is to be made, and so is whatever it needs that has been lost."""
         output.is_due = True

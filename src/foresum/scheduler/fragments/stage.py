@@ -182,6 +182,13 @@ class Stage(TaskSet):
             error.version = self.version
             raise
 
+    def recall_readers(self, holder: str) -> None:
+        """Give up the attempts that may be waiting for a holder that does not answer."""
+        for attempt in list(self.attempts.values()):
+            asked = self._splits[attempt.left.min()].asked.get(attempt.machine.name, {})
+            if holder in asked.values():
+                self._abandon(attempt)
+
     def stranded_files(self) -> list[str]:
         """The first few of the files that wait, as none of their holders is up."""
         splits = islice(self.stranded & self.waiting, 3)

@@ -37,8 +37,9 @@ inputs, and without `expression_rewriter` a key inside an `OR` was missed.
 - `mode` is gone from the plan: it arrives as `arg_max` over counts. Its tie rule is still written into the parse tree.
 - A lateral `unnest` arrives as a CTE with `row_number() OVER ()`, an aggregation and a join, which sent a whole table to one
   task. `reading/laterals.py` undoes that.
-- A wrong guess: that a task's DuckDB would push our test for null keys beneath an earlier join, where a cast could fail.
-  A test of that passed with no guard, so there is none.
+- We drop a join's null keys before they move. A task's DuckDB pushed that test down, and so tried a cast of text on rows
+  that an earlier filter or join would have removed. A first test of this passed, because its cast was in the `ON` clause
+  and not in a subquery. Then 5 of 6,000 random queries failed. A key that may fail is no longer tested.
 
 ## Results
 

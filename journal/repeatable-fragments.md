@@ -39,6 +39,8 @@ A moving variance is still rounded for each row.
 
 - A window with no `ORDER BY` has the frame `RANGE ... CURRENT ROW`, so the rewrite to an aggregation at first never applied.
 - `INTERSECT ALL` gave whichever of 0.0 and -0.0 came first. The differential test found it once in 4,000 queries.
+- Of 2,500 nested queries, 11 broke a tie validly but not as the old front end does. Eight had two `arg_max` calls, which
+  take the least row together and the greatest alone. In two, DuckDB had dropped an `ORDER BY` of the group's own keys.
 - `max(x, n)` and `histogram(x, bins)` take their second argument from the first row that they meet. One that varies is refused.
 
 Equal intervals that are spelled differently are not settled as keys or extremes. Normalizing them would show 45 days as a

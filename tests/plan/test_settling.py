@@ -21,6 +21,8 @@ TIES = {
     "a list": "SELECT a, list(s{}) FROM visits GROUP BY a| ORDER BY s",
     "two lists": "SELECT list(s{0}), list(b{0}) FROM visits| ORDER BY s, b",
     "two picks": "SELECT last(s ORDER BY a{0}), last(b ORDER BY a{0}) FROM visits|, s, b",
+    "a pick by a key": "SELECT first(b ORDER BY a{}) FROM (FROM visits UNION ALL FROM orders) "
+    "GROUP BY a|, b",
     "peers": "SELECT last_value(b{}) OVER (ORDER BY a) FROM visits| ORDER BY a, b",
     "a sorted subquery": "SELECT list(b{}) FROM (FROM visits ORDER BY t DESC)| ORDER BY t DESC, b",
     "an asof join": "SELECT l.t, r.b FROM orders l ASOF JOIN (SELECT a, t, {} b FROM visits {}) r "
@@ -58,6 +60,12 @@ def test_rows_keep_the_order_that_an_analyst_expects(runner, duck, sql):
 def test_a_zero_that_stands_for_both_signs_has_none(sql):
     zeros = Runner({"z": [pa.table({"x": [-0.0] * 9 + [0.0]})]}, {})
     assert set(map(repr, zeros.answer(sql)[0].to_pylist())) == {"0.0"}
+
+
+def test_two_extremes_take_the_least_of_the_rows_that_tie(runner, duck):
+    found = runner.answer("SELECT arg_max_null(b, a = 0), arg_max_null(s, a = 0) FROM visits")
+    truth = duck.sql("SELECT b, s FROM visits WHERE a = 0 ORDER BY b, s").fetchall()[0]
+    assert tuple(column[0].as_py() for column in found.columns) == truth
 
 
 def amounts():
@@ -113,9 +121,12 @@ def test_a_row_that_another_condition_excludes_raises_no_error(runner, duck, res
     assert runner.answer(f"SELECT {rest}")[0].to_pylist() == [truth]
 
 
-def test_a_joins_key_raises_no_error_for_a_row_that_an_earlier_join_drops(runner, duck):
-    numbers = "(FROM visits SEMI JOIN (VALUES ('1'), ('2'), ('z')) v(s) USING (s))"
-    sql = f"SELECT count(*) FROM orders o LEFT JOIN {numbers} n ON o.a = n.s::INT"
+@pytest.mark.parametrize(
+    "guard", ["SEMI JOIN (VALUES ('1'), ('z')) v(s) USING (s)", "WHERE ascii(s) - 49 IN (0, 1)"]
+)
+def test_a_joins_key_raises_no_error_for_a_row_that_was_dropped_before(runner, duck, guard):
+    numbers = f"(SELECT s::INT AS a FROM visits {guard})"
+    sql = f"SELECT count(*) FROM orders LEFT JOIN {numbers} USING (a)"
     assert runner.answer(sql) == duck.sql(sql).to_arrow_table()
 
 

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from foresum.plan.expressions import Call, Expr, not_null
+from foresum.plan.fallible import may_fail
 from foresum.plan.settling.sums import is_rounded_once
 from foresum.plan.tree import (
     NULL_SAFE,
@@ -51,6 +52,26 @@ def _is_never_null(rel: Rel, x: Expr) -> bool:
         case Aggregate(sets=None):
             return x in rel.keys and _is_never_null(rel.inputs[0], x)
     return False
+
+
+def with_filters_merged(rel: Rel) -> Rel:
+    """A filter that may fail joins the filter beneath it, so the printer guards it by that one.
+
+    A task's DuckDB would merge the two as well, but might try the upper one first.
+    """
+    if not isinstance(rel, Filter):
+        return rel
+    (below,), conditions, projections = rel.inputs, rel.conditions, list[Rel]()
+    while isinstance(below, Project):
+        conditions = [x.given(below.items) for x in conditions]
+        projections.insert(0, below)
+        below = below.inputs[0]
+    if not (isinstance(below, Filter) and any(map(may_fail, conditions))):
+        return rel
+    merged: Rel = Filter(below.inputs, below.conditions + conditions)
+    for projection in projections:
+        merged = projection.over(merged)
+    return merged
 
 
 def with_totals_joined(tree: Tree) -> Tree:

@@ -21,7 +21,7 @@ from foresum.plan.expressions import (
 from foresum.plan.printer import to_sql
 from foresum.plan.settling.sums import make_exact
 from foresum.plan.settling.ties import break_ties
-from foresum.plan.simplifying import with_strict_keys, with_totals_joined
+from foresum.plan.simplifying import with_filters_merged, with_strict_keys, with_totals_joined
 from foresum.plan.tree import Project, Received, Rel, Scan, SetOperation, Shared, Tree
 from foresum.plan.trimming import trim
 
@@ -61,7 +61,9 @@ class _Writer:
         whole = (self._exchanges[each.exchange] for each in received.values() if each.is_whole)
 
         def sql_of(rows: Rel) -> str:
-            return to_sql(rel.over(rows), lambda table: reads[table].relation)
+            return to_sql(
+                rel.over(rows.rewritten(with_filters_merged)), lambda table: reads[table].relation
+            )
 
         fragment = Fragment(
             id=len(self.fragments),

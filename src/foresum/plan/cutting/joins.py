@@ -3,11 +3,13 @@
 import re
 from collections.abc import Callable
 from dataclasses import replace
+from functools import reduce
 
 from foresum.plan.cutting.exchanges import Exchange, Exchanges, Wanted
 from foresum.plan.cutting.placed import Placed, Slot, whole
 from foresum.plan.cutting.sizes import WIDE
 from foresum.plan.expressions import Call, Expr, columns_in, constant, not_null
+from foresum.plan.fallible import may_fail
 from foresum.plan.tree import (
     EQUALITIES,
     NULL_SAFE,
@@ -143,14 +145,26 @@ def _hashed(
 
 
 def _sent(exchanges: Exchanges, join: Join, rows: Placed, side: int, pairs: list[Pair]) -> Placed:
-    """A row whose null key can match nothing is dropped, or if it must be kept, goes anywhere."""
+    """A row whose null key can match nothing is dropped, or if it must be kept, goes anywhere.
+
+    A key that may fail is not tested, as DuckDB could move that test beneath an earlier join.
+    """
     strict = _keys([pair for pair in pairs if pair.operator == "="], side)
-    is_kept = join.kind in _KEPT[side]
+    is_kept = join.kind in _KEPT[side] or any(_may_fail_in(rows, x) for x in strict)
     if strict and not is_kept:
         rows = rows.map(lambda each: Filter([each], list(map(not_null, strict))))
     if side and join.kind in ("SEMI", "ANTI", "MARK"):
         rows = _with_fewer_repeats(rows, join)
     return exchanges.hashed(rows, _keys(pairs, side), is_kept and len(strict) == len(pairs))
+
+
+def _may_fail_in(rows: Placed, x: Expr) -> bool:
+    """Whether the value may fail, or any that it is made of within the same fragment."""
+
+    def spelled_out(x: Expr, rel: Rel) -> Expr:
+        return x.given(rel.items) if isinstance(rel, Project) else x
+
+    return any(may_fail(reduce(spelled_out, branch.walk(), x)) for branch in rows.branches)
 
 
 def _with_fewer_repeats(rows: Placed, join: Join) -> Placed:

@@ -84,6 +84,10 @@ class Choices(Lowering):
                 return self._pick(call, total(call.order, shown), needed)
             case name, (x, by) if name in _EXTREMES and not call.order:
                 needed = [by] if name.endswith("_null") else [x, by]
+                is_last = by.name == "create_sort_key"  # DuckDB writes a sorted `last` so.
+                if _is_from_top(call) and len(set(shown)) > 1 and not is_last:
+                    order = total([SortKey(by, "DESC NULLS LAST")], shown)
+                    return self._pick(replace(call, name="first"), order, needed)
                 return self._pick(call, total([SortKey(by)], shown), needed)
             case name, _ if name in _BLIND_TO_REPEATS and len(call.args) == 1:
                 return unsigned(self.use(replace(call, order=(), is_distinct=False)))

@@ -130,8 +130,10 @@ class _Ties:
             is_known = order.kind == "stated" and (
                 call.name == "first" or order.keys[0].value in call.args
             )
+        elif call.name in ENDS:  # DuckDB drops an ORDER BY that has only the group's keys.
+            is_known = self._tree.has_bare_picks
         else:
-            is_known = call.name in ENDS or order.kind in ("stated", "items")
+            is_known = order.kind in ("stated", "items")
         return replace(call, order=order.keys) if is_known else call
 
     def _sort(self, rel: Sort, source: Ordered) -> Ordered:
@@ -170,8 +172,9 @@ class _Ties:
             return joined, right[1]
         if "none" in (left[1].kind, right[1].kind):
             return joined, Order()
-        is_left = bool(left[1].keys)
-        return joined, left[1] if is_left else right[1]
+        if left[1].keys and right[1].keys:
+            return joined, left[1]._replace(kind="rows")
+        return joined, left[1] if left[1].keys else right[1]
 
     def _one_for_each_time(self, rel: Join, right: Ordered) -> Rel:
         """Of the right side's rows that have the same keys and time, only the first can match."""

@@ -26,10 +26,14 @@ a query every 0.3 s. Every worker is replaced by a new, empty one, and the coord
 | Every 15 s, half with no notice | 349 of 349 right and fresh | 0.45 and 0.25 s | 0 |
 | Three at once, drained; first version | One never came | | **13** |
 | The same, now | 116 of 116 | 0.20 and 0.23 s | 0 |
+| As the first, with six workers and 12 files of 64 MB | 58 of 58 | 1.2 and 2.6 s | 0 |
 
 The first drain gave up when no coordinator was in charge, so that stopping a cluster stayed quick. A wave that met the
 change of coordinators left in 0.2 s with its files. A worker now keeps asking while any coordinator says that it holds
 files, and asks once more before it exits. That wave took 3.5 s.
+
+A reckoning of 20,000 files on 3,000 workers takes 0.09 s of CPU, in a thread, and only when something has changed. It took
+0.29 s before it skipped the files that have no replica.
 
 `python -m faults.sources --calm 50 --faults 15 --seed 4 --copies 2` repaired files while they were moved, rewritten and
 unmounted. Of that table's 230 answers, 227 were fresh and right, and 3 said that they were stale.
@@ -39,4 +43,4 @@ unmounted. Of that table's 230 answers, 227 were fresh and right, and 3 said tha
 - A replica that rots is not noticed until it is read, and is not made again.
 - A pinned table is repaired after a disk is replaced, but is stale until it is refreshed.
 - Replicas are not moved to new workers, nor off a host that has two.
-- Nothing was measured with large files, or on more than ten workers.
+- Copies are not charged to a machine class's throttle, and nothing ran on more than ten workers.

@@ -2,17 +2,20 @@
 
 import shutil
 import time
+from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 
 import foresum
 from faults.decoding import files_with
-from foresum.coordinator.purging.erasing import with_bars
+from foresum.coordinator.catalog.history import Histories
+from foresum.coordinator.purging import erasing
 from foresum.model.codec import decode, encode
 from foresum.model.entry import Places
 from foresum.model.purge import History, Purge, Removed
 from foresum.tables import Findings, Listed
-from foresum.tables.erased import Screen
+from foresum.tables.erased import Screen, digests_of, folder_bar
 from foresum.tables.inspection import Group
 from tests.purge import test_leftovers
 from tests.purge.test_leftovers import ERASED, purge, put
@@ -96,9 +99,9 @@ def test_a_purge_is_not_clean_while_a_table_made_from_the_rows_remains(cluster, 
     assert files_with(secret, cluster.folder) == []
 
 
-def denied(bars, *files):
+def denied(bars, *files, **more):
     groups = [(h, Group(None, [Listed(p, 1, int(at * 1e9))], [p], None)) for h, p, at in files]
-    found = Screen(bars=bars).denials((h, Findings([group], {})) for h, group in groups)
+    found = Screen(bars=bars, **more).denials((h, Findings([group], {})) for h, group in groups)
     return sorted(path for _, path in found)
 
 
@@ -108,11 +111,20 @@ def test_the_bars_that_0_3_0_stored_hold():
     assert denied(bars, *files) == ["t/a", "t/disk/d/c"]
 
 
+async def test_the_files_that_a_purge_finds_of_a_table_that_0_3_0_dropped_are_spared(monkeypatch):
+    found = np.array(digests_of("t/a", "t/a"), np.uint64)
+    monkeypatch.setattr(erasing, "_found_at", AsyncMock(return_value=found))
+    entries = Mock(put=AsyncMock(side_effect=bytes))
+    after = await erasing.after_purge(Histories(entries), None, History(source="workers:t"), None)
+    files, spared = [("w", "t/a", 1), ("w", "t/b", 1)], np.frombuffer(after.departed, np.uint64)
+    assert denied({folder_bar("w", "t"): 9.0}, *files, departed=spared) == ["t/b"]
+
+
 def test_what_0_3_0_noted_is_barred_by_the_next_purge():
     former = {"source": "workers:t", "ended": 1.0, "places": {"folders": {"x": {"t": 7}}}}
     places = {"forgotten": ["y"], "unmounted": {"z": {"t/disk/": 1}}, "barred": {}}
     notes = decode(encode(former), History).with_notes(decode(encode(places), Places)).places
     begun = Purge("t", "", time.time(), Removed(), frozenset(), frozenset())
-    bars = with_bars(begun, None, "workers:t", set(), notes).barred
+    bars = erasing.with_bars(begun, None, "workers:t", set(), notes).barred
     files = ("x", "t/a", 1), ("y", "t/b", 1), ("z", "t/disk/c", 1), ("z", "t/d", 1)
     assert denied(bars, *files) == ["t/a", "t/b", "t/disk/c"]

@@ -63,7 +63,8 @@ def reckon(
         ]
         sound += [name for name in replicas if name not in missing]
         is_short = len(staying(sound, pool.sites)) < goal
-        if not (is_short or old.piece or has_unnamed):
+        is_copied = old.piece or (has_unnamed and piece_of(entry.name, old) in pool.keepers)
+        if not (is_short or is_copied):
             continue
         chunk = replace(old, piece=piece_of(entry.name, old))
         unnamed = pool.keepers.get(chunk.piece, set()).difference(replicas)

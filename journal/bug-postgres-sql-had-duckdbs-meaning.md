@@ -13,7 +13,8 @@ columns, and so was each cast and each part of a time, on PostgreSQL 18.6 and Du
 Postgres answered, 308 differed. After the rules below 54 did. Most of those came from the drivers, such as a year of 360
 days or JSON left unparsed. The rest are edges that were left: an empty delimiter, `@>` with null items, a shift by 100.
 Another 233 forms were written to cover syntax. They showed what the calls could not: rows with nulls, an offset in a
-`timestamp`, `real` beside a fraction, a quoted fraction beside a decimal, and `corr` as NaN.
+`timestamp`, `real` beside a fraction, a quoted fraction beside a decimal, and `corr` as NaN. All of that was in UTC, which
+hid two more: a date beside a zone, and a difference of instants across a change of the clocks.
 
 **Fix.** `sql/postgres` rewrites DuckDB's syntax tree in a planner's executor, and gives plain SQL.
 
@@ -25,7 +26,8 @@ Another 233 forms were written to cover syntax. They showed what the calls could
 | The places in `json_serialize_plan` | A macro's body brings its own places, implicit casts take their operand's, and a group's key has none. |
 | A marked `CASE` around each operand, in one bound plan | Chosen. |
 
-**What failed.** DuckDB's type alone is not enough: `extract(minute ...) / 5`, which Superset writes, divides integers
+**What failed.** A mark that can be evaluated let the binder fold constant operands away, so `round(2.5::float8)` met no
+rule. One that cannot broke a list of quantiles. Constants are now bound apart. DuckDB's type alone is not enough: `extract(minute ...) / 5`, which Superset writes, divides integers
 there and a `numeric` in Postgres. So `kinds.py` traces Postgres's kind above the bound types. A float cast to `numeric`
 stays a DOUBLE, as a `DECIMAL(38,18)` loses small values and overflows in a product. Then `round(2.675::float8::numeric, 2)`
 was 2.67, and `floor(0.3 / 0.1)` was 2. A cast by way of text mends that, but has no error bars. A nudge by the last bits

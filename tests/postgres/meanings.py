@@ -14,6 +14,7 @@ from pathlib import Path
 
 import psycopg
 
+ZONE = "America/New_York"
 RECORDED = Path(__file__).with_suffix(".json")
 SETUP, *_PARTS = Path(__file__).with_suffix(".sql").read_text().split("\n-- ")
 ANSWERED, REFUSED = ([line for line in part.splitlines()[1:] if line] for part in _PARTS)
@@ -33,7 +34,7 @@ def plain(value):
 
 
 if __name__ == "__main__":
-    with psycopg.connect(sys.argv[1], options="-c TimeZone=UTC") as server:
+    with psycopg.connect(sys.argv[1], options=f"-c TimeZone={ZONE}") as server:
         server.execute(SETUP)
         rows = {line: plain(server.execute(query_of(line)).fetchall()) for line in ANSWERED}
     lines = (f"{json.dumps(line)}: {json.dumps(each)}" for line, each in rows.items())

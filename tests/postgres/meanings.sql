@@ -29,6 +29,8 @@ s::varchar(2), i::character varying(2), i::char, to_hex(i), to_hex(b), i >> 1
 ts at time zone 'America/New_York', tz at time zone 'utc', tz at time zone 'Etc/GMT+3'
 tz at time zone (case when o then 'Asia/Tokyo' else 'UTC' end)
 '2024-07-01 12:00:00+02'::timestamp, ts > '2024-07-01 23:00:00+02', tz > '2024-07-01 23:00:00+02'
+date_trunc('month', d), date_trunc('month', d) at time zone 'UTC', d at time zone 'Asia/Tokyo'
+tz - timestamptz '2024-01-01', extract(epoch from tz - date_trunc('year', d)), tz - v
 date_trunc('century', ts), date_trunc('millennium', tz)
 array_length(l, 1), string_to_array(s, ','), string_to_array(s, p), l[1]
 2 = any(l), 2 <> all(l)

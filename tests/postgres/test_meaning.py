@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 import foresum
-from tests.postgres.meanings import ANSWERED, RECORDED, REFUSED, SETUP, plain, query_of
+from tests.postgres.meanings import ANSWERED, RECORDED, REFUSED, SETUP, ZONE, plain, query_of
 
 ROWS = json.loads(RECORDED.read_text())
 
@@ -29,6 +29,7 @@ def run(pg, line, params=None):
 
 @pytest.mark.parametrize("line", ANSWERED)
 def test_it_gives_postgress_rows(pg, line):
+    pg.execute(f"SET TIME ZONE '{ZONE}'")
     assert plain(run(pg, line).fetchall()) == ROWS[line]
 
 

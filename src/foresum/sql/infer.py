@@ -331,9 +331,7 @@ class Inference:
                 return self._case((*branches, last), facts)
             case "nullif", (x, _):
                 return self.value(x, facts)._replace(nullable=np.ones(len(facts.weight), bool))
-            case "round" | "round_even", (x, digits) if (
-                n := _number(digits)
-            ) is not None and n >= 0:
+            case "round" | "round_even", (x, at) if (n := _number(at)) is not None and n >= 0:
                 return span.rounded(self.value(x, facts), 1)
             case "least" | "greatest" as name, args:
                 return span.extreme([self.value(x, facts) for x in args], name == "least")

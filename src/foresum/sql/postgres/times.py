@@ -1,11 +1,11 @@
-"""Parts of times, and the names of time zones."""
+"""Parts and differences of times, and time zones."""
 
 import re
 
 from foresum.engine import literal
 from foresum.sql.mistake import unsupported
 from foresum.sql.parse import Node, place
-from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, operands
+from foresum.sql.postgres.reading import COMPARISONS, Reading, Rule, form_of, operands
 
 _MICROSECONDS = dict.fromkeys(("second", "seconds", "sec", "secs", "s"), 10**6)
 _MICROSECONDS |= dict.fromkeys(("millisecond", "milliseconds", "msec", "msecs", "ms"), 10**3)
@@ -13,7 +13,16 @@ _ZONES = "(?i).*/.*|UTC|GMT|UCT|Z|Zulu|EST|MST|HST|Japan|Egypt|Libya|Cuba|Eire|I
 """Those that mean the same to both. To Postgres, CET has no summer time and UTC+3 lies west."""
 _NAME_A_PLACE = "Name a place, such as Europe/Paris, or a fixed zone, such as Etc/GMT-1."
 _ZONED = re.compile(r"(\d{4}-\d\d-\d\d[ T]\d\d:[\d:.]+) ?([+-][\d:]+|(?![AP]M)[A-Z]\S*)", re.I)
+_INSTANT = "TIMESTAMP WITH TIME ZONE"
 _NAIVE = "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP_MS", "TIMESTAMP_S"
+
+
+def _type(reading: Reading, node: Node) -> str:
+    """Once the query has been rewritten."""
+    origin = reading.origin(node)
+    is_truncated = form_of(origin) == "date_trunc" and len(operands(origin)) == 2
+    is_zoned = is_truncated and _type(reading, operands(origin)[1]) in ("DATE", _INSTANT)
+    return _INSTANT if is_zoned else reading.type_of(node)
 
 
 def has_fraction(reading: Reading, part: Node) -> bool:
@@ -27,6 +36,13 @@ def _unit(reading: Reading, node: Node) -> str:
 
 
 def _part(reading: Reading, node: Node) -> Node | None:
+    if (
+        len(parts := operands(node)) == 2
+        and not _unit(reading, node)
+        and reading.type_of(parts[0]) == "VARCHAR"
+    ):
+        what = "Over Postgres, date_part of a unit that is not a constant"
+        raise unsupported(what, place(node), "Write a CASE with a call for each unit.")
     if not has_fraction(reading, node):
         return None
     size = _MICROSECONDS[_unit(reading, node)]
@@ -34,23 +50,34 @@ def _part(reading: Reading, node: Node) -> Node | None:
 
 
 def _truncate(reading: Reading, node: Node) -> Node | None:
-    """Postgres's centuries begin with their year 1."""
-    if _unit(reading, node) not in ("century", "centuries", "millennium", "millennia"):
+    """Postgres takes a date for its local midnight, and its centuries begin in year 1."""
+    if len(parts := operands(node)) != 2 or (type := _type(reading, parts[1])) == "INTERVAL":
         return None
-    if reading.type_of(operands(node)[1]) == "INTERVAL":
+    time = "CAST(_1 AS TIMESTAMPTZ)" if type == "DATE" else "_1"
+    if _unit(reading, node) in ("century", "centuries", "millennium", "millennia"):
+        return reading.write(f"date_trunc(_0, {time} - to_years(1)) + to_years(1)", *parts)
+    return reading.write(f"date_trunc(_0, {time})", *parts) if type == "DATE" else None
+
+
+def _subtract(reading: Reading, node: Node) -> Node | None:
+    """Postgres gives the time that has passed. DuckDB leaves out a change of the clocks."""
+    types = [_type(reading, part) for part in operands(node)]
+    if len(types) != 2 or _INSTANT not in types or not {*types} <= {_INSTANT, "DATE", *_NAIVE}:
         return None
-    year = "INTERVAL '1 year'"
-    return reading.write(f"date_trunc(_0, _1 - {year}) + {year}", *operands(node))
+    in_utc = "timezone('UTC', CAST(_{} AS TIMESTAMPTZ))".format
+    return reading.write(f"{in_utc(0)} - {in_utc(1)}", *operands(node))
 
 
 def _at_time_zone(reading: Reading, node: Node) -> Node | None:
     if len(parts := operands(node)) != 2:
         return None
+    time = "CAST(_1 AS TIMESTAMPTZ)" if reading.type_of(parts[1]) == "DATE" else "_1"
     if (zone := reading.text(parts[0])) is not None:
-        return _require_shared(zone, parts[0])
+        _require_shared(zone, parts[0])
+        return None if time == "_1" else reading.write(f"timezone(_0, {time})", *parts)
     unknown = f"_0 || {literal(f' is not supported over Postgres. {_NAME_A_PLACE}')}"
     checked = f"CASE WHEN regexp_full_match(_0, '{_ZONES}') THEN _0 ELSE {unknown} END"
-    return reading.write(f"timezone({checked}, _1)", *parts)
+    return reading.write(f"timezone({checked}, {time})", *parts)
 
 
 def _require_shared(zone: str, node: Node) -> Node | None:
@@ -67,12 +94,12 @@ def _zoned_text(reading: Reading, node: Node) -> Node | None:
     if outer.get("class") == "CAST":
         types = {outer["type_expr"]["type_name"].upper()}
     elif not {outer.get("class"), outer["type"]}.isdisjoint(COMPARISONS):
-        types = set(map(reading.type_of, operands(outer)))
+        types = {_type(reading, part) for part in operands(outer)}
     else:
         return None
     if reading.type_of(node):  # it is a parameter with a type of its own
         return None
-    if types & {"TIMESTAMPTZ", "TIMESTAMP WITH TIME ZONE"}:
+    if types & {"TIMESTAMPTZ", _INSTANT}:
         return None if found[2][0] in "+-" else _require_shared(found[2], node)
     return reading.write(literal(found[1])) if types.intersection(_NAIVE) else None
 

@@ -20,7 +20,7 @@ from foresum.ledger import SqliteLedger
 from foresum.model.access import Guard
 from foresum.model.codec import decode, encode
 from foresum.model.entry import TABLES, TOMBSTONES, Entry
-from foresum.model.job import EDITION, Job
+from foresum.model.job import Job
 from tests.postgres.test_portals import Wire, fetch
 
 USERS, ROOT, COLUMNS = ("ann", "bob", "cy"), None, frozenset("xy")
@@ -251,7 +251,7 @@ def upgrade(cluster):
         for key in filter(lambda key: key.startswith(JOB), records):
             job = decode(records[key].value, Job)
             guards = {name: aged(guard) for name, guard in job.guards.items()}
-            put[key] = replace(job, guards=guards, edition=EDITION - 1)
+            put[key] = replace(job, guards=guards, edition=3)
         await ledger.commit({}, {key: encode(value) for key, value in put.items()}, [TOMBSTONES])
         await ledger.close()
 

@@ -19,7 +19,7 @@ from foresum.engine import Engine
 from foresum.estimate import Estimator
 from foresum.model.api import Compiled
 from foresum.model.codec import ChunkSet, encode, table_from_bytes
-from foresum.model.job import EDITION, STAGE_MARK
+from foresum.model.job import STAGE_MARK
 from foresum.model.snapshot import Answer, Manifest, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
@@ -31,6 +31,8 @@ AT_ONCE, CHUNKS_A_TASK, MEMORY_MB = 32, 4, 16_384
 TOLERANCE = 1e-7
 """Relative, for estimates, whose float sums depend on how the reads were split. So did an
 earlier edition's exact ones."""
+EXACT_FLOATS = 4
+"""The first edition whose exact answers are the same bit for bit."""
 Task = Scan | Read | Probe
 
 
@@ -55,7 +57,7 @@ class Verification:
     def faults(self, snapshot: Snapshot) -> Iterator[str]:
         answer, faults = self.recompute(snapshot.manifest)
         yield from faults
-        is_old = self._job.edition < EDITION
+        is_old = self._job.edition < EXACT_FLOATS
         yield from differences(self._engine, snapshot, answer, bool(self._plan.order), is_old)
 
     def recompute(self, manifest: Manifest) -> tuple[Answer, list[str]]:

@@ -12,8 +12,8 @@ from msgspec import Struct
 from foresum.folders import Mark, refuse_foreign
 from foresum.model.errors import Error
 
-FORMAT = 2
-"""Earlier releases refuse any but 1. They would sweep away what they do not understand."""
+FORMAT = 3
+"""Earlier releases refuse it. They would sweep away what they do not understand."""
 
 
 class Identity(Struct, frozen=True):

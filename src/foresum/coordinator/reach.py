@@ -15,10 +15,12 @@ from foresum.engine import Engine
 from foresum.model.access import Guard
 from foresum.model.entry import is_name
 from foresum.model.errors import Error, QueryError
-from foresum.model.job import EDITION, Job
+from foresum.model.job import Job
 from foresum.model.table import Table
 from foresum.sql.reads import tables_mentioned
 
+LISTS_MENTIONS = 4
+"""The first edition whose jobs list the tables that they mention but do not read."""
 UNKNOWN = "(unknown)", Guard(private=True)
 """Stands for a table whose name has not been learnt. Only operators may read it."""
 _names: dict[str, str] = {}
@@ -48,7 +50,7 @@ def tables_of(job: Job) -> list[tuple[str, Guard]]:
 def mentioned_in(job: Job) -> tuple[str, ...]:
     """An earlier release listed no table of a CTE that is not used, nor kept its guard."""
     sql = job.request.sql
-    return _mentioned(sql) if job.edition < EDITION and "with" in sql.lower() else ()
+    return _mentioned(sql) if job.edition < LISTS_MENTIONS and "with" in sql.lower() else ()
 
 
 @lru_cache(maxsize=1 << 14)

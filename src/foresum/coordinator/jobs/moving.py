@@ -96,10 +96,15 @@ class Moves:
             return False
         return await self._move(job, job.pins[0], epoch, with_rows=True)
 
-    async def to_this_edition(self, job: Job, epoch: int) -> None:
-        """Raises `Unavailable` while its tables cannot be inspected, or why they are refused."""
+    async def to_this_edition(self, job: Job, epoch: int, may_wait: bool) -> None:
+        """Raises `Unavailable` while its tables cannot be inspected, or why they are refused.
+
+        If the job `may_wait`, that is also raised while a table is stale, as during a refresh.
+        """
         fence = await self._fence()
         renewed = await self._repinning.renewed(job)
+        if may_wait and renewed.stale and not job.stale:
+            raise Unavailable(f"waiting for a refresh, as {renewed.stale[0]}")
         left = [job.table, *(pin.table for pin in job.others.values())]
         await self._commit(renewed, left, epoch, fence)
 

@@ -49,6 +49,8 @@ T = TypeVar("T")
 
 TICK = 0.1
 RETRY_SECONDS, RENEW_SECONDS = 0.2, 1.0
+STALE_SECONDS = 15.0
+"""After an upgrade, a job that was fresh waits so long for its tables to be fresh again."""
 MOST_RESTARTS = 25
 LONGEST_TURN = 1.0
 """A job that takes longer to compile no longer keeps others from starting."""
@@ -304,10 +306,11 @@ class Ownership:
 
     async def _renew(self, tenure: Tenure, moves: Moves) -> None:
         """Raises `Fenced` once it has moved. Meanwhile it says what it waits for."""
+        until = time.monotonic() + STALE_SECONDS
         while True:
             self._require(tenure)
             try:
-                await moves.to_this_edition(tenure.job, tenure.epoch)
+                await moves.to_this_edition(tenure.job, tenure.epoch, time.monotonic() < until)
             except Unavailable as error:
                 await self.conclude(Conclude(tenure.job.id, tenure.epoch, "running", str(error)))
                 await asyncio.sleep(RENEW_SECONDS)

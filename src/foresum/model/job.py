@@ -9,7 +9,7 @@ from foresum.model.access import Caller, Guard, Source
 from foresum.model.parameters import Parameters
 from foresum.model.table import Layout
 
-EDITION = 4
+EDITION = 5
 """Raised by a release that changes any query's answer, so that older results are not reused."""
 STAGE_MARK = ":"
 """A stage runs under its job's id, this and its number. No client's id may hold it."""

@@ -28,7 +28,7 @@ from foresum.ledger import Change
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.entry import FENCE, Entry, Places
 from foresum.model.errors import NotFound, TableError
-from foresum.model.job import EDITION, Job
+from foresum.model.job import Job
 from foresum.model.lexing import statements
 from foresum.model.purge import PURGE_BEGUN, Purge, Removed, history_key, origin_key, purge_key
 from foresum.model.synopsis import Synopsis
@@ -190,7 +190,7 @@ class Beginning:
 
 def _names_in(job: Job) -> Iterable[str]:
     """An earlier release's CREATE VIEW lists only the view, though its text may quote a value."""
-    if job.edition < EDITION and job.written and has_taken_effect(job):
+    if job.edition < reach.LISTS_MENTIONS and job.written and has_taken_effect(job):
         tokens = chain(*statements(job.written.sql))
         return *reach.names_of(job), *(t.name for t in tokens if t.kind in ("word", "quoted"))
     return reach.names_of(job)

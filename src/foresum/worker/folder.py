@@ -17,6 +17,8 @@ from foresum.model.errors import Error
 from foresum.model.machine import Tenancy
 
 MARK = "worker.json"
+FORMAT = 2
+"""Earlier releases refuse it. Their purges would miss the copies of files that it may hold."""
 OWN = "packs", "staging", "spill", "held", "held.trash", "file-copies"
 MADE = {"staging": r"(ended-)?[0-9a-f]{32,}", "spill": r"\d+|sweep|early|express"}
 """The names that a worker makes in the subfolders that may be absent while it runs, or that the
@@ -35,10 +37,11 @@ def claim(folder: Path, data: Path, is_default_name: bool) -> Iterator[Tenancy]:
         raise Error(f"a worker would delete its chunks in {data}. Keep them elsewhere")
     refuse_foreign("worker", _foreign(folder))
     with Mark(folder / MARK, "worker") as mark:
-        if (identity := mark.read(Identity)) is None:
-            mark.write(identity := Identity(secrets.token_hex(8)))
-        if identity.format > 1:
+        identity = mark.read(Identity) or Identity(secrets.token_hex(8))
+        if identity.format > FORMAT:
             raise Error(f"{folder} has format {identity.format}, which needs another Foresum")
+        if identity.format < FORMAT:
+            mark.write(Identity(identity.id, FORMAT))
         yield Tenancy(identity.id, str(folder.absolute()), secrets.token_hex(8), is_default_name)
 
 

@@ -16,11 +16,7 @@ import struct
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple
-
-import pyarrow as pa
 
 from foresum.gateway.front import Front
 from foresum.gateway.postgres import types
@@ -31,7 +27,6 @@ from foresum.gateway.postgres.messages import (
     UNSUPPORTED,
     VIOLATION,
     Fields,
-    Heading,
     Reader,
     SqlError,
     are_as_told,
@@ -39,10 +34,18 @@ from foresum.gateway.postgres.messages import (
     message,
     read_message,
     report,
-    row_description,
     state_of,
 )
-from foresum.gateway.postgres.rows import copied_lines, data_rows
+from foresum.gateway.postgres.portals import (
+    Encoder,
+    Portal,
+    Statement,
+    copy_out,
+    description,
+    encoder,
+    has_rows,
+    portal_of,
+)
 from foresum.gateway.postgres.settings import SessionSettings
 from foresum.gateway.postgres.statements import ResultSet, StatementRunner, change_in, is_query
 from foresum.gateway.postgres.transaction import Transaction
@@ -60,31 +63,7 @@ PIECE_ROWS, THREADED_ROWS, AHEAD = 1 << 16, 2000, 4
 CATCH_UP_SECONDS = 1.0
 UNCOUNTED = "CREATE TABLE AS"
 """Postgres's tag for a table whose rows have not been counted."""
-SIGNATURE = b"PGCOPY\n\xff\r\n\0" + bytes(8)
-Encoder = Callable[[pa.Table], memoryview]
 log = logging.getLogger(__name__)
-
-
-class Statement(NamedTuple):
-    tokens: list[Token]
-    oids: list[int]
-    """Of its parameters."""
-    promised: list[Heading]
-    """Its columns, as it or a portal of it was last described."""
-    told: list[int]
-    """Its parameters' types with the open ones inferred, once those have been needed."""
-
-
-@dataclass
-class Portal:
-    statement: Statement
-    params: list[Argument]
-    formats: list[int]
-    headings: list[Heading] | None = None
-    result: ResultSet | None = None
-    rest: pa.Table | None = None
-    tag: str | None = None
-    """Of a statement that is no query, once it has been carried out."""
 
 
 class Conversation:
@@ -193,7 +172,7 @@ class Conversation:
     async def _simple_query(self, fields: Fields) -> None:
         for tokens in statements(fields.text()) or [[]]:
             self._pay_tag()
-            await self._run(_portal_of(tokens, []), 0, is_described=_has_rows(tokens))
+            await self._run(portal_of(tokens, []), 0, is_described=has_rows(tokens))
 
     async def _parse(self, fields: Fields) -> None:
         name, (tokens, *others), oids = (
@@ -256,7 +235,7 @@ class Conversation:
             promised[:] = self._cursor(fetch.cursor).headings or []
         known = await self._told(statement)
         self._unsent.append(message(b"t", struct.pack(f"!H{len(known)}I", len(known), *known)))
-        self._unsent.append(_description(tokens, promised, []))
+        self._unsent.append(description(tokens, promised, []))
 
     async def _describe_portal(self) -> None:
         if portal := self._undescribed:
@@ -273,7 +252,7 @@ class Conversation:
     def _tell(self, portal: Portal) -> None:
         tokens, _, promised, _ = portal.statement
         promised[:] = portal.headings or []
-        self._unsent.append(_description(tokens, promised, portal.formats))
+        self._unsent.append(description(tokens, promised, portal.formats))
 
     async def _admit(self, tokens: list[Token]) -> None:
         try:
@@ -310,7 +289,7 @@ class Conversation:
         if is_described:
             self._tell(portal)
         if is_query(tokens):
-            count = await self._send_rows(portal, most, _encoder(portal))
+            count = await self._send_rows(portal, most, encoder(portal))
             is_whole = not most or count < most
             self._unsent.append(message(b"C", f"SELECT {count}") if is_whole else message(b"s"))
         elif fetching:
@@ -341,13 +320,13 @@ class Conversation:
                 raise SqlError("0A000", CHANGED)
             del self._portals[fetching.cursor]  # for good, if this fails
             await self._open(cursor)
-            count = await self._send_rows(cursor, fetching.most, _encoder(portal))
+            count = await self._send_rows(cursor, fetching.most, encoder(portal))
             self._portals[fetching.cursor] = cursor
             return f"FETCH {count}"
-        inner = _portal_of(fetching.query, portal.params)
+        inner = portal_of(fetching.query, portal.params)
         if isinstance(fetching, Copy):
             await self._open(inner)
-            return f"COPY {await self._copy(inner, fetching)}"
+            return f"COPY {await copy_out(inner, fetching, self._put, self._send_rows)}"
         if not self._transaction.is_block:
             raise SqlError("25P01", "DECLARE CURSOR can only be used in transaction blocks")
         if fetching.cursor in self._portals:
@@ -357,31 +336,8 @@ class Conversation:
         self._portals[fetching.cursor] = inner
         return "DECLARE CURSOR"
 
-    async def _copy(self, portal: Portal, copy: Copy) -> int:
-        headings, is_binary = portal.headings or [], copy.format == "binary"
-        formats = (
-            struct.pack("!?H", is_binary, len(headings)),
-            is_binary.to_bytes(2) * len(headings),
-        )
-        self._unsent.append(message(b"H", *formats))
-        if is_binary:  # clients expect the signature in one message with what follows it
-            encode = partial(
-                data_rows, headings=headings, binary=[True] * len(headings), letter=b"d"
-            )
-            count = await self._send_rows(
-                portal, 1, lambda row: memoryview(message(b"d", SIGNATURE, bytes(encode(row)[5:])))
-            )
-            count += await self._send_rows(portal, 0, encode)
-            self._unsent.append(message(b"d", SIGNATURE * (not count), b"\xff\xff"))
-        else:
-            encode = partial(copied_lines, headings=headings, is_csv=copy.format == "csv")
-            if copy.has_header:
-                names = [heading.name for heading in headings]
-                texts = [types.heading(name, pa.string()) for name in names]
-                self._unsent.append(encode(pa.table([[n] for n in names], names), headings=texts))
-            count = await self._send_rows(portal, 0, encode)
-        self._unsent.append(message(b"c"))
-        return count
+    def _put(self, data: bytes | memoryview) -> None:
+        self._unsent.append(data)
 
     def _warn(self, warnings: Sequence[str]) -> None:
         self._unsent += (report("WARNING", "01000", warning) for warning in warnings)
@@ -473,22 +429,3 @@ class Conversation:
         if name not in self._portals:
             raise SqlError("34000", f"there is no portal {name}")
         return self._portals[name]
-
-
-def _portal_of(tokens: list[Token], params: list[Argument]) -> Portal:
-    return Portal(Statement(tokens, [], [], []), params, [])
-
-
-def _has_rows(tokens: list[Token]) -> bool:
-    return is_query(tokens) or (bool(tokens) and tokens[0].name == "fetch")
-
-
-def _encoder(portal: Portal) -> Encoder:
-    headings = portal.headings or []
-    return partial(data_rows, headings=headings, binary=formats_for(portal.formats, len(headings)))
-
-
-def _description(tokens: list[Token], headings: list[Heading], formats: list[int]) -> bytes:
-    if not _has_rows(tokens):
-        return message(b"n")
-    return row_description(headings, formats_for(formats, len(headings)))

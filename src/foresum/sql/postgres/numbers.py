@@ -58,7 +58,9 @@ def _divide(reading: Reading, node: Node) -> Node | None:
     if not all(kind_of(reading, part) in WHOLE for part in operands(node)):
         return None
     outer = next(reading.above(node))
-    if form_of(outer) in ("floor", "trunc") and len(operands(outer)) == 1:  # as Grafana writes
+    may_be_numeric = any("HUGE" in reading.type_of(part) for part in operands(node))
+    is_floored = form_of(outer) == "floor" and not may_be_numeric  # as Grafana writes
+    if (is_floored or form_of(outer) == "trunc") and len(operands(outer)) == 1:
         return reading.write("_0 // _1", *operands(node))
     hint = (
         "Postgres would drop the fraction, and Foresum's other clients keep it. "

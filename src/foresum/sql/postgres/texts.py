@@ -145,7 +145,9 @@ def _format(reading: Reading, node: Node) -> None:
 def _hexadecimal(reading: Reading, node: Node) -> Node | None:
     if len(parts := operands(node)) != 1:
         return None
-    is_short = kind_of(reading, parts[0]) == Kind.INTEGER and "U" not in reading.type_of(parts[0])
+    is_short = (
+        reading.type_of(parts[0]) == "INTEGER" or -(2**31) <= (reading.whole(parts[0]) or 0) < 0
+    )
     return reading.write(f"lower(to_hex(_0{' & 4294967295' * is_short}))", *parts)
 
 

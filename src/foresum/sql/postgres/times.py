@@ -111,4 +111,4 @@ def _cast(reading: Reading, node: Node) -> None:
 
 
 RULES: dict[str, Rule] = {"date_part": _part, "date_trunc": _truncate, "timezone": _at_time_zone}
-RULES |= {"CAST": _cast, "CONSTANT": _zoned_text, "PARAMETER": _zoned_text}
+RULES |= {"-": _subtract, "CAST": _cast, "CONSTANT": _zoned_text, "PARAMETER": _zoned_text}

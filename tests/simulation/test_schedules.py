@@ -44,7 +44,7 @@ def reshape(monkeypatch, **shape):
 
 
 def test_no_schedule_breaks_an_invariant_and_every_fault_is_met(monkeypatch):
-    outcomes = [play(seed) for seed in COUNTING_SEEDS[:500]]
+    outcomes = [play(seed) for seed in [*COUNTING_SEEDS[:500], 1842]]
     monkeypatch.setattr(Counting, "most_inline", 0)  # so that small runs are gathered
     outcomes += [play(seed) for seed in COUNTING_SEEDS[:30]]
     assert {o.seed: o.problem for o in outcomes if o.problem} == {}

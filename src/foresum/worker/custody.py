@@ -34,6 +34,7 @@ class Custody:
     ) -> None:
         """`inherit` moves what one job has spent, and not reported, to another."""
         self._reduces, self._inherit = reduces, inherit
+        reduces.on_end = pieces.leases.tidy
         self._name, self._pieces, self._background = name, pieces, Background()
         self._open = Counter[int]()
         """By link, the orders that have no answer yet."""

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from foresum.model.pieces import job_lease
+from foresum.model.pieces import Lease, job_lease
 from foresum.model.tasks import Assign, Forget, Order, Outcome, Recall, Reduce, Reduced
 from foresum.pieces.leases import LEASE_SECONDS
 from foresum.system import Background
@@ -32,6 +32,8 @@ class KeptReduces:
         self._jobs: dict[tuple[int, str], dict[int, Kept]] = {}
         """By origin and name, each job that a link has here, and its reduces by number."""
         self._orphans: dict[tuple[int, str], dict[int, Kept]] = {}
+        self.on_end: Callable[[Lease], None] = lambda _: None
+        """Called once a job's orphans have ended. They may have outlasted its lease."""
 
     def receive(self, origin: int, order: Order) -> None:
         key = origin, order.job
@@ -41,13 +43,16 @@ class KeptReduces:
                 own[order.number] = Kept(replace(task, held=[], inline={}), asyncio.Future())
         elif isinstance(order, Recall):
             _settle(self._jobs.get(key, {}).pop(order.number, None), None)
-        elif isinstance(order, Forget) and (own := self._jobs.pop(key, {})):
-            if not order.is_over:
+        elif isinstance(order, Forget):
+            own = self._jobs.pop(key, {})
+            if own and not order.is_over:
                 self._orphans[key] = own
                 self._background.start(self._see_out(origin, order))
                 return
-            for kept in own.values():
-                _settle(kept, None)
+            orphans = map(self._orphans.__getitem__, self.orphans_of(order.job))
+            for reduces in (own, *orphans) if order.is_over else ():
+                for kept in reduces.values():
+                    _settle(kept, None)
         self._forward(origin, order)
 
     def hear(self, origin: int, outcome: Outcome) -> None:
@@ -85,6 +90,7 @@ class KeptReduces:
         self._forward(origin, order)
         for kept in own.values():
             _settle(kept, None)
+        self.on_end(job_lease(order.job))
         await asyncio.sleep(until - loop.time())
         del self._orphans[origin, order.job]
 

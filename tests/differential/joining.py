@@ -178,12 +178,15 @@ class Joiner:
         return f"PARTITION BY {keys}" if keys else ""
 
     def window(self, depth: int) -> str:
-        calls = dict(self.window_call() for _ in range(self.pick(1, 2, 3)))
+        """Two windows of unlike total orders could pair their values over equal rows either way."""
+        total = None if self.is_open else f"{self.partition()} ORDER BY {self.order()}"
+        calls = dict(self.window_call(total) for _ in range(self.pick(1, 2, 3)))
         return f"SELECT {self.items(**calls)} FROM {self.relation(depth)}"
 
-    def window_call(self) -> tuple[str, str]:
+    def window_call(self, total: str | None) -> tuple[str, str]:
         by, name = self.partition(), self.pick(*TYPES)
-        total, tied = (f"{by} ORDER BY {self.order(each)}" for each in (True, False))
+        tied = f"{by} ORDER BY {self.order(is_total=False)}"
+        total = total or tied
         rows = self.pick(
             "2 PRECEDING AND CURRENT ROW", "UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
         )

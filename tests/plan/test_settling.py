@@ -23,6 +23,10 @@ TIES = {
     "two picks": "SELECT last(s ORDER BY a{0}), last(b ORDER BY a{0}) FROM visits|, s, b",
     "a pick by a key": "SELECT first(b ORDER BY a{}) FROM (FROM visits UNION ALL FROM orders) "
     "GROUP BY a|, b",
+    "filtered picks": "SELECT last(s ORDER BY a{0}) FILTER (a < 1), "
+    "last(b ORDER BY a{0}) FILTER (a < 1) FROM visits|, s, b",
+    "a distinct pick": "SELECT first(DISTINCT b{}) FROM (FROM visits ORDER BY b DESC)"
+    "| ORDER BY b DESC",
     "peers": "SELECT last_value(b{}) OVER (ORDER BY a) FROM visits| ORDER BY a, b",
     "a sorted subquery": "SELECT list(b{}) FROM (FROM visits ORDER BY t DESC)| ORDER BY t DESC, b",
     "an asof join": "SELECT l.t, r.b FROM orders l ASOF JOIN (SELECT a, t, {} b FROM visits {}) r "

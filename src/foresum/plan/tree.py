@@ -267,6 +267,8 @@ class Tree:
     fresh: Namer
     has_bare_picks: bool = False
     """Whether the analyst wrote a `first` or `last` with no ORDER BY. DuckDB adds some itself."""
+    has_distinct_picks: bool = False
+    """The same, but with DISTINCT, which a plan no longer shows."""
 
     def rewritten(self, rule: Callable[[Rel], Rel]) -> "Tree":
         """The rule must keep each operator's columns."""

@@ -56,7 +56,8 @@ class Binder:
             reader = Reader({name: [c.name for c in t.columns] for name, t in tables.items()})
             rel, scope = reader.read(plan)
             root = Project([rel], {reader.fresh(column.type): column for _, column in scope})
-            tree = trim(Tree(root, columns, reader.ctes, tables, reader.fresh, text.has_bare_picks))
+            picks = text.has_bare_picks, text.has_distinct_picks
+            tree = trim(Tree(root, columns, reader.ctes, tables, reader.fresh, *picks))
             self._check_constants(tree)
             return tree
 

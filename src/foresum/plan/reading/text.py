@@ -37,6 +37,7 @@ class Text(NamedTuple):
     tables: list[str]
     """The tables that it names, as they were spelled to `prepare`."""
     has_bare_picks: bool
+    has_distinct_picks: bool
 
 
 def prepare(engine: Engine, sql: str, params: Parameters, tables: Collection[str]) -> Text:
@@ -61,13 +62,14 @@ def prepare(engine: Engine, sql: str, params: Parameters, tables: Collection[str
             inline(deepcopy(query))  # It refuses CTEs whose uses multiply without bound.
         is_changed = _settle_modes(engine, query, nodes) or is_shared
         bound = unparse(engine, query) if is_changed else filled
-        return Text(filled, named, bound, used, any(map(_is_bare_pick, nodes)))
+        are_distinct = {node["distinct"] for node in filter(_is_bare_pick, nodes)}
+        return Text(filled, named, bound, used, False in are_distinct, True in are_distinct)
 
 
 def _is_bare_pick(node: Node) -> bool:
     is_call = node.get("class") == "FUNCTION"
     is_pick = is_call and node["function_name"].lower() in ("first", "last", "arbitrary")
-    return is_pick and not node["order_bys"]["orders"] and not node["distinct"]
+    return is_pick and not node["order_bys"]["orders"]
 
 
 def _tables_named(query: Node, tables: Collection[str]) -> list[str]:

@@ -84,7 +84,8 @@ class Choices(Lowering):
                 return self._pick(call, total(call.order, shown), needed)
             case name, (x, by) if name in _EXTREMES and not call.order:
                 needed = [by] if name.endswith("_null") else [x, by]
-                is_last = by.name == "create_sort_key"  # DuckDB writes a sorted `last` so.
+                # DuckDB writes a sorted `last` as the greatest of some sort keys.
+                is_last = any(part.name == "create_sort_key" for part in by.walk())
                 if _is_from_top(call) and len(set(shown)) > 1 and not is_last:
                     order = total([SortKey(by, "DESC NULLS LAST")], shown)
                     return self._pick(replace(call, name="first"), order, needed)

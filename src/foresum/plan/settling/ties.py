@@ -132,6 +132,7 @@ class _Ties:
             )
         elif call.name in ENDS:  # DuckDB drops an ORDER BY that has only the group's keys.
             is_known = self._tree.has_bare_picks
+            is_known |= self._tree.has_distinct_picks and order.kind == "stated"
         else:
             is_known = order.kind in ("stated", "items")
         return replace(call, order=order.keys) if is_known else call

@@ -18,6 +18,9 @@ from foresum.model.errors import Fenced, TableError
 from foresum.model.job import EDITION, ColumnsByTable, Job, Pin
 from foresum.model.table import Chunk, Table
 
+READS_UPLOADS_RIGHTLY = 4
+"""Jobs of this edition and later ones keep their uploads just as they pinned them."""
+
 
 class Repinning:
     def __init__(self, catalog: Catalog, blobs: Blobs, named: Container[str]) -> None:
@@ -81,7 +84,8 @@ class Repinning:
             job = moved
         for name in job.lookups:
             job = await self._with_lookup(job, name)
-        if own := {name: blob for name, blob in job.lookups.items() if not is_given(name)}:
+        own = {name: blob for name, blob in job.lookups.items() if not is_given(name)}
+        if own and job.edition < READS_UPLOADS_RIGHTLY:
             widened = self._catalog.columns.widened
             copies, loans = await widened(own, self._named, job.request.sql, bool(job.makes))
             originals = {name: own[name] for name in copies} | job.originals
@@ -94,6 +98,8 @@ class Repinning:
             return job
         stored = self._catalog.access.entry(name)
         if stored and stored.lookup and stored.is_lookup:
+            if job.edition >= READS_UPLOADS_RIGHTLY:
+                return job
             old = await self._blobs.get(job.lookups[name])
             if (data := await asyncio.to_thread(retyping.renewed, old)) is None:
                 return job

@@ -326,25 +326,24 @@ class PlannerProcess:
             self._starting.discard(key)
 
     async def _plan(self, _: Link, order: Compile) -> Compiled:
-        if not isinstance(plan := await self._try_alone(order.job, plan_of), Plan):
-            try:
+        try:
+            if not isinstance(plan := await self._try_alone(order.job, plan_of), Plan):
                 return await self._staged.compiled(order.job, plan)
-            except NeedsRows as refusal:
-                graph = (await self._graph(order.job, refusal)).graph
-                return Compiled(order.job, None, graph=graph)
-        if await self._staged.is_better(order.job, plan):
-            return replace(await self._staged.compiled(order.job, None), plan=plan)
+            if await self._staged.is_better(order.job, plan):
+                return replace(await self._staged.compiled(order.job, None), plan=plan)
+        except NeedsRows as refusal:
+            return Compiled(order.job, None, graph=(await self._graph(order.job, refusal)).graph)
         return Compiled(order.job, plan)
 
     async def _outline(self, _: Link, order: Sketch) -> Outline:
-        if not isinstance(alone := await self._try_alone(order.job, outline_of), tuple):
-            try:
+        try:
+            if not isinstance(alone := await self._try_alone(order.job, outline_of), tuple):
                 return await self._staged.outline(order.job, alone)
-            except NeedsRows as refusal:
-                return (await self._graph(order.job, refusal)).outline
-        plan, outline = alone
-        is_cut_up = await self._staged.is_better(order.job, plan)
-        return await self._staged.outline(order.job, None) if is_cut_up else outline
+            plan, outline = alone
+            is_cut_up = await self._staged.is_better(order.job, plan)
+            return await self._staged.outline(order.job, None) if is_cut_up else outline
+        except NeedsRows as refusal:
+            return (await self._graph(order.job, refusal)).outline
 
     async def _graph(self, job: Job, refusal: NeedsRows) -> PreparedGraph:
         if not job.pins:

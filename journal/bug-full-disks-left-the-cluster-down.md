@@ -32,3 +32,5 @@ Other failures hide a full disk in the same way. A mapped page with no block beh
 
 **Tests.** `tests/ledger/test_full_disks.py` tears the tail and points `NAME.broken` at `/dev/full`, so the real etcd meets the
 fault every time.
+The test that found it then passed seven runs of seven. The logs of two were kept: five of their six
+coordinators met `failed to repair WAL`, and none joined afresh.

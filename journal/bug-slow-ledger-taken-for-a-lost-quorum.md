@@ -14,5 +14,6 @@
   takes 0.5 s. There, in one run each, false losses fell from 15 to 4, but `/health` went unanswered 9 times against 3, 155
   jobs changed owner against 62 at a lower rate of arrivals, and new jobs were still slow after 30 s. No answer that was
   checked was wrong. A beat still has 0.5 s to commit. To let late beats land was rejected: they are each coordinator's
-  clock, so a bunch of them would accuse the others. A build on 1,000 workers was not tried.
+  clock, so a bunch of them would accuse the others. A build on 1,000 workers was not tried. The false losses were
+  [ended later](slow-coordinators.md#load-that-looked-like-a-lost-quorum).
 - **Test.** `tests/durability/test_slow_ledger.py`.

@@ -12,7 +12,7 @@ from faults.inject import slowed
 from foresum.client import slow
 from foresum.coordinator.jobs.detector import BEAT_SECONDS, RECOVERY_SECONDS, Beat, Verdicts
 from foresum.ledger import EtcdLedger
-from foresum.ledger.pace import CALL_SLACK, laggards, slow_to_answer
+from foresum.ledger.pace import CALL_SLACK, Pace, laggards, slow_to_answer
 from tests.ledger.rig import insist
 from tests.waiting import eventually
 
@@ -37,6 +37,13 @@ def test_none_is_named_while_all_are_strained_or_for_a_short_stall():
     assert slow_to_answer({"a": far + far, "b": far + stalled}) == {"b"}
     assert not slow_to_answer({"a": calm + strained, "b": calm + stalled})
     assert not slow_to_answer({"a": calm, "b": calm + stalled[:4]})
+
+
+def test_a_coordinator_that_is_itself_stalling_names_none(tmp_path):
+    pace, disks = Pace(None, {}, tmp_path / "probe"), {"a": 0.001, "b": 0.001, "c": 0.1}
+    assert pace.slow(disks) == {"c"}
+    pace._lateness.extend([0.04] * 5)
+    assert not pace.slow(disks)
 
 
 def hear(verdicts, seconds, **named):

@@ -27,6 +27,8 @@ CALL_SLACK, SYNC_SLACK = 0.005, 0.02
 """In seconds. A coordinator is slow if it takes `SLOWER` times as long, and so much more."""
 HISTORY, STRAIN_SECONDS = 1500, 0.025
 """A coordinator is strained if it takes so much longer than the best of so many calls."""
+LONGEST_NAP, LATE_SECONDS = 0.1, 0.01
+"""A machine is stalling if a thread that naps on it usually wakes so much too late."""
 log = logging.getLogger(__name__)
 
 
@@ -55,6 +57,7 @@ class Pace:
         self._own, self._others, self._scratch = own, dict(others), scratch
         self._calls = {name: deque[float](maxlen=HISTORY) for name in others}
         self._syncs = deque[float](maxlen=SAMPLES)
+        self._lateness = deque([0.0], maxlen=SAMPLES)
         self._leaders: set[str] = set()
         """The others that led etcd when they last answered."""
 
@@ -64,12 +67,17 @@ class Pace:
         return median(self._syncs) if len(self._syncs) == SAMPLES else None
 
     def slow(self, sync_seconds: Mapping[str, float]) -> set[str]:
-        """The coordinators that seem slow from here, given what each says of its disk."""
+        """The coordinators that seem slow from here, given what each says of its disk.
+
+        A machine that is itself stalling names none: it would favour those that stall in step.
+        """
+        if median(self._lateness) > LATE_SECONDS:
+            return set()
         return slow_to_answer(self._calls) | laggards(sync_seconds, SYNC_SLACK)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as probes:
-            probes.create_task(self._time_disk())
+            probes.create_task(self._time_self())
             while True:  # the calls leave together, so this process's own delays fall on all alike
                 await asyncio.gather(_rest(), *map(self._time_call, self._others))
 
@@ -97,9 +105,10 @@ class Pace:
         else:
             self._calls[name].append(time.monotonic() - began)
 
-    async def _time_disk(self) -> None:
+    async def _time_self(self) -> None:
         while True:
             await _rest()
+            self._lateness.append(await asyncio.to_thread(_oversleep))
             with suppress(OSError):
                 self._syncs.append(await asyncio.to_thread(self._sync))
 
@@ -111,6 +120,13 @@ class Pace:
             return time.monotonic() - began
         finally:
             os.close(file)
+
+
+def _oversleep() -> float:
+    """This runs on a thread, which a busy event loop hardly delays."""
+    due = time.monotonic() + (seconds := random.uniform(0, LONGEST_NAP))
+    time.sleep(seconds)
+    return time.monotonic() - due
 
 
 async def _rest() -> None:

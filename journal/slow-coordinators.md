@@ -1,0 +1,65 @@
+# A coordinator that is slow, and one that is only busy
+
+**Problem.** A slow leader of etcd slowed every job tenfold, and stayed the leader. Its beats still arrived, so it also kept its
+jobs, and clients still sent it a third of the new ones.
+
+## Telling which one is slow
+
+| Signal | Verdict |
+| --- | --- |
+| How long each coordinator's commits take | A slow leader makes all of them slow. Not tried. |
+| A ping to its front process | That is also late on a coordinator that merely has the most clients, and moving its jobs would add load. Not tried. |
+| A status call to its etcd, timed by each of the others | Chosen. It passes through neither the log nor the front process. |
+| A synced write of one byte, timed by itself | Added, as the call does not touch the disk. Its rule has a test, but no slow disk was tried. |
+
+A coordinator names another whose median over nine probes is four times the rest's. The names travel in the beats, and a majority
+decides. Leadership, jobs and clients must all move: a third of the jobs is far more than a 95th percentile allows.
+
+Clients learn it from `/health`, which they already ask for when a submit is late. A slow coordinator does not refuse submits, as a
+client may know no other address. So a process's first job may still be slow, and so is every job of a Postgres or plain HTTP client
+that stays with that coordinator.
+
+## Two wrong verdicts
+
+The first guess was that a ratio alone cannot flap under a load that slows all alike. It did, twice.
+
+1. With all three starved on one core, one was named after four minutes of overload. Overloaded machines differ by more than four
+   times by chance. Now a coordinator names nobody unless some other one answers within 25 ms of its own best.
+2. With all three stopped for 95 ms in every 100, two that fell into step saw each other as quick, and named the third. Set up on
+   purpose, that gave a verdict within 30 s. Now a coordinator whose own thread oversleeps names nobody. The same trial gave no
+   verdict in two runs.
+
+## Measured
+
+`python -m faults slow --seconds 20`: three coordinators, three workers, 8 chunks of 20,000 rows, and four jobs a second, each by a new
+connection. Other work kept the machine's load at 20 to 80 on 32 cores, so the usual figure moves. Each run checked 909 answers.
+The figures are p95 to ready in seconds, as usual and then from 15 s into the fault. A star marks etcd's leader.
+
+| Run | c0 stalled | c1 stalled | c2 stalled | All alike |
+| --- | --- | --- | --- | --- |
+| With neither guard | 0.15, 0.15* | 0.14, 0.13* | 0.14, 0.13 | No verdict |
+| With the first | 0.27, 0.22 | 0.24, 0.38* | 0.30, 0.36 | A wrong verdict |
+| With both | 0.51, 0.52 | 0.50, 0.30* | 0.39, 0.35 | No verdict |
+
+With `--harm starved`, nineteen loops in one session slowed the coordinator only two or three times, as Linux shares a core
+between sessions first. With a session each, it was named within a few seconds. Its own beats then did not arrive, and they are its
+clock, so it never found itself slow and kept its clients. Its health now goes by the others' last beats.
+
+## Load that looked like a lost quorum
+
+With a whole cluster on part of one core, a turn of a coordinator's loop takes half a second, and a call to etcd takes several turns.
+Timeouts by the clock then ended every call and closed its connection, and the handshakes added to the load. `system.fair_timeout`
+counts a timeout in up to 20 steps, so a late step counts for no more than one on time. An idle loop times out as before.
+
+| `taskset -c N python -m faults overload`, one run each, on a shared core | By the clock | In steps |
+| --- | --- | --- |
+| Commits tried again for "cannot reach a majority" | 381 | 0 |
+| Times that `/health` said that the quorum was lost | 1 | 0 |
+| Adoptions of jobs, up to the end of the run | 240 | 3 |
+| Jobs that became exact, of about 510 | 150 | 299 |
+| Users whose calls failed | 480 | 411 |
+
+That run still fails. Clients give up after a few silent seconds and make new handshakes, which a coordinator with no gateway
+process must do itself, and new jobs were still slow 30 s later.
+
+**Tests.** `tests/durability/test_slow.py`, `tests/client/test_slow.py` and `tests/ledger/test_busy_loop.py`.

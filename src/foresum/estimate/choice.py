@@ -103,7 +103,7 @@ def merit_of(evaluator: Evaluator) -> Range | None:
         return ranges.unknown(np.zeros(evaluator.tally.size, np.bool_))
     term = plan.order[0]
     merit = evaluator.of(term.sql) if term.descending else ranges.negative(evaluator.of(term.sql))
-    is_null, end = merit.may_be_null, np.inf if term.nulls_first else -np.inf
+    is_null, end = evaluator.may_be_null(term.sql), np.inf if term.nulls_first else -np.inf
     low = np.where(is_null, np.minimum(merit.low, end), merit.low)
     high = np.where(is_null, np.maximum(merit.high, end), merit.high)
     return Range(merit.value, low, high, merit.is_settled)

@@ -34,6 +34,8 @@ _BARE = re.compile(r"[akv]\d+")
 _EXTREMES = ("greatest", "least")
 _SMOOTH = ("+", "-", "*", "/")
 """The rules of these lose no more than a rounding on settled numbers."""
+_TOTAL = ("+", "-", "*", "abs", "round", "round_even", "floor", "ceil", "ceiling", "trunc")
+"""These give null only for an operand that is null."""
 
 
 class Formulas:
@@ -98,6 +100,10 @@ class Evaluator:
     def of(self, sql: str) -> Range:
         return self._walk(self.formulas.trees[sql])
 
+    def may_be_null(self, sql: str) -> Flags:
+        """By group. One with no value so far may be sure to have one, if it exists at all."""
+        return self.of(sql).may_be_null & self._is_nullable(self.formulas.trees[sql])
+
     def relation(self, groups: Places) -> pa.Table:
         """These rows of `groups`, with estimates for aggregates, and their numbers as `_group`."""
         tally = self.tally
@@ -105,6 +111,21 @@ class Evaluator:
         columns |= {f"a{i}": self.aggregates.column(i) for i in range(len(tally.plan.aggregates))}
         table = pa.table(columns | {"_group": np.arange(len(tally.exact))})
         return table if len(groups) == len(table) else table.take(groups)
+
+    def _is_nullable(self, node: Expr) -> bool:
+        """Whether it can be null in a group that has a row."""
+        if node.kind == "name" and node.text[0] == "a":
+            function = self.tally.plan.aggregates[i := int(node.text[1:])].function
+            if function in ("sum", "avg", "min", "max"):
+                return bool(self.limits.skipping[i].any() or self.tally.plan.grouping_sets)
+            return function not in ("count", "count_distinct")
+        if node.kind not in ("operator", "call", "cast"):
+            return node.number is None
+        if node.text in ("coalesce", *_EXTREMES):
+            return all(map(self._is_nullable, node.args))
+        is_scaled = node.text == "/" and bool(node.args[1].number)
+        is_total = node.kind == "cast" or node.text in _TOTAL or is_scaled
+        return not is_total or any(map(self._is_nullable, node.args))
 
     def _walk(self, node: Expr) -> Range:
         known, find = (

@@ -44,6 +44,7 @@ def obstacles_of(
 ) -> list[Obstacle]:
     """`bounds` has each measure's range, by row of `choice.values`."""
     return [
+        *_leading_nulls(evaluator, choice),
         *_wide_cells(evaluator.tally.plan, request, choice, bounds),
         *_missing_groups(evaluator, choice),
         *_doubtful_cut(request, evaluator, choice),
@@ -92,6 +93,18 @@ def _missing_groups(evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
         has_room = len(choice.shown) < min(plan.limit or MOST_POINTS, MOST_POINTS)
         if plan.is_series and has_room and choice.rivals[-1]:
             yield Obstacle(np.inf, "a row of the series may not have been seen")
+
+
+def _leading_nulls(evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
+    """No sample can rule these out, so the user is told what to write."""
+    plan = evaluator.tally.plan
+    if len(choice.shown) != plan.limit or not (plan.order and plan.order[0].nulls_first):
+        return
+    if not plan.limit or not aggregates_in(sql := plan.order[0].sql, len(plan.aggregates)):
+        return
+    if (choice.rivals & evaluator.may_be_null(sql)).any():
+        reason = "a group whose value is null would come first, unless the order says NULLS LAST"
+        yield Obstacle(np.inf, reason, sql)
 
 
 def _doubtful_cut(request: Request, evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:

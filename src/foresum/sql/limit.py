@@ -53,6 +53,8 @@ class Limits(NamedTuple):
     up: list[Floats]
     down: list[Floats]
     """The most that one row of the table can add, and take away, over its weight."""
+    skipping: list[Flags]
+    """Whether any matching row may not count."""
 
 
 def prune(
@@ -100,9 +102,10 @@ def limits(
         pruned = np.isinf(reached.weight) | prune(engine, plan, layout, footers)
         matching = matching.only(~pruned)
     weight = np.where(np.isinf(matching.weight), 1.0, matching.weight)
-    result = Limits(pruned, weight, [], [], [], [], [], [])
+    result = Limits(pruned, weight, [], [], [], [], [], [], [])
     for aggregate, condition, argument in zip(plan.aggregates, filters, arguments, strict=True):
         x = inference.value(argument, inference.assume(condition, True, matching))
+        result.skipping.append((x.nullable | bool(aggregate.filter)) & ~pruned)
         if aggregate.function in ("count", "count_distinct"):
             x = span.between(1, 1, x.weight, False)
         elif not is_numeric(aggregate.argument_type):
@@ -112,8 +115,9 @@ def limits(
 
 
 def _no_limits(plan: Plan, chunks: int) -> Limits:
-    result = Limits(np.zeros(chunks, bool), np.ones(chunks), [], [], [], [], [], [])
+    result = Limits(np.zeros(chunks, bool), np.ones(chunks), [], [], [], [], [], [], [])
     for _ in plan.aggregates:
+        result.skipping.append(np.ones(chunks, bool))
         _append(result, span.unknown(result.row_weight), plan.fanout)
     return result
 

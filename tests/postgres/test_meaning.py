@@ -8,6 +8,8 @@ import psycopg
 import pytest
 
 import foresum
+from foresum.engine import Engine
+from foresum.sql.postgres import reading, translate
 from tests.postgres.meanings import ANSWERED, RECORDED, REFUSED, SETUP, ZONE, plain, query_of
 
 ROWS = json.loads(RECORDED.read_text())
@@ -44,6 +46,18 @@ def test_parameters_count_as_literals_do(pg):
     assert run(pg, sql, ["a%", r"a\_b", 2.0]).fetchall() == [(1,)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="between integers"):
         run(pg, sql, ["a%", r"a\_b", 2])
+
+
+def test_constants_that_divide_evenly_are_not_refused(pg):
+    assert run(pg, "select count(*), 60000 / 1000 from t where id = 10 / 10").fetchone() == (1, 60)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="between integers"):
+        run(pg, "i / (4 / 2)")
+
+
+def test_a_division_by_a_fraction_binds_nothing(monkeypatch):
+    monkeypatch.delattr(reading, "operand_types")
+    sql = "SELECT sum(i) / 1e6 FROM t"
+    assert translate(Engine(), sql, (), {"t": {"i": "BIGINT"}}).sql == sql
 
 
 def test_columns_keep_their_names_and_a_mistake_comes_before_a_refusal(pg):

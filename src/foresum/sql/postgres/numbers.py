@@ -55,8 +55,13 @@ def numeric_items(reading: Reading) -> list[Node]:
 
 
 def _divide(reading: Reading, node: Node) -> Node | None:
-    if not all(kind_of(reading, part) in WHOLE for part in operands(node)):
+    constants = [part for part in operands(node) if form_of(part) == "CONSTANT"]
+    # Constants come first, as their kinds are known without binding the query.
+    if not all(kind_of(reading, part) in WHOLE for part in (*constants, *operands(node))):
         return None
+    match list(map(reading.whole, constants)):
+        case [int(x), int(y)] if y and x % y == 0:
+            return reading.write("_0 // _1", *constants)
     outer = next(reading.above(node))
     may_be_numeric = any("HUGE" in reading.type_of(part) for part in operands(node))
     is_floored = form_of(outer) == "floor" and not may_be_numeric  # as Grafana writes

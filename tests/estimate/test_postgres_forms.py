@@ -44,7 +44,8 @@ def test_its_bounds_are_as_narrow(shop, measure):
     ],
 )
 def test_a_top_few_by_a_measure_that_is_never_null_is_ready_early(shop, last, measure):
-    assert "NULLS FIRST" in (sql := translated(shop, TOP.format(measure)))
+    sql = translated(shop, TOP.format(measure))
+    assert "NULLS FIRST" in sql
     answer = last(sql, 0.2)[0].answer
     assert answer.ready
     assert answer.cells["v0"].to_pylist() == ["1", "2"]

@@ -15,7 +15,6 @@ import time
 from collections import deque
 from contextlib import suppress
 from pathlib import Path
-from statistics import median
 
 import duckdb
 import psutil
@@ -27,13 +26,9 @@ ROWS, GAP, REPEATS, PATIENCE = 300_000, 0.6, 3, 60
 SQL = "SELECT k, count(DISTINCT hash(id // 2)) AS n, sum(id) AS s FROM t GROUP BY k ORDER BY k"
 
 
-def pids_of(nodes):
-    return {pid for node in nodes for pid in node.pids}
-
-
-def cpu_of(pids):
+def cpu_of(nodes):
     seconds = 0.0
-    for pid in pids:
+    for pid in {pid for node in nodes for pid in node.pids}:
         with suppress(psutil.Error):
             seconds += sum(psutil.Process(pid).cpu_times()[:4])
     return seconds
@@ -43,15 +38,13 @@ def run(meddle=lambda job: None):
     """The job's seconds, and its workers' CPU seconds."""
     cluster.wait()
     time.sleep(3)
-    pids.clear()
-    pids.update(pids_of(workers))
-    before, job = cpu_of(pids), db.submit(SQL, reuse=False, error=1e-9)
+    before, job = cpu_of(workers), db.submit(SQL, reuse=False, error=1e-9)
     meddle(job)
     last = job.wait_exact(10 * PATIENCE)
     assert [tuple(row.values()) for row in last.values.to_pylist()] == truth
     if "-v" in sys.argv:
         print(*(f"  {event.age:.2f} {event.text[:100]}" for event in job.log()), sep="\n")
-    return last.elapsed, cpu_of(pids_of(workers)) - before
+    return last.elapsed, cpu_of(workers) - before
 
 
 def lose_workers(job):
@@ -70,11 +63,10 @@ def lose_workers(job):
 
 
 def lose_owner(job, how):
-    """Once the workers have done 80% of the work of a job without faults."""
+    """At 80% of the time that the job before took."""
+    began = time.monotonic()
     [owner] = [node for node in cluster.nodes if node.name == job.refresh().owner]
-    before = cpu_of(pids)
-    while cpu_of(pids) - before < 0.8 * work and job.refresh().state == "running":
-        time.sleep(0.05)
+    time.sleep(max(0.0, began + 0.8 * usual - time.monotonic()))
     if how == signal.SIGTERM:
         os.kill(owner.pids[0], how)
         while owner.is_running:
@@ -89,7 +81,6 @@ if __name__ == "__main__":
     numbers = [int(word) for word in sys.argv[1:] if word.isdigit()]
     count, files = numbers + [40, 400][len(numbers) :]
     random.seed(0)
-    pids = set()
     with (
         tempfile.TemporaryDirectory() as folder,
         foresum.LocalCluster(coordinators=3, workers=0, planners=1) as cluster,
@@ -103,13 +94,11 @@ if __name__ == "__main__":
         cluster.wait()
         db = foresum.connect(cluster.url)
         db.add_table("t", folder, samples=False)
-        run()
-        calm = [run() for _ in range(REPEATS)]
-        work = median(used for _, used in calm)
-        print("calm:", *(f"{s:.1f} s, {w:.1f} s of CPU;" for s, w in calm), flush=True)
-        for how in signal.SIGKILL, signal.SIGTERM:
+        for how in signal.SIGKILL, signal.SIGTERM, signal.SIGKILL, signal.SIGTERM:
+            run()
+            usual, work = run()
             took, used = run(lambda job, how=how: lose_owner(job, how))
-            print(f"owner, {how.name}: {took:.1f} s, {used / work - 1:.0%} more work", flush=True)
+            print(f"owner, {how.name}: {took:.1f} s, {used / work - 1:.0%} more work")
         for _ in range(REPEATS):
             run()  # which warms the new workers
             (usual, _), (took, _) = run(), run(lose_workers)

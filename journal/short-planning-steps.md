@@ -1,0 +1,38 @@
+# Short steps in a planner
+
+## The problem
+
+Every job on a planner waits for the step in hand. Placing a sweep weighed every chunk in one step. Planning a shuffle copied the list
+of all runs for each task, which is quadratic. The partition count followed the pool, so a job of 1 MB had 4,096 partitions on 3,000
+workers.
+
+## What was done
+
+- The runs that stand in for others are worked out once for each change, and a task's inputs then cost one item for each group.
+- Placement, granting, affinity, the choice of gathers and the cutting of a stage are generators that yield between slices. Granting
+  checks again that each chunk waits and each worker is there. Four simulated schedules in eleven use tiny slices, so that faults
+  land between them.
+- A task set sends a burst at a time, with fewer tasks if they have many inputs. A burst chooses among a rotating sample of a large pool.
+- The farewells of an ended job are sent a slice at a time. They had taken 88 ms.
+- Partitions follow the bytes that the job reads.
+
+Giving each slice of chunks its own slice of the machines would have needed no generators. It was not built, as it cannot serve chunks
+that only their holders can read.
+
+## Measured
+
+These are the longest steps in `python -m simulation scale --coordinators 1 --planners 1 --chunk-mb 64`, on 3,000 workers and 20,000
+chunks. They are single runs on a busy machine.
+
+| Load | Before | After | Steps over 10 ms, after |
+| --- | --- | --- | --- |
+| `--jobs 1 --only broad` | 108 ms | 5.3 ms | 0 of 615 |
+| `--jobs 8 --rate 2 --copies 2` | 186 ms | 20 ms | 3 of 6,668 |
+| `--jobs 1 --only wide --no-peers` | 13,700 ms | 17 ms | 2 of 12,932 |
+
+The wide job's planning fell from 53 s to 6.5 s, and its simulated time from 67 s to 13 s. Other jobs' planning rose by 6 to 19%.
+
+The aim of 10 ms is missed by a few steps. One is the first use of a table's version, which indexes its chunks by holder. The wide job
+still sends 7,040 gathers that each list about 170 runs, and hears every worker. Both call for cells.
+
+A wide job with simulated links between workers took 23 GB of memory at 1,000 workers and was stopped, hence `--no-peers`.

@@ -3,7 +3,8 @@
 Every query is first compiled as one stage, so that the usual job pays nothing for this. One that is
 refused, or that has several large tables or none, is cut up. If that is refused too and its table
 is small, it is run whole by an executor. Otherwise it is left to `graphs`. One whose plan has an
-outer query, and so no early answers, is cut up if that gives it some.
+outer query, and so no early answers, is cut up if that gives it some. One whose stages would hand
+on millions of groups is left to `graphs` too: see `planner.routing`.
 """
 
 import asyncio
@@ -22,7 +23,7 @@ from foresum.model.errors import Fenced, NeedsRows, NotFound, QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
 from foresum.model.plan import Plan
 from foresum.model.table import Table
-from foresum.planner import Planner, scripts
+from foresum.planner import Planner, routing, scripts
 from foresum.planner.partials import Kept
 from foresum.planner.planner import ENDED_KEPT
 from foresum.planner.scripts import Course, Question
@@ -30,6 +31,10 @@ from foresum.sql.staging import LOOKUP_LIMIT
 from foresum.system import Background
 
 BUNDLES = 32
+
+
+class _Bulky(NeedsRows):
+    """Stages could answer the query, but fragments are faster."""
 
 
 class StagedJobs:
@@ -72,9 +77,11 @@ class StagedJobs:
     async def is_better(self, job: Job, plan: Plan, key: str = "") -> bool:
         """Whether a job that has this plan is to be cut up all the same."""
         if plan.outer and not plan.is_part:
-            with suppress(QueryError):
+            try:
                 _, _, course = await self._course(job, key, None)
-                return bool(course.early and course.script.rest)
+            except QueryError as refusal:
+                return isinstance(refusal, _Bulky)
+            return bool(course.early and course.script.rest)
         return False
 
     async def outline(self, job: Job, refusal: QueryError | None) -> Outline:
@@ -134,4 +141,9 @@ class StagedJobs:
         if isinstance(course, QueryError):
             is_vaguer = refusal and not (refusal.is_unsupported or course.is_unsupported)
             raise refusal if refusal and is_vaguer else course
+        is_bulky = routing.has_bulky_result(course, tables, host.config.limits.lookup_mb << 20)
+        if is_bulky and await host.compute(
+            key, job.user, COMPILING, routing.can_be_graph, question
+        ):
+            raise _Bulky("a stage's result would be too large to pass on quickly")
         return own, question, course

@@ -1,0 +1,69 @@
+"""Whether a query that stages could answer is better run as a graph of fragments.
+
+A stage's result passes through the coordinator, which is slow for a row for each user. Only a query
+that would have no early answer is moved, and only for keys that are too many for a rollup.
+"""
+
+import re
+from collections.abc import Sequence
+from contextlib import suppress
+
+import pyarrow.compute as pc
+
+from foresum.engine import Engine, quote
+from foresum.model.errors import QueryError
+from foresum.model.plan import Plan
+from foresum.model.table import Table
+from foresum.plan import TableFacts, lookup_facts, plan_query
+from foresum.planner.scripts import Course, Question
+from foresum.sql.summary import Summaries
+
+LEAST_ROWS = 2_000_000
+WIDE_BYTES = 5
+"""A column that takes more for each row has many values. A dictionary's codes take under half."""
+_NOT_NULL = re.compile(r'NOT \(t\."[^"]*" IS NULL\)')
+_SELECTIVE = re.compile(r"[=~]| [<>] | (IN|BETWEEN|LIKE|IS NULL)\b|\w\(")
+"""Anything in a filter but `<>` and `IS NOT NULL`, which keep most rows."""
+
+
+def has_bulky_result(course: Course, tables: Sequence[Table], lookup_bytes: int) -> bool:
+    """Whether some stage is likely to hand on millions of groups, for no early answer.
+
+    There is none either if a later stage needs those groups, and they cannot fit in a lookup.
+    """
+    if any(plan.listing for plan in course.plans) or not course.plans:
+        return False  # Listed rows come in the order of their files, which fragments do not keep.
+    (stages, rest, *_), last = course.script, course.plans[-1]
+    is_early = course.early and (rest is not None or last.outer is None)
+    needed = {name for stage in stages for name in stage.lookups}
+    by_name = {table.name: table for table in tables}
+    for stage, plan in zip(stages, course.plans, strict=True):
+        if plan is not last or rest is not None or last.outer:
+            size = _key_bytes(plan, by_name[plan.table])
+            if size and (not is_early or (stage.name in needed and size > lookup_bytes)):
+                return True
+    return False
+
+
+def can_be_graph(engine: Engine, question: Question) -> bool:
+    tables = {name: lookup_facts(rows) for name, rows in question.lookups.items()}
+    for name, layout in question.layouts.items():
+        tables[name] = TableFacts(layout.columns, LEAST_ROWS, is_large=True)
+    with suppress(QueryError):
+        graph = plan_query(question.request, tables, question.submitted)
+        return not any(fragment.last_resort for fragment in graph.fragments)
+    return False
+
+
+def _key_bytes(plan: Plan, table: Table) -> float:
+    """What one row group's values of a key take, if the plan keeps most of many. Otherwise 0."""
+    if plan.having or plan.qualify or plan.is_cut or plan.steps[1:] or plan.joins:
+        return 0
+    known, keys = Summaries(table.layout, table.summaries), {key.sql for key in plan.keys}
+    rows = known.rows.sum()
+    if _SELECTIVE.search(_NOT_NULL.sub("", plan.filter or "")) or not rows >= LEAST_ROWS:
+        return 0
+    names = (c.name for c in table.layout.columns if f"t.{quote(c.name)}" in keys)
+    sizes = (table.summaries[at] for name in names if (at := known.name("bytes", name)))
+    size = max((pc.sum(each).as_py() or 0 for each in sizes), default=0)
+    return size / pc.sum(table.summaries["blocks"]).as_py() if size > WIDE_BYTES * rows else 0

@@ -1,0 +1,55 @@
+"""Which of the queries that stages could answer are run as fragments instead."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from foresum import tables
+from foresum.engine import Engine
+from foresum.model.job import Request
+from foresum.planner import routing, scripts
+
+TWICE = "WITH g AS (SELECT {0} AS k, count(*) AS n FROM hits {1} GROUP BY 1 {2}) "
+TWICE += "SELECT count(*) AS n FROM g WHERE n = (SELECT max(n) FROM g)"
+THEN_EARLY = "SELECT count(*) FROM hits WHERE visitor + 1 IN (SELECT visitor FROM hits)"
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    """Both columns have sparse ids, but `site` has few of them."""
+    ids = np.random.default_rng(0).integers(2**62, size=routing.LEAST_ROWS)
+    path = tmp_path_factory.mktemp("hits")
+    pq.write_table(pa.table({"visitor": ids, "site": ids[ids % 5000]}), path / "0.parquet")
+    return path
+
+
+@pytest.mark.parametrize(
+    ("sql", "lookup_mb", "is_moved"),
+    [
+        (TWICE.format("visitor", "", ""), 256, True),
+        (TWICE.format("visitor", "WHERE visitor <> 0 AND site IS NOT NULL", ""), 256, True),
+        (TWICE.format("visitor", "WHERE site = 7", ""), 256, False),
+        (TWICE.format("site", "", ""), 256, False),
+        ("SELECT visitor, count(*) FROM hits GROUP BY 1", 1, False),
+        (THEN_EARLY, 256, False),
+        (THEN_EARLY, 1, True),
+    ],
+)
+def test_many_groups_are_joined_on_workers_unless_that_costs_an_early_answer(
+    folder, sql, lookup_mb, is_moved
+):
+    table = tables.survey_here(engine := Engine(), "hits", str(folder))
+    question = scripts.Question(Request(sql), 0.0, {"hits": table.layout}, {})
+    course = scripts.course_of(engine, question, {})
+    assert routing.has_bulky_result(course, [table], lookup_mb << 20) == is_moved
+
+
+def test_such_a_query_is_described_and_answered(db, folder):
+    table, sql = db.add_table("hits", folder, samples=False), TWICE.format("visitor", "", "")
+    db.submit(f"CREATE VIEW busiest AS {sql}").result(60)
+    job = db.submit("FROM busiest")
+    assert job.result(120).to_pylist() == [{"n": routing.LEAST_ROWS}]
+    assert job.snapshot().manifest.fragments
+    db.submit("DROP VIEW busiest").result(60)
+    table.drop()

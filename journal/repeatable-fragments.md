@@ -20,7 +20,7 @@ window or answer needs them, and are trimmed away otherwise. `first(x ORDER BY y
 `arg_max` over a sort key, which merges across tasks.
 
 Sums of floats use the whole-number parts of `float-sums.md`, so they have the bits that one scan gives. Rounding those
-parts called Python for each group. A sum under 2^40 is now rounded in SQL. Variances still call Python.
+parts called Python for each group. A sum under 2^40 is now rounded in SQL. Most variances still call Python.
 
 | CPU against DuckDB, on one core, over 3.2 million rows | Times |
 | --- | --- |
@@ -30,6 +30,7 @@ parts called Python for each group. A sum under 2^40 is now rounded in SQL. Vari
 | A sum of floats by user | 3.5 |
 | A running sum of floats | 3.7 |
 | `stddev` by user | 11 |
+| The same of 32-bit integers, from plain sums and rounded in SQL | 1.8 |
 | `stddev(x) OVER (PARTITION BY campaign)`, rounded for each row | 159 |
 | The same, as an aggregation that is joined back | 1.8 |
 

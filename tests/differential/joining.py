@@ -249,6 +249,8 @@ class Joiner:
             "avg(DISTINCT b)",
             "var_pop(x)",
             "stddev(b)",
+            "stddev(a)",
+            "covar_pop(a, 3 - a)",
             "sum(DISTINCT x)",
         )
         others = (

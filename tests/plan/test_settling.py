@@ -102,6 +102,14 @@ def test_sums_and_variances_of_floats_are_rounded_once(over):
     assert found["spread"].to_pylist() == list(map(statistics.variance, groups))
 
 
+def test_a_variance_of_integers_is_rounded_once():
+    rng = random.Random(2)
+    groups = [[rng.randrange(-(2**bits), 2**bits) for _ in range(7)] for bits in range(32)]
+    rows = pa.Table.from_pylist([{"k": k, "x": x} for k, own in enumerate(groups) for x in own])
+    found = Runner({"n": [rows]}, {}).answer("SELECT variance(x::INT) FROM n GROUP BY k ORDER BY k")
+    assert found[0].to_pylist() == [float(statistics.variance(own)) for own in groups]
+
+
 def test_floats_have_the_bits_that_one_scan_gives(tmp_path):
     _, chunks = amounts()
     for number, rows in enumerate(chunks):

@@ -6,7 +6,7 @@ order of the rows, and partial ones add up.
 
 from dataclasses import replace
 
-from foresum.model.macros import PRODUCT_ERROR, ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS
+from foresum.model.macros import PRODUCT_ERROR, ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS, UNITS
 from foresum.model.moments import CO_MOMENT
 from foresum.model.types import FLOATS, decimal_scale
 from foresum.plan.expressions import Call, Expr, cast, compared, function, not_null, only_if, slots
@@ -14,6 +14,7 @@ from foresum.plan.lowering import Lowering
 from foresum.plan.tree import Aggregate, Rel, Tree, Window
 
 _PART_TYPES = ("BIGINT", "BIGINT", "BIGINT", "BIGNUM", "BIGNUM", "DOUBLE")
+_NARROW = ("TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT")
 _CORRELATION = "[c] / (sqrt([vx]) * sqrt([vy]))"
 _MOMENTS = {
     "var_pop": "[vx]",
@@ -120,6 +121,8 @@ class _Sums(Lowering):
 
         def spread(a: Expr, b: Expr, lost_degrees: int = 0) -> Expr:
             products = Expr("({} * {})", "DOUBLE", (a, b)), function(PRODUCT_ERROR, "DOUBLE", a, b)
+            if all(arg.name == "cast" and arg.args[0].type in _NARROW for arg in call.args):
+                return self._of_whole_numbers(a, b, self._count(over(x)), lost_degrees, call)
             spelled = {column: value for value, column in self._before.items()}
             sums = [self._parts(over(each.given(spelled))) for each in (a, b, *products)]
             return _co_moment(sums, self._count(over(x)), lost_degrees, a == b)
@@ -136,6 +139,22 @@ class _Sums(Lowering):
         texts = _MOMENTS[call.name].replace("]", "[").split("[")
         args = tuple(moments[name]() for name in texts[1::2])
         return Expr(f"CAST({'{}'.join(texts[::2])} AS {call.type})", call.type, args)
+
+    def _of_whole_numbers(self, a: Expr, b: Expr, rows: Expr, lost: int, call: Call) -> Expr:
+        """The same as `_co_moment`, from three sums. Below 2^52, doubles hold each step exactly."""
+        a, b = cast(a, "BIGINT"), cast(b, "BIGINT")
+        values = a, b, Expr("({} * {})", "BIGINT", (a, b))
+        sums = (self.use(Call("sum", (x,), "HUGEINT", frame=call.frame)) for x in values)
+        crossed, paired = "{0}::DOUBLE * {1}::DOUBLE", "{3} * {2}::DOUBLE"
+        rest = " 0" * (len(UNITS) - 1)
+        text = f"concat_ws('{rest},', {{0}}, {{1}}, {{2}}, '0{rest}')"
+        form = (
+            f"(CASE WHEN {{3}} <= {lost} THEN NULL"
+            f" WHEN greatest(abs({crossed}), abs({paired}), {{3}}::DOUBLE * {{3}}) < {2**52}"
+            f" THEN ({paired} - {crossed}) / ({{3}} * ({{3}} - {lost}))"
+            f" ELSE {CO_MOMENT}({text}, {{3}}, {lost}) END)"
+        )
+        return Expr(form, "DOUBLE", (*sums, rows))
 
 
 def _co_moment(sums: list[tuple[Expr, ...]], rows: Expr, lost: int, is_variance: bool) -> Expr:

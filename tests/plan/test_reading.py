@@ -46,6 +46,12 @@ def test_the_clock_is_stopped_in_the_jobs_zone_unless_a_column_has_its_name(runn
     assert row == {"today": day, "own": 7, "word": day, "(count_star() * $1)": 0}
 
 
+def test_a_join_is_pivoted_by_many_values(runner, duck):
+    rows, values = "(SELECT v.* FROM visits v JOIN orders USING (a))", tuple(range(30))
+    sql = f"PIVOT {rows} ON b IN {values} USING count(*), sum(d), max(t) GROUP BY s ORDER BY s"
+    assert runner.answer(sql) == duck.sql(sql).to_arrow_table()
+
+
 def test_nanoseconds_are_cut_off():
     last = pa.table({"t": pa.array([86_400 * 10**9 - 1], pa.timestamp("ns"))})
     sql = "SELECT t::TIMESTAMP::DATE AS day, date_part('day', t) AS number FROM log"

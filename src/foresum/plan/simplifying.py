@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from foresum.plan.expressions import Call, Expr, not_null
+from foresum.plan.expressions import Call, Expr, constant, not_null, only_if
 from foresum.plan.fallible import may_fail
 from foresum.plan.settling.sums import is_rounded_once
 from foresum.plan.tree import (
@@ -18,6 +18,7 @@ from foresum.plan.tree import (
     Window,
     adding,
 )
+from foresum.sql.filters import MOST_FILTERS
 
 _TOTALS = ("count", "count_star", "count_if", "sum", "avg", "min", "max")
 
@@ -72,6 +73,23 @@ def with_filters_merged(rel: Rel) -> Rel:
     for projection in projections:
         merged = projection.over(merged)
     return merged
+
+
+def with_few_filters(rel: Rel) -> Rel:
+    """DuckDB's memory grows with the square of an aggregation's FILTERs, and a PIVOT has many.
+
+    An aggregate that skips nulls can take its condition in a CASE instead.
+    """
+
+    def spared(call: Call) -> Call:
+        if not call.filter or call.name not in _TOTALS or call.args[1:]:
+            return call
+        x = only_if(call.filter, call.args[0] if call.args else constant("1", "INTEGER"))
+        return replace(call, name=call.name.removesuffix("_star"), args=(x,), filter=None)
+
+    if isinstance(rel, Aggregate) and len(rel.calls) > MOST_FILTERS:
+        return replace(rel, calls={column: spared(call) for column, call in rel.calls.items()})
+    return rel
 
 
 def with_totals_joined(tree: Tree) -> Tree:

@@ -21,7 +21,12 @@ from foresum.plan.expressions import (
 from foresum.plan.printer import to_sql
 from foresum.plan.settling.sums import make_exact
 from foresum.plan.settling.ties import break_ties
-from foresum.plan.simplifying import with_filters_merged, with_strict_keys, with_totals_joined
+from foresum.plan.simplifying import (
+    with_few_filters,
+    with_filters_merged,
+    with_strict_keys,
+    with_totals_joined,
+)
 from foresum.plan.tree import Project, Received, Rel, Scan, SetOperation, Shared, Tree
 from foresum.plan.trimming import trim
 
@@ -32,7 +37,7 @@ _HASHED_AS_THEY_ARE = (INTEGERS - {"HUGEINT", "UHUGEINT"}) | {"BOOLEAN", "VARCHA
 def cut(tree: Tree, time_zone: str = "UTC", small_bytes: int = SMALL_BYTES) -> FragmentGraph:
     """A relation that is sure to be within `small_bytes` is broadcast or gathered, not hashed."""
     tree = break_ties(with_strict_keys(tree))
-    tree = trim(make_exact(with_totals_joined(tree)))
+    tree = trim(make_exact(with_totals_joined(tree))).rewritten(with_few_filters)
     exchanges = Exchanges(Sizes(tree, small_bytes), tree.fresh)
     answer = Placer(tree, exchanges).place(tree.root).rel
     writer = _Writer(tree, exchanges.made)

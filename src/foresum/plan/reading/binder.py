@@ -20,6 +20,7 @@ from foresum.plan.tree import Filter, Project, TableFacts, Tree
 from foresum.plan.trimming import trim
 from foresum.sql.functions import CLOCKS
 from foresum.sql.mistake import pointing_into, unsupported
+from foresum.sql.pivot import MOST_COLUMNS
 
 PASSES = (
     "expression_rewriter",
@@ -95,6 +96,7 @@ class _BindingEngine(Engine):
         known = {name for (name,) in self._db.execute("FROM duckdb_optimizers()").fetchall()}
         self._db.execute(
             f"SET disabled_optimizers = '{','.join(known.difference(PASSES))}';"
+            f"SET pivot_filter_threshold = {MOST_COLUMNS};"  # So a PIVOT is an aggregation.
             "SET enable_external_access = false;"
             "SET allowed_configs = ['TimeZone']; SET lock_configuration = true"
         )

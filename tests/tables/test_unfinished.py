@@ -4,6 +4,7 @@ import gzip
 import os
 import shutil
 import time
+from math import inf
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -17,7 +18,7 @@ from foresum.coordinator.catalog.looking import Looks
 from foresum.coordinator.catalog.refreshing import Refresher, Unsettled
 from foresum.model.entry import Entry, Places
 from foresum.model.errors import ChunkError, TableError
-from foresum.tables import SHARED, inspection, storage, unfinished
+from foresum.tables import SHARED, inspection, storage, unfinished, watching
 from foresum.tables.listing import list_files
 from foresum.tables.watching import Look, Notifier, Seen, Watch
 from tests.tables.rig import add, ask, flip
@@ -143,6 +144,52 @@ async def test_a_refresh_that_ends_a_wait_has_the_next_job_look_again():
     follower.tried = time.monotonic()
     follower.learn(replace(waiting, surveys=1, refresh_problem=None))
     assert follower.relearnt > follower.tried
+
+
+@pytest.mark.parametrize(
+    ("name", "is_heard", "seconds"),
+    [
+        ("export.jsonl", True, 0),
+        ("day=2/export.jsonl", True, 0),
+        ("export.jsonl", True, 100),
+        ("export.jsonl", False, inf),
+        ("app.jsonl", True, inf),
+    ],
+)
+async def test_a_new_file_is_awaited_from_when_it_was_made(
+    engine, log, monkeypatch, name, is_heard, seconds
+):
+    """A follower that has just begun, or has been idle, has no recent look to count from."""
+
+    def look():
+        notifier.drain()
+        for _ in range(3):
+            watch.update(order, time.monotonic())
+        return watch.seen(order, 0)
+
+    table, path = add(engine, log.parent), log.parent / name
+    notifier, order = Notifier(), Look(str(log.parent))
+    watch = Watch(order.source, Path(), notifier, lambda _: None)
+    if is_heard:
+        look()
+    places = Places(pending={SHARED: [str(path)]})
+    refresher = Mock(table=AsyncMock(return_value=table), places=AsyncMock(return_value=places))
+    follower = Follower(Entry(name="t", source=order.source), True, Mock(), Mock(), refresher)
+    made = time.monotonic() - seconds
+    path.parent.mkdir(exist_ok=True)
+    path.unlink(missing_ok=True)
+    with path.open("wb", buffering=0) as export:
+        export.write(lines(3))
+        with monkeypatch.context() as patch:
+            patch.setattr(watching, "time", Mock(monotonic=lambda: max(made, -1000)))
+            notifier.drain()
+        follower.began = time.monotonic()
+        looks = Looks({SHARED: look()}, {}, {SHARED: follower.began}, {})
+    took = time.monotonic() - follower.began
+    await follower._note_unfinished(looks)
+    follower._as_of |= looks.as_of
+    await follower._reckon([SHARED], looks)
+    assert made - took <= follower.checked <= made
 
 
 def test_a_writer_that_always_has_a_file_open_does_not_keep_a_table_stale(shared_cluster, log):

@@ -32,7 +32,7 @@ from foresum.tables.listing import Listed
 
 WHOLE_SECONDS = 8.0
 """A watched source is listed whole so often, or half as often for a caller who cannot wait."""
-HISTORY, MOST_DELETED = 256, 4096
+HISTORY, MOST_DELETED, MOST_CREATED = 256, 4096, 4096
 TORN = "files came and went while they were listed, so some may be missed or counted twice"
 EVENTS = (
     flags.CREATE | flags.DELETE | flags.MOVED_FROM | flags.MOVED_TO | flags.MODIFY
@@ -77,6 +77,8 @@ class Seen(Struct, frozen=True):
     """Folders that held some of the files, and were seen to be deleted."""
     bare: list[str] = []
     """On shared storage, the folders that hold nothing. Other workers may have disks there."""
+    created: dict[str, float] = {}
+    """For those of the files that were heard to be made, at most how many seconds ago that was."""
 
 
 class Stirred(Struct, frozen=True):
@@ -155,6 +157,8 @@ class Watch:
         """Paths to look at again, each with its event. None calls for a whole listing."""
         self._open: set[str] = set()
         """The files that are being written. Only their owner could ask the kernel that."""
+        self._created: deque[tuple[str, float]] = deque(maxlen=MOST_CREATED)
+        """The latest files and folders to be made, and when. One that was moved here may be old."""
         self._has_new_folder = False
         self._footing: object = None
         self._deleted: set[str] = set()
@@ -228,12 +232,16 @@ class Watch:
         deleted = list(self._deleted) if gone or is_whole else []
         is_shared = not self._source.startswith(listing.ON_WORKERS)
         bare = self._walking.bare if self._walking and is_shared else []
-        return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare)
+        created = self._ages(files)
+        return Seen(self._digest, files, gone, *facts, self._doubt, deleted, bare, created)
 
     def hear(self, folder: str, name: str, mask: int) -> None:
         walk = self._walking
         if walk and mask & flags.DELETE_SELF:
             self._deleted.add(folder)
+        if walk and mask & ARRIVALS:
+            made = time.monotonic() if mask & flags.CREATE else -inf
+            self._created.append((listing.join(folder, name), made))
         if walk and mask & flags.MODIFY:
             self._open.add(listing.join(folder, name))
         elif mask & (flags.CLOSE_WRITE | ARRIVALS | DEPARTURES):
@@ -255,6 +263,17 @@ class Watch:
     def close(self) -> None:
         if self._notifier:
             self._notifier.remove(self, self._descriptors)
+
+    def _ages(self, files: list[Listed]) -> dict[str, float]:
+        """A new folder's first files may come before it is watched, so they are given its age."""
+        created, now, ages = dict(self._created if files else ()), time.monotonic(), {}
+        for file in files if created else ():
+            path = file.path
+            while path and path not in created:
+                path = path.rpartition("/")[0]
+            if (made := created.get(path, -inf)) > -inf:
+                ages[file.path] = now - made
+        return ages
 
     def _marked(self, files: Iterable[Listed]) -> dict[str, Listed]:
         return {f.path: replace(f, is_open=True) if f.path in self._open else f for f in files}

@@ -246,7 +246,7 @@ class Follower:
 
     async def _note_unfinished(self, looks: Looks) -> None:
         """A new Parquet file can have had a footer, and so rows, only since it was last written.
-        Any other may have had rows since its holder was last looked at."""
+        Any other may have had rows since it was made, or since its holder was last looked at."""
         entry, before = self.entry, self._unfinished
         places, self._unfinished = await self._refresher.places(entry), {}
         self._noted = entry.survey
@@ -257,6 +257,8 @@ class Follower:
                 since = self._as_of.get(holder, -inf)
                 if table.layout.format == "parquet" and path in ages and path not in table.by_path:
                     since = max(since, self.began - max(ages[path], 0.0))
+                if seen and path in seen.created and path not in table.by_path:
+                    since = max(since, self.began - seen.created[path])
                 since = before.get(path, since)
                 self._unfinished[path] = min(since, self._unfinished.get(path, inf))
 

@@ -55,7 +55,7 @@ class Rig(Lab):
             tuple(columns[name] for name in ("ts", "zoned", "millis")),
             bucketed,
             width,
-            tuple(survey.measure(measure)[0] for measure in measures),
+            tuple(survey.measures([measure])[measure][0] for measure in measures),
         )
 
     def store_rollups(self, *rollups, budget=100.0):

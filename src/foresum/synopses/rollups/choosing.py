@@ -74,8 +74,7 @@ def choose(engine: Engine, source: ChunkSource, choice: Choice, budget: float) -
     free = _free_keys(survey, {column.name: sql[column.name] for column in keys})
     shapes = _shapes(weights, {c.name: c for c in keys}, labels, set(buckets), free)
     sized = {s: r for s, r in ratios([*shapes, *old]).items() if r <= tuning.most_ratio or s in old}
-    measures = {m: survey.measure(m) for m in _measures(weights, choice.demands, old)}
-    usable = {measure: found for measure, found in measures.items() if found}
+    usable = survey.measures(_measures(weights, choice.demands, old))
     old = {shape: frozenset(usable).intersection(each) for shape, each in old.items()}
     costs = {measure: found[1:] for measure, found in usable.items()}
     chooser = Chooser(weights, sized, costs, PACK_OVERHEAD / choice.rows, tuning.row_work)

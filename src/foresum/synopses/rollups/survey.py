@@ -22,10 +22,12 @@ from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups.layout import can_measure
 
 Hashes = npt.NDArray[np.uint32]
+Measured = tuple[Aggregate, float, float]
+"""A measure with its types, its bytes in a row, and the share of rows that have a value."""
 
 MOST_CELLS, MEASURED_ROWS = 48_000_000, 65_536
 """The hashes that are kept of all chunks together, and the rows that a measure is tried on."""
-THINNING, COMPARED_ROWS = 8, 30_000
+THINNING, COMPARED_ROWS, MEASURED_AT_ONCE = 8, 30_000, 64
 ROW_BYTES, KEY_BYTES, COUNT_BYTES = 1.0, 0.15, 0.6
 """What a stored row takes for its count and place, for each key, and for one more count."""
 
@@ -81,11 +83,38 @@ class Survey:
                 return False
         return True
 
-    def measure(self, measure: Measure) -> tuple[Aggregate, float, float] | None:
-        """It with its types, its bytes in a row, and the share of rows that have a value."""
-        value = filtered(measure.argument, measure.filter)
+    def measures(self, measures: Iterable[Measure]) -> dict[Measure, Measured]:
+        """Leaves out those that a rollup cannot have."""
+        values = {each: filtered(each.argument, each.filter) for each in measures}
+        distinct, tried = sorted(set(values.values())), dict[str, tuple[int, float]]()
+        for start in range(0, len(distinct), MEASURED_AT_ONCE):
+            tried |= self._try(distinct[start : start + MEASURED_AT_ONCE])
+        return {
+            measure: found
+            for measure, value in values.items()
+            if value in tried and (found := self._measure(measure, *tried[value]))
+        }
+
+    def _try(self, values: list[str]) -> dict[str, tuple[int, float]]:
+        """For each that can be computed, its distinct values and the share of rows that have one.
+
+        They share a query, as each query parses the file's whole footer.
+        """
+        outputs = ", ".join(f"hash({value}), {value} IS NULL" for value in values)
         try:
-            hashes = self._select(self._chunks[0], f"hash({value}), {value} IS NULL", MEASURED_ROWS)
+            rows = self._select(self._chunks[0], outputs, MEASURED_ROWS)
+        except QueryError:
+            half = len(values) // 2
+            return self._try(values[:half]) | self._try(values[half:]) if half else {}
+        return {
+            value: (len(hashes.unique()), 1 - float(nulls.to_numpy().sum()) / max(len(rows), 1))
+            for value, hashes, nulls in zip(
+                values, rows.columns[::2], rows.columns[1::2], strict=True
+            )
+        }
+
+    def _measure(self, measure: Measure, distinct: int, filled: float) -> Measured | None:
+        try:
             nulls = [f"NULL::{c.type} AS {quote(c.name)}" for c in self._layout.columns]
             outputs = f"any_value({measure.argument}), {measure.function}({measure.argument})"
             found = self._engine.describe(f"SELECT {outputs} FROM (SELECT {', '.join(nulls)}) AS t")
@@ -94,8 +123,7 @@ class Survey:
         kind, result = (column.type for column in found)
         if not can_measure(measure.function, kind):
             return None
-        filled = 1 - float(np.mean(hashes[1].to_numpy())) if len(hashes) else 1.0
-        size = _value_bytes(measure.function, kind, len(hashes[0].unique()))
+        size = _value_bytes(measure.function, kind, distinct)
         size += COUNT_BYTES * (measure.function == "avg" and filled < 1)
         return (
             Aggregate(measure.function, measure.argument, kind, result, measure.filter),

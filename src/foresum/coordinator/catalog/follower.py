@@ -93,7 +93,7 @@ class Follower:
         self._stirred: set[str] = set()
         self._unsettled_since = inf
         self._gap, self._rest_until, self._retry_at = LEAST_GAP, -inf, -inf
-        self._is_hurried = self._is_running = False
+        self._is_hurried = self._is_running = self._lacked_workers = False
         self._wake, self._ended = asyncio.Event(), asyncio.Event()
 
     @property
@@ -124,6 +124,11 @@ class Follower:
             return []
         live, asked = self._looker.workers.live, self._asked
         return [name for name, w in live.items() if asked.get(name, (0, None))[1] is not w.link]
+
+    @property
+    def has_regained_workers(self) -> bool:
+        """Whether there are some now, though the last round had none to ask."""
+        return self._lacked_workers and bool(self._looker.workers.live)
 
     def learn(self, entry: Entry) -> None:
         is_noted = entry.refresh_problem not in (None, self.entry.refresh_problem)
@@ -171,6 +176,9 @@ class Follower:
             await self._await_upgrade()
         while True:
             self._is_hurried, self._is_running, self.began = False, True, time.monotonic()
+            had_workers = bool(self._looker.workers.live)
+            if self.has_regained_workers:
+                self._stirred.add(SHARED)
             try:
                 await self._round()
             except Exception as error:  # nothing may stop it
@@ -178,6 +186,7 @@ class Follower:
                 self.is_failing, self._gap = isinstance(error, Unavailable), LEAST_GAP
                 log.warning("cannot follow %s: %s", self.entry.name, error, exc_info=is_bug)
             self._is_running, self.tried = False, self.began
+            self._lacked_workers = self.is_failing and not had_workers
             self._ended.set()
             self._ended = asyncio.Event()
             await self._pause()

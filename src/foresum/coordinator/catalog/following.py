@@ -114,7 +114,8 @@ class Following:
         follower, now = self._follower(entry), time.monotonic()
         follower.use()
         if follower.checked < now - FRESH_SECONDS + 1 and not follower.doubts:
-            since = now if follower.newcomers() else max(now - FRESH_SECONDS / 2, follower.relearnt)
+            is_due = follower.newcomers() or follower.has_regained_workers
+            since = now if is_due else max(now - FRESH_SECONDS / 2, follower.relearnt)
             await follower.await_round(since, ROUND_SECONDS)
         elif await self._unlisted(follower):
             await follower.await_round(now, ROUND_SECONDS)

@@ -1,0 +1,39 @@
+"""A table is not called stale for an outage of the workers that has just ended."""
+
+import asyncio
+import time
+from unittest.mock import AsyncMock, Mock
+
+from foresum.coordinator.catalog import follower, surveying
+from foresum.coordinator.catalog.following import Following
+from foresum.coordinator.catalog.looking import Looker
+from foresum.coordinator.catalog.upgrading import Upgrades
+from foresum.model.entry import Entry, Places
+from foresum.tables import SHARED
+from foresum.tables.watching import Seen
+
+
+async def test_the_first_job_after_an_outage_has_the_files_checked(monkeypatch):
+    entry, workers = Entry(name="t", source="/t"), Mock(live={})
+    monkeypatch.setattr(follower, "LEAST_GAP", 3600)
+    monkeypatch.setattr(surveying, "WORKER_WAIT_SECONDS", 0)
+    monkeypatch.setattr(Upgrades, "for_job", AsyncMock(return_value=entry))
+    refresher = Mock(
+        table=AsyncMock(return_value=Mock(chunks=[])),
+        places=AsyncMock(return_value=Places([SHARED], digests={SHARED: 1})),
+        correct=AsyncMock(return_value=entry),
+    )
+    following = Following(Mock(), Looker(workers), refresher, Mock(), (0, 1))
+    unchanged = Seen(1, [], [], False, 0, 0, True, time.time())
+    worker = Mock(link=Mock(call=AsyncMock(return_value=unchanged)))
+    for _ in "before any look", "after one":
+        assert "no worker is connected" in (await following.for_job(entry, False)).refresh_problem
+        workers.live["w"] = worker
+        assert (await following.for_job(entry, False)).refresh_problem is None
+        workers.live.clear()
+        own = following._followers[entry.lineage]
+        own._as_of[SHARED] -= 60
+        own.stir([SHARED])
+        await own.await_round(time.monotonic(), 30)
+    following.stop()
+    await asyncio.sleep(0)

@@ -64,6 +64,7 @@ async def _while_wanted(work: Work, fetches: list[Coroutine[None, None, None]]) 
     finally:
         for each in waiting:
             each.cancel()
+        await asyncio.gather(*waiting, return_exceptions=True)
 
 
 class Transfers:
@@ -74,6 +75,13 @@ class Transfers:
         """By a broadcast's id, so that the tasks which need it at once fetch it once."""
 
     async def prepare(self, work: Work) -> Inputs:
+        try:
+            return await self._prepare(work)
+        finally:
+            if work.state == "over":  # a fetch may have made a file after its job was forgotten
+                self._host.pieces.leases.tidy(job_lease(work.job.name))
+
+    async def _prepare(self, work: Work) -> Inputs:
         if isinstance(task := work.task, RunFragment):
             return await self._prepare_fragment(work, task)
         if isinstance(task, CopyOutput):
@@ -180,5 +188,11 @@ class Transfers:
     ) -> dict[str, LocalPiece]:
         me, lease = self._host.name, job_lease(work.job.name)
         wanted = [w._replace(holders=[n for n in w.holders if n != me]) for w in wanted]
-        await self._host.pieces.fetcher.fetch(caller_of(work), lease, wanted, select, spool.take)
+        try:
+            await self._host.pieces.fetcher.fetch(
+                caller_of(work), lease, wanted, select, spool.take
+            )
+        except BaseException:  # whose traceback would keep the file until the next collection
+            spool.path.unlink(missing_ok=True)
+            raise
         return await spool.finish()

@@ -12,7 +12,6 @@ import random
 import tempfile
 import threading
 import time
-import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -22,6 +21,7 @@ import duckdb
 import numpy as np
 import psutil
 import pyarrow as pa
+from zlib_ng.zlib_ng import crc32
 
 import foresum
 from foresum import native
@@ -148,7 +148,7 @@ def roofline(rows: int) -> None:
     with tempfile.TemporaryDirectory() as folder:
         pieces, spare = PieceStore(Path(folder)).of(job_lease("job")), data.copy()
         report("one copy", lambda: np.copyto(spare, data))
-        report("one checksum", lambda: zlib.crc32(data.data))
+        report("one checksum", lambda: crc32(data.data))
         report("one write to the page cache", lambda: data.tofile(Path(folder, "plain")))
         report("writing 16 partitions", lambda: write(16))
         report("writing 256 partitions", lambda: write(256))

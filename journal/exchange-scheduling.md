@@ -43,8 +43,8 @@ partitions fit.
 The plan hashes both sides, and marks the one that may be split. The scheduler holds back the side
 that is forecast to be larger. If the other proves small, the join's SQL is wrapped around the large
 side's own, so its rows are never written. Each task builds the small side's hash table again, so
-the limit is half a task's bytes. A broadcast by the plan's own guess, of 5.7 MB to 24 tasks, took
-2.3 s of CPU, where DuckDB took 1.3 s for the whole query.
+the limit is one task's bytes. It was first half of that, which was too little: a join of 5.7 MB of
+clicks to 24 tasks of impressions took 2.6 s of CPU by broadcast, and 6.6 s by hash.
 
 ## Steady losses need copies
 
@@ -84,3 +84,12 @@ under 8 s. Cells that make their members' tasks would mend that. They were not b
   later loss would then reach back to the scans.
 - A key that is small on both sides but makes very many pairs is not seen as hot.
 - The right side of an `ASOF` join could keep only each chunk's winners. It is named instead.
+
+## Faults that the tests found
+
+- A task first sent all its null keys to one partition, chosen by its id. Three tasks' nulls
+  sometimes met in one. A null row is now placed by all its values as well.
+- A frozen holder kept its readers waiting until their fetches timed out, and a join took 25 s. Its
+  outputs now count as lost after 3 s of silence, and the join took 14 s.
+- A recalled task's file of fetched parts stayed until Python next collected cycles, as a traceback
+  held it. On a worker that thawed after its job had ended, that was never. It is now deleted at once.

@@ -88,7 +88,10 @@ def test_many_rows_pass_in_little_memory_and_spread_evenly(shuffle):
 
 def test_frames_are_read_however_their_bytes_are_cut():
     batches = [pa.record_batch({"a": [f"{n}"] * n}) for n in (1, 300, 2, 40)]
-    data, rng = memoryview(b"".join(map(to_frame, batches))), random.Random(1)
+    data, rng = (
+        memoryview(b"".join(half for b in batches for half in to_frame(b))),
+        random.Random(1),
+    )
     for cuts in (0, 1, 5, 100, len(data) - 1):
         ends = [0, *sorted(rng.sample(range(1, len(data)), cuts)), len(data)]
         read = from_frames((data[a:b] for a, b in pairwise(ends)), batches[0].schema)

@@ -31,9 +31,10 @@ def schema_of(engine: Engine, columns: Sequence[Column]) -> pa.Schema:
     return pa.schema(field.with_name(c.name) for field, c in zip(fields, columns, strict=True))
 
 
-def to_frame(batch: pa.RecordBatch) -> bytes:
+def to_frame(batch: pa.RecordBatch) -> tuple[bytes, memoryview]:
+    """The frame's two halves, which are not joined, as that would copy the rows again."""
     body = batch.serialize()
-    return b"".join((_LENGTH.pack(body.size), body))
+    return _LENGTH.pack(body.size), memoryview(body)
 
 
 def from_frames(

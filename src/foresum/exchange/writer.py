@@ -71,10 +71,11 @@ class PartitionWriter:
         (batch,) = rows.combine_chunks().to_batches()
         counts = np.diff(ends).tolist()
         frames = {p: to_frame(batch.slice(ends[p], n)) for p, n in enumerate(counts) if n}
-        self._draft.extend(frames.items())
-        self._sizes[1:][list(frames)] += np.array(list(map(len, frames.values())), np.uint64)
+        self._draft.extend((p, half) for p, frame in frames.items() for half in frame)
+        sizes = {p: len(length) + len(body) for p, (length, body) in frames.items()}
+        self._sizes[1:][list(sizes)] += np.array(list(sizes.values()), np.uint64)
         for position, partition, count in hot:
-            self._hot[position] += len(frames[partition]) * count // counts[partition]
+            self._hot[position] += sizes[partition] * count // counts[partition]
 
     def _find_hot(self, rows: pa.Table) -> list[tuple[int, int, int]]:
         """The position, partition and number of rows of each hot key in the buffer."""

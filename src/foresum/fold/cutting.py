@@ -94,12 +94,17 @@ def arrange(rows: pa.Table, places: Places, count: int) -> Arranged:
         if pa.types.is_dictionary(column.type) and not column.null_count:
             codes = scatter([chunk.indices for chunk in column.chunks])
             return pa.DictionaryArray.from_arrays(codes, column.chunk(0).dictionary, safe=False)
-        if column.type in texts.TEXT_TYPES and not column.null_count:
-            return texts.scatter(column, places, ends)
-        is_plain = pa.types.is_primitive(column.type) and column.type.bit_width in loops.SCATTERS
-        if is_plain and not column.null_count:
-            return scatter(column.chunks)
-        return pc.take(column.combine_chunks(), order(), boundscheck=False)
+        if column.type in texts.TEXT_TYPES:
+            values = texts.scatter(column, places, ends)
+        elif pa.types.is_primitive(column.type) and column.type.bit_width in loops.SCATTERS:
+            values = scatter(column.chunks)
+        else:
+            return pc.take(column.combine_chunks(), order(), boundscheck=False)
+        if not column.null_count:
+            return values
+        flags = scatter(column.is_valid().cast(pa.uint8()).chunks).to_numpy()
+        valid = pa.py_buffer(np.packbits(flags, bitorder="little"))
+        return pa.Array.from_buffers(column.type, len(values), [valid, *values.buffers()[1:]])
 
     return pa.table(list(map(arranged, rows.columns)), rows.column_names), ends.tolist()
 

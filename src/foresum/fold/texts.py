@@ -22,7 +22,7 @@ def hashes(column: pa.ChunkedArray) -> pa.ChunkedArray:
 def scatter(
     column: pa.ChunkedArray, places: loops.Shorts, ends: npt.NDArray[np.uint32]
 ) -> pa.Array:
-    """In order of their places, which begin at `ends`. None may be null."""
+    """In order of their places, which begin at `ends`. The result marks no nulls."""
     parts = [_buffers(chunk) for chunk in column.chunks if len(chunk)]
     lengths, offsets = (
         np.concatenate([np.diff(o) for _, o in parts]),

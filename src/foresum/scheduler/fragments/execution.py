@@ -198,8 +198,8 @@ class FragmentExecution:
         if large:
             producer = self._graph.fragments[large.fragments[0]]
             below = yield from self._pipeline(producer)
-            # Each task builds the small side's table, which costs about twice what moving it does.
-            worth = min(self._lookup_bytes, self._tuning.task_size(below.size) / 2)
+            # Each task builds the small side's table, at about the cost of moving as many bytes.
+            worth = min(self._lookup_bytes, self._tuning.task_size(below.size))
             if sum(side.size for side in sides) <= worth:
                 inner = {large.relation: below.program}
                 program = yield from self._program(fragment, [*wholes, *sides], below.size, inner)

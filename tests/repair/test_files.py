@@ -48,10 +48,12 @@ class Pool:
         last = self.db.submit(sql, reuse=False).wait_exact(90)
         return last.stale or last.values[0][0].as_py()
 
+    def replicas(self, worker):
+        return (self.workers[worker].folder / "file-copies/all").glob("*")
+
     def keepers(self):
         """A worker's number for each replica or draft."""
-        folders = (worker.folder / "file-copies/all" for worker in self.workers)
-        return [n for n, folder in enumerate(folders) for _ in folder.glob("*")]
+        return [n for n in range(len(self.workers)) for _ in self.replicas(n)]
 
     def standing(self):
         columns = "short_files, unreachable_files, absent_workers"
@@ -180,6 +182,27 @@ def test_a_pinned_table_is_repaired_when_its_disks_are_replaced(pool):
         eventually(lambda worker=worker: len(pool.keepers()) > worker)
     eventually(lambda: not isinstance(outcome(table.refresh), foresum.TableError))
     assert pool.total() == 1
+
+
+@pytest.mark.parametrize("returns", [False, True], ids=["absent", "emptied"])
+def test_a_replica_that_its_table_has_yet_to_name_is_the_last_copy(pool, returns):
+    """A pinned table lists a lost original until it is refreshed, and any other for a moment."""
+    pool.put([0, 1], x=[1])
+    table = pool.add(pinned=True)
+    pool.lose(2, 3, with_disk=False)
+    pool.lose(0)
+    pool.workers[0].start()
+    eventually(lambda: [path for path in pool.replicas(0) if not path.suffix])
+    pool.lose(1)
+    for worker in pool.workers[2 - returns :]:
+        worker.start()
+
+    def is_whole():
+        outcome(table.refresh)
+        assert pool.keepers()
+        return pool.standing()[:2] == (0, 0) and outcome(pool.total) == 1
+
+    eventually(is_whole)
 
 
 def outcome(call):

@@ -29,3 +29,10 @@ def test_shares_follow_weights():
     pool = {"source": Site("s"), "small": Site("a"), "large": Site("b", weight=3)}
     needs = [Need(str(n), 1, ["source"], 2) for n in range(2000)]
     assert 420 < Counter(copy.target for copy in plan(needs, pool))["small"] < 580
+
+
+def test_a_shunned_worker_gets_a_copy_only_if_no_other_can():
+    pool = {name: Site(name) for name in "xyz"}
+    for wanted, targets in (2, {"z"}), (3, {"y", "z"}):
+        needs = [Need(str(n), 1, "x", wanted, shunned="y") for n in range(20)]
+        assert {copy.target for copy in plan(needs, pool)} == targets

@@ -63,6 +63,12 @@ def piece_of(table: str, chunk: Chunk) -> str:
     return f"{family_of(table)}-{blake2b(facts, digest_size=12).hexdigest()}"
 
 
+def with_piece(table: str, chunk: Chunk) -> Chunk:
+    """The chunk with its replicas' id fixed, as it must be before its holders change. A replica
+    that the table has yet to name would otherwise pass for a stray, and it may be the last copy."""
+    return replace(chunk, piece=piece_of(table, chunk))
+
+
 def with_holders(chunk: Chunk, without: Collection[str], replicas: Iterable[str] = ()) -> Chunk:
     """The chunk without the copies of some workers, and with more replicas of its `piece`."""
     originals = [copy for copy in chunk.copies if copy[0] != POOL and copy[0] not in without]
@@ -87,6 +93,7 @@ def carried_over(before: Table, after: Table) -> Table:
     changed = {}
     for chunk in after.chunks if before.is_local else ():
         if (old := before.by_path.get(chunk.path)) and old != chunk:
+            old = old if old.holders == chunk.holders else with_piece(before.name, old)
             piece, replicas = (old.piece, old.replicas) if old.id == chunk.id else ("", ())
             new = replace(chunk, wanted=wanted(old), piece=piece)
             changed[chunk.id] = with_holders(new, (), replicas)

@@ -120,6 +120,7 @@ def sort_out(
         if is_touched and chunk.replicas and originals.isdisjoint(live):
             struck[chunk.id] = replicas.with_holders(chunk, originals | losers)
         elif others and losers:
+            chunk = replicas.with_piece(table.name, chunk)
             struck[chunk.id] = replicas.with_holders(chunk, holders)
         elif path not in arrived:
             for holder in losers:

@@ -214,10 +214,14 @@ class FileRepair:
             for holder in chunk.holders:
                 lost[holder][chunk.path] = "."
         pending = {h: sorted({*paths, *places.pending.get(h, ())}) for h, paths in lost.items()}
-        places = replace(places, lost=joined(places.lost, lost), pending=places.pending | pending)
+        still_lost = {
+            holder: {p: top for p, top in tops.items() if p not in found.regained.get(holder, ())}
+            for holder, tops in places.lost.items()
+        }
+        places = replace(places, lost=joined(still_lost, lost), pending=places.pending | pending)
         async with refresher.turn(entry.name):
             new = await refresher.amend(entry, with_chunks(table, found.changed), places)
-        if lost:
+        if lost or found.regained:
             self._catalog.following.suspect(entry.lineage)
         self._wake.set()
         return new is not None

@@ -28,6 +28,8 @@ class Need(NamedTuple):
     holders: Collection[str]
     """The workers that have a copy. Those that are not in the pool are ignored."""
     wanted: int
+    shunned: Collection[str] = ()
+    """The workers that rank last for a copy."""
 
 
 class Copy(NamedTuple):
@@ -64,6 +66,9 @@ def plan(needs: Iterable[Need], pool: Mapping[str, Site]) -> Iterator[Copy]:
             mixed = (seeds ^ np.uint64(_hash(need.key))) * np.uint64(0x9E3779B97F4A7C15)
             mixed = (mixed ^ mixed >> np.uint64(32)) * np.uint64(0xD6E8FEB86659FD93)
             ranked = np.argsort(-np.log((mixed + 0.5) / 2.0**64) / weights)
+            if need.shunned:
+                is_shunned = [names[n] in need.shunned for n in ranked]
+                ranked = ranked[np.argsort(is_shunned, kind="stable")]
             hosts = {pool[name].host for name in held}
             apart = (names[n] for n in ranked if pool[names[n]].host not in hosts)
             others = (names[n] for n in ranked if names[n] not in held)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from foresum.coordinator.repair.placement import Need, Site, staying
 from foresum.model.entry import Entry, Places
 from foresum.model.table import Chunk, Table
-from foresum.tables.replicas import family_of, piece_of, wanted, with_holders
+from foresum.tables.replicas import family_of, piece_of, wanted, with_holders, with_piece
 
 
 @dataclass(frozen=True)
@@ -40,6 +40,8 @@ class Reckoning:
     lost: list[Chunk] = field(default_factory=list)
     """Those of them whose last replicas went with their disks. Each now passes for an original on
     the same workers, so that surveys keep it as they keep any lost file."""
+    regained: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    """By worker, the paths of the lost originals of which it now has a replica."""
     short: list[tuple[Need, Chunk]] = field(default_factory=list)
     spare: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     """By worker, the replicas that the table does not name and does not need."""
@@ -66,13 +68,17 @@ def reckon(
         is_copied = old.piece or (has_unnamed and piece_of(entry.name, old) in pool.keepers)
         if not (is_short or is_copied):
             continue
-        chunk = replace(old, piece=piece_of(entry.name, old))
+        chunk = with_piece(entry.name, old)
         unnamed = pool.keepers.get(chunk.piece, set()).difference(replicas)
         if is_short:
-            sound += sorted(unnamed := unnamed.difference(old.holders))
+            for name in [name for name in unnamed if old.path in places.lost.get(name, ())]:
+                chunk = with_holders(chunk, [name])
+                found.regained[name].add(old.path)
+            sound += sorted(unnamed := unnamed.difference(chunk.holders))
             new = with_holders(chunk, missing, unnamed)
             if len(staying(sound, pool.sites)) < goal:
-                found.short.append((Need(chunk.piece, chunk.size, sound, goal), new))
+                unsound = set(new.holders).difference(sound)  # no replica of theirs can be named
+                found.short.append((Need(chunk.piece, chunk.size, sound, goal, unsound), new))
         else:
             enough = [name for name in staying(sound, pool.sites) if name in settled][:goal]
             kept = enough if len(enough) == goal else pool.sites.keys() - missing

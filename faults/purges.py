@@ -62,7 +62,7 @@ class Purger:
         _insist(lambda: db.table(TABLE).refresh())
         jobs = [_insist(partial(db.submit, sql)) for sql in SPREADING[:-1]]
         for job in jobs:
-            _insist(job.result)
+            _insist(partial(job.result, allow_stale=True))
         before = self._places()
         jobs.append(_insist(lambda: db.submit(SPREADING[-1])))
         self._write(number % FILES, is_planted=False)
@@ -78,7 +78,7 @@ class Purger:
             with suppress(foresum.NotFound):
                 _insist(job.refresh)
                 purged.left.append(f"job {job.id}")
-        answer = _insist(lambda: db.submit(SPREADING[0]).result())
+        answer = _insist(lambda: db.submit(SPREADING[0]).result(allow_stale=True))
         purged.left += ["a new answer"] * (PLANTED in answer["email"].to_pylist())
         file = self._cluster.folder / f"purged-{number:04}.tar"
         while not backups.take(self._cluster, self._record, file, over.is_set()):

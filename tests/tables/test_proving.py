@@ -14,6 +14,7 @@ from foresum.coordinator.catalog import upkeep
 from foresum.coordinator.catalog.crew import Troubles
 from foresum.model.errors import ChunkError, JobStopped, TableError, Unavailable
 from foresum.model.synopsis import Synopsis
+from foresum.synopses import witness
 from foresum.synopses.reading import read_chunk
 from foresum.synopses.samples.calls import Reading
 from foresum.tables import Survey, proving, storage
@@ -79,6 +80,7 @@ def test_so_is_the_range_of_one_row_group(db, tmp_path, beside):
     table.drop()
 
 
+@pytest.mark.parametrize("small_rows", [0, 5000], ids=["singly", "together"])
 @pytest.mark.parametrize("is_false", [False, True])
 @pytest.mark.parametrize("is_coded", [False, True])
 @pytest.mark.parametrize(
@@ -95,8 +97,9 @@ def test_so_is_the_range_of_one_row_group(db, tmp_path, beside):
     ],
 )
 def test_a_build_disproves_only_a_false_row_group(
-    engine, tmp_path, monkeypatch, kind, true, false, is_coded, is_false
+    engine, tmp_path, monkeypatch, kind, true, false, is_coded, is_false, small_rows
 ):
+    monkeypatch.setattr(witness, "SMALL_ROWS", small_rows)
     monkeypatch.setattr(proving, "is_proved", lambda *_: False)
     numbers = [None if 1500 <= n < 1507 else n for n in range(3000)]
     values = pa.array(numbers, "int32" if kind == "date32" else "int64").cast(kind)

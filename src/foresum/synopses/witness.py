@@ -7,12 +7,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum.model.table import Chunk, Layout
 from foresum.scan.pieces import Entries, Piece
 from foresum.scan.source import ChunkSource
 from foresum.tables import parquet, proving
+
+SMALL_ROWS = 1000
+"""Smaller row groups are checked together, as a call for each would cost more than its rows."""
 
 
 class Claims(NamedTuple):
@@ -62,11 +66,31 @@ class Witness:
 
     def add(self, piece: Piece) -> None:
         edges = np.clip(self._starts - piece.start, 0, piece.count)
-        for number in np.flatnonzero(np.diff(edges)).tolist():
+        numbers = np.flatnonzero(np.diff(edges)).tolist()
+        if piece.count < SMALL_ROWS * len(numbers):
+            self._add_together(piece, numbers, np.diff(edges)[numbers].tolist())
+            return
+        for number in numbers:
             rows = slice(int(edges[number]), int(edges[number + 1]))
             for name in self.columns:
                 if stated := self._claims.of(name, number):
                     self._nulls[name][number] += self._check(piece.entries(name), rows, stated)
+
+    def _add_together(self, piece: Piece, numbers: list[int], sizes: list[int]) -> None:
+        owners = np.repeat(numbers, sizes)
+        for name in self.columns:
+            (values, codes), counts = piece.entries(name), sizes
+            if codes is None:
+                values = values[: len(owners)]
+                is_null = np.array(values.is_null())
+            else:  # a long text that repeats is taken once for each row group
+                codes = codes[: len(owners)]
+                groups, used = np.divmod(np.unique(owners * len(values) + codes), len(values))
+                values, is_null = values.take(pa.array(used, mask=used == 0)), codes == 0
+                counts = np.bincount(groups)[numbers].tolist()
+            stated = [self._claims.of(name, number) for number in numbers]
+            self._is_exceeded |= proving.any_exceeds(values, counts, stated)
+            np.add.at(self._nulls[name], owners[is_null], 1)
 
     def _check(self, entries: Entries, rows: slice, stated: pq.Statistics) -> int:
         """Gives the number of nulls. A dictionary may have values that these rows do not."""

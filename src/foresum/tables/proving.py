@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -23,6 +24,7 @@ from foresum.tables.parquet import Stored, leaves
 from foresum.tables.quirks import UNITS
 
 BATCH_ROWS = 65_536
+INCOMPARABLE = pa.ArrowException, TypeError, ValueError, OverflowError
 FALSELY_NULL = "is all null, yet has values"
 AS_STORED = frozenset(UNITS.values())
 """With these quirks a column's statistics are believed, and are of the values that are read."""
@@ -146,23 +148,38 @@ def miscounts(stated: pq.Statistics, nulls: int) -> bool:
 
 def exceeds(values: pa.Array, stated: pq.Statistics) -> bool:
     """False also where the two cannot be compared."""
-    if not stated.has_min_max or values.null_count == len(values):
+    return any_exceeds(values, [len(values)], [stated])
+
+
+def any_exceeds(
+    values: pa.Array, sizes: Sequence[int], stated: Sequence[pq.Statistics | None]
+) -> bool:
+    """As `exceeds`, for values that are row groups of these sizes, end to end."""
+    ranged = {place: one for place, one in enumerate(stated) if one and one.has_min_max}
+    if not ranged or values.null_count == len(values):
         return False
-    with suppress(pa.ArrowException, TypeError, ValueError, OverflowError):
+    with suppress(*INCOMPARABLE):
         if pa.types.is_dictionary(values.type):
             values = values.dictionary_decode()
-        low, high = stated.min, stated.max
-        if pa.types.is_temporal(values.type):
-            if (values := _as_stored(values, stated)) is None:
+        if is_raw := pa.types.is_temporal(values.type):
+            if (values := _as_stored(values, next(iter(ranged.values())))) is None:
                 return False
-            values, low, high = (
-                values.view(f"int{values.type.bit_width}"),
-                stated.min_raw,
-                stated.max_raw,
-            )
-        least, most = pc.min_max(values).as_py().values()
-        return bool(least < low or most > high)
+            values = values.view(f"int{values.type.bit_width}")
+        ends = _ends(values, sizes)
+        for place, one in ranged.items():
+            with suppress(*INCOMPARABLE):
+                low, high = (one.min_raw, one.max_raw) if is_raw else (one.min, one.max)
+                if ends[place]["min"] < low or ends[place]["max"] > high:
+                    return True
     return False
+
+
+def _ends(values: pa.Array, sizes: Sequence[int]) -> list[dict[str, Any]]:
+    if len(sizes) == 1:
+        return [pc.min_max(values).as_py()]
+    rows = pa.table({"place": np.repeat(np.arange(len(sizes)), sizes), "value": values})
+    found = rows.group_by("place", use_threads=False).aggregate([("value", "min_max")])
+    return list(found.sort_by("place")["value_min_max"].to_pylist())
 
 
 def _as_stored(values: pa.Array, stated: pq.Statistics) -> pa.Array | None:

@@ -6,7 +6,6 @@ which they were written. A piece's extents are listed by part, so a range of par
 
 import mmap
 import shutil
-import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from itertools import groupby
@@ -15,6 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
+from zlib_ng.zlib_ng import crc32
 
 from foresum.model.pieces import Parts, Piece, PiecesMissing
 
@@ -75,7 +75,7 @@ class LocalPiece:
                     yield current, file[start:end]
                 current, start = part, offset
             end = offset + size
-            if end > len(file) or zlib.crc32(file[offset:end]) != checksum:
+            if end > len(file) or crc32(file[offset:end]) != checksum:
                 if self.is_stored:
                     shutil.rmtree(self.path.parent, ignore_errors=True)
                 raise PiecesMissing(f"piece {self.piece.id} fails its checksum", [self.piece.id])

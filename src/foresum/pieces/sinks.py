@@ -2,11 +2,11 @@
 
 import asyncio
 import weakref
-import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+from zlib_ng.zlib_ng import crc32
 
 from foresum.model.pieces import Fetched, Piece, PiecesMissing, Section
 from foresum.pieces.extents import EXTENT, Extents, LocalPiece
@@ -117,7 +117,7 @@ def _checked(section: Section, data: memoryview) -> Iterator[tuple[int, memoryvi
     if not section.extents:
         yield 0, data
     for part, size, checksum, _ in np.frombuffer(section.extents, EXTENT).tolist():
-        if zlib.crc32(data[:size]) != checksum:
+        if crc32(data[:size]) != checksum:
             raise PiecesMissing(f"piece {section.piece.id} fails its checksum")
         yield part, data[:size]
         data = data[size:]

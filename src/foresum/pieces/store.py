@@ -11,7 +11,6 @@ changes under a reader.
 import errno
 import re
 import shutil
-import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -19,6 +18,7 @@ from pathlib import Path
 from urllib.parse import unquote
 
 import numpy as np
+from zlib_ng.zlib_ng import crc32
 
 from foresum.model.codec import decode, encode
 from foresum.model.errors import NotFound
@@ -172,7 +172,7 @@ class Draft:
             views.append(view := view.cast("B"))
             for start in range(0, len(view), MOST_EXTENT_BYTES):
                 extent = view[start : start + MOST_EXTENT_BYTES]
-                extents.append((part, len(extent), zlib.crc32(extent), offset + start))
+                extents.append((part, len(extent), crc32(extent), offset + start))
             offset += len(view)
         self._pieces.append(self.path, views)
         self._extents.append(np.array(extents, EXTENT))
@@ -187,7 +187,7 @@ class Draft:
         """If the piece is here already, the copy that is here stays, and is returned."""
         extents = np.concatenate(self._extents)
         extents = extents[np.argsort(extents["part"], kind="stable")]
-        checksum = zlib.crc32(extents["part"].tobytes() + extents["checksum"].tobytes())
+        checksum = crc32(extents["part"].tobytes() + extents["checksum"].tobytes())
         return self._pieces.install(self.path, Piece(id, self.size, checksum, label), extents)
 
 

@@ -19,15 +19,19 @@ Clients learn it from `/health`, which they already ask for when a submit is lat
 client may know no other address. So a process's first job may still be slow, and so is every job of a Postgres or plain HTTP client
 that stays with that coordinator.
 
-## Two wrong verdicts
+## Three wrong verdicts
 
-The first guess was that a ratio alone cannot flap under a load that slows all alike. It did, twice.
+The first guess was that a ratio alone cannot flap under a load that slows all alike. It did, in three ways.
 
 1. With all three starved on one core, one was named after four minutes of overload. Overloaded machines differ by more than four
    times by chance. Now a coordinator names nobody unless some other one answers within 25 ms of its own best.
 2. With all three stopped for 95 ms in every 100, two that fell into step saw each other as quick, and named the third. Set up on
    purpose, that gave a verdict within 30 s. Now a coordinator whose own thread oversleeps names nobody. The same trial gave no
    verdict in two runs.
+3. In the harness's overload, each coordinator was named in turn, and 246 and 189 jobs changed owner in two runs. Their 100 Mbit/s
+   links were full, which is the likely cause. Now each beat carries its writer's *vitals*: how late its thread wakes, and how long its
+   disk takes. While 16 jobs wait to be ready, only the vitals count, and jobs move only ever on bad vitals. So a coordinator whose
+   network alone is slow keeps the jobs that it has, and is not found during a crowd.
 
 ## Measured
 
@@ -37,9 +41,9 @@ The figures are p95 to ready in seconds, as usual and then from 15 s into the fa
 
 | Run | c0 stalled | c1 stalled | c2 stalled | All alike |
 | --- | --- | --- | --- | --- |
-| With neither guard | 0.15, 0.15* | 0.14, 0.13* | 0.14, 0.13 | No verdict |
+| With no guard | 0.15, 0.15* | 0.14, 0.13* | 0.14, 0.13 | No verdict |
 | With the first | 0.27, 0.22 | 0.24, 0.38* | 0.30, 0.36 | A wrong verdict |
-| With both | 0.51, 0.52 | 0.50, 0.30* | 0.39, 0.35 | No verdict |
+| With the first two | 0.51, 0.52 | 0.50, 0.30* | 0.39, 0.35 | No verdict |
 
 With `--harm starved`, nineteen loops in one session slowed the coordinator only two or three times, as Linux shares a core
 between sessions first. With a session each, it was named within a few seconds. Its own beats then did not arrive, and they are its

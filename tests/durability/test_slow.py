@@ -12,7 +12,7 @@ from faults.inject import slowed
 from foresum.client import slow
 from foresum.coordinator.jobs.detector import BEAT_SECONDS, RECOVERY_SECONDS, Beat, Verdicts
 from foresum.ledger import EtcdLedger
-from foresum.ledger.pace import CALL_SLACK, Pace, laggards, slow_to_answer
+from foresum.ledger.pace import CALL_SLACK, Pace, Vitals, ailing, laggards, slow_to_answer
 from tests.ledger.rig import insist
 from tests.waiting import eventually
 
@@ -39,11 +39,16 @@ def test_none_is_named_while_all_are_strained_or_for_a_short_stall():
     assert not slow_to_answer({"a": calm, "b": calm + stalled[:4]})
 
 
-def test_a_coordinator_that_is_itself_stalling_names_none(tmp_path):
-    pace, disks = Pace(None, {}, tmp_path / "probe"), {"a": 0.001, "b": 0.001, "c": 0.1}
-    assert pace.slow(disks) == {"c"}
+def test_late_calls_prove_nothing_in_a_crowd_or_to_one_that_is_itself_stalling(tmp_path):
+    well = Vitals(0.001, 0.001)
+    vitals = {"a": well, "b": well, "c": well, "d": Vitals(0.04, 0.001), "e": Vitals(0.001, 0.1)}
+    pace = Pace(None, dict.fromkeys("bc"), tmp_path / "probe")
+    pace._calls = {"b": [0.002] * 9, "c": [0.05] * 9}
+    assert pace.slow(ailing(vitals)) == set("cde")
+    pace.is_busy = lambda: True
+    assert pace.slow(ailing(vitals)) == set("de")
     pace._lateness.extend([0.04] * 5)
-    assert not pace.slow(disks)
+    assert not pace.slow(ailing(vitals))
 
 
 def hear(verdicts, seconds, **named):

@@ -36,6 +36,7 @@ from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
+from foresum.coordinator.jobs.submitting import CROWD
 from foresum.coordinator.naming import Names
 from foresum.coordinator.planners.supervisor import Forked, Planners
 from foresum.coordinator.purging.beginning import Beginning
@@ -140,6 +141,8 @@ class Coordinator:
             self._admission,
             self.retention.named,
         )
+        if self._etcd:
+            self._etcd.pace.is_busy = self._is_busy
         self.catalog.columns.describe = self.jobs.describe
         shared = Entries(self.ledger, self.blobs), self.store, self.workers
         catalog = self.catalog
@@ -169,6 +172,10 @@ class Coordinator:
         """Files go first, so that the layout's blocks can follow them."""
         await self._repair.hand_over(worker)
         await self._pack_repair.hand_over(worker)
+
+    def _is_busy(self) -> bool:
+        waiting = sum(not progress.first_ready for _, progress in self.store.running.values())
+        return waiting >= CROWD or self.jobs.is_crowded
 
     def _is_first_fit(self) -> bool:
         return min(self.detector.quick, default="") == self.member.name

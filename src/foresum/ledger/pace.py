@@ -2,7 +2,7 @@
 
 A coordinator times a small call to each other's etcd. That call passes through neither the Raft log
 nor the other's front process. So it is late if the machine is starved, stalled or badly connected,
-and not if the front process merely has many clients. Only a coordinator itself can time its disk.
+and not if the front process merely has many clients. Each also measures its own `Vitals`.
 """
 
 import asyncio
@@ -11,10 +11,12 @@ import os
 import random
 import time
 from collections import deque
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from statistics import median, median_low
+from typing import NamedTuple
 
 from foresum.ledger.etcd import EtcdLedger
 from foresum.model.errors import Unavailable
@@ -29,7 +31,18 @@ HISTORY, STRAIN_SECONDS = 1500, 0.025
 """A coordinator is strained if it takes so much longer than the best of so many calls."""
 LONGEST_NAP, LATE_SECONDS = 0.1, 0.01
 """A machine is stalling if a thread that naps on it usually wakes so much too late."""
+BUSY_SECONDS = 10.0
+"""For so long after a crowd, late calls still prove nothing."""
 log = logging.getLogger(__name__)
+
+
+class Vitals(NamedTuple):
+    """What a coordinator measures of its own machine, in seconds."""
+
+    lateness: float
+    """By how much a thread that naps oversleeps."""
+    sync: float
+    """How long a write to its disk takes."""
 
 
 def laggards(seconds: Mapping[str, float], slack: float) -> set[str]:
@@ -39,6 +52,12 @@ def laggards(seconds: Mapping[str, float], slack: float) -> set[str]:
         return median_low([each for other, each in seconds.items() if other != name])
 
     return {n for n in seconds if len(seconds) > 1 and seconds[n] > SLOWER * usual(n) + slack}
+
+
+def ailing(vitals: Mapping[str, Vitals]) -> set[str]:
+    """The coordinators whose machines are far slower than the others', by their own account."""
+    late = laggards({name: each.lateness for name, each in vitals.items()}, LATE_SECONDS)
+    return late | laggards({name: each.sync for name, each in vitals.items()}, SYNC_SLACK)
 
 
 def slow_to_answer(calls: Mapping[str, Collection[float]]) -> set[str]:
@@ -58,22 +77,30 @@ class Pace:
         self._calls = {name: deque[float](maxlen=HISTORY) for name in others}
         self._syncs = deque[float](maxlen=SAMPLES)
         self._lateness = deque([0.0], maxlen=SAMPLES)
+        self.is_busy: Callable[[], bool] = bool
+        """Whether a crowd of jobs is waiting in the cluster."""
+        self._busy_at = -inf
         self._leaders: set[str] = set()
         """The others that led etcd when they last answered."""
 
     @property
-    def sync_seconds(self) -> float | None:
-        """How long a write to this coordinator's disk takes, once that is known."""
-        return median(self._syncs) if len(self._syncs) == SAMPLES else None
+    def vitals(self) -> Vitals | None:
+        """This coordinator's own, once they are known."""
+        is_known = len(self._syncs) == SAMPLES
+        return Vitals(median(self._lateness), median(self._syncs)) if is_known else None
 
-    def slow(self, sync_seconds: Mapping[str, float]) -> set[str]:
-        """The coordinators that seem slow from here, given what each says of its disk.
+    def slow(self, ailing: set[str]) -> set[str]:
+        """The coordinators that seem slow from here, given those whose own vitals are bad.
 
+        A crowd can fill a sound coordinator's network link, so during one only the vitals count.
         A machine that is itself stalling names none: it would favour those that stall in step.
         """
+        if self.is_busy():
+            self._busy_at = time.monotonic()
         if median(self._lateness) > LATE_SECONDS:
             return set()
-        return slow_to_answer(self._calls) | laggards(sync_seconds, SYNC_SLACK)
+        is_calm = time.monotonic() - self._busy_at > BUSY_SECONDS
+        return ailing | slow_to_answer(self._calls) if is_calm else ailing
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as probes:

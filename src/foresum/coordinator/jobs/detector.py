@@ -13,7 +13,7 @@ forgiven, and each further one doubles the time that it is given, until they hav
 
 A coordinator can be fit and yet slow. Each beat names those that its writer finds far slower than
 the rest (see `ledger.pace`). One that a majority has named for a while is *slow*: another takes its
-leadership of etcd, the others take its jobs, and clients go elsewhere. It still votes and answers.
+leadership of etcd, clients go elsewhere, and it may lose its jobs. It still votes and answers.
 """
 
 import asyncio
@@ -28,6 +28,7 @@ from msgspec.structs import replace
 
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror, Pace, Record
+from foresum.ledger.pace import Vitals, ailing
 from foresum.model.codec import decode, encode
 from foresum.model.config import Config, Member
 from foresum.model.errors import Unavailable
@@ -53,8 +54,7 @@ class Beat(Struct, frozen=True):
     format: int = 1
     slow: frozenset[str] = frozenset()
     """The coordinators that seem slow to it."""
-    sync_seconds: float | None = None
-    """How long its own disk takes over a write."""
+    vitals: Vitals | None = None
 
 
 class Verdicts:
@@ -114,6 +114,11 @@ class Verdicts:
         return {name: self._beats[name] for name in self.fit if name in self._beats}
 
     @property
+    def ailing(self) -> set[str]:
+        """The coordinators whose own vitals are far worse than the others'."""
+        return ailing({name: beat.vitals for name, beat in self.beats.items() if beat.vitals})
+
+    @property
     def slow(self) -> set[str]:
         """The slow coordinators. There are none unless a majority is fit and quick."""
         slow = {name for name, until in self._slow_until.items() if self._now < until}
@@ -132,6 +137,9 @@ class FailureDetector:
     ) -> None:
         """Without a `pace`, this coordinator names none as slow."""
         self._pace, self.slow = pace, set[str]()
+        self.relieved: set[str] = set()
+        """The slow coordinators that lose their jobs too. A moved job does work again, so these are
+        only those whose own vitals show that load is not the cause."""
         self._me, self._ledger, self._workers = me.name, ledger, workers
         self._names = [member.name for member in config.coordinators]
         self.verdicts = Verdicts(me.name, self._names)
@@ -175,12 +183,8 @@ class FailureDetector:
             due = time.monotonic() + BEAT_SECONDS
             beat = Beat(await self._reaches_majority() and has_planner(), self._workers.any_answer)
             if pace := self._pace:
-                disks = {
-                    n: b.sync_seconds for n, b in self.verdicts.beats.items() if b.sync_seconds
-                }
-                beat = replace(
-                    beat, slow=frozenset(pace.slow(disks)), sync_seconds=pace.sync_seconds
-                )
+                slow = frozenset(pace.slow(self.verdicts.ailing))
+                beat = replace(beat, slow=slow, vitals=pace.vitals)
             with suppress(Unavailable, TimeoutError):
                 async with fair_timeout(BEAT_SECONDS):
                     await self._ledger.commit({}, {BEAT + self._me: encode(beat)})
@@ -206,6 +210,7 @@ class FailureDetector:
                 if name == self._me:
                     self._own_beat = time.monotonic()
                 before, self.slow = self.slow, self.verdicts.slow
+                self.relieved = self.slow and self.slow & self.verdicts.ailing
                 for each in self.slow - before:
                     log.warning("%s is far slower than the others, which take over its work", each)
                 for each in before - self.slow:

@@ -243,7 +243,7 @@ class Ownership:
         if owner == self._me:
             return True
         allowed = max(patience(status.progress), verdicts.patience(owner))
-        is_orphan = verdicts.unfit_for(owner) >= allowed or owner in self._detector.slow
+        is_orphan = verdicts.unfit_for(owner) >= allowed or owner in self._detector.relieved
         has_room = len(self._adopting) < ADOPTIONS
         return is_orphan and has_room and rules.heir(status.job.id, quick) == self._me
 

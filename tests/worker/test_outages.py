@@ -11,8 +11,8 @@ from foresum.model.control import Planners, PutPage
 from foresum.model.errors import Unavailable
 from foresum.model.machine import Hello
 from foresum.model.tasks import Reduce, Reduced, Scan
+from foresum.pieces.store import FOLDERS
 from foresum.wire import listen
-from foresum.worker.held import FOLDER
 from tests.waiting import eventually
 from tests.worker.test_node import BY_USER, boss  # noqa: F401
 
@@ -78,7 +78,7 @@ async def test_a_jobs_runs_are_held_while_its_planner_is_behind_in_taking_them(b
     boss.assign("a", wide, Scan(boss.table.chunks, 0.0, 10**6, 10**6))
     boss.links["a"].when_clear((has_left := asyncio.Event()).set)
     await has_left.wait()
-    files = boss.folder / "a" / FOLDER
+    files = boss.folder / "a" / FOLDERS["job"]
     eventually(lambda: any(path.is_file() for path in files.rglob("*")))  # it blocks the planner
     outcomes = [await boss.outcomes.get() for _ in boss.table.chunks]
     assert [outcome.held is None for outcome in outcomes[:2]] == [True, True]

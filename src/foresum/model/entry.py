@@ -138,6 +138,8 @@ class Entry(Struct, frozen=True, kw_only=True):
     """If a query made it, as `Job.origins`. 0.3.0 kept none."""
     copies: int | None = None
     """How many live copies of each file the workers' own disks should have, if that is stated."""
+    added: float | None = None
+    """The Unix time at which its add began. Every holder has been listed since then."""
 
     @property
     def kind(self) -> str:

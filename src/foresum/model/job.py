@@ -135,6 +135,8 @@ class Job(Struct, frozen=True):
     origins: dict[str, float] = {}
     """The tables whose rows went into the made tables that it reads or makes, by `origin_key`. Each
     has the time of its last purge before those rows were read, or 0."""
+    rehomed: int = 0
+    """How many of the last moves in `left` changed nothing but the holders of its chunks."""
 
     @property
     def pins(self) -> list[Pin]:

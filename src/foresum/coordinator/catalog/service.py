@@ -117,6 +117,7 @@ class Catalog:
         blank = Entry(
             name=name,
             source=settle(asked.source),
+            added=time.time(),
             reader=asked.reader,
             samples=asked.samples,
             rollups=asked.rollups,

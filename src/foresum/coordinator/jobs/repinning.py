@@ -69,6 +69,12 @@ class Repinning:
         )
         return is_freed and (pin.follows or files[0] == files[1])
 
+    async def have_same_rows(self, version: str, other: str) -> bool:
+        """Whether two versions of one table differ only in where their chunks are kept."""
+        old, new = await self._table(version), await self._table(other)
+        is_alike = (old.everything, old.layout) == (new.everything, new.layout)
+        return is_alike and bool(old.summaries.equals(new.summaries))
+
     async def renewed(self, job: Job) -> Job:
         """With every table as this edition reads it. Raises `TableError` if one cannot be had."""
         await reach.learn(self._blobs, [job], must=True)

@@ -1,6 +1,7 @@
 """Clients that ask for rows, joins and windows, through Python and through the Postgres protocol.
 
-Only exact answers are asked for, and each is compared with DuckDB's as it comes.
+Only exact answers are asked for, and each is compared with DuckDB's as it comes. The files never
+change, so one that is stale because no worker could list them must be right too.
 """
 
 import random
@@ -95,7 +96,7 @@ def failed(jobs: Iterable[foresum.Job], tables: list[str]) -> Iterator[Asked]:
 def _by_python(access: Access, sql: str) -> Rows | None:
     try:
         with access.connect() as db:
-            rows = db.submit(sql, reuse=False).result()
+            rows = db.submit(sql, reuse=False).result(allow_stale=True)
     except (foresum.Unavailable, foresum.Refused):
         return None
     return [tuple(row.values()) for row in rows.to_pylist()]
@@ -109,6 +110,7 @@ def _by_postgres(access: Access, sql: str) -> Rows | None:
     try:
         with psycopg.connect(url, autocommit=True, load_balance_hosts="random", **options) as db:
             db.execute("SET foresum.reuse = false")
+            db.execute("SET foresum.allow_stale = on")
             return db.execute(sql.encode()).fetchall()
     except psycopg.OperationalError as error:
         if error.sqlstate is None or error.sqlstate.startswith(PASSING):

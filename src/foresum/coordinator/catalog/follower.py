@@ -63,7 +63,10 @@ class Follower:
         self._entries, self._looker, self._refresher = entries, looker, refresher
         self.used = self._refreshed = time.monotonic()
         self.checked = -inf
-        """Every change before this time is in `entry`, or else in its problem."""
+        """Every change that a connected holder had before this time is in `entry`, or else in its
+        problem."""
+        self.all_checked = -inf
+        """The same, of the absent holders too. This is the time that users are told."""
         self.unchecked = ""
         """What keeps `checked` from being later."""
         self._listed: list[str] = []
@@ -279,6 +282,7 @@ class Follower:
         known = {*present, *await self._holders()}
         times = [self._as_of.get(holder, -inf) for holder in present or known]
         self.checked = min([*times, *self._unfinished.values()], default=-inf)
+        self.all_checked = min([self.checked, *(self._as_of.get(each, -inf) for each in known)])
         self._listed = sorted(known - {SHARED})
         self.doubts = {holder: why for holder, why in self.doubts.items() if holder in known}
         if not present:

@@ -96,7 +96,8 @@ class Following:
         if follower.checked < since:
             why = follower.unchecked or "listing them takes too long"
             problem = problem or f"they have not been checked for {FRESH_SECONDS:.0f} s: {why}"
-        checked = time.time() - (now - follower.checked) if follower.checked > -inf else None
+        age = now - follower.all_checked
+        checked = time.time() - age if age < inf else entry.added
         if follower.awaited:
             waiting = f"the table waits for {follower.awaited}, which is still being written"
             entry = replace(entry, warnings=(*entry.warnings, waiting))

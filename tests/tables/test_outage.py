@@ -1,4 +1,4 @@
-"""A table is not called stale for an outage of the workers that has just ended."""
+"""A table is not called stale for an outage that has just ended, or a brief refresh."""
 
 import asyncio
 import time
@@ -10,6 +10,7 @@ from foresum.coordinator.catalog.looking import Looker
 from foresum.coordinator.catalog.upgrading import Upgrades
 from foresum.model.entry import Entry, Places
 from foresum.tables import SHARED
+from foresum.tables.unfinished import CLOSED_SECONDS
 from foresum.tables.watching import Seen
 
 
@@ -35,5 +36,25 @@ async def test_the_first_job_after_an_outage_has_the_files_checked(monkeypatch):
         own._as_of[SHARED] -= 60
         own.stir([SHARED])
         await own.await_round(time.monotonic(), 30)
+    following.stop()
+    await asyncio.sleep(0)
+
+
+async def test_a_job_outwaits_a_deletion_that_lets_a_new_file_lie_still(monkeypatch):
+    async def take_loss(self):
+        self.checked, self.doubts = self.began, {SHARED: "a.csv has gone"}
+        await asyncio.sleep(self.began + CLOSED_SECONDS - time.monotonic())
+        self.doubts = {}
+
+    entry = Entry(name="t", source="/t")
+    monkeypatch.setattr(follower.Follower, "_round", take_loss)
+    monkeypatch.setattr(follower.Follower, "_await_upgrade", AsyncMock())
+    monkeypatch.setattr(Upgrades, "for_job", AsyncMock(return_value=entry))
+    refresher = Mock(correct=AsyncMock(return_value=entry))
+    following = Following(Mock(), Looker(Mock(live={})), refresher, Mock(), (0, 1))
+    following.learn(entry)
+    following._followers[entry.lineage].checked = time.monotonic()
+    following.suspect(entry.lineage)
+    assert (await following.for_job(entry, False)).refresh_problem is None
     following.stop()
     await asyncio.sleep(0)

@@ -29,11 +29,13 @@ from foresum.model.errors import ChunkError, Fenced, TableError, Unavailable
 from foresum.model.table import Chunk
 from foresum.system import Background
 from foresum.tables import ON_WORKERS, SHARED, s3
+from foresum.tables.unfinished import CLOSED_SECONDS
 from foresum.tables.watching import Stirred
 
 FRESH_SECONDS = 30.0
-ROUND_SECONDS, LOSS_SECONDS = 5.0, 1.0
-"""Submits wait for a round that has not run for so long: one that is overdue, or takes a loss."""
+ROUND_SECONDS, LOSS_SECONDS = 5.0, 1.0 + CLOSED_SECONDS
+"""Submits wait for a round that has not run for so long: one that is overdue, or takes a loss.
+The latter first lets new text files lie still."""
 LOOK_SECONDS = 2.0
 MOVE_SECONDS = 60.0
 LOOKUP_TRIES = 3

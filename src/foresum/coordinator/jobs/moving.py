@@ -7,6 +7,7 @@ So is one that waits, if a purge must remove a rollup that it pins.
 
 A job that has published keeps its snapshots, and the versions that they name. It then starts again,
 as its runs may hold chunks that have left the table. So each snapshot is wholly of one version.
+If only the chunks' holders have changed, as after a repair, it goes on from its last snapshot.
 """
 
 import asyncio
@@ -50,8 +51,19 @@ def resumable(job: Job, last: Manifest) -> Manifest:
     """If the job has moved since that snapshot, only its number, cost and readiness still bind."""
     if last.moves == len(job.left):
         return last
+    if last.moves >= len(job.left) - job.rehomed:
+        return _rehomed(job, last)
     counted = dict.fromkeys(("scanned", "sampled", "pruned", "rolled", "laid"), ChunkSet())
     return replace(last, table=job.table, resume=None, basis=b"", stages=[], **counted)
+
+
+def _rehomed(job: Job, last: Manifest) -> Manifest:
+    """The same snapshot, of the versions that now have its chunks."""
+    stages = []
+    for stage in last.stages:
+        version = (job.others.get(stage.table) or job.pins[0]).table
+        stages.append(replace(stage, manifest=replace(stage.manifest, table=version)))
+    return replace(last, table=job.table, stages=stages)
 
 
 class Moves:
@@ -202,16 +214,21 @@ class Moves:
             return False
         if not with_rows and any(each.table == pin.table for each in moved.pins):
             return False
-        await self._commit(moved, [pin.table], epoch, fence)
+        new = moved.pins[job.pins.index(pin)].table
+        is_rehomed = not with_rows and await self._repinning.have_same_rows(pin.table, new)
+        await self._commit(moved, [pin.table], epoch, fence, is_rehomed)
         return True
 
     async def _fence(self) -> int:
         await self._store.mirror.sync()
         return revision_of(self._store.mirror.records, FENCE)
 
-    async def _commit(self, job: Job, left: list[str], epoch: int, fence: int) -> None:
+    async def _commit(
+        self, job: Job, left: list[str], epoch: int, fence: int, is_rehomed: bool = False
+    ) -> None:
         version = self._store.status(job.id).progress.version
         job = replace(job, moves=job.moves + 1, left=(*job.left, *left) if version else ())
+        job = replace(job, rehomed=job.rehomed + 1 if is_rehomed and version else 0)
 
         def rule(view: View) -> Change | None:
             change = rules.move(view, job, epoch, version, fence)

@@ -264,5 +264,6 @@ def test_fetches_grow_far_slower_than_the_square_of_a_table():
     assert large["fetches"] < 1600**2 / 20
 
 
-def test_losing_one_of_forty_workers_every_six_tenths_of_a_second_costs_under_half_more():
+def test_steady_losses_cost_under_half_more_where_no_loss_cuts_a_fetch_short():
+    """This guards the scheduler against stalling. Real workers take longer than the model does."""
     assert modelled(40, 800, 0.6).now < 1.5 * modelled(40, 800).now

@@ -3,6 +3,7 @@
 import os
 import secrets
 import shutil
+import time
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -225,3 +226,31 @@ def test_copies_is_refused_for_shared_storage(pool, tmp_path):
         table.alter(copies=2)
     with pytest.raises(foresum.Error, match="copies"):
         pool.add(copies=0, replace=True)
+
+
+def test_an_absent_workers_disk_is_not_said_to_have_been_checked(pool):
+    pool.put([0, 1], x=[1])
+    table = pool.add()
+    pool.lose(0, with_disk=False)
+    left = time.time()
+    pool.put([1, 2], "b.parquet", x=[2])
+    eventually(lambda: pool.total() == 3)
+    last = pool.db.submit(f"SELECT sum(x) FROM {table.name}", reuse=False).wait_exact(90)
+    assert not last.stale
+    assert last.checked < left
+
+
+def test_a_job_that_moves_to_a_replica_keeps_what_it_has_counted(pool):
+    for number in range(6):
+        pool.put([3], f"{number}.parquet", x=np.arange(1000))
+    pool.put([0], "away.parquet", x=np.arange(1000))
+    pool.add(copies=1)
+    pool.lose(0, with_disk=False)
+    job = pool.db.submit(f"SELECT sum(x) FROM {pool.name} WHERE sin(x) < 2", reuse=False)
+    eventually(lambda: job.refresh().version and len(job.snapshot().chunks.scanned) == 6)
+    pool.lose(3, with_disk=False)  # so that none of those chunks can be counted again
+    pool.path(1).parent.mkdir(parents=True, exist_ok=True)
+    shutil.copy(pool.path(0, "away.parquet"), pool.path(1, ".draft"))
+    pool.path(1, ".draft").rename(pool.path(1, "away.parquet"))
+    last = job.wait_exact(60)
+    assert (last.moves, last.values[0][0].as_py()) == (1, 7 * 499_500)

@@ -2,8 +2,10 @@
 
 from collections import Counter
 from collections.abc import Mapping
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import cast
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -20,9 +22,22 @@ from foresum.planner import Planner
 from foresum.planner.job import AggregateJob
 from foresum.planner.scans import Scans
 from foresum.planner.stage import RunningStage
-from foresum.scheduler import Dispatcher, TaskSet
+from foresum.scheduler import Attempt, Dispatcher, TaskSet
+from simulation.patching import patched
 from simulation.workload import Workload
 from simulation.world import World, require
+
+_attempts = WeakKeyDictionary[Dispatcher, dict[int, dict[int, Attempt]]]()
+"""Those of each task set. A dispatcher itself knows only the sets whose tasks it still awaits."""
+
+
+def noting_attempts() -> AbstractContextManager[None]:
+    def note(tasks: TaskSet, attempt: Attempt) -> None:
+        _attempts.setdefault(tasks.dispatcher, {})[id(tasks.attempts)] = tasks.attempts
+        usual(tasks, attempt)
+
+    usual = TaskSet._open
+    return patched(TaskSet, _open=note)
 
 
 @dataclass
@@ -144,7 +159,10 @@ class Checker:
     def _advance(self, id: str, new: Progress) -> None:
         history, request = self.jobs[id], self.jobs[id].job.request
         old, history.progress = history.progress, new
+        bills = dict(new.bills)
+        require(not bills or new.cost == sum(bills.values()), "{} costs other than its bills", id)
         if old is not None:
+            require(all(bills.get(e, 0) >= cost for e, cost in old.bills), "a bill of {} fell", id)
             require((old.cost or 0) <= (new.cost or 0), "the cost of {} fell", id)
             if old.state != "running" and replace(new, cost=old.cost, bills=old.bills) == old:
                 require(new.bills != old.bills, "{} was rewritten after it ended", id)
@@ -203,6 +221,8 @@ def _inspect_stage(stage: RunningStage, key: str) -> None:
 def _inspect_tasks(dispatcher: Dispatcher, key: str) -> None:
     sets = cast(list[TaskSet], list(dict.fromkeys(dispatcher.owners.values())))
     tasks = sum(len(each.attempts) for each in sets)
+    awaited = sum(map(len, _attempts.get(dispatcher, {}).values()))
+    require(awaited == tasks, "{} awaits a closed task", key)
     require(tasks == len(dispatcher.open), "{} has lost track of a task", key)
     for each in sets:
         if not isinstance(each, Scans):  # whose chunks may also be coming from rollups

@@ -18,7 +18,7 @@ from foresum.coordinator.planners import process, supervisor
 from foresum.pieces import retrying
 from foresum.wire import link
 from foresum.worker import node, pieces
-from simulation import network, planners, workers
+from simulation import checker, network, planners, workers
 from simulation.patching import patched
 from simulation.world import Node, Violation, this_node
 
@@ -66,6 +66,7 @@ def installed() -> Iterator[None]:
         patched(node, files=no_calls, building=no_calls, PackStore=_nothing),
         patched(node, Memory=lambda *_: SimpleNamespace(run=asyncio.Event().wait)),
         patched(node, Runner=workers.Runner),
+        checker.noting_attempts(),
         patched(pieces, PieceServer=workers.PieceServer),
         patched(node, Transfers=workers.Transfers, Custody=workers.Custody),
     ):

@@ -13,3 +13,7 @@ now goes on from its last snapshot. It still starts again if the table has also 
 
 **Tests.** `test_an_absent_workers_disk_is_not_said_to_have_been_checked` and `test_a_job_that_moves_to_a_replica_keeps_what_it_has_counted`,
 in `tests/repair/test_files.py`.
+Both fail without their fixes. The first passed without it as first written, since
+a connected worker that had not been looked at again held the time back too.
+
+**Afterwards.** The same command and seed gave 40 faults over 580 jobs, and no promise broke.

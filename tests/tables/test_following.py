@@ -196,9 +196,11 @@ def test_a_vanished_disk_or_worker_is_no_deletion(cluster, db, name):
     eventually(lambda: answer(db, sql) == (1, ""))
     cluster.nodes[2].kill()
     killed = time.time()
-    eventually(lambda: db.table(name).info.checked > killed)
+    put(first, 2), put(first, 3)  # so that a later refresh is seen to have ended
+    eventually(lambda: answer(db, sql.replace("day = 0", "day > 1")) == (2, ""))
     info = db.table(name).info
-    assert (info.chunks, info.stale, info.absent) == (2, "", (cluster.nodes[2].name,))
+    assert (info.chunks, info.stale, info.absent) == (4, "", (cluster.nodes[2].name,))
+    assert info.checked < killed
     cluster.nodes[2].start()
     eventually(lambda: answer(db, sql) == (1, ""))
 

@@ -65,8 +65,8 @@ class Follower:
         self.checked = -inf
         """Every change that a connected holder had before this time is in `entry`, or else in its
         problem."""
-        self.all_checked = -inf
-        """The same, of the absent holders too. This is the time that users are told."""
+        self.absent_checked = inf
+        """The same, of the absent holders. Users are told the earlier of the two."""
         self.unchecked = ""
         """What keeps `checked` from being later."""
         self._listed: list[str] = []
@@ -282,7 +282,8 @@ class Follower:
         known = {*present, *await self._holders()}
         times = [self._as_of.get(holder, -inf) for holder in present or known]
         self.checked = min([*times, *self._unfinished.values()], default=-inf)
-        self.all_checked = min([self.checked, *(self._as_of.get(each, -inf) for each in known)])
+        away = (self._as_of.get(holder, -inf) for holder in known.difference(present))
+        self.absent_checked = min(away, default=inf)
         self._listed = sorted(known - {SHARED})
         self.doubts = {holder: why for holder, why in self.doubts.items() if holder in known}
         if not present:

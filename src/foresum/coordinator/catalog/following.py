@@ -98,7 +98,7 @@ class Following:
         if follower.checked < since:
             why = follower.unchecked or "listing them takes too long"
             problem = problem or f"they have not been checked for {FRESH_SECONDS:.0f} s: {why}"
-        age = now - follower.all_checked
+        age = now - min(follower.checked, follower.absent_checked)
         checked = time.time() - age if age < inf else entry.added
         if follower.awaited:
             waiting = f"the table waits for {follower.awaited}, which is still being written"

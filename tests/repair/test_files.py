@@ -233,8 +233,9 @@ def test_an_absent_workers_disk_is_not_said_to_have_been_checked(pool):
     table = pool.add()
     pool.lose(0, with_disk=False)
     left = time.time()
-    pool.put([1, 2], "b.parquet", x=[2])
-    eventually(lambda: pool.total() == 3)
+    for worker in 1, 2, 3:  # so that each of the others is seen to have been checked since
+        pool.put([worker], f"{worker}.parquet", x=[2])
+    eventually(lambda: pool.total() == 7)
     last = pool.db.submit(f"SELECT sum(x) FROM {table.name}", reuse=False).wait_exact(90)
     assert not last.stale
     assert last.checked < left

@@ -3,7 +3,7 @@
 import asyncio
 import os
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -20,7 +20,7 @@ def follower():
         pass
 
     refresher = AsyncMock(**{"table.return_value": NO_TABLE})
-    follower = Follower(Entry(name="t", source="/logs"), True, None, None, refresher)
+    follower = Follower(Entry(name="t", source="/logs"), True, None, Mock(), refresher)
     follower._round = look
     return follower.run(), lambda: follower.stir(())
 

@@ -99,7 +99,9 @@ class Following:
             why = follower.unchecked or "listing them takes too long"
             problem = problem or f"they have not been checked for {FRESH_SECONDS:.0f} s: {why}"
         age = now - min(follower.checked, follower.absent_checked)
-        checked = time.time() - age if age < inf else entry.added
+        checked = time.time() - age if age < inf else None
+        if checked is None and follower.checked > -inf:  # an absent holder was never seen here
+            checked = entry.added
         if follower.awaited:
             waiting = f"the table waits for {follower.awaited}, which is still being written"
             entry = replace(entry, warnings=(*entry.warnings, waiting))

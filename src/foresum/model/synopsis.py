@@ -16,6 +16,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import Extremes, KeySample, Use
 from foresum.model.layout import PREFIX, Footprint, TreeLayout
 from foresum.model.rollup import Demand, Rollup
+from foresum.model.shards import Shards
 from foresum.model.table import Chunk, Layout
 from foresum.model.tuning import RollupTuning
 
@@ -105,6 +106,10 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
     """The newest first. There are others only while it replaces them. A chunk has one block."""
     forebears: tuple[str, ...] = ()
     """The `Demand.table` of earlier versions, which had fewer or narrower columns."""
+    shards: Shards | None = None
+    """The generation that jobs read. It has at least one span."""
+    next_shards: Shards | None = None
+    """A generation that is being built. It replaces the other once it has as many chunks."""
 
     def packs_of(self, part: str) -> list[Pack]:
         """All jobs share the list: never change it."""

@@ -1,0 +1,165 @@
+"""Shards: a copy of the columns that jobs use, dealt to workers by the hash of an id.
+
+A *span* is a set of chunks that were dealt together, and a *segment* is one shard of one span. The
+catalog lists shards and spans, never segments: their ids follow from the two.
+"""
+
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from math import inf
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+from msgspec import Struct
+
+from foresum.model.codec import ChunkSet
+from foresum.model.table import Column
+
+PREFIX = "shard"
+"""Every segment's id begins with this."""
+SPREAD = "_spread"
+"""Dealt rows have this boolean column, and `_chunk`, beside the table's own."""
+
+
+class Sharding(Struct, frozen=True):
+    """One generation of the rule that gives each row its shard. See `synopses.shards.dealing`."""
+
+    name: str
+    """The name is letters and digits, and is never used again for this table or another."""
+    key: Column | None
+    """A table with no key has only spread rows."""
+    bits: int
+    """There are `2**bits` shards."""
+    heavy: bytes = b""
+    """The top 32 bits of each heavy key's hash, as rising uint32. The catalog so holds no id."""
+
+    @property
+    def count(self) -> int:
+        return 1 << self.bits
+
+    def segment_id(self, span: str, shard: int) -> str:
+        return segment_id(self.name, span, shard)
+
+
+def segment_id(generation: str, span: str, shard: int) -> str:
+    """A holder keeps the segment under this id in its store of packs."""
+    return f"{PREFIX}{generation}x{span}x{shard}"
+
+
+class Span(Struct, frozen=True):
+    """A span has one segment in every shard, even if that has no rows."""
+
+    name: str
+    """The name is letters and digits, and is never used again."""
+    chunks: ChunkSet
+    """The set may name chunks that have since left the table. Readers must mask those."""
+    columns: tuple[Column, ...]
+    coarse: tuple[str, ...] = ()
+    """These times are kept only to the minute, and these floats only well enough to be compared
+    with round numbers."""
+    order: tuple[str, ...] = ()
+    """Its segments are sorted by a k-d tree over these columns, the most useful first."""
+    rows: int = 0
+    size: int = 0
+    """The bytes of one copy of all its segments."""
+
+
+class Extent(Struct, frozen=True, array_like=True):
+    """Bounds on a numeric or boolean column, as doubles. A NaN counts as infinity."""
+
+    low: float = inf
+    high: float = -inf
+    peak: float = 0.0
+    """The most that the magnitudes of one light key's values add up to, or of one spread row's."""
+
+
+class Facts(Struct, frozen=True, array_like=True):
+    """Upper bounds on what a segment or a shard holds. Masking chunks keeps them true."""
+
+    rows: int = 0
+    key_rows: int = 0
+    """The most rows that one light key has. A spread row counts as a key of its own."""
+    columns: dict[str, Extent] = {}
+    size: int = 0
+    """The bytes of one copy."""
+
+    def __add__(self, other: "Facts") -> "Facts":
+        """Gives the facts of two segments of one shard together."""
+        columns = dict(self.columns)
+        for name, new in other.columns.items():
+            old = columns.get(name, Extent())
+            low, high = min(old.low, new.low), max(old.high, new.high)
+            columns[name] = Extent(low, high, old.peak + new.peak)
+        rows, key_rows = self.rows + other.rows, self.key_rows + other.key_rows
+        return Facts(rows, key_rows, columns, self.size + other.size)
+
+
+_TOTALS = "rows", "key_rows", "size"
+
+
+def tabulate(facts: Sequence[Facts]) -> pa.Table:
+    """Gives `Shards.facts` from the facts of each shard."""
+    arrays = {name: pa.array([getattr(f, name) for f in facts], pa.int64()) for name in _TOTALS}
+    for column in sorted({name for each in facts for name in each.columns}):
+        extents = [each.columns.get(column, Extent()) for each in facts]
+        for end in Extent.__struct_fields__:
+            arrays[f"{end} {column}"] = pa.array([getattr(e, end) for e in extents], pa.float64())
+    return pa.table(arrays)
+
+
+class Shards(Struct, frozen=True, dict=True):
+    """What the catalog keeps of one generation of a table's shards."""
+
+    sharding: Sharding
+    spans: tuple[Span, ...]
+    """No chunk is in two spans. A chunk that is in none is read from its file."""
+    holders: tuple[tuple[str, ...], ...]
+    """By shard, the workers that were given all its segments. The first leans to be a fast one.
+    A holder may since have died or lost its disk."""
+    facts: pa.Table
+    """The table has a row for each shard, over all spans. Read it by `fact` or `by_shard`."""
+
+    @cached_property
+    def chunks(self) -> ChunkSet:
+        return ChunkSet().union(ChunkSet(), *(span.chunks for span in self.spans))
+
+    def serving(self, columns: Iterable[str], precise: Iterable[str] = ()) -> list[Span]:
+        """Gives the spans that store all these columns, and have none of `precise` coarse."""
+        needed, exact = set(columns), set(precise)
+        return [
+            span
+            for span in self.spans
+            if needed <= {column.name for column in span.columns} and exact.isdisjoint(span.coarse)
+        ]
+
+    def segment_ids(self, shard: int) -> list[str]:
+        return [self.sharding.segment_id(span.name, shard) for span in self.spans]
+
+    def fact(self, name: str, column: str | None = None) -> npt.NDArray[np.float64] | None:
+        """Gives a field of `Facts`, or of a column's `Extent`, by shard. None means not known."""
+        label = name if column is None else f"{name} {column}"
+        if label not in self.facts.column_names:
+            return None
+        return np.asarray(self.facts[label].to_numpy(), np.float64)
+
+    def by_shard(self) -> list[Facts]:
+        names = [n.removeprefix("low ") for n in self.facts.column_names if n.startswith("low ")]
+        return [
+            Facts(
+                row["rows"],
+                row["key_rows"],
+                {n: Extent(row[f"low {n}"], row[f"high {n}"], row[f"peak {n}"]) for n in names},
+                row["size"],
+            )
+            for row in self.facts.to_pylist()
+        ]
+
+    @cached_property
+    def held(self) -> dict[str, list[int]]:
+        """By worker, its shards. All jobs share the lists, so never change them."""
+        held: dict[str, list[int]] = {}
+        for shard, names in enumerate(self.holders):
+            for name in names:
+                held.setdefault(name, []).append(shard)
+        return held

@@ -79,6 +79,18 @@ class ChunkStates(NamedTuple):
         return {state: [paths[chunk] for chunk in ids] for state, ids in sets.items()}
 
 
+class ShardList(Struct, frozen=True):
+    """The shards behind a snapshot. Each was counted whole and once, over the same chunks."""
+
+    generation: str
+    total: int
+    """How many shards the generation has."""
+    chunks: ChunkSet
+    """They are `sampled` until every shard is counted, and `scanned` from then on."""
+    counted: ChunkSet
+    """The numbers of the shards."""
+
+
 class StageSnapshot(Struct, frozen=True):
     """Where one aggregation of a job stood, when the job's snapshot was made from it."""
 
@@ -136,6 +148,8 @@ class Manifest(Struct, frozen=True):
     """How many versions the job had `left`. It rises where the count of chunks starts again."""
     fragments: int = 0
     """How many it was run as, if it joins or numbers rows. Its `stages` are then its scans."""
+    shards: ShardList | None = None
+    """Set if the answer rests on any shard."""
 
     @property
     def chunks(self) -> ChunkStates:

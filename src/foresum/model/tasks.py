@@ -178,6 +178,28 @@ class RollupRead(Struct, frozen=True, tag=True):
     """By pack, those of the chunks that any worker can check to be unchanged, with a `stat`."""
 
 
+class ShardRead(Struct, frozen=True, tag=True):
+    """Count the rows of `chunks` that lie in these shards. Runs are labelled as in `units`."""
+
+    generation: str
+    spans: tuple[str, ...]
+    """Together they have all of `chunks`. Their other chunks must be masked."""
+    chunks: ChunkSet
+    shards: list[int] = []
+    sole_key: str = ""
+    """The sharding's key, if the job counts nothing but these spans. A light key's rows are then
+    all in one unit, so a distinct count need not list it."""
+    is_apart: bool = False
+    """Whether each shard is to be a run of its own. Otherwise there is one run."""
+    inline_rows: int = 0
+    """A run with more rows than this is held on the worker, under the brief's lineage."""
+    files: list[Chunk] = []
+    """The worker must check that these are unchanged, with a `stat`."""
+    size: int = 0
+    rows: int = 0
+    """These two are about how much it will read, for the worker's queue."""
+
+
 class Held(Struct, frozen=True, array_like=True):
     """A run that stays on a worker, cut into the job's key partitions; or a read's table."""
 
@@ -250,7 +272,7 @@ class Merge(Gather, frozen=True, kw_only=True):
 
 Repeatable = Scan | Measure
 """What a snapshot is verified with."""
-Task = Repeatable | RollupRead | Merge | Gather | Reduce | FragmentTask
+Task = Repeatable | RollupRead | ShardRead | Merge | Gather | Reduce | FragmentTask
 
 
 class Assign(Struct, frozen=True, tag=True):
@@ -367,6 +389,13 @@ class RolledUp(Outcome, frozen=True):
     items: list[str | int] | None = None
 
 
+class ShardsCounted(Outcome, frozen=True):
+    """The runs that a `ShardRead` made. A shard is in none if a segment is missing or damaged."""
+
+    runs: list[Run] = []
+    held: list[Held] = []
+
+
 class Gathered(Outcome, frozen=True):
     """What a `Gather` made: a run, a held run, or sketches by section."""
 
@@ -425,6 +454,7 @@ class Report(Struct, frozen=True):
         | Released
         | Measured
         | RolledUp
+        | ShardsCounted
         | Merged
         | Gathered
         | Reduced

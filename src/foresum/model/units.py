@@ -1,0 +1,27 @@
+"""The units of work that a run is labelled with.
+
+A unit is a chunk, or one shard of some chunks. Shards are numbered above every chunk's id, so that
+one `ChunkSet` can hold both, and runs are kept disjoint, held and merged in one way. Which chunks a
+shard's unit covers is fixed for a stage, and is part of its lineage.
+"""
+
+from collections.abc import Iterable
+
+from pyroaring import AbstractBitMap
+
+from foresum.model.codec import ChunkSet
+
+FIRST_SHARD = (1 << 32) - (1 << 16)
+
+
+def units_of(shards: Iterable[int]) -> ChunkSet:
+    return ChunkSet([FIRST_SHARD + shard for shard in shards])
+
+
+def shards_in(units: AbstractBitMap) -> ChunkSet:
+    """Gives the numbers of the shards, and leaves any chunks out."""
+    return ChunkSet(units.shift(-FIRST_SHARD))
+
+
+def has_shards(units: AbstractBitMap) -> bool:
+    return bool(units) and units.max() >= FIRST_SHARD

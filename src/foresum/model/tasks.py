@@ -191,6 +191,8 @@ class ShardRead(Struct, frozen=True, tag=True):
     all in one unit, so a distinct count need not list it."""
     is_apart: bool = False
     """Whether each shard is to be a run of its own. Otherwise there is one run."""
+    digest: bool = False
+    """Whether the outcome is to have `digests`."""
     inline_rows: int = 0
     """A run with more rows than this is held on the worker, under the brief's lineage."""
     files: list[Chunk] = []
@@ -394,6 +396,8 @@ class ShardsCounted(Outcome, frozen=True):
 
     runs: list[Run] = []
     held: list[Held] = []
+    digests: list[Run] = []
+    """What an estimate needs of those runs, in tables of a bounded size."""
 
 
 class Gathered(Outcome, frozen=True):

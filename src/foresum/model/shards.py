@@ -55,14 +55,13 @@ class Span(Struct, frozen=True):
     chunks: ChunkSet
     """The set may name chunks that have since left the table. Readers must mask those."""
     columns: tuple[Column, ...]
-    coarse: tuple[str, ...] = ()
-    """These times are kept only to the minute, and these floats only well enough to be compared
-    with round numbers."""
-    order: tuple[str, ...] = ()
-    """Its segments are sorted by a k-d tree over these columns, the most useful first."""
+    order: dict[str, float] = {}
+    """Its segments are sorted by a k-d tree over these columns, by weights that add up to 1."""
     rows: int = 0
     size: int = 0
     """The bytes of one copy of all its segments."""
+    peaks: pa.Table | None = None
+    """Finer bounds on what one key adds, as `synopses.shards.peaks` makes and reads them."""
 
 
 class Extent(Struct, frozen=True, array_like=True):
@@ -124,14 +123,10 @@ class Shards(Struct, frozen=True, dict=True):
     def chunks(self) -> ChunkSet:
         return ChunkSet().union(ChunkSet(), *(span.chunks for span in self.spans))
 
-    def serving(self, columns: Iterable[str], precise: Iterable[str] = ()) -> list[Span]:
-        """Gives the spans that store all these columns, and have none of `precise` coarse."""
-        needed, exact = set(columns), set(precise)
-        return [
-            span
-            for span in self.spans
-            if needed <= {column.name for column in span.columns} and exact.isdisjoint(span.coarse)
-        ]
+    def serving(self, columns: Iterable[str]) -> list[Span]:
+        """Gives the spans that store all these columns."""
+        needed = set(columns)
+        return [span for span in self.spans if needed <= {column.name for column in span.columns}]
 
     def segment_ids(self, shard: int) -> list[str]:
         return [self.sharding.segment_id(span.name, shard) for span in self.spans]

@@ -15,6 +15,7 @@ from time import monotonic
 from weakref import WeakValueDictionary
 
 from foresum.engine import Engine
+from foresum.model import shards
 from foresum.model.errors import Error, NotFound, Unavailable
 from foresum.model.layout import PREFIX
 from foresum.model.pieces import SYNOPSES, FetchBackground, FetchShared, Piece, Replicate
@@ -97,7 +98,7 @@ async def _download(host: WorkerHost, call: Replicate) -> bytes:
 
 async def _download_to(draft: Path, host: WorkerHost, call: Replicate) -> None:
     """A block may be too large for memory. Its pages are checked whenever they are read."""
-    if call.id.startswith(PREFIX):
+    if call.id.startswith((PREFIX, shards.PREFIX)):
         caller, file = Caller(call.holders, FetchBackground), File(draft)
         await host.pieces.fetch_whole(caller, call, file.take, partial(asyncio.sleep, 0))
     else:

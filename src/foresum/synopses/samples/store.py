@@ -16,6 +16,7 @@ from typing import Any
 
 from foresum.engine import Engine
 from foresum.executors import Shared
+from foresum.model import shards
 from foresum.model.errors import DiskFull, NotFound
 from foresum.model.layout import PREFIX
 from foresum.model.pieces import Piece, PiecesMissing
@@ -115,7 +116,7 @@ class PackStore:
 
         def read(start: int, end: int) -> memoryview:
             try:
-                if not (start or pack_id.startswith(PREFIX)):
+                if not (start or pack_id.startswith((PREFIX, shards.PREFIX))):
                     self.fetch_bytes(pack_id)
             except NotFound as error:
                 raise PiecesMissing(str(error), [pack_id]) from error

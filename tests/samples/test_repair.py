@@ -12,13 +12,13 @@ from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog import upkeep
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.repair import packs as repairing
-from foresum.coordinator.repair.placement import Site
 from foresum.coordinator.repair.rehoming import LEAST_SHARE, Pool, moves_for
 from foresum.ledger import MemoryLedger
 from foresum.model.codec import ChunkSet
 from foresum.model.entry import Entry
 from foresum.model.errors import DiskFull, NotFound
 from foresum.model.pieces import FetchBackground, FetchShared
+from foresum.model.placement import Site
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.pieces import sinks
 from foresum.synopses.samples import calls

@@ -25,7 +25,7 @@ from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.losses import joined
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.repair import strays
-from foresum.coordinator.repair.placement import Copy, Need, Site, host_of, plan, staying
+from foresum.coordinator.repair.placement import Copy, Need, plan, staying
 from foresum.coordinator.repair.reckoning import Pool, Reckoning, reckon
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.workers import Worker, Workers
@@ -33,6 +33,7 @@ from foresum.ledger import Mirror
 from foresum.model.access import Caller
 from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Error, NotFound, Unavailable
+from foresum.model.placement import Site, host_of
 from foresum.model.table import Chunk
 from foresum.system import Background, wait_for
 from foresum.tables import ON_WORKERS

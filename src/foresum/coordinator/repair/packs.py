@@ -29,7 +29,6 @@ from foresum.coordinator.catalog.holding import (
     stocks_for,
     unstored,
 )
-from foresum.coordinator.repair.placement import Site, host_of
 from foresum.coordinator.repair.rehoming import LEAST_SHARE, Move, Pool, moves_for
 from foresum.coordinator.restoring import CLOSED
 from foresum.coordinator.workers import Workers
@@ -37,6 +36,7 @@ from foresum.ledger import Mirror
 from foresum.model.codec import decode
 from foresum.model.entry import TABLES, Entry
 from foresum.model.errors import DiskFull, Error, NotFound, Unavailable
+from foresum.model.placement import Site, host_of
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.synopses.samples import calls, holders

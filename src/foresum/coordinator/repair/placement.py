@@ -11,15 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-
-class Site(NamedTuple):
-    """A connected worker."""
-
-    host: str
-    is_leaving: bool = False
-    """If so, its copies can be read, but do not count, and it is given none."""
-    weight: float = 1.0
-    """At 0 it is given none either, as when its disk is full."""
+from foresum.model.placement import Site
 
 
 class Need(NamedTuple):
@@ -37,10 +29,6 @@ class Copy(NamedTuple):
     target: str
     sources: tuple[str, ...]
     size: int
-
-
-def host_of(address: str) -> str:
-    return address.rpartition(":")[0]
 
 
 def staying(holders: Iterable[str], pool: Mapping[str, Site]) -> list[str]:

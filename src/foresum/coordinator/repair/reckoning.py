@@ -11,8 +11,9 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from foresum.coordinator.repair.placement import Need, Site, staying
+from foresum.coordinator.repair.placement import Need, staying
 from foresum.model.entry import Entry, Places
+from foresum.model.placement import Site
 from foresum.model.table import Chunk, Table
 from foresum.tables.replicas import family_of, piece_of, wanted, with_holders, with_piece
 

@@ -1,0 +1,148 @@
+"""Chooses the workers that hold a table's shards. It does no input or output.
+
+Each worker has a quota of copies that follows its speed. Copies stay where they are while their
+workers are within their quotas, and the others are dealt to the workers that have room.
+"""
+
+import math
+import random
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+COPIES = 2
+TRIES = 32
+"""So many workers in line are tried for a copy that must lie apart from another."""
+
+
+class Site(NamedTuple):
+    """A connected worker."""
+
+    host: str
+    is_leaving: bool = False
+    """If so, its copies can be read, but do not count, and it is given none."""
+    weight: float = 1.0
+    """Its speed. At 0 it is given no more copies, as when its disk is full."""
+
+
+def host_of(address: str) -> str:
+    return address.rpartition(":")[0]
+
+
+def place_shards(
+    count: int, pool: Mapping[str, Site], seed: int, before: Sequence[Sequence[str]] = ()
+) -> list[tuple[str, ...]]:
+    """The holders of each of `count` shards, the faster first.
+
+    A shard has two holders, on different hosts if the pool has two hosts. It has fewer only if
+    fewer workers can take copies. A fast holder is paired with a slow one where there is a choice.
+    `before` gives each shard's holders until now. They are kept as far as the quotas allow, so a
+    result that is passed back with the same pool does not change.
+    """
+    draw = random.Random(seed)
+    takers = sorted(name for name, site in pool.items() if site.weight and not site.is_leaving)
+    draw.shuffle(takers)
+    has_hosts = len({pool[name].host for name in takers}) > 1
+    domains = {n: site.host if has_hosts else n for n, site in pool.items() if not site.is_leaving}
+    shards = [
+        list({domains[name]: name for name in held if name in domains}.values())[:COPIES]
+        for held in before or [()] * count
+    ]
+    deal = _Deal(draw.sample(shards, count), pool, domains, _quotas(count, takers, pool, domains))
+    deal.fill(draw)
+    while deal.level():
+        pass
+    return [tuple(sorted(held, key=lambda name: -pool[name].weight)) for held in shards]
+
+
+def _quotas(
+    count: int, takers: list[str], pool: Mapping[str, Site], domains: Mapping[str, str]
+) -> dict[str, float]:
+    """A domain holds at most one copy of a shard, so it weighs no more than the others together."""
+    weights = defaultdict[str, float](float)
+    for name in takers:
+        weights[domains[name]] += pool[name].weight
+    total = math.fsum(weights.values())
+    capped = {domain: min(own, total - own) or own for domain, own in weights.items()}
+    each = min(COPIES, len(weights)) * count / (math.fsum(capped.values()) or 1)
+    scale = {domain: each * capped[domain] / own for domain, own in weights.items()}
+    return {name: round(pool[name].weight * scale[domains[name]], 6) for name in takers}
+
+
+class _Deal:
+    """Changes the lists of holders in place. No two holders of a shard share a failure domain."""
+
+    def __init__(
+        self,
+        shards: list[list[str]],
+        pool: Mapping[str, Site],
+        domains: Mapping[str, str],
+        quotas: dict[str, float],
+    ) -> None:
+        self._shards, self._pool, self._domains, self._quotas = shards, pool, domains, quotas
+        self._load = Counter(name for held in shards for name in held)
+
+    def fill(self, draw: random.Random) -> None:
+        """Give each shard its missing copies. The slowest holders get the fastest partners."""
+        seats = self._turns(-1)[: sum(COPIES - len(held) for held in self._shards)]
+        draw.shuffle(seats)
+        seats.sort(key=lambda name: self._pool[name].weight)
+        for copies in range(COPIES):
+            short = [held for held in self._shards if len(held) == copies]
+            for held in sorted(short, key=lambda held: [self._pool[n].weight for n in held]):
+                if name := self._take_seat(seats, held):
+                    held.append(name)
+                    self._load[name] += 1
+
+    def _take_seat(self, seats: list[str], held: list[str]) -> str | None:
+        for place in range(len(seats))[:-TRIES:-1]:
+            if self._is_apart(seats[place], held):
+                return seats.pop(place)
+        able = (name for name in self._quotas if self._is_apart(name, held))
+        return min(able, key=self._excess, default=None)
+
+    def level(self) -> bool:
+        """Pass copies from the fullest workers to the emptiest, and say whether any moved.
+
+        A copy moves only if one of the two is a whole copy from its quota.
+        """
+        holdings = defaultdict[str, list[list[str]]](list)
+        for held in self._shards:
+            for name in held:
+                holdings[name].append(held)
+        givers, takers = self._turns(1), self._turns(-1)[::-1]
+        has_moved = False
+        for giver in givers:
+            for place in range(len(takers))[:-TRIES:-1]:
+                if self._pass(holdings[giver], giver, takers[place]):
+                    del takers[place]
+                    has_moved = True
+                    break
+        return has_moved
+
+    def _turns(self, sign: int) -> list[str]:
+        """The workers above their quotas, or below, once for each copy, the furthest first."""
+        turns = [
+            (copies - sign * self._excess(name), name)
+            for name in self._quotas
+            for copies in range(math.ceil(sign * self._excess(name)))
+        ]
+        return [name for _, name in sorted(turns, key=lambda turn: turn[0])]
+
+    def _pass(self, holding: list[list[str]], giver: str, taker: str) -> bool:
+        if self._excess(giver) < 1 and self._excess(taker) > -1:
+            return False
+        for place in reversed(range(len(holding))):
+            if self._is_apart(taker, [name for name in holding[place] if name != giver]):
+                held = holding.pop(place)
+                held[held.index(giver)] = taker
+                self._load[giver] -= 1
+                self._load[taker] += 1
+                return True
+        return False
+
+    def _excess(self, name: str) -> float:
+        return self._load[name] - self._quotas[name]
+
+    def _is_apart(self, name: str, held: list[str]) -> bool:
+        return all(self._domains[name] != self._domains[other] for other in held)

@@ -59,7 +59,7 @@ def play(monkeypatch):
                 assert 1 <= refusal.retry_after <= 8 * INTERVAL
                 waits.append(None)
                 continue
-            tenures[id] = SimpleNamespace(user=user(number))
+            tenures[id] = SimpleNamespace(user=user(number), table="t", whole=None)
             for version in range(1 + has_estimate):
                 commit(id, version=version)
             if is_stuck(number) and stuck_says:
@@ -112,7 +112,7 @@ def test_so_is_one_of_jobs_that_have_estimates_at_once_but_are_slow_to_be_ready(
 
 def test_a_flood_is_known_as_one_though_two_thirds_of_it_come_through_others(monkeypatch):
     def commit(id, **progress):
-        job = SimpleNamespace(user=id)
+        job = SimpleNamespace(user=id, table="t", whole=None)
         store.jobs[id] = store.running[id] = Status(job, Progress("", **progress))
         store.listeners[0](id)
 

@@ -17,7 +17,7 @@ def test_it_is_refused(monkeypatch, cost):
     door = admission.Admission(Config(()), store, store.running)
 
     def commit(id, user, **progress):
-        status = Status(SimpleNamespace(user=user), Progress("", **progress))
+        status = Status(SimpleNamespace(user=user, table="t", whole=None), Progress("", **progress))
         store.jobs[id] = store.running[id] = status
         store.listeners[0](id)
 

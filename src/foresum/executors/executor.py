@@ -43,6 +43,8 @@ class Reply(NamedTuple):
     """Whether the process must not be given another call."""
     readable: tuple[str, ...] = ()
     private_mb: int = 0
+    clock: float = 0.0
+    """The seconds of CPU that the executor has had in all."""
 
 
 def serve(end: socket.socket, engine: Engine, scratch: Path, memory_mb: int) -> NoReturn:
@@ -84,7 +86,8 @@ def _reply(
     is_spent = is_unexpected or isinstance(error, OutOfMemory)
     is_spent |= str(error).startswith((DISK_FAULT, LOST_STATE))
     is_spent |= isinstance(cause, OutOfMemory)  # DuckDB measures the disk only once
-    return Reply(value, error, time.process_time() - began, is_spent, engine.readable, private_mb)
+    clock = time.process_time()
+    return Reply(value, error, clock - began, is_spent, engine.readable, private_mb, clock)
 
 
 def _anonymous_mb() -> int:

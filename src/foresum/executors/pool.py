@@ -22,7 +22,7 @@ from foresum.executors.executor import Reply
 from foresum.executors.fork_server import ForkServer, Settings
 from foresum.executors.known import Known
 from foresum.executors.messages import Received, channel
-from foresum.executors.sizes import anonymous_bytes
+from foresum.executors.sizes import anonymous_bytes, cpu_seconds
 from foresum.model.errors import Crashed, Error, OutOfMemory, Unavailable
 from foresum.system import files_under
 
@@ -58,6 +58,12 @@ class Call(Generic[T]):
         self.cpu = 0.0
         """The seconds of CPU that it took, once it has a result."""
         self.result.add_done_callback(self._let_go)
+
+    def cpu_so_far(self) -> float:
+        """Unlike `cpu`, this grows while the call runs."""
+        if (executor := self.executor) and executor.call is self and executor.pid:
+            return max(0.0, cpu_seconds(executor.pid) - executor.clock)
+        return self.cpu
 
     def pause(self) -> None:
         if self.executor:
@@ -261,7 +267,9 @@ class _Executor:
         self._on_killed, self._loop = on_killed, asyncio.get_running_loop()
         self.call: Call[Any] | None = None
         self.size = self.pid = 0
-        """The pid, once it is known, serves only to read the size."""
+        """The pid, once it is known, serves only to read what the process uses."""
+        self.clock = 0.0
+        """The seconds of CPU that it had had at its last reply."""
         self.is_paused = self.is_last_call = self._is_ended = False
         self._sending: asyncio.Future[None] | None = None
         self._known = Known()
@@ -329,7 +337,7 @@ class _Executor:
             return
         call, error = self.call, reply.error
         self.set_paused(call, False)  # the order may have crossed the reply
-        self.call = None
+        self.call, self.clock = None, reply.clock
         if error is not None and (isinstance(error, Crashed) or not isinstance(error, Error)):
             log.warning("a call failed in its executor", exc_info=error)
         if isinstance(error, Crashed) and KILLED in str(error):

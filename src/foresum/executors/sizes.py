@@ -1,4 +1,4 @@
-"""How much memory a process has that the kernel cannot take back."""
+"""How much CPU a process has had, and how much memory that the kernel cannot take back."""
 
 from functools import lru_cache
 
@@ -12,6 +12,14 @@ def anonymous_bytes(pid: int) -> int:
     except psutil.Error:
         return 0
     return int(memory.rss - getattr(memory, "shared", 0))
+
+
+def cpu_seconds(pid: int) -> float:
+    """Gives 0 if the process has ended."""
+    try:
+        return sum(_process(pid).cpu_times()[:2])
+    except psutil.Error:
+        return 0.0
 
 
 _process = lru_cache(maxsize=32)(psutil.Process)

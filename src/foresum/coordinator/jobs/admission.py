@@ -264,7 +264,8 @@ class Admission:
         if id in self._store.jobs:
             (job, progress), now = self._store.jobs[id], time.monotonic()
             if progress.version:
-                if progress.cost == 0 and id in self._unanswered.waiting:
+                is_local = progress.cost == 0 or job.whole or not job.table
+                if is_local and id in self._unanswered.waiting:
                     self._free.append(now)
                 self._unanswered.leave(id, now)
             if progress.first_ready:

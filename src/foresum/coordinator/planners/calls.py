@@ -32,6 +32,8 @@ and the workers wait for the first, and the second is the last thing that a job 
 UNUSUAL, RECENT = 8, 15
 STALLED = 5
 """A call that lasts so many times its limit of CPU, without reaching it, is started again."""
+Meter = Callable[[float], None]
+"""It is told a call's further seconds of CPU as the call runs, even in a try that is lost."""
 
 
 @dataclass(eq=False)
@@ -41,6 +43,9 @@ class Ticket:
     """Of CPU, that it may use. So neither a pause nor a busy machine fails a query."""
     result: "asyncio.Future[Any]"
     queued: float
+    meter: Meter | None = None
+    metered: float = 0.0
+    """What the meter has been told of the present try."""
     began: float = inf
     ends: float = inf
     tries: int = 0
@@ -65,9 +70,11 @@ class CallQueue:
         """The seconds that the latest took."""
         self._timer: asyncio.TimerHandle | None = None
 
-    def submit(self, computation: Computation, seconds: float) -> "asyncio.Future[Any]":
+    def submit(
+        self, computation: Computation, seconds: float, meter: Meter | None = None
+    ) -> "asyncio.Future[Any]":
         """Cancel the result to withdraw the call."""
-        ticket = Ticket(computation, seconds, self._loop.create_future(), self._loop.time())
+        ticket = Ticket(computation, seconds, self._loop.create_future(), self._loop.time(), meter)
         ticket.result.add_done_callback(lambda _: self._abandon(ticket))
         self._waiting.append(ticket)
         self._dispatch()
@@ -97,6 +104,8 @@ class CallQueue:
 
     def _tick(self) -> None:
         self._timer = None
+        for ticket, call in self._running.items():
+            _read_meter(ticket, call)
         self._dispatch()
 
     def _start_next(self, now: float) -> bool:
@@ -144,7 +153,7 @@ class CallQueue:
         if ticket.result.done():
             return
         ticket.began = self._served[ticket.user] = now
-        ticket.ends = now + STALLED * ticket.seconds
+        ticket.ends, ticket.metered = now + STALLED * ticket.seconds, 0.0
         wanted = ticket.computation
         try:
             call = self._executors.start(
@@ -162,6 +171,7 @@ class CallQueue:
         if self._running.get(ticket) is not call:
             return
         del self._running[ticket]
+        _read_meter(ticket, call)
         if ticket.computation.purpose == COMPILING:
             self._compiles.append(self._loop.time() - ticket.began)
         if isinstance(error, Crashed) and OUT_OF_TIME in str(error):
@@ -198,6 +208,12 @@ def _within(engine: Engine, seconds: float, function: Callable[..., Any], *args:
         return function(engine, *args)
     finally:
         signal.setitimer(signal.ITIMER_PROF, 0)
+
+
+def _read_meter(ticket: Ticket, call: Call[Any]) -> None:
+    if ticket.meter and (more := call.cpu_so_far() - ticket.metered) > 0:
+        ticket.metered += more
+        ticket.meter(more)
 
 
 def _fail(ticket: Ticket, error: BaseException) -> None:

@@ -18,7 +18,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.blobs.versions import Versions
-from foresum.coordinator.planners.calls import COMPILING, CallQueue
+from foresum.coordinator.planners.calls import COMPILING, CallQueue, Meter
 from foresum.coordinator.planners.evaluating import evaluate
 from foresum.coordinator.planners.graphs import GraphJobs
 from foresum.coordinator.planners.outbox import Outbox
@@ -390,23 +390,30 @@ class PlannerProcess:
         args: tuple[object, ...],
         reused: tuple[object, ...] = (),
         purpose: str = COMPILING,
+        meter: Meter | None = None,
     ) -> T:
         computation, limits = (
             Computation(key, user, purpose, function, args, reused),
             self.config.limits,
         )
         seconds = limits.compile_seconds if purpose == COMPILING else limits.finish_seconds
-        result = self._calls.submit(computation, seconds)
+        result = self._calls.submit(computation, seconds, meter)
         await asyncio.wait([result])
         if result.cancelled():
             raise Fenced("the job was stopped")
         return cast(T, result.result())
 
     async def compute(
-        self, key: str, user: str, purpose: str, function: Callable[..., T], *args: object
+        self,
+        key: str,
+        user: str,
+        purpose: str,
+        function: Callable[..., T],
+        *args: object,
+        meter: Meter | None = None,
     ) -> T:
         lookups = (rows for x in args if isinstance(x, Question) for rows in x.lookups.values())
-        return await self.compile(key, user, function, args, tuple(lookups), purpose)
+        return await self.compile(key, user, function, args, tuple(lookups), purpose, meter)
 
     def stop(self, job: str, epoch: int, is_over: bool = True) -> None:
         self._starting.discard(key := f"{job}/{epoch}")

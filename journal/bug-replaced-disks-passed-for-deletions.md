@@ -18,7 +18,7 @@ fresh as its least checked holder, absent or not.
 | **A file is deleted only if a folder above it, on its disk, is the same** | A top folder has the same inode on every disk, so it is also known by the file system's id and the worker's own id. |
 
 A loss is recorded by path, and lasts until the file is back or an operator gives it up. XFS gives only its device
-number as its id. So a new XFS disk at the same mount point, beside an unchanged worker folder, is not known by its top folder.
+number as its id. So its UUID is asked for by XFS's own call. On two loop-mounted images, that gave what `xfs_admin -u` prints.
 
 ## Fresh with a worker away
 

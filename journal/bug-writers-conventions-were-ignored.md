@@ -5,7 +5,7 @@
 | What was wrong | Fix | Other options |
 | --- | --- | --- |
 | Databricks' uncommitted and overwritten files were counted. | The listing reads the commit markers. Any event for a marker or a job's file causes a whole listing, so that an overwrite is one change. | Refusing such folders was shorter, but it is how Databricks writes plain Parquet by default. |
-| Firehose's error records were counted. | Its error folders are left out by name, as are like folders of three other writers. | Knowing the records by their keys would also cover a custom error prefix, but would drop rows on a guess. |
+| Firehose's error records were counted. | Its error folders are left out by name, as are like folders of three other writers. | To drop records by their keys would be a guess. So under a custom prefix they are known by their keys, and refused. |
 | Flink's null partition was text, and made its column text. | That name is null. Words such as `None` are null only among numbers or times. | |
 | A repeated map key had its first value. | A file's maps are checked once, when it is inspected. Only a file that may have repeats drops them at each read. | To check at every read took 2.4 s against 0.4 s, for a sum over 2 million maps of five keys. |
 | An Iceberg partition on a struct's field gave null for a file that lacks the field. | The table is refused by name. | Filling the field in would need a nested rewrite at every read, for files that usual writers do not make. |

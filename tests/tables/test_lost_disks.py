@@ -118,6 +118,21 @@ def test_a_new_disk_is_known_though_its_top_folder_has_the_same_inode(tmp_path, 
     assert check(tmp_path, [], ["logs"], noted).lost
 
 
+def test_an_xfs_disk_is_known_by_its_uuid(tmp_path, monkeypatch):
+    def ioctl(_folder, request, size):
+        return bytes(64) + uuid + bytes(32) if request == mounts.GET_GEOMETRY else bytes(size)
+
+    monkeypatch.setattr(mounts, "_ioctl", ioctl, raising=False)
+    monkeypatch.setattr(mounts.os, "statvfs", lambda f: SimpleNamespace(f_fsid=f.stat().st_dev))
+    uuid = b"a" * 16
+    write(tmp_path / "logs/a.parquet", {"x": [1]})
+    noted = check(tmp_path, ["logs/a.parquet"]).identities
+    shutil.rmtree(tmp_path / "logs")
+    assert not check(tmp_path, [], ["logs"], noted).lost
+    uuid = b"b" * 16
+    assert check(tmp_path, [], ["logs"], noted).lost
+
+
 @pytest.mark.parametrize("inside", ["disk", "disk/day=1"])
 def test_a_mount_that_goes_just_after_its_listing_is_not_taken_for_deleted(tmp_path, inside):
     """Its folders are asked about a moment later, and must not be noted as they then are."""

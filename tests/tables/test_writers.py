@@ -90,6 +90,21 @@ def test_a_writers_side_files_count_only_if_they_are_named(engine, tmp_path, sou
         assert ask(engine, add(engine, source + glob), SUM) == [(total,)]
 
 
+@pytest.mark.parametrize("prefix", ["errors", "failed/type=processing-failed"])
+def test_error_records_under_a_custom_prefix_count_only_if_asked_for(engine, tmp_path, prefix):
+    failure = {"attemptsMade": 4, "errorCode": "Lambda.FunctionError", "rawData": "e30="}
+    for name, row in ("2024", {"v": 1}), (prefix, failure), ("processing-failed", failure):
+        (tmp_path / name).mkdir(parents=True)
+        (tmp_path / name / "a.json").write_text(json.dumps(row))
+    with pytest.raises(TableError, match="Firehose's error records"):
+        add(engine, tmp_path)
+    for table in (
+        add(engine, tmp_path / "processing-failed"),
+        add(engine, tmp_path / prefix, types={"rawData": "VARCHAR"}),
+    ):
+        assert ask(engine, table, "SELECT sum(attemptsMade) FROM t") == [(4,)]
+
+
 def test_gzip_is_read_under_a_name_that_does_not_say_so(engine, tmp_path):
     (tmp_path / "logs-1-2024-03-01-7c1e").write_bytes(gzip.compress(b'{"v": 1}{"v": 2}'))
     assert ask(engine, add(engine, tmp_path, format="jsonl"), SUM) == [(3,)]

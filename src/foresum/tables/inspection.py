@@ -5,7 +5,7 @@ reported, and does not stop the batch, as another worker may hold a sound copy.
 """
 
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
@@ -42,7 +42,7 @@ from foresum.tables.downloads import Copy, SmallThreads
 from foresum.tables.lakes.commit import Declared
 from foresum.tables.lakes.deletes import positions
 from foresum.tables.lakes.evolution import given_keys, renamed, require_nested_keys
-from foresum.tables.listing import Listed, kind_of, of_status
+from foresum.tables.listing import SIDE_FOLDERS, Listed, kind_of, of_status
 from foresum.tables.partitions import partition_keys, quirks_of
 from foresum.tables.quirks import OldFields, find_quirks, is_from_spark, with_instants
 from foresum.tables.relation import ROW_NUMBER, hides, reader
@@ -134,6 +134,7 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
                         if form == "csv"
                         else jsonl.examine(*facts)
                     )
+                    _refuse_error_records(path, shape, stated)
         except ChunkError as error:
             problems[path] = str(error)
         except QueryError as error:
@@ -157,6 +158,16 @@ def inspect(engine: Engine, order: Inspect, folder: Path) -> Findings:
     local_problems = [path for path in problems if not s3.is_url(path)]
     rowless = [p for p in local_problems if unfinished.lacks_footer(folder / p)]
     return Findings(groups, problems, rowless)
+
+
+def _refuse_error_records(path: str, shape: Shape, stated: Container[str]) -> None:
+    """Firehose may file them under any prefix. A usual one is listed only if it was asked for."""
+    is_asked_for = "rawdata" in stated or any(map(SIDE_FOLDERS.fullmatch, path.split("/")))
+    if not is_asked_for and {"attemptsMade", "rawData"} <= {c.name for c in shape.columns}:
+        raise ValueError(
+            "it holds Firehose's error records. Use a glob that leaves their prefix out or, "
+            "to read them, state the type of rawData"
+        )
 
 
 def hash_whole(path: str, folder: Path) -> Hashed:

@@ -23,6 +23,8 @@ from foresum.tables.storage import MADE_UP_INODES, REMOTE
 
 GET_GENERATION = 0x80087601
 """Linux's FS_IOC_GETVERSION. It tells a folder from an earlier one with the same inode number."""
+GET_GEOMETRY, GEOMETRY_BYTES, UUID = 0x80705864, 112, slice(64, 80)
+"""XFS_IOC_FSGEOMETRY_V1, the size of its reply, and where that has the file system's UUID."""
 TOP = "//"
 """In `identities`, it follows the path of a disk's top folder, and the value names that disk. A top
 folder is a mount point, or the worker's own data folder."""
@@ -119,20 +121,25 @@ def _identity(folder: Path) -> int:
     inode, generation = 0, b""
     with suppress(OSError):  # it is gone or closed to us, or its file system has no generations
         inode = folder.stat().st_ino
-        descriptor = os.open(folder, os.O_RDONLY)
-        try:
-            generation = fcntl.ioctl(descriptor, GET_GENERATION, bytes(8))
-        finally:
-            os.close(descriptor)
+        generation = _ioctl(folder, GET_GENERATION, 8)
     return inode ^ zlib.crc32(generation) << 32
 
 
 def _file_system_id(folder: Path) -> int:
-    """Top folders of all disks have the same inode. XFS gives its device, which a boot changes."""
+    """All disks' top folders share an inode. XFS's id is its device, which a boot changes."""
     with suppress(OSError):
-        id = os.statvfs(folder).f_fsid
-        return 0 if id == folder.stat().st_dev else id
+        if (id := os.statvfs(folder).f_fsid) != folder.stat().st_dev:
+            return id
+        return int.from_bytes(_ioctl(folder, GET_GEOMETRY, GEOMETRY_BYTES)[UUID])
     return 0
+
+
+def _ioctl(folder: Path, request: int, size: int) -> bytes:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        return fcntl.ioctl(descriptor, request, bytes(size))
+    finally:
+        os.close(descriptor)
 
 
 def _has_files(folder: Path) -> bool:

@@ -22,12 +22,13 @@ from typing import Protocol, TypeVar
 import pyarrow as pa
 from msgspec.structs import replace
 
-from foresum.coordinator.planners.calls import COMPILING
+from foresum.coordinator.planners.calls import COMPILING, Meter
+from foresum.coordinator.planners.metering import LastStep
 from foresum.coordinator.planners.sending import RETRY_SECONDS
 from foresum.estimate.composing import Part, widest_error
 from foresum.model.codec import ChunkSet, decode, table_from_bytes
 from foresum.model.config import Config
-from foresum.model.control import Conclude, Keep, Publish, Start
+from foresum.model.control import Bill, Conclude, Keep, Publish, Start
 from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryError, Unavailable
 from foresum.model.job import EDITION, STAGE_MARK, Job
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
@@ -62,8 +63,16 @@ class Host(Protocol):
     config: Config
 
     async def compute(
-        self, key: str, user: str, purpose: str, function: Callable[..., T], *args: object
+        self,
+        key: str,
+        user: str,
+        purpose: str,
+        function: Callable[..., T],
+        *args: object,
+        meter: Meter | None = None,
     ) -> T: ...
+
+    def bill(self, bill: Bill) -> None: ...
 
     async def start_stage(self, order: Start) -> None: ...
 
@@ -112,6 +121,7 @@ class StagedJob:
         """A snapshot goes at once for each new one, so that no later owner computes it again."""
         self._is_stale = False
         """Whether a stage has news that the job's snapshots lack."""
+        self._last_step = LastStep(self._job.request.max_cost, self._bill)
 
     def to_coordinator(self, message: Publish | Conclude) -> None:
         self._outgoing.append(message)
@@ -334,8 +344,9 @@ class StagedJob:
             answer, subtotals, is_exact = last.answer, last.subtotals, last.exact
         elif is_exact := len(results) == len(stages):
             most, args = self._host.config.limits.result_mb, (self._question, course, results)
-            finish = computations.within_limit
-            answer = await self._compute("finishing", finish, most, scripts.exact_answer, *args)
+            call = computations.within_limit, most, scripts.exact_answer, *args
+            async with self._last_step.metered(self._cost) as meter:
+                answer = await self._compute("finishing", *call, meter=meter)
         elif is_stale and course.early and not all(each.exact for each in latest.values()):
             parts = {
                 n: Part(m.answer, m.measures, m.exact)
@@ -396,7 +407,14 @@ class StagedJob:
     @property
     def _cost(self) -> float:
         before = max(self._order.spent, self._order.last.cost if self._order.last else 0.0)
-        return before + sum(manifest.cost for manifest in self._latest.values())
+        return before + self._cost_of_epoch
+
+    @property
+    def _cost_of_epoch(self) -> float:
+        return sum(manifest.cost for manifest in self._latest.values()) + self._last_step.cost
+
+    def _bill(self) -> None:
+        self._host.bill(Bill(self._job.id, self._order.epoch, self._cost_of_epoch))
 
     async def _patiently(self, call: Callable[[A], Awaitable[T]], argument: A) -> T:
         """A blob that cannot be had now only delays a job, once its submit has been answered."""
@@ -408,14 +426,18 @@ class StagedJob:
                     raise
                 await asyncio.sleep(RETRY_SECONDS)
 
-    async def _compute(self, purpose: str, function: Callable[..., T], *args: object) -> T:
+    async def _compute(
+        self, purpose: str, function: Callable[..., T], *args: object, meter: Meter | None = None
+    ) -> T:
         """Stages heed the deadline by themselves. This has a moment more, for their last news."""
         job, key = self._job, f"{self._job.id}/{self._order.epoch}"
         budget, grace = Budget(job.request, self._born, 0.0), self._host.config.tuning.planner
         left = max(0.0, budget.seconds(time.monotonic())) + 2 * grace.last_estimate
         try:
             async with asyncio.timeout(left if job.request.deadline else None):
-                return await self._host.compute(key, job.user, purpose, function, *args)
+                return await self._host.compute(
+                    key, job.user, purpose, function, *args, meter=meter
+                )
         except TimeoutError:
             raise JobStopped(f"{budget.lateness(inf)}, while {purpose}") from None
 

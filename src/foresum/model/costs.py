@@ -25,6 +25,8 @@ DISTINCT_SCANS = 12
 """An exact distinct count against a scan of the same rows, if it must merge an id for each."""
 LEAF_ROW_CPU, HASHED_ROW_CPU = 8e-9, 3e-8
 """For each row of a block that is read, and then for finding its id's key."""
+SHARD_CALL_CPU, SEGMENT_CPU, SHARD_ROW_CPU = 0.002, 2e-5, 1e-9
+"""For a read of shards, for each segment that it opens, and for each row of its chunks there."""
 STORED_BYTE_CPU = 3e-9
 """For each byte of the columns that are read. Wide columns cost more than their rows."""
 SHARE_READ = 0.15

@@ -61,6 +61,14 @@ class Accumulator:
             self._merge()
         return True
 
+    def absorb(self, other: "Accumulator") -> None:
+        """Take all its runs, which must be disjoint from these. They are not merged meanwhile."""
+        was_merging, self._is_merging = self._is_merging, True
+        runs: list[Run | Held] = [*other.parts, *other.held.values()]
+        if not all(map(self.take, runs)):
+            raise RuntimeError("a unit would be counted twice")
+        self._is_merging = was_merging
+
     def swap(self, parts: list[Held], whole: Run) -> None:
         """Count the merge of some held runs in their place, unless any has been dropped."""
         if all(part.id in self.held for part in parts):

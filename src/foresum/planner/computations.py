@@ -159,15 +159,17 @@ def _prepare(
 ) -> Prepared:
     """The first estimation round is begun, unless the exact answer may come as soon."""
     table, synopsis, paths = source.table, source.synopsis, Paths()
-    if synopsis and (synopsis.views or synopsis.layouts):
+    has_copies = synopsis and (synopsis.views or synopsis.layouts or synopsis.shards)
+    if synopsis and has_copies:
         pruned = pruned_by_summaries(engine, plan, table, synopsis)
         wanted = table.everything - pruned - scanned
         paths = access_paths(engine, plan, table, synopsis, wanted, pruned)
-        has_shortcuts = synopsis.has_rollups or paths.leaves
-        if paths.reads or (has_shortcuts and is_quick(plan, table, wanted, paths.leaves, quick)):
+        has_shortcuts = synopsis.has_rollups or paths.leaves or synopsis.shards
+        is_direct = paths.reads or paths.shards
+        if is_direct or (has_shortcuts and is_quick(plan, table, wanted, paths.leaves, quick)):
             return Prepared(plan, pruned, Progress(None, [], False, False), paths)
     estimator = _estimator(engine, source, plan)
-    if synopsis and not (synopsis.views or synopsis.layouts):  # the job still shows what is wanted
+    if synopsis and not has_copies:  # the job still shows what is wanted
         paths = access_paths(engine, plan, table, synopsis, table.everything - estimator.pruned)
     tasks, saved = estimator.wants(scanned), checkpoint.save(engine, source, estimator)
     progress = Progress(saved, tasks, estimator.is_hopeless, estimator.is_wide)

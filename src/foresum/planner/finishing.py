@@ -13,6 +13,7 @@ from foresum import fold
 from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Answer
 from foresum.model.tasks import Held
+from foresum.model.units import shards_in
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.context import Context
@@ -20,6 +21,7 @@ from foresum.planner.custody import Salvage, Spares
 from foresum.planner.gathering import Gathering, Sketches
 from foresum.planner.reduction import Reduction
 from foresum.planner.scans import Scans
+from foresum.planner.shards import ShardReads
 from foresum.scheduler.placement import without
 from foresum.scheduler.pool import Machine
 
@@ -30,11 +32,13 @@ class Finishing:
         context: Context,
         accumulator: Accumulator,
         scans: Scans,
+        shards: ShardReads,
         salvage: Salvage,
         on_answer: Callable[[Answer], None],
     ) -> None:
         self._context, self._tuning = context, context.shared.tuning.planner
         self._accumulator, self._scans, self._on_answer = accumulator, scans, on_answer
+        self._shards = shards
         dispatcher, plan = context.dispatcher, context.plan
         self.gathering = Gathering(dispatcher, accumulator, plan, self._lose_runs)
         self.spares, self._salvage = Spares(dispatcher), salvage
@@ -52,14 +56,17 @@ class Finishing:
 
     @property
     def needs_scans(self) -> bool:
-        """Whether the answer waits for chunks that are not counted."""
-        return not (self._is_answering or self.reduction.current or not self._scans.uncounted)
+        """Whether the answer waits for chunks or shards that are not counted."""
+        is_counted = self._shards.is_done and not self._scans.uncounted
+        return not (self._is_answering or self.reduction.current or is_counted)
 
     def progress(self) -> str:
         """For the job's message, while its state is being reduced."""
         if self._is_answering:
             return ""
         if self.needs_scans and self._context.life.is_in("finishing"):
+            if count := len(self._shards.wanted - self._shards.done):
+                return f"reading {count} shards again, as their state was lost"
             return f"scanning {len(self._scans.uncounted)} chunks again, as their state was lost"
         if count := len(self.gathering.wanted - self.gathering.done):
             return f"shrinking the state on the workers: {count} parts are left"
@@ -114,10 +121,13 @@ class Finishing:
 
     def _can_move(self, run: Held) -> bool:
         """If only barred workers can read its chunks, it stays until it can be fetched."""
-        if not (self._scans.is_local and run.chunks):
+        shards = shards_in(run.chunks)
+        if not (shards or (self._scans.is_local and run.chunks)):
             return True
         dispatcher, now = self._context.dispatcher, self._context.shared.clock()
         others = without(dispatcher.usable(now), dispatcher.bars.at(now)).keys()
+        if shards:  # at worst they are counted from the files
+            return bool(others)
         return any(not others.isdisjoint(self._scans.holders(chunk)) for chunk in run.chunks)
 
     def _forget(self, is_gone: Callable[[Held], bool]) -> None:
@@ -133,6 +143,7 @@ class Finishing:
             self.reduction.inline = None
             self.reduction.expect_rescans()
         self._scans.reopen(chunks)
+        self._shards.reopen(shards_in(chunks))
         if self.spares.is_on:
             self._accumulator.move(self.spares.drop(is_gone))
 

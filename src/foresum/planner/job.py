@@ -17,6 +17,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.control import Conclude, Loss
 from foresum.model.snapshot import Answer, Manifest, Run
 from foresum.model.tasks import Brief, Outcome
+from foresum.model.units import shards_in, units_of
 from foresum.planner.billing import Account
 from foresum.planner.budget import Budget
 from foresum.planner.computations import Prepared
@@ -167,9 +168,10 @@ class AggregateJob(RunningJob):
 
     @property
     def laid(self) -> ChunkSet:
-        """The chunks that are counted from their blocks, or are about to be."""
-        stage = self.output
-        return ChunkSet(c for each in stage.leaves for c in each.chunks if stage.scans.home(c))
+        """The chunks that are counted from shards or blocks, or are about to be."""
+        stage, last, resumed = self.output, self.inputs.last, self.inputs.resume
+        blocks = ChunkSet(c for each in stage.leaves for c in each.chunks if stage.scans.home(c))
+        return blocks | stage.shards.chunks | (last.laid if last and resumed else ChunkSet())
 
     # Turns
 
@@ -206,7 +208,12 @@ class AggregateJob(RunningJob):
     ) -> Manifest:
         job, stage = self.inputs.job, self.output
         sampled, basis, resume = early or (ChunkSet(), b"", None)
-        outputs = stage.plan.outputs
+        outputs, shards, listed = stage.plan.outputs, stage.shards, None
+        if counted := shards_in(scanned):
+            scanned, listed = scanned - units_of(counted), shards.listed(counted)
+            sampled |= shards.chunks - stage.empty
+        elif shards.chunks and shards.chunks <= scanned:
+            listed = shards.listed(shards.wanted)
         return Manifest(
             job=job.id,
             version=0,
@@ -227,4 +234,5 @@ class AggregateJob(RunningJob):
             rolled=scanned & stage.rollups.chunks,
             laid=scanned & self.laid,
             demand=self._demand if self.publisher.is_blank else None,
+            shards=listed,
         )

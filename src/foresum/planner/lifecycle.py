@@ -61,12 +61,17 @@ class Lifecycle:
         return self._state in states
 
     def move(self, to: State, why: str) -> None:
-        """The only way that a job's state changes. To move to the present state is to stay."""
+        """To move to the present state is to stay."""
         if to != self._state:
             if to not in MOVES[self._state]:
                 raise RuntimeError(f"a job cannot go from {self._state} to {to}")
             self._state = to
             self.note(why)
+
+    def start_again(self, why: str) -> None:
+        """All that the stage had counted has been dropped."""
+        self._state = "queued"
+        self.note(why)
 
     def note(self, text: str) -> None:
         self._count += 1

@@ -27,7 +27,8 @@ from foresum.model.codec import ChunkSet, encode
 from foresum.model.job import EDITION
 from foresum.model.plan import Plan
 from foresum.model.shortcuts import PARTIALS
-from foresum.model.snapshot import Answer, Run
+from foresum.model.snapshot import Answer, Run, ShardList
+from foresum.model.units import has_shards, shards_in, units_of
 from foresum.planner.inputs import Source
 from foresum.sql import may_read_clock, prune
 from foresum.sql.sliding import Window, inside, window_of
@@ -123,8 +124,9 @@ def pruned_among(engine: Engine, source: Source, plan: Plan, chunks: ChunkSet) -
 
 def keep(engine: Engine, recorder: "Recorder", empty: ChunkSet) -> bytes:
     """A job's runs, merged where they span the same tranches. Empty if they are too large."""
-    plan, taken, runs = recorder.plan, recorder.taken, recorder.runs
+    plan, taken = recorder.plan, recorder.taken
     engine.use_time_zone(plan.time_zone)
+    runs = _of_whole_chunks(engine, recorder)
     within, groups = ChunkSet().union(*taken.tranches), defaultdict(list)
     for run in runs:
         holding = tuple(
@@ -137,6 +139,18 @@ def keep(engine: Engine, recorder: "Recorder", empty: ChunkSet) -> bytes:
     ]
     data = encode(Kept(taken.key, taken.window, kept, empty, taken.asked, plan, recorder.answered))
     return data if len(data) <= MOST_BYTES else b""
+
+
+def _of_whole_chunks(engine: Engine, recorder: "Recorder") -> list[Run]:
+    """Shards' runs serve only all together. Counts that list no ids can take no more chunks."""
+    runs, parts = list[Run](), list[Run]()
+    for run in recorder.runs:
+        (parts if has_shards(run.chunks) else runs).append(run)
+    shards = recorder.shards
+    if shards and sum(len(shards_in(part.chunks)) for part in parts) == shards.total:
+        whole = fold.merge(engine, recorder.plan, parts)
+        runs.append(Run(whole.chunks - units_of(range(shards.total)) | shards.chunks, whole.state))
+    return runs
 
 
 def _asked(source: Source) -> bytes:
@@ -168,6 +182,8 @@ class Recorder:
         self.plan, self.taken = plan, taken
         self.runs: list[Run] = []
         self.answered: Answered | None = None
+        self.shards: ShardList | None = None
+        """What the shards' units in its runs stand for, if those may be kept."""
         self._size = 0
         self._is_plain = not (fold.thinnable(plan) or plan.is_cut or plan.having or plan.steps)
 

@@ -13,12 +13,19 @@ from foresum.model.table import Chunk
 from foresum.model.tasks import RolledUp, RollupRead
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.context import Context
+from foresum.planner.inputs import Source
 from foresum.planner.reads import Reads
 from foresum.planner.scans import Scans
 from foresum.tables.s3 import is_url
 
 MOST_CHECKED = 256
 """Of the files of a table that follows them. Checking more would take longer than the read."""
+
+
+def checks_files(source: Source, chunks: int) -> bool:
+    """Whether workers check so many files as they count them. If not, the catalog watches them."""
+    is_long = source.job.follows and chunks > MOST_CHECKED
+    return not (is_long or source.table.is_local or is_url(source.table.chunks[0].path))
 
 
 class RollupReads:
@@ -48,10 +55,8 @@ class RollupReads:
             self._context.life.note(f"reading {len(read.chunks)} chunks from {read.rollup.title}")
 
     def _files(self, read: RollupRead) -> dict[str, list[Chunk]]:
-        """Those to check as they are counted. Any that are left out are watched by the catalog."""
-        table, follows = self._context.source.table, self._context.source.job.follows
-        is_long = follows and len(self.chunks) > MOST_CHECKED
-        if is_long or table.is_local or is_url(table.chunks[0].path):
+        table = self._context.source.table
+        if not checks_files(self._context.source, len(self.chunks)):
             return {}
         return {p.id: [table.by_id[chunk] for chunk in p.chunks & read.chunks] for p in read.packs}
 

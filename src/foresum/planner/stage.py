@@ -19,7 +19,8 @@ from foresum.estimate import Estimate, Ranking
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.job import EDITION
 from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import Brief
+from foresum.model.tasks import Brief, Held
+from foresum.model.units import has_shards
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.allotment import Allotment
 from foresum.planner.budget import Budget
@@ -36,6 +37,7 @@ from foresum.planner.publisher import Publisher
 from foresum.planner.rollups import RollupReads
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Scans
+from foresum.planner.shards import ShardReads
 from foresum.planner.status import Status
 from foresum.planner.stragglers import Stragglers
 from foresum.planner.sweep import Sweep, quick_bulk, usual_urgent_wait
@@ -79,17 +81,37 @@ class RunningStage:
         partitions = shared.tuning.state.partitions(size)
         self.leaves = prepared.paths.leaves
         cells = {each.layout: each.cells for each in self.leaves}
-        lineage = sha256(encode((plan, job.table, job.lookups, partitions, EDITION))).hexdigest()[
-            :32
-        ]
+        path = prepared.paths.shards
+        units = path and (path.read.generation, path.chunks, path.read.sole_key)
+        facts = plan, job.table, job.lookups, partitions, EDITION, units
+        self._lineage = lineage = sha256(encode(facts)).hexdigest()[:32]
         brief = Brief(
             job.user, job.submitted, plan, table.layout, job.lookups, partitions, cells, lineage
         )
         self.dispatcher = Dispatcher(
             name, brief, shared.pool, shared.outlet, shared.tuning, job.table, life.note
         )
-        context = Context(shared, inputs.source, plan, life, self.dispatcher, owner.compute)
+        self._context = Context(shared, inputs.source, plan, life, self.dispatcher, owner.compute)
+        self._inputs, self._prepared = inputs, prepared
+        self._placing = Pace(shared, 1 - self._tuning.checking_part)
+        self._checking = Pace(shared, self._tuning.checking_part)
+        self._patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
+        self.first_ranking: Ranking | None = None
+        self._assemble(prepared)
+        if self._is_worth_salvage(inputs):
+            self.salvage.take_over(shared.clock())
+        if is_direct:
+            self._put_off(shared.clock())
+        resumed = f", resumed from version {last.version}" if last else ""
+        life.note(f"compiled{resumed}: {len(self.pruned)} of {len(table.chunks)} chunks are pruned")
+        for reason in prepared.paths.reasons:
+            life.note(reason)
+        self._heed_readiness()
 
+    def _assemble(self, prepared: Prepared) -> None:
+        """Make the parts, with nothing counted but what is resumed or reused."""
+        context, inputs, owner, life = self._context, self._inputs, self._owner, self.life
+        table, last, plan = inputs.table, inputs.last, prepared.plan
         self.pruned = prepared.pruned - owner.publisher.floor
         """A chunk that an earlier owner listed as scanned stays so, though it could be pruned."""
         self.empty = self.pruned
@@ -104,7 +126,11 @@ class RunningStage:
             if runs.counted:
                 life.note(f"took {len(runs.counted)} chunks from the last job that asked this")
         chunks = chunks_to_scan(table, inputs.synopsis, self.leaves)
-        at_once = ChunkSet() if prepared.lineup else self.wanted
+        self.shards = shards = ShardReads(context, runs, owner.budget, prepared.paths.shards)
+        shards.release()
+        if recorder and shards.chunks and not shards.path.read.sole_key:
+            recorder.shards = shards.listed(shards.wanted)
+        at_once = ChunkSet() if prepared.lineup else self.wanted - shards.chunks
         self.scans = scans = Scans(self.dispatcher, chunks, at_once, runs, is_local=table.is_local)
         scans.tranches = recorder.taken.tranches if recorder else []
         self._stragglers = Stragglers(scans)
@@ -115,29 +141,16 @@ class RunningStage:
         self._sweep = Sweep(context, scans, allotment, self._rounds, owner.publisher)
         lineup, floor = prepared.lineup, owner.publisher.floor
         self._waves = lineup and Waves(context, runs, scans, self._sweep, lineup, floor)
-        self.salvage = Salvage(self.dispatcher, lineage, scans.adopt)
-        self.finishing = Finishing(context, runs, scans, self.salvage, self._on_answer)
-        self.status = Status(context, runs, scans, allotment, self.finishing, owner.on_message)
-
-        if self._is_worth_salvage(inputs):
-            self.salvage.take_over(shared.clock())
-
-        self._placing = Pace(shared, 1 - self._tuning.checking_part)
+        self.salvage = Salvage(self.dispatcher, self._lineage, self._adopt)
+        self.finishing = Finishing(context, runs, scans, shards, self.salvage, self._on_answer)
+        self.status = Status(
+            context, runs, scans, shards, allotment, self.finishing, owner.on_message
+        )
         self._placement: Steps[None] | None = None
         """What is left of one that takes several steps."""
-        self._checking = Pace(shared, self._tuning.checking_part)
         self._was_complete = False
         """From then on nothing is pruned: a finished part of the answer may list any chunk."""
-        self._patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
         self._put_off_at = -inf
-        if is_direct:
-            self._put_off(shared.clock())
-        self.first_ranking: Ranking | None = None
-        resumed = f", resumed from version {last.version}" if last else ""
-        life.note(f"compiled{resumed}: {len(self.pruned)} of {len(table.chunks)} chunks are pruned")
-        for reason in prepared.paths.reasons:
-            life.note(reason)
-        self._heed_readiness()
 
     # Events
 
@@ -146,9 +159,14 @@ class RunningStage:
         had_tasks = machine in self.dispatcher.open.values()
         self.dispatcher.lose(machine, self._shared.clock())
         self.finishing.lose(machine)
+        had_tasks |= any(run.worker == machine.name for run in self.shards.runs.held.values())
+        self.shards.forget(machine.name)
         if (lost := counted - len(self.accumulator.counted)) or had_tasks:
             self.salvage.absent.add(machine.name)
             self.life.note(f"lost {machine.name}, with its tasks and the state of {lost} chunks")
+
+    def _adopt(self, run: Held) -> bool:
+        return (self.shards if has_shards(run.chunks) else self.scans).adopt(run)
 
     def _is_worth_salvage(self, inputs: Inputs) -> bool:
         """In a large pool, to ask every worker must cost less than the work that it may save."""
@@ -157,6 +175,12 @@ class RunningStage:
         machines = self.dispatcher.machines.values()
         price = SALVAGE_SECONDS * sum(machine.hello.machine.price for machine in machines) / 3600
         return not self._shared.pool.groups or self._owner.budget.spent >= price
+
+    @property
+    def counted(self) -> ChunkSet:
+        """The chunks that are counted in full."""
+        sharded = self.shards.chunks if self.shards.is_done else ChunkSet()
+        return sharded | self.table.everything & self.accumulator.counted
 
     def chunks_wanted(self) -> int:
         return len(self.wanted)
@@ -204,14 +228,33 @@ class RunningStage:
 
     def take_stock(self) -> None:
         """Before each step: see whether every chunk is counted, and more runs have room."""
+        if self.shards.loss:
+            self._do_without_shards()
         self._prune()
         self.scans.hold_runs(self.accumulator.is_full(self._tuning))
         if self._waves and not self._was_complete:
             self.wanted = self._waves.review()
-        if len(self.accumulator.counted) == len(self.wanted):
+        shards, counted = self.shards, len(self.accumulator.counted)
+        counted += len(shards.chunks) if shards.is_awaited and shards.is_done else 0
+        if not self._was_complete and counted == len(self.wanted):
+            shards.hand_over()
             self.life.move("finishing", "every chunk is counted")
             self._rounds.collector.stop()
             self._was_complete = True
+
+    def _do_without_shards(self) -> None:
+        """State that has been mixed with theirs cannot be parted from it, and is made again."""
+        why = f"counting {len(self.shards.chunks)} chunks from their files, as {self.shards.loss}"
+        if self.shards.is_awaited:
+            self.scans.add(self.shards.drop())
+            self.life.note(why)
+        elif self.finishing.needs_scans:
+            for number in list(self.dispatcher.open):
+                self.dispatcher.abandon(number, len(self.wanted))
+            self._owner.compute.dismiss()
+            self.life.start_again(why)
+            paths = self._prepared.paths._replace(shards=None)
+            self._assemble(self._prepared._replace(paths=paths, recorder=None))
 
     def step(self, now: float) -> float:
         """Returns when it next has something to do."""
@@ -226,7 +269,10 @@ class RunningStage:
                 self._on_answer(known.answer)
                 return inf
             self.finishing.advance(now)
+            if self.finishing.needs_scans:
+                self._read_shards(now)
         else:
+            self._read_shards(now)
             self._allow_for_queues(now)
             self._go_direct(now)
             self._estimate(now)
@@ -240,6 +286,8 @@ class RunningStage:
     def lack_of_money(self, now: float) -> str:
         """Why the job must stop now, if the money does not cover this stage."""
         is_published = self._rounds.is_caught_up or self.life.is_in("finishing")
+        if self.shards.is_awaited and not self.scans.waiting:
+            self._allotment.is_broke = self.shards.is_broke
         return self._allotment.excuse(
             now, is_ready=self._publisher.is_ready, is_published=is_published
         )
@@ -251,6 +299,8 @@ class RunningStage:
         """
         rounds = self._rounds
         rounds.collector.stop()
+        if has_shards(self.accumulator.inline):
+            return self.finishing.needs_no_runs
         if not (rounds.is_open or rounds.is_current):
             rounds.begin(now)
         rounds.estimate(now, may_rank=False)
@@ -260,7 +310,8 @@ class RunningStage:
         """Leave the states that only serve to be ready early, once that is done or cannot be."""
         if self._publisher.is_ready and self._owner.compute.is_urgent:
             self._owner.compute.is_urgent = False
-            self.dispatcher.demote(self._sweep.need(self._shared.clock()))
+            now = self._shared.clock()
+            self.dispatcher.demote(self._sweep.need(now) + self.shards.need(now))
         if self.life.is_in("sampling", "ranked"):
             if self._publisher.is_ready:
                 self.life.move("queued", "it is ready")
@@ -274,14 +325,24 @@ class RunningStage:
             self.scans.withdraw(chunks)
             self.pruned, self.wanted = self.pruned | chunks, self.wanted - chunks
 
+    def _read_shards(self, now: float) -> None:
+        shards, dispatcher = self.shards, self.dispatcher
+        if shards.waiting:
+            dispatcher.need = dispatcher.need or shards.need(now)
+            shards.schedule(now)
+        elif self.scans.waiting or now >= self._rounds.put_off:  # the rest may be estimated
+            shards.fold()
+        dispatcher.is_behind |= bool(shards.loss)
+
     def _go_direct(self, now: float) -> None:
         """Read the rollups. Estimates wait for those, and for the scans too if they are quick."""
         self.rollups.send(now)
         if not self.life.is_in("direct"):
             return
+        is_reading = self.rollups.awaited or (self.shards.is_awaited and not self.shards.runs.held)
         if self.scans.waiting and self._is_quick(now):
             self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")
-        elif now >= self._rounds.put_off or (self.scans.waiting and not self.rollups.awaited):
+        elif now >= self._rounds.put_off or (self.scans.waiting and not is_reading):
             self.life.move("sampling", f"{len(self.scans.uncounted)} chunks are left to estimate")
             self._rounds.put_off, self._put_off_at = now, -inf
 
@@ -318,7 +379,8 @@ class RunningStage:
         rounds.read(now)
         if rounds.is_cold and life.is_in("sampling"):
             life.move("queued", "the table has no stored sample for it")
-        rounds.estimate(now, may_rank=life.is_in("sampling", "ranked"), coming=self.rollups.chunks)
+        coming = self.rollups.chunks | self.shards.chunks
+        rounds.estimate(now, may_rank=life.is_in("sampling", "ranked"), coming=coming)
 
     def _scan(self, now: float) -> float:
         life, tuning, rounds = self.life, self._tuning, self._rounds

@@ -8,11 +8,13 @@ from collections.abc import Callable
 
 from pyroaring import AbstractBitMap, BitMap
 
+from foresum.model.units import shards_in
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.allotment import Allotment
 from foresum.planner.context import Context
 from foresum.planner.finishing import Finishing
 from foresum.planner.scans import Scans
+from foresum.planner.shards import ShardReads
 
 AWAITING_HOLDERS = "waiting for one of"
 
@@ -23,12 +25,13 @@ class Status:
         context: Context,
         accumulator: Accumulator,
         scans: Scans,
+        shards: ShardReads,
         allotment: Allotment,
         finishing: Finishing,
         say: Callable[[str], None],
     ) -> None:
         self._context, self._tuning = context, context.shared.tuning.planner
-        self._accumulator, self._scans = accumulator, scans
+        self._accumulator, self._scans, self._shards = accumulator, scans, shards
         self._allotment, self._finishing, self._say = allotment, finishing, say
         self._said = self._progress = ""
         self._next_progress = context.shared.clock() + self._tuning.progress_gap
@@ -36,8 +39,13 @@ class Status:
         """The chunks that no machine could take, when they were last placed."""
 
     def scanned(self) -> str:
-        counted = len(self._accumulator.counted)
-        return f"{counted} of {counted + len(self._scans.uncounted)} chunks were scanned"
+        shards, units = self._shards, self._accumulator.counted
+        counted, left = len(units) - len(shards_in(units)), len(self._scans.uncounted)
+        if shards.is_done:
+            counted += len(shards.chunks - units)
+            return f"{counted} of {counted + left} chunks were scanned"
+        rest = f"{len(shards.done)} of {shards.total} shards of {len(shards.chunks)} others"
+        return f"{counted} of {counted + left + len(shards.chunks)} chunks were scanned, and {rest}"
 
     def update(self, now: float) -> None:
         context, tuning = self._context, self._tuning

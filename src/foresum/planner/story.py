@@ -40,7 +40,7 @@ class Record:
             stage.first_ranking,
             [(grant.machine.hello.machine.name, grant.left) for grant in grants],
             stage.scans.scanners,
-            stage.accumulator.counted,
+            stage.counted,
             stage.pruned,
             stage.rollups.chunks,
             job.laid,

@@ -2,11 +2,11 @@
 
 import heapq
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from foresum.scheduler.pacing import Steps, at_once
 from foresum.scheduler.pool import Machine
@@ -115,3 +115,41 @@ def assigning(
 
 
 assign = at_once(assigning)
+
+
+class Taker(NamedTuple):
+    """A machine, as `balance` weighs it. Times are in seconds."""
+
+    start: float
+    each: float
+    toll: float
+    """The time that calling on it at all would cost other jobs."""
+    weight: float
+    """Its finish time counts so many times."""
+
+
+def balance(choices: Mapping[T, tuple[str, ...]], takers: Mapping[str, Taker]) -> Placement[T]:
+    """Give each of many items of one size to one of its `choices`, so as to level finish times.
+
+    A first pass chooses blind to the later items, so a second pass chooses for each again.
+    """
+    steps = {name: taker.each * taker.weight for name, taker in takers.items()}
+    tolls = {name: taker.toll * taker.weight for name, taker in takers.items()}
+    ends = {name: (t.start + t.each + t.toll) * t.weight for name, t in takers.items()}
+    owners: dict[T, str] = {}
+    for _ in range(2):
+        for item, names in choices.items():
+            if item in owners:
+                ends[owners[item]] -= steps[owners[item]]
+            if len(names) == 2:
+                name = names[0] if ends[names[0]] <= ends[names[1]] else names[1]
+            elif not (name := min(names, key=ends.__getitem__, default="")):
+                continue
+            owners[item] = name
+            ends[name] += steps[name] - tolls.pop(name, 0.0)
+    result = Placement(stranded=[item for item in choices if item not in owners])
+    for item, name in owners.items():
+        result.assignments[name].append(item)
+    for name, own in result.assignments.items():
+        result.finish[name] = takers[name].start + len(own) * takers[name].each
+    return result

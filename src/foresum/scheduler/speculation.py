@@ -12,9 +12,9 @@ from foresum.scheduler.pool import Machine
 
 
 class Speculation:
-    def __init__(self, tuning: PlannerTuning, user: str) -> None:
+    def __init__(self, tuning: PlannerTuning, user: str, slack: float | None = None) -> None:
         self._tuning, self._user = tuning, user
-        self.slack = tuning.straggler_slack
+        self.slack = tuning.straggler_slack if slack is None else slack
 
     def allowance(self, predicted: float) -> float:
         """The seconds after which a task is late."""

@@ -93,6 +93,7 @@ class TaskSet(ABC):
 
     def __init__(self, dispatcher: Dispatcher, policy: Policy) -> None:
         self.dispatcher, self.policy = dispatcher, policy
+        self.speculation = dispatcher.speculation
         self.wanted, self.waiting, self.done = BitMap(), BitMap(), BitMap()
         self.attempts: dict[int, Attempt] = {}
         """By number."""
@@ -218,11 +219,11 @@ class TaskSet(ABC):
 
     def late(self, now: float) -> list[Attempt]:
         """The trusted attempts that are overdue. Their workers are marked as late."""
-        then = now - self.dispatcher.speculation.slack  # none is late sooner
+        then = now - self.speculation.slack  # none is late sooner
         old = (a for a in self.attempts.values() if a.began < then and a.is_trusted)
         late = [attempt for attempt in old if now > self._due(attempt)]
         for attempt in late:
-            self.dispatcher.speculation.note_late(attempt.machine, now)
+            self.speculation.note_late(attempt.machine, now)
         return late
 
     def distrust(self, attempt: Attempt, now: float) -> None:
@@ -341,7 +342,7 @@ class TaskSet(ABC):
         dispatcher = self.dispatcher
         for name, own in placement.assignments.items():
             machine, finish = dispatcher.machines[name], placement.finish[name]
-            due = now + dispatcher.speculation.allowance(finish)
+            due = now + self.speculation.allowance(finish)
             if self.policy.lane == "early":
                 machine.book_read(finish, now)
             for splits in [own] if self.policy.is_batched else ([split] for split in own):
@@ -403,7 +404,7 @@ class TaskSet(ABC):
             return attempt.due
         ratios = self._slowness
         slowness = ratios[len(ratios) // 2] if len(ratios) >= len(self.attempts) else UNMEASURED
-        return attempt.began + self.dispatcher.speculation.allowance(slowness * attempt.predicted)
+        return attempt.began + self.speculation.allowance(slowness * attempt.predicted)
 
     def _learn(self, attempt: Attempt, splits: BitMap, outcome: Outcome, now: float) -> None:
         if attempt.predicted:
@@ -411,7 +412,7 @@ class TaskSet(ABC):
 
     def _speculate(self, late: list[Attempt], now: float) -> None:
         """Only a worker that has done its own long tasks takes the duplicate of one."""
-        speculation, budget = self.dispatcher.speculation, self.dispatcher.pool.duplicates
+        speculation, budget = self.speculation, self.dispatcher.pool.duplicates
         is_long, machines = self.policy.lane == "sweep", self.machines(now)
         late = nsmallest(DUPLICATED_AT_ONCE if is_long else SHORTLIST, late, key=self._due)
         if not any(self.holders(split) for attempt in late for split in attempt.left):

@@ -26,6 +26,8 @@ from foresum.synopses.kinds import KINDS
 from foresum.synopses.layout import offers as layout
 from foresum.synopses.rollups.covers import Cover
 from foresum.synopses.rollups.layout import demand_key
+from foresum.synopses.shards import access as shards
+from foresum.synopses.shards.access import ShardPath
 
 NONE = ChunkSet()
 
@@ -38,6 +40,7 @@ class Paths(NamedTuple):
     """Of the chunks to scan, those whose blocks will do."""
     reasons: Sequence[str] = ()
     """What serves the job, and why nothing cheaper does."""
+    shards: ShardPath | None = None
 
     @property
     def rolled(self) -> ChunkSet:
@@ -64,8 +67,13 @@ def access_paths(
         return Paths()
     inquiry = Inquiry(engine, plan, table, synopsis, wanted, pruned)
     bids = [kind.answer(inquiry) for kind in KINDS.values() if kind.answer]
-    bids.append(layout.bid(inquiry, [offer for bid in bids for offer in bid.offers]))
+    rivals = [offer for bid in bids for offer in bid.offers]
+    bids.append(layout.bid(inquiry, rivals))
     ways, served, left = [], Counter[str](), wanted
+    unrolled = wanted.difference(NONE, *(offer.chunks for offer in rivals))
+    path, limit = shards.choose(inquiry, unrolled) if unrolled else (None, "")
+    if path:
+        served["the shards"], left = len(path.chunks), left - path.chunks
     for offer in sorted((o for bid in bids for o in bid.offers), key=lambda offer: offer.cost):
         if chunks := left & offer.chunks:
             ways.append(offer.take(chunks))
@@ -75,7 +83,8 @@ def access_paths(
     reads = [way for way in ways if isinstance(way, RollupRead)]
     leaves = tuple(way for way in ways if isinstance(way, Leaves))
     reasons += [f"{len(left):,} chunks are scanned"] if left else []
-    paths = Paths(reads, None, leaves, reasons)
+    reasons += [limit] if limit and synopsis.shards else []
+    paths = Paths(reads, None, leaves, reasons, path)
     for bid in bids:
         if bid.limit and wanted.difference(paths.rolled, *(offer.chunks for offer in bid.offers)):
             reasons.append(bid.limit)

@@ -16,6 +16,8 @@ class Planners(Struct, frozen=True):
     """The reply to a worker's `Hello`: the addresses of this coordinator's planners."""
 
     addresses: list[str]
+    relays: list[str] | None = None
+    """In a large pool, the worker reaches them through these. It is told again if they change."""
 
 
 class Attach(Struct, frozen=True):

@@ -34,12 +34,17 @@ from foresum.model.tasks import (
     Reduce,
     Reduced,
     RollupRead,
+    ShardRead,
     Stage,
 )
+from foresum.model.units import units_of
 from foresum.planner import checkpoint, computations
 from foresum.synopses.access import Paths
+from foresum.synopses.bids import Inquiry
+from foresum.synopses.shards import access
 from simulation import operating
 from simulation.patching import patched
+from simulation.sharding import as_chunks, parts_of
 from simulation.world import require
 
 REFERENCE_BYTES = 64_000_000
@@ -151,7 +156,14 @@ class Counting:
         return Plan(table, (), request.sql, (), (), (Output("n", "n", is_measure=True),))
 
     def _prepare(self, usual: Any, *args: Any) -> computations.Prepared:
-        _, _, plan, scanned, _ = args
+        engine, _, plan, scanned, _ = args
+        if self.synopsis and self.synopsis.shards:
+            pruned = ChunkSet(self.table.ids[: self.query(plan).pruned].tolist())
+            wanted = self.table.everything - pruned - scanned
+            inquiry = Inquiry(engine, plan, self.table, self.synopsis, wanted, pruned)
+            if path := access.choose(inquiry, wanted)[0]:
+                progress = computations.Progress(None, [], False, False)
+                return computations.Prepared(plan, pruned, progress, Paths(shards=path))
         chunks = ChunkSet().union(*(pack.chunks for pack in self.rollup)) - scanned
         if not (self.query(plan).is_rolled and chunks):
             return cast(computations.Prepared, usual(*args))
@@ -186,7 +198,7 @@ class Counting:
         self, _: object, plan: Plan, sketches: list[dict[str, State]], rest: list[fold.Block]
     ) -> dict[str, State]:
         states = [*(each["values"] for each in sketches), *(block.rows for block in rest)]
-        counted = sorted(self._merged(plan, states).counted)
+        counted = self._chunks_in(self._merged(plan, states))
         wanted = self.table.ids[self.query(plan).pruned :].tolist()
         if self.query(plan).is_covered:  # some may have been scanned before they could be pruned
             wanted = sorted({*wanted, *counted})
@@ -268,6 +280,20 @@ class Counting:
         query, ids = self.query(plan), tuple(chunk.id for chunk in chunks)
         return Run(ChunkSet(ids), State(ids, min(query.rows * len(ids), query.groups)))
 
+    def count_shards(self, plan: Plan, task: ShardRead, shards: list[int]) -> Run:
+        query = self.query(plan)
+        rows = query.rows * len(task.chunks) * len(shards) // self._shard_count
+        return Run(
+            units_of(shards), State(parts_of(shards, task.chunks), min(rows + 1, query.groups))
+        )
+
+    @property
+    def _shard_count(self) -> int:
+        return self.synopsis.shards.sharding.count if self.synopsis and self.synopsis.shards else 0
+
+    def _chunks_in(self, state: State) -> list[int]:
+        return as_chunks(state.counted, self._shard_count)
+
     def cost(self, plans: list[Plan], chunks: list[Chunk]) -> tuple[float, int]:
         queries, size = list(map(self.query, plans)), sum(chunk.size for chunk in chunks)
         cpu = sum(query.cpu for query in queries)
@@ -282,7 +308,7 @@ class Counting:
     def verify(self, sql: str, manifest: Manifest) -> None:
         cells, listed = manifest.answer.cells, list(manifest.scanned)
         for state in [*cells.states, *([manifest.resume.state] if manifest.resume else [])]:
-            counted = sorted(state.counted)
+            counted = self._chunks_in(state)
             require(counted == listed, "it lists {} but counted {}", listed, counted)
         empty = self.table.ids[: self.queries[sql].pruned].tolist()
         require(manifest.pruned <= ChunkSet(empty), "it pruned {}", manifest.pruned)

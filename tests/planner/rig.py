@@ -56,7 +56,7 @@ class Rig:
     def start(self, last: Manifest | None = None, **ask) -> "Rig":
         job = Job("j", "ann", 0.0, Request("q", **ask), "t", None, edition=EDITION)
         with self.load.installed():
-            inputs = Inputs(job, 1, last, self.load.table, None, {}, 0.0)
+            inputs = Inputs(job, 1, last, self.load.table, self.load.synopsis, {}, 0.0)
             resumed = inputs.resume.chunks if inputs.resume else ChunkSet()
             self.planner.start(inputs, prepare(self.load.engine, inputs.source, resumed))
         self.wait(0.05)

@@ -51,8 +51,8 @@ def test_a_new_owner_scans_nothing_that_workers_hold(rig):
     for planner in planners:
         os.kill(planner.pid, signal.SIGKILL)
     assert rows_of(job) == truth
-    [line] = [event.text for event in job.log() if "took over the state" in event.text]
-    assert int(line.split()[5]) >= 0.8 * FILES
+    lines = [event.text for event in job.log() if "took over the state" in event.text]
+    assert 0.8 * FILES <= sum(int(line.split()[5]) for line in lines) <= FILES
 
 
 def test_runs_are_copied_while_workers_keep_leaving(rig):

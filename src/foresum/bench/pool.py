@@ -1,9 +1,11 @@
 """The cluster that a benchmark runs on, with its table."""
 
+import os
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -45,7 +47,13 @@ def open_pool(pool: Pool) -> Iterator[tuple[str, Record]]:
 
 def _add_table(url: str, data: Path, samples: bool, folders: list[Path]) -> Record:
     def stored() -> int:
-        return sum(p.stat().st_size for f in folders for p in f.rglob("*") if p.is_file())
+        """Workers may remove their staging files and folders meanwhile."""
+        size = 0
+        for parent, _, names in chain.from_iterable(map(os.walk, folders)):
+            for name in names:
+                with suppress(FileNotFoundError):
+                    size += Path(parent, name).stat().st_size
+        return size
 
     sizes, before = [path.stat().st_size for path in data.glob("*.parquet")], stored()
     with foresum.connect(url) as db:

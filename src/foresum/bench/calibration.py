@@ -9,7 +9,7 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from statistics import fmean, median
 from typing import Any, NamedTuple
@@ -19,8 +19,10 @@ import pyarrow as pa
 from msgspec.structs import replace
 from scipy.stats import binom
 
+from foresum.bench import calibration_shards
 from foresum.bench.calibration_cases import SUITES
 from foresum.bench.calibration_job import Rehearsal
+from foresum.bench.calibration_shards import DealtTable
 from foresum.bench.calibration_suite import Case
 from foresum.engine import Engine, literal
 from foresum.model.job import Request
@@ -35,7 +37,7 @@ from foresum.synopses.samples.summary import complete
 from foresum.system import spawning
 from foresum.tables import survey_here
 
-MODES = ("warm", "half warm", "cold", "slid")
+MODES = ("warm", "half warm", "cold", "slid", *calibration_shards.MODES)
 ERROR, CONFIDENCE = 0.1, 0.95
 STEP = 0.15
 """The share of the unscanned chunks that finish between two looks."""
@@ -78,10 +80,14 @@ class Bench:
         self._answers = {case.name: set(self._truth(case, case.cut)) for case in self.cases}
         self._slowness = {case.name: self._times(case) for case in self.cases}
         self._summarised: dict[str, Synopsis] = {}
+        self.dealt = cache(self._deal)
 
     def trials(self, seed: int, modes: Iterable[str] = MODES) -> Iterator[Trial]:
         for mode in modes:
             cases = [case for case in self.cases if mode in case.modes]
+            if mode in calibration_shards.MODES:
+                yield from (self._trial_of_waves(case, mode, seed) for case in cases)
+                continue
             synopsis = self.synopsis(mode, seed) if cases else None
             for case in cases:
                 yield self.trial(case, mode, synopsis, seed)
@@ -96,6 +102,17 @@ class Bench:
             if first and estimator.is_hopeless:
                 break
         return Trial(case.name, mode, first, ready, job.blocks_read > 0)
+
+    def _trial_of_waves(self, case: Case, mode: str, seed: int) -> Trial:
+        first = ready = None
+        for estimate, share in self.dealt(mode).waves(self.jobs[case.name], seed):
+            if estimate.answer.headline:
+                score = self.score(case, estimate.answer, 0)._replace(scanned=share)
+                first, ready = first or score, score if estimate.answer.ready else None
+        return Trial(case.name, mode, first, ready)
+
+    def _deal(self, mode: str) -> DealtTable:
+        return DealtTable(self.table, self._build(self.table, 0, None), self._suite.key, mode)
 
     def synopsis(self, mode: str, seed: int) -> Synopsis | None:
         """Half warm, the later half of the files have joined the table since it was sampled.

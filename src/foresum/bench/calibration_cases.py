@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from foresum.bench.calibration_ids import IDS, LAID_IDS
 from foresum.bench.calibration_shops import SHOPS
 from foresum.bench.calibration_suite import Case, Suite
+from foresum.bench.calibration_users import USERS_SUITE
 from foresum.model.errors import Error
 from foresum.synopses.samples import Sizes
 
@@ -199,8 +200,13 @@ FLIGHTS = [
     ),
 ]
 
+_TRAPS = Suite(_write_traps, Sizes(budget=0.05, shallowest_rows=2000), _LOOKUPS, TRAPS)
+_DEALT = [case._replace(modes=("shards", "keyless shards")) for case in TRAPS]
+
 SUITES = {
-    "traps": Suite(_write_traps, Sizes(budget=0.05, shallowest_rows=2000), _LOOKUPS, TRAPS),
+    "traps": _TRAPS,
+    "dealt": _TRAPS._replace(cases=_DEALT, key="visitor"),
+    "users": USERS_SUITE,
     "ids": IDS,
     "bands": LAID_IDS,
     "shops": SHOPS,

@@ -40,7 +40,7 @@ class Look(NamedTuple):
     run: Run
 
 
-@dataclass
+@dataclass(eq=False)
 class Rehearsal:
     """One query on one table. Its exact scans are kept, since no seed changes them."""
 

@@ -33,3 +33,5 @@ class Suite(NamedTuple):
     views: RollupTuning = RollupTuning(key_budget=0, extremes_budget=0)
     has_rollups: bool = False
     """They serve only as covers, as no case is answered from them."""
+    key: str = ""
+    """The column by which the table is dealt, in the modes that have shards."""

@@ -184,7 +184,9 @@ def check(answers: TextIO, data: Path, threads: int) -> None:
 
 @bench.command()
 @option(
-    "--suite", type=click.Choice(["traps", "ids", "bands", "shops", "flights"]), default="traps"
+    "--suite",
+    type=click.Choice(["traps", "dealt", "users", "ids", "bands", "shops", "flights"]),
+    default="traps",
 )
 @option("--only", multiple=True, help="Run just this case.")
 @option("--seeds", type=COUNT, default=1000)

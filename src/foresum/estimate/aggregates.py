@@ -150,7 +150,8 @@ class Aggregates:
         if x.slopes is None:
             return np.full((2, self._tally.size), np.inf)
         count, (variance, tau) = self._math.total(t), self._math.spread(x.slopes)
-        up, down = np.fmin(tau, self._tally.tau[t, 0] / count.value * np.abs([rise, fall]))
+        most = self._tally.group_tau(t)[0] / count.value
+        up, down = np.fmin(tau, most * np.abs([rise, fall]))
         # Both the value and its variance are then small differences of large sums.
         variance += CANCELLATION * size**2 * self._tally.covariance(t, t) / count.value**2
         errors = gamma.allowance(variance, np.array([down, up]), self._math.z)
@@ -161,7 +162,7 @@ class Aggregates:
         tally, q = self._tally, self._tally.plan.aggregates[i].quantile or 0.0
         if not self._is_unscanned(i).any():
             return ranges.exactly(floats(tally.exact[f"a{i}"], np.nan))
-        tau = tally.tau[tally.terms.of[i][COUNT], 0]
+        tau = tally.group_tau(tally.terms.of[i][COUNT])[0]
         bounds = ranges.unknown(np.zeros(tally.size, np.bool_)).within(*self._extent(i))
         bounds = bounds.within(*tally.distributions[i].bounds(q, tau, self._math.z))
         return replace(bounds, value=tally.distributions[i].value(q))

@@ -66,6 +66,16 @@ class Axis:
         greatest[-1] = scores[self._is_unknown].max(initial=-np.inf)
         return greatest
 
+    def totals(self, blocks: Places, amounts: Floats) -> Floats:
+        """By value, and for any other, the amounts of all the blocks that may hold it, added up.
+
+        `blocks` gives each chunk's place in `amounts`.
+        """
+        pairs = np.unique(self._value.astype(np.intp) * len(amounts) + blocks[self._chunk])
+        value, block = np.divmod(pairs, len(amounts))
+        totals = np.bincount(value, amounts[block], len(self.values) + 1)
+        return np.asarray(totals + amounts[np.unique(blocks[self._holds_any])].sum())
+
     def mean_holders(self, chunks: Flags) -> float:
         """How many of these chunks may hold a value, on average over the values that they hold."""
         pairs, values = chunks[self._chunk].sum(), max(self.held_by(chunks).sum(), 1)

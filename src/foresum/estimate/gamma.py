@@ -36,10 +36,9 @@ def lower(total: Floats, variance: Floats, z: Floats, was_found: bool) -> Floats
     return np.fmax(_quantile(total, variance, -z), 0)
 
 
-def upper(total: Floats, variance: Floats, tau: float, z: Floats) -> Floats:
-    if tau == np.inf:
-        return np.full_like(total, np.inf)
-    return _quantile(total + tau, variance + tau**2, z)
+@np.errstate(invalid="ignore")
+def upper(total: Floats, variance: Floats, tau: Floats | float, z: Floats) -> Floats:
+    return np.where(tau == np.inf, np.inf, _quantile(total + tau, variance + tau**2, z))
 
 
 def allowance(variance: Floats, tau: Floats, z: Floats) -> Floats:

@@ -42,6 +42,19 @@ def listed_values(
     return None
 
 
+def listed_items(where: Expr, name: str, kind: str) -> list[int] | list[str]:
+    """The whole numbers or texts that a column must be one of. Empty if that is not known."""
+    items = _items(where, column("t", name)) if kind in _PLAIN else []
+    if not all(_is_of(x, kind) for x in items):
+        return []
+    literals = [item.find("literal") or NULL for item in items]
+    if NULL in literals:
+        return []
+    return (
+        [x.string or "" for x in literals] if kind == "VARCHAR" else [int(x.text) for x in literals]
+    )
+
+
 def _items(condition: Expr, term: Expr) -> list[Expr]:
     """What the term must be one of, for the condition to be true. Empty if that is not known."""
     match condition.kind, condition.text, condition.args:

@@ -148,10 +148,10 @@ def bound_total(
 ) -> Range:
     """Term t. A signed one is the difference of two independent totals."""
     value, below, above = known, np.zeros_like(known), np.zeros_like(known)
-    is_settled = np.isfinite(known) & ~tau.any()
+    is_settled = np.isfinite(known) & ~tau.any(axis=0)
     for side, most in zip(("up", "down"), tau, strict=True):
         total, variance = moments.get(f"{side}{t}"), moments.get(f"{side}var{t}")
-        if total is None or variance is None or not (most or total.any()):
+        if total is None or variance is None or not (most.any() or total.any()):
             continue
         less = total - gamma.lower(total, variance, z, was_found)
         more = gamma.upper(total, variance, most, z) - total
@@ -176,7 +176,7 @@ class Arithmetic:
     """Operations at one level of confidence, which may differ from group to group."""
 
     def __init__(self, tally: Tally, z: Floats) -> None:
-        self.tally, self.z = tally, z
+        self.tally, self.z = tally.at(z), z
         self._totals: dict[int, Range] = {}
         self._outside: dict[int, Outside] = {}
 
@@ -195,7 +195,7 @@ class Arithmetic:
             else:
                 for t in (t for t in slopes if t >= 0):
                     variance = variance + slope * slopes[t] * self.tally.covariance(s, t)
-                most, least = np.where(self.tally.domain.is_open, self.tally.tau[s, :, None], 0)
+                most, least = np.where(self.tally.domain.is_open, self.tally.group_tau(s), 0)
             rise, fall = _times(slope, most), _times(slope, -least)
             up, down = up + np.maximum(rise, fall), down - np.minimum(rise, fall)
         return Outside(np.maximum(variance, 0) + deviation**2, np.array([up, down]))
@@ -214,10 +214,12 @@ class Arithmetic:
         """
         tally, room = self.tally, self.tally.room
         was_found = bool(tally.plan.keys)
-        x = bound_total(tally.known[t], tally.moments, t, room.counted_tau[t], self.z, was_found)
+        tau, slack = np.fmin(room.counted_tau[t, :, None], tally.group_tau(t)), tally.slack(t)
+        x = bound_total(tally.known[t], tally.moments, t, tau, self.z, was_found)
         if t in tally.rests:
             x = self._with_rest(t, x, was_found)
         value, low, high = x.value, x.low - room.unread[t, 1], x.high + room.unread[t, 0]
+        low, high = low - slack, high + slack
         is_alone = tally.terms.is_alone(t)
         if is_alone or np.isinf(tally.tau[t]).any():
             floor = np.fmax(tally.subtotals[t] + room.least[t] - room.most[t, 1], -np.inf)
@@ -227,7 +229,7 @@ class Arithmetic:
         is_open = tally.domain.is_open
         low, high = np.where(is_open, [low, high], value)
         is_settled = np.where(is_open, x.is_settled & ~tally.tau[t].any(), np.isfinite(value))
-        return Range(value, low, high, is_settled, {t: np.ones(tally.size)})
+        return Range(value, low, high, is_settled, {t: np.ones(tally.size)}, slack)
 
     def _with_rest(self, t: int, plain: Range, was_found: bool) -> Range:
         """Mixed with the known whole less the rest, which makes it a signed total."""

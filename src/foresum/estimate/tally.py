@@ -92,7 +92,7 @@ class Tally:
             name: self._add_up(cells.moments[name]) if cells else np.zeros(self.size)
             for name in (cells.moments if cells else moment_names(self.terms))
         }
-        self.subtotals = [self._scanned_total(t) for t in range(len(self.terms.totals))]
+        self.subtotals = [term_total(plan, self.exact, t) for t in range(len(self.terms.totals))]
         """By term, over the scanned chunks."""
         self.known = [total + self.moments[f"sure{t}"] for t, total in enumerate(self.subtotals)]
         """By term, the part that is not in doubt."""
@@ -106,6 +106,18 @@ class Tally:
         self.distributions = {
             i: self._distribution(engine, i, scanned.state, cells) for i in self.terms.quantiles
         }
+
+    def at(self, z: Floats) -> "Tally":
+        """The same, with variances that are safe at these scores. Those of many units are."""
+        return self
+
+    def group_tau(self, t: int) -> Floats:
+        """Side × group."""
+        return np.broadcast_to(self.tau[t, :, None], (2, self.size))
+
+    def slack(self, t: int) -> Floats | float:
+        """By group, how far `known` may be out, either way."""
+        return 0.0
 
     def total(self, t: int) -> Floats:
         return self.known[t] + self.moments[f"up{t}"] - self.moments.get(f"down{t}", 0)
@@ -153,22 +165,6 @@ class Tally:
         sums = np.bincount(self.group_of_cell, moment[self.cells], self.size)
         return sums.astype(np.float64, copy=False)
 
-    def _scanned_total(self, t: int) -> Floats:
-        i, power = self.terms.owners[t], self.terms.totals[t].power
-        if i is None:
-            return floats(self.exact["_rows"], 0)
-        function = self.plan.aggregates[i].function
-        value = floats(self.exact[f"a{i}"], 0)
-        if function in ("count", "sum"):
-            return value
-        count = floats(self.exact[f"n{i}"], 0)
-        if power == COUNT:
-            return count
-        mean = floats(self.exact[f"m{i}"], 0) if f"m{i}" in self.exact.column_names else value
-        if power == SUM:
-            return count * mean
-        return value * (count - (function == "var_samp")) + count * mean**2
-
     def _extremes(self, engine: Engine, cells: Cells | None, others: list[pa.Table]) -> pa.Table:
         own = {f"seen{i}": self.exact[f"a{i}"] for i in self.terms.extremes}
         if all(self.plan.aggregates[i].function == "count_distinct" for i in self.terms.extremes):
@@ -200,10 +196,33 @@ class Tally:
         columns = np.array([values, values, counts, 0 * counts])
         if cells is not None and "bin" in cells.table.column_names:
             is_own = floats(cells.table["bin"], -1)[self.cells] == i
-            sampled = [floats(cells.table[name], 0)[self.cells[is_own]] for name in BIN_COLUMNS]
-            group = np.concatenate([group, self.group_of_cell[is_own]])
-            columns = np.hstack([columns, np.array(sampled)])
+            sampled = self._sampled_bins(i, cells, is_own)
+            group = np.concatenate([group, sampled.group])
+            columns = np.hstack([columns, np.array(sampled[1:])])
         return Distribution(Bins(group[group >= 0], *columns[:, group >= 0]), self.size)
+
+    def _sampled_bins(self, i: int, cells: Cells, is_own: Flags) -> Bins:
+        columns = (floats(cells.table[name], 0)[self.cells[is_own]] for name in BIN_COLUMNS)
+        return Bins(self.group_of_cell[is_own], *columns)
+
+
+def term_total(plan: Plan, groups: pa.Table, t: int) -> Floats:
+    """The total of term t in each row of `fold.groups`, and zero in one more place."""
+    terms = terms_of(plan)
+    i, power = terms.owners[t], terms.totals[t].power
+    if i is None:
+        return floats(groups["_rows"], 0)
+    function = plan.aggregates[i].function
+    value = floats(groups[f"a{i}"], 0)
+    if function in ("count", "sum"):
+        return value
+    count = floats(groups[f"n{i}"], 0)
+    if power == COUNT:
+        return count
+    mean = floats(groups[f"m{i}"], 0) if f"m{i}" in groups.column_names else value
+    if power == SUM:
+        return count * mean
+    return value * (count - (function == "var_samp")) + count * mean**2
 
 
 def with_rows(groups: pa.Table, keys: pa.Table) -> pa.Table:

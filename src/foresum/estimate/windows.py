@@ -60,13 +60,14 @@ def total(math: Arithmetic, t: int, x: Range, window: Window, is_probed: bool) -
         name: 2 if is_probed and "var" in name else 1 for name in names if name in tally.moments
     }
     columns = [tally.moments[name] ** (1 / power) for name, power in powers.items()]
-    value, known, *sums = window([x.value, tally.known[t], *columns])
+    slacks = np.zeros(tally.size) + tally.slack(t)
+    value, known, slack, *sums = window([x.value, tally.known[t], slacks, *columns])
     moments = {name: column**p for (name, p), column in zip(powers.items(), sums, strict=True)}
     pooled = ranges.bound_total(known, moments, t, tally.tau[t], math.z, was_found=True)
     is_settled, is_wild = pooled.is_settled & ~np.isnan(value), np.any(x.is_wild)
-    return Range(
-        value, pooled.low, pooled.high, is_settled, is_wild=is_wild & (pooled.high == np.inf)
-    )
+    low, high = pooled.low - slack, pooled.high + slack
+    low, high = np.fmax(low, -np.inf), np.fmin(high, np.inf)
+    return Range(value, low, high, is_settled, is_wild=is_wild & (high == np.inf))
 
 
 def with_own_part(math: Arithmetic, t: int, total: Range, window: Window) -> Range:

@@ -1,0 +1,94 @@
+"""One job's waves of shards, played in this process up to its first ready snapshot.
+
+The hash that deals rows is fixed, so a table has one dealing, and a seed only chooses the order in
+which shards are asked. A dealing that is unlucky for some query is so for every seed.
+"""
+
+from collections.abc import Iterator
+from functools import cache
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from foresum import fold
+from foresum.bench.calibration_job import Rehearsal
+from foresum.estimate import Estimate
+from foresum.estimate.shards import ShardEstimator, digest
+from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
+from foresum.model.codec import ChunkSet
+from foresum.model.shards import SPREAD, Extent, Facts, Sharding, Shards, Span, tabulate
+from foresum.model.snapshot import Run
+from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.model.units import units_of
+from foresum.scan.pieces import Entries
+from foresum.scan.query import raw_sql
+from foresum.synopses.samples.weights import as_floats
+from foresum.synopses.shards import dealing, peaks
+
+MODES = "shards", "new shards", "keyless shards"
+"""New shards have no peaks yet, and lack the table's last file."""
+BITS, HEAVY_KEYS = 7, 100
+
+
+class DealtTable:
+    """A table's shards, in memory. Its heavy keys are chosen from the first half of its files."""
+
+    def __init__(self, table: Table, synopsis: Synopsis, key: str, mode: str) -> None:
+        self._synopsis, is_new = synopsis, mode == "new shards"
+        chunks = table.chunks[: len(table.chunks) - is_new]
+        files = [pq.read_table(chunk.path) for chunk in chunks]
+        ids = np.repeat([chunk.id for chunk in chunks], list(map(len, files))).astype(np.uint32)
+        rows = pa.concat_tables(files).append_column("_chunk", [ids]).combine_chunks()
+        sharding, keys = Sharding("g", None, BITS), None
+        if mode != "keyless shards":
+            ids_met, counts = pc.value_counts(rows[key][: len(rows) // 2].drop_null()).flatten()
+            heavy = ids_met.take(pc.top_k_unstable(counts, HEAVY_KEYS))
+            marks = np.unique(dealing.marks(dealing.hashes(heavy))).tobytes()
+            (column,) = (each for each in table.layout.columns if each.name == key)
+            sharding, keys = Sharding("g", column, BITS, marks), Entries(rows[key].chunk(0), None)
+        places = np.concatenate([np.arange(len(file), dtype=np.uint64) for file in files])
+        dealt = dealing.deal(sharding, keys, ids, places)
+        rows = rows.append_column(SPREAD, [dealt.is_spread])
+        self._shards = [rows.filter(dealt.shards == shard) for shard in range(sharding.count)]
+        each = [peaks.of(shard, key if sharding.key else None) for shard in self._shards]
+        whole = None if is_new else peaks.widest(each)
+        span = Span("s", ChunkSet(np.unique(ids).tolist()), table.layout.columns, peaks=whole)
+        self._catalog = Shards(sharding, (span,), (), tabulate([*map(_facts, self._shards, each)]))
+        self._run = cache(self._scan)
+
+    def waves(self, job: Rehearsal, seed: int) -> Iterator[tuple[Estimate, float]]:
+        """Gives each wave's estimate, and the share of the shards that it rests on."""
+        catalog, count = self._catalog, self._catalog.sharding.count
+        asked = job.engine, job.plan, job.request, job.table, self._synopsis, job.lookups
+        estimator = ShardEstimator(*asked, catalog, catalog.chunks)
+        exact, first = job.run(job.table.everything - catalog.chunks), estimator.significant()
+        order = np.random.default_rng(seed).permutation(np.delete(np.arange(count), first))
+        digests, done, more = [self._digest(job, first)] if first else [], 0, FIRST_WAVE
+        while more:
+            batches = np.array_split(order[done : done + more], min(more, NEW_BATCHES))
+            digests += [self._digest(job, batch.tolist()) for batch in batches]
+            estimate, forecast = estimator.estimate(exact, digests, first)
+            done, more = done + more, forecast.shards
+            yield estimate, (done + len(first)) / count
+
+    def _digest(self, job: Rehearsal, shards: list[int]) -> Run:
+        run = fold.merge(job.engine, job.plan, [self._run(job, shard) for shard in shards])
+        return Run(run.chunks, digest(job.engine, job.plan, run, self._catalog.sharding))
+
+    def _scan(self, job: Rehearsal, shard: int) -> Run:
+        raw = job.engine.query(
+            raw_sql(job.plan, "_shard"), _shard=self._shards[shard], **job.lookups
+        )
+        return fold.run_of(job.engine, job.plan, units_of([shard]), raw)
+
+
+def _facts(rows: pa.Table, table: pa.Table) -> Facts:
+    measures, dimensions = peaks.read(table)
+    (key_rows, *most), columns = dimensions[peaks.WHOLE].peaks[0], {}
+    for name, peak in zip(measures[1:], most, strict=True):
+        values = as_floats(rows[name].drop_null())
+        columns[name] = Extent(values.min(initial=np.inf), values.max(initial=-np.inf), peak)
+    return Facts(len(rows), int(key_rows), columns)

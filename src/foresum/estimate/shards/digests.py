@@ -1,0 +1,122 @@
+"""On a worker: a run over some shards, cut down to what an estimate needs.
+
+A digest is laid out as the moments of `estimate.measure`, with the run's own totals in `sure{t}`.
+A distinct count of the key has only its light ids there, and its heavy ones in `heavy{t}`. However
+large the run, its digest has only the largest groups. One more row, marked `is_cut`, then has the
+greatest magnitude of each total that was left out.
+"""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from foresum import fold
+from foresum.engine import Engine
+from foresum.estimate.cells import find_rows
+from foresum.estimate.gamma import Floats, Places
+from foresum.estimate.measure import COLLAPSED, key_names
+from foresum.estimate.quantiles import Bins
+from foresum.estimate.tally import floats, term_total
+from foresum.estimate.terms import COUNT, SUM, terms_of
+from foresum.fold.compact import plain
+from foresum.model.plan import Plan
+from foresum.model.shards import Sharding
+from foresum.model.snapshot import Run
+from foresum.scan.columns import value_numbers
+from foresum.sql.expression import column
+from foresum.synopses.shards import dealing
+
+MOST_GROUPS = 3_000
+MOST_BINS = 30_000
+"""A quantile has bins in the largest groups, until there are so many."""
+
+
+def key_counts(plan: Plan, sharding: Sharding) -> list[int]:
+    """Gives the aggregates that count the distinct values of the sharding's key."""
+    wanted = "count_distinct", sharding.key and column("t", sharding.key.name).sql
+    return [i for i, a in enumerate(plan.aggregates) if (a.function, a.argument) == wanted]
+
+
+def as_totals(plan: Plan, sharding: Sharding) -> Plan:
+    """Gives the plan as it is estimated: a distinct count of the key is a total over keys.
+
+    The parentheses keep its term apart from that of a plain count of the same column.
+    """
+    aggregates = list(plan.aggregates)
+    for i in key_counts(plan, sharding):
+        argument = f"({aggregates[i].argument})"
+        aggregates[i] = replace(aggregates[i], function="count", argument=argument)
+    return replace(plan, aggregates=tuple(aggregates))
+
+
+@np.errstate(all="ignore")
+def digest(engine: Engine, plan: Plan, run: Run, sharding: Sharding) -> pa.Table:
+    estimated, groups = as_totals(plan, sharding), _plain(fold.groups(engine, plan, run))
+    terms, keys = terms_of(estimated), groups.select(key_names(plan))
+    totals = {f"sure{t}": term_total(estimated, groups, t)[:-1] for t in range(len(terms.totals))}
+    for t, i in {terms.of[i][COUNT]: i for i in key_counts(plan, sharding)}.items():
+        totals[f"heavy{t}"] = _heavy_ids(engine, plan, run, sharding, i, keys)
+        totals[f"sure{t}"] -= totals[f"heavy{t}"]
+    columns = dict(zip(keys.column_names, keys.columns, strict=True)) | totals
+    for t, (term, owner) in enumerate(zip(terms.totals, terms.owners, strict=True)):
+        if term.power == SUM:
+            has_count = f"n{owner}" in groups.column_names
+            hits = groups[f"n{owner}"] if has_count else groups[f"a{owner}"].is_valid()
+            columns[f"hits{t}"] = hits.cast(pa.float64())
+    parts = [pa.table(columns | {f"seen{i}": groups[f"a{i}"] for i in terms.extremes})]
+
+    sizes = np.nan_to_num(np.abs(list(totals.values())), nan=np.inf, posinf=np.inf)
+    size = np.nan_to_num(sizes / sizes.max(axis=1, initial=0, keepdims=True)).max(axis=0)
+    if len(groups) > MOST_GROUPS:  # groups that tie are cut together, so their order has no say
+        is_kept = size > np.partition(size, -MOST_GROUPS - 1)[-MOST_GROUPS - 1]
+        cuts = dict(zip(totals, sizes[:, ~is_kept].max(axis=1, keepdims=True), strict=True))
+        parts = [parts[0].filter(is_kept), pa.table(cuts | {"is_cut": [True]})]
+        groups, size = groups.filter(is_kept), size[is_kept]
+    parts += [_bins(engine, plan, run, i, groups, size) for i in terms.quantiles]
+    table = pa.concat_tables(parts, promote_options="default").combine_chunks()
+    return table.append_column("_chunk", [np.full(len(table), COLLAPSED, np.int8)])
+
+
+def _plain(table: pa.Table) -> pa.Table:
+    return pa.table([plain(each) for each in table.columns], table.column_names)
+
+
+def _places(engine: Engine, keys: pa.Table, rows: pa.Table) -> Places:
+    if not keys.num_columns:
+        return np.zeros(len(rows), np.intp)
+    return find_rows(engine, keys, _plain(rows.select(keys.column_names)))
+
+
+def _heavy_ids(
+    engine: Engine, plan: Plan, run: Run, sharding: Sharding, i: int, keys: pa.Table
+) -> Floats:
+    """Counts by group the heavy ones among the ids that the state lists."""
+    names, ids = [f"k{k}" for k in range(len(plan.keys))], f"d{value_numbers(plan)[i]}"
+    pairs = run.state.select([ids, "_rows", *names]).rename_columns({ids: "d0"})
+    pairs = pairs.filter(pairs["d0"].is_valid())
+    hashes = dealing.hashes(plain(pairs["d0"]).combine_chunks())
+    heavy = Run(run.chunks, pairs.filter(dealing.is_heavy(sharding, hashes)))
+    counts = fold.groups(engine, replace(plan, aggregates=(plan.aggregates[i],)), heavy)
+    places = _places(engine, keys, counts)
+    return np.bincount(places, floats(counts["a0"], 0)[:-1], len(keys)).astype(np.float64)
+
+
+def _bins(engine: Engine, plan: Plan, run: Run, i: int, groups: pa.Table, size: Floats) -> pa.Table:
+    """A small group has one bin, at its own quantile and with half its mass: a value to show."""
+    j, keys = value_numbers(plan)[i], groups.select(key_names(plan))
+    state = run.state.filter(pc.is_valid(run.state[f"d{j}"]))
+    group = _places(engine, keys, state)
+    values, counts = (floats(plain(state[f"{name}{j}"]), 0)[:-1][group >= 0] for name in "dw")
+    values = np.fmin(values, np.inf)  # NaN sorts last
+    bins = Bins(group[group >= 0], values, values, counts, 0 * counts).merged()
+    order = np.argsort(-size)
+    is_past = np.bincount(bins.group, minlength=len(size))[order].cumsum() > MOST_BINS
+    is_small, counts = size <= size[order][is_past].max(initial=-1), floats(groups[f"n{i}"], 0)[:-1]
+    small, is_kept = np.flatnonzero(is_small & (counts > 0)), ~is_small[bins.group]
+    middles = np.fmin(floats(groups[f"a{i}"], 0)[small], np.inf)
+    stand_ins = {"least": middles, "most": middles, "mass": counts[small] / 2}
+    group = np.append(bins.group[is_kept], small)
+    own = {name: keys[name].take(group) for name in keys.column_names}
+    own |= {name: np.append(getattr(bins, name)[is_kept], x) for name, x in stand_ins.items()}
+    return pa.table(own | {"bin": np.full(len(group), i, np.int16)})

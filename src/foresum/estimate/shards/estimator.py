@@ -1,0 +1,227 @@
+"""One job's estimator over shards. It does no input or output, and keeps nothing between waves."""
+
+import math
+from collections.abc import Collection
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from msgspec import Struct
+
+from foresum import fold
+from foresum.engine import Engine
+from foresum.estimate.answer import Findings, Verdict, judge, no_rows
+from foresum.estimate.estimator import Estimate
+from foresum.estimate.evidence import places
+from foresum.estimate.gamma import Flags, Floats
+from foresum.estimate.question import Question
+from foresum.estimate.ranges import exactly, outward
+from foresum.estimate.reach import Design
+from foresum.estimate.readiness import targets_of
+from foresum.estimate.shards.digests import as_totals, key_counts
+from foresum.estimate.shards.reach import KeyReach
+from foresum.estimate.shards.tally import Sample, ShardTally
+from foresum.estimate.tally import Contest, Scanned, floats, is_number
+from foresum.estimate.terms import COUNT, aggregates_in, terms_of
+from foresum.model.codec import ChunkSet, encode
+from foresum.model.errors import QueryError
+from foresum.model.job import Request
+from foresum.model.plan import Plan
+from foresum.model.shards import Sharding, Shards
+from foresum.model.snapshot import Run
+from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
+from foresum.model.types import is_numeric
+from foresum.model.units import shards_in
+from foresum.scan.columns import value_numbers
+from foresum.sql.expression import column
+
+FIRST_WAVE = 8
+MOST_SWOLLEN = 16
+"""No more than so many shards are counted first, nor more than one in 8."""
+MOST_SHARE = 0.5
+"""A job that needs more of its shards to be ready had better count them all."""
+NEW_BATCHES = 8
+"""A further wave comes in at least so many batches."""
+MARGIN = 1.12
+"""A wave is sized for bounds that are so many times narrower than is needed."""
+
+
+class ShardBasis(Struct, frozen=True, tag="shards"):
+    """What an estimate was made from, besides the scanned chunks."""
+
+    batches: list[ChunkSet]
+    """Each has the numbers of the shards that had one digest."""
+    first: ChunkSet
+    """These shards were chosen for their facts, and so are no part of the sample."""
+
+
+class Forecast(NamedTuple):
+    """What would make the job ready. It steers the reads, and no bound rests on it."""
+
+    shards: int = 0
+    """So many more shards would. Zero says that no wave is worth asking for."""
+    rate: float = math.inf
+    """The row samples would, if they could be read at this rate."""
+
+
+def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
+    """Whether shards may make the plan ready early, as far as its aggregates and keys tell."""
+    terms, key = terms_of(as_totals(plan, sharding)), sharding.key
+    if plan.outer is not None or plan.listing or not plan.aggregates:
+        return False
+    if key and any(each.sql == column("t", key.name).sql for each in plan.keys):
+        return False
+    targets = " ".join(plan.outputs[i].sql for i in targets_of(plan, request))
+    awaited = {i: plan.aggregates[i] for i in aggregates_in(targets, len(plan.aggregates))}
+    is_whole = not (plan.keys or plan.filter)  # facts then tell which shard has an extreme
+    return all(
+        terms.of[i] or (is_whole and a.function in ("min", "max") and is_numeric(a.type))
+        for i, a in awaited.items()
+    )
+
+
+class ShardEstimator(Question):
+    @np.errstate(all="ignore")
+    def __init__(
+        self,
+        engine: Engine,
+        plan: Plan,
+        request: Request,
+        table: Table,
+        synopsis: Synopsis | None,
+        lookups: dict[str, pa.Table],
+        catalog: Shards,
+        chunks: ChunkSet,
+    ) -> None:
+        """The job counts `chunks` from the shards of `catalog`."""
+        super().__init__(
+            engine, as_totals(plan, catalog.sharding), request, table, synopsis, lookups
+        )
+        self._scanned_plan, self._catalog, self._chunks = plan, catalog, chunks
+        self._live = live = np.zeros(len(table.ids), np.bool_)
+        live[places(table, chunks)] = True
+        # A stride says that groups share sampling units, as they do in a probe.
+        self._design = Design(live, np.zeros(len(live)), np.ones(len(live)))
+        self._once = [self.terms.of[i][COUNT] for i in key_counts(plan, catalog.sharding)]
+        self._key_reach = KeyReach(self, catalog, chunks, live, self._once)
+
+    @np.errstate(all="ignore")
+    def significant(self) -> list[int]:
+        """Gives the shards to count first: those with an awaited extreme or an outsize key."""
+        most = min(MOST_SWOLLEN, self._catalog.sharding.count // 8)
+        extreme = [int(ends.argmax()) for i, ends in self._ends.items() if i in self.awaited]
+        terms = self.deciding + (self.terms.sizes if self.plan.keys else [])
+        return list(dict.fromkeys([*extreme, *self._key_reach.swollen(terms, most)]))[:most]
+
+    @np.errstate(all="ignore")
+    def estimate(
+        self, exact: Run, digests: list[Run], first: Collection[int]
+    ) -> tuple[Estimate, Forecast]:
+        """`exact` must cover every chunk that is neither pruned nor read from shards.
+
+        The digests are of disjoint batches, and all of `first` are in batches of their own. The
+        other shards must be in at least two, and have been chosen without regard to their rows.
+        """
+        batches = [shards_in(each.chunks) for each in digests]
+        frame, unread = np.ones((2, self._catalog.sharding.count), np.bool_)
+        frame[list(first)], unread[ChunkSet().union(*batches).to_array()] = False, False
+        sizes = np.array([len(batch) * frame[batch.min()] for batch in batches], np.float64)
+        heavy = len(self._catalog.sharding.heavy) // 4
+        sample = Sample([each.state for each in digests], sizes, frame, heavy)
+        scanned = self._exact_part(exact)
+        tally = ShardTally(self, scanned, sample, self._key_reach, self._live)
+        tally.contests = {
+            i: self._contest(i, tally, unread | tally.is_cut)
+            for i, aggregate in enumerate(self.plan.aggregates)
+            if aggregate.function in ("min", "max")
+        }
+        verdict, forecast = self._judge(tally), Forecast()
+        if tally.is_cut and self.plan.has_windows:
+            verdict = no_rows(self.plan, "").in_part()
+        elif scanned.is_closed:
+            verdict = verdict.in_part()
+        elif verdict.findings and not verdict.answer.ready:
+            more = self._more_shards(tally, sample, verdict.shortfall)
+            forecast = Forecast(more, self._sample_rate(tally, verdict.findings))
+        basis = encode(ShardBasis(batches, ChunkSet(first)))
+        return Estimate(verdict.answer, self._chunks, basis, False, verdict.shortfall), forecast
+
+    def _groups(self, run: Run) -> pa.Table:
+        return fold.groups(self.engine, self._scanned_plan, run)
+
+    def _exact_part(self, run: Run) -> Scanned:
+        """A quantile's values get the names that they have in the plan that is estimated."""
+        old, columns = value_numbers(self._scanned_plan), dict[str, pa.ChunkedArray]()
+        for i, j in value_numbers(self.plan).items():
+            if i in self.terms.quantiles:
+                columns |= {f"{stem}{j}": run.state[f"{stem}{old[i]}"] for stem in "dw"}
+        columns |= {f"k{k}": run.state[f"k{k}"] for k in range(len(self.plan.keys))}
+        return self.scanned(run, None)._replace(state=pa.table(columns))
+
+    def _judge(self, tally: ShardTally) -> Verdict:
+        try:
+            return judge(self.engine, self.request, self.screen(tally, self._design, False))
+        except QueryError as error:
+            return no_rows(self.plan, f"the query fails on the estimates so far: {error}")
+
+    @cached_property
+    def _ends(self) -> dict[int, Floats]:
+        """By MIN or MAX of a column, the best score that each shard holds."""
+        names, ends = {column("t", name).sql: name for name in self.plan.columns}, {}
+        for i, aggregate in enumerate(self.plan.aggregates):
+            if aggregate.function in ("min", "max") and aggregate.argument in names:
+                end, sign = ("high", 1) if aggregate.function == "max" else ("low", -1)
+                if (fact := self._catalog.fact(end, names[aggregate.argument])) is not None:
+                    ends[i] = sign * fact
+        return ends
+
+    def _contest(self, i: int, tally: ShardTally, unread: Flags) -> Contest:
+        seen, is_max = tally.seen(i), self.plan.aggregates[i].function == "max"
+        best, limit = np.full(tally.size, np.nan), np.full(len(self._live), np.inf)
+        if is_number(seen.type):
+            best = np.where(np.isnan(floats(seen, 0)), np.inf, floats(seen, np.nan))
+            best, limit = (best, self.limits.high[i]) if is_max else (-best, -self.limits.low[i])
+            if i in self._ends:
+                ends = outward(exactly(self._ends[i][unread])).high
+                limit = np.fmin(limit, ends.max(initial=-np.inf))
+        return Contest(best, np.where(self.limits.possible[i] & self._live, limit, -np.inf))
+
+    def _more_shards(self, tally: ShardTally, sample: Sample, shortfall: float) -> int:
+        """Widths fall as a power of the odds against a shard's being read: a half where variance
+        rules them, and more where the unseen key does. One trial further on measures the power."""
+        frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
+        most = int(MOST_SHARE * frame)
+
+        def odds(shards: float) -> float:
+            return frame / shards - 1
+
+        if now >= most:
+            return 0
+        guess = frame / (1 + odds(now) / (shortfall * MARGIN) ** 1.3)
+        trial = min(max(math.ceil(guess), now + NEW_BATCHES // 2), most)
+        batches = np.count_nonzero(sample.sizes) + min(trial - now, NEW_BATCHES)
+        then = self._judge(tally.foreseen(trial, int(batches))).shortfall
+        if then == math.inf or (trial == most and then > 1):
+            return 0
+        power = np.log(shortfall / max(then, 1e-9)) / np.log(odds(now) / odds(trial))
+        power = np.clip(power, 0.5, 0.7) if then > 1 else np.clip(power, 0.5, 2)
+        needed, wanted = (
+            frame / (1 + odds(trial) / max(then * x, 0.1) ** (1 / power)) for x in (1, MARGIN)
+        )
+        return 0 if needed > most else min(max(math.ceil(wanted), now * 5 // 4 + 1), most) - now
+
+    def _sample_rate(self, tally: ShardTally, findings: Findings) -> float:
+        """A sampled row adds at most τ to a total, whose variance is then at most τ times it."""
+        headline = findings.choice.shown[findings.choice.headline]
+        lacks_rows = any(x.shortfall == math.inf and not x.sql for x in findings.obstacles)
+        if lacks_rows or not len(headline) or not set(self._once).isdisjoint(self.deciding):
+            return math.inf
+        rate = 1e-30
+        taus = self.reach.by_chunk(
+            Design(self._live, rate * self._design.stride, self._design.rate)
+        )
+        score = np.median(findings.z[headline])
+        worst = max(taus[t].max() / np.abs(tally.total(t)[headline]).min() for t in self.deciding)
+        return float(np.fmin(rate * worst * (score / self.request.error) ** 2, np.inf))

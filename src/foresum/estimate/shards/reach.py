@@ -1,0 +1,198 @@
+"""The most that one key of an unread shard can add to each term, from exact facts alone.
+
+A row adds to a term at most a multiple of some *measure*: 1, or a column's magnitude. The catalog
+bounds each measure's total for one key, in each shard. A span's peaks bound it again for the rows
+that share a value, or lie in some chunks, which is far less for a small group or a narrow filter.
+"""
+
+from collections.abc import Iterator
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from cachetools import LRUCache, cached
+
+from foresum.estimate.gamma import Flags, Floats
+from foresum.estimate.listed import listed_items
+from foresum.estimate.question import Question
+from foresum.estimate.terms import COUNT, SQUARES, SUM
+from foresum.model.codec import ChunkSet
+from foresum.model.shards import Shards
+from foresum.model.types import FLOATS, INTEGERS
+from foresum.sql import Expr, read_expressions
+from foresum.sql.expression import NULL, TRUE, conjuncts
+from foresum.sql.summary import serial_of
+from foresum.synopses.shards import peaks
+from foresum.synopses.shards.peaks import ROWS
+
+ROUNDING = 1 + 1e-6
+"""This allows for arithmetic in single precision."""
+SWOLLEN = 2
+"""A shard is swollen if its largest key is so many times the usual shard's."""
+
+
+class Multiple(NamedTuple):
+    """A row's part in a term is within these multiples of a measure."""
+
+    measure: str
+    up: float
+    down: float
+
+
+class KeyReach:
+    def __init__(
+        self, question: Question, catalog: Shards, chunks: ChunkSet, live: Flags, once: list[int]
+    ) -> None:
+        """The job reads `chunks` from shards, and `live` marks them. A key adds at most 1 to a
+        group's total of the terms in `once`."""
+        self._question, self._catalog, self._live, self._once = question, catalog, live, once
+        self._types = {each.name: each.type for each in question.table.layout.columns}
+        texts = [x for term in question.terms.totals for x in (term.filter, term.argument)]
+        self._where, *trees = read_expressions(
+            question.engine, [text or "true" for text in (question.plan.filter, *texts)]
+        )
+        self._multiples = [
+            list(self._multiples_of(t, *trees[2 * t : 2 * t + 2])) for t in range(len(trees) // 2)
+        ]
+        self._spans = [span for span in catalog.spans if span.chunks.intersect(chunks)]
+        self._by_shard = np.array([self._shard_reach(each) for each in self._multiples])
+        """Term × side × shard."""
+
+    def swollen(self, terms: list[int], most: int) -> list[int]:
+        """Gives up to `most` shards whose largest keys would widen the bounds of these terms."""
+        reach = self._by_shard[[t for t in terms if t not in self._once]].max(axis=1)
+        usual = np.sort(reach)[:, reach.shape[1] // 2, None]
+        excess = np.nan_to_num(reach / np.maximum(usual, 1e-200)).max(axis=0, initial=0)
+        order = np.argsort(-excess, kind="stable")[:most]
+        return [int(shard) for shard in order if excess[shard] > SWOLLEN]
+
+    def overall(self, shards: Flags) -> Floats:
+        """Gives term × side, for a key of these shards, over all its groups together."""
+        return np.asarray(self._by_shard[:, :, shards].max(axis=2, initial=0))
+
+    def by_group(self, shards: Flags, groups: pa.Table) -> Floats:
+        """Gives term × side × group. The last place is for any unseen group."""
+        reach = np.repeat(self.overall(shards)[:, :, None], len(groups) + 1, axis=2)
+        peak = cache(lambda measure: self._peak(measure, groups))
+        has_peaks = all(span.peaks is not None for span in self._spans)
+        for t, multiples in enumerate(self._multiples):
+            if t in self._once:
+                reach[t] = np.minimum(reach[t], 1)
+            for measure, *sides in multiples if has_peaks and t not in self._once else ():
+                reach[t] = np.fmin(reach[t], np.outer(sides, peak(measure)))
+        return reach
+
+    def _shard_reach(self, multiples: list[Multiple]) -> Floats:
+        reach = np.full((2, self._catalog.sharding.count), np.inf)
+        for measure, *sides in multiples:
+            fact = self._catalog.fact(*(("key_rows",) if measure == ROWS else ("peak", measure)))
+            if fact is not None:
+                reach = np.fmin(reach, np.outer(sides, fact))
+            reach[np.equal(sides, 0)] = 0
+        return reach
+
+    def _multiples_of(self, t: int, condition: Expr, argument: Expr) -> Iterator[Multiple]:
+        question, limits = self._question, self._question.limits
+        i, power = question.terms.owners[t], question.terms.totals[t].power
+        sides, carrier = np.array([1.0, 0.0]), None
+        if i is not None and power != COUNT:
+            sides = np.array([limits.high[i], -limits.low[i]])[:, self._live].max(axis=1, initial=0)
+            if np.isinf(np.minimum(limits.up[i], limits.down[i])[self._live]).any():
+                sides = sides + np.inf  # as for values that are too small to square
+            carrier = self._carrier(argument) if np.isfinite(sides).all() else None
+        scale = 1.0 if power == SUM else sides.max()
+        if power == SQUARES:
+            sides = np.array([scale**2, 0.0])
+        if i is not None and not (limits.possible[i] & self._live).any():
+            sides = np.zeros(2)
+        if carrier is not None and carrier[0]:
+            most = carrier[1] * scale * question.plan.fanout * ROUNDING
+            yield Multiple(carrier[0], *np.where(sides > 0, most, 0))
+        flags = map(self._flag, [*conjuncts(self._where), *conjuncts(condition)])
+        for measure in (ROWS, *filter(None, flags)):
+            yield Multiple(measure, *sides * question.plan.fanout)
+
+    def _flag(self, x: Expr) -> str:
+        """Names the boolean column that is true wherever the condition is, if there is one."""
+        match x.kind, x.text, x.args:
+            case "cast", "BOOLEAN", (inner,):
+                return self._flag(inner)
+            case "operator", "=" | "IS NOT DISTINCT FROM", (inner, other) if other == TRUE:
+                return self._flag(inner)
+        return x.text if x.is_column() and self._types[x.text] == "BOOLEAN" else ""
+
+    def _carrier(self, x: Expr) -> tuple[str, float] | None:
+        """Gives a column, and a multiple of its magnitude that the value's never passes.
+
+        A zero or a null needs no column.
+        """
+        if x.is_column():
+            return x.text, 1.0
+        if x == NULL or x.number == 0:
+            return "", 0.0
+        branches, factor = list[Expr](), 1.0
+        match x.kind, x.text, x.args:
+            case "cast", kind, (inner,) if kind in FLOATS or (
+                kind in INTEGERS and self._flag(inner)
+            ):
+                branches = [inner]
+            case "operator" | "call", "-" | "abs", (inner,):
+                branches = [inner]
+            case "operator", "*" | "/" as symbol, (inner, by) if by.number:
+                branches, factor = [inner], abs(by.number) ** (1 if symbol == "*" else -1)
+            case "operator", "*", (by, inner) if by.number:
+                branches, factor = [inner], abs(by.number)
+            case "operator" | "call", "CASE" | "if", args:
+                branches = [*args[1::2], args[-1]]
+            case "call", "coalesce", args:
+                branches = list(args)
+        found = [each for each in map(self._carrier, branches) if each is not None]
+        columns = {name for name, _ in found if name}
+        if not found or len(found) < len(branches) or len(columns) > 1:
+            return None
+        return "".join(columns), factor * max(multiple for _, multiple in found)
+
+    def _peak(self, measure: str, groups: pa.Table) -> Floats:
+        """Gives by group the least of the bounds that the filter, the keys and the chunks give."""
+        question, plan = self._question, self._question.plan
+        peak = np.full(len(groups) + 1, self._by_bucket(peaks.WHOLE, measure)[0])
+        for name in {part.text for part in self._where.walk() if part.is_column()}:
+            if items := listed_items(self._where, name, self._types[name]):
+                words = [x if isinstance(x, str) else np.uint64(x % 2**64) for x in items]
+                buckets = np.unique(peaks.buckets_of(pa.chunked_array([words])))
+                peak = np.minimum(peak, self._by_bucket(name, measure)[buckets].sum())
+        keys = [] if plan.grouping_sets else [key.sql for key in plan.keys]
+        for k, tree in enumerate(read_expressions(question.engine, keys) if keys else ()):
+            if tree.is_column() and peaks.has_buckets(groups[f"k{k}"].type):
+                own = self._by_bucket(tree.text, measure)[peaks.buckets_of(groups[f"k{k}"])]
+                peak[:-1] = np.minimum(peak[:-1], own)
+        axes = [(axis, axis.numbers(groups)) for axis in question.axes] if keys else []
+        for name in peaks.CHUNK_SHIFTS:
+            amounts = np.append(self._by_bucket(name, measure), 0)
+            blocks = np.where(
+                self._live, peaks.chunk_buckets(question.table.ids, name), peaks.BUCKETS
+            )
+            peak = np.minimum(peak, amounts[np.flatnonzero(np.bincount(blocks))].sum())
+            for axis, numbers in axes:
+                peak[:-1] = np.minimum(
+                    peak[:-1], axis.totals(blocks.astype(np.intp), amounts)[numbers]
+                )
+        return peak
+
+    def _by_bucket(self, dimension: str, measure: str) -> Floats:
+        """One key may have its peak in every span."""
+        total, rest = np.zeros(peaks.BUCKETS), 0.0
+        for measures, dimensions in (_read(span.peaks) for span in self._spans):
+            if measure not in measures or dimension not in dimensions:
+                return total + np.inf
+            buckets, rows = dimensions[dimension]
+            own = rows[:, measures.index(measure)]
+            total[buckets] += own[:-1] - own[-1]
+            rest += own[-1]
+        return np.nan_to_num(total + rest * ROUNDING, nan=np.inf, posinf=np.inf)
+
+
+@cached(LRUCache(1024), key=serial_of)
+def _read(table: pa.Table) -> peaks.Peaks:
+    return peaks.read(table)

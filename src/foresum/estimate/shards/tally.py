@@ -1,0 +1,214 @@
+"""The totals and variances that batches of shards give.
+
+The counted shards are a simple random sample of those that are not swollen. A batch of k shards has
+k times one shard's variance, so batches of any sizes estimate it. That estimate has few degrees of
+freedom, and a job stops at the first wave in which it happens to be small. So it is raised to
+Student's equivalent or to its own upper confidence limit, whichever is more.
+"""
+
+from copy import copy
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from scipy.special import chdtri, ndtr, stdtrit
+
+from foresum.estimate import gamma
+from foresum.estimate.cells import Cells
+from foresum.estimate.gamma import Flags, Floats, Places
+from foresum.estimate.measure import key_names
+from foresum.estimate.quantiles import Bins, Distribution
+from foresum.estimate.question import Question
+from foresum.estimate.reach import Room
+from foresum.estimate.shards.reach import KeyReach
+from foresum.estimate.tally import Scanned, Tally, floats
+from foresum.estimate.terms import COUNT
+
+LUCKY = 0.15
+"""The estimated variance is taken to be as low as it is this often."""
+HEAVY_SCORE = 5.0
+"""The heavy ids of a group are bounded at this score, so that this bound all but never misses."""
+CANCELLED = 100
+"""A batch does not tell how much of a signed total has cancelled. It is taken to be so many
+deviations, at which a gamma variable is all but normal."""
+
+
+class Sample(NamedTuple):
+    """Digests of disjoint batches of shards."""
+
+    digests: list[pa.Table]
+    sizes: Floats
+    """By batch, how many shards it has. A batch of swollen shards has 0, as it is no sample."""
+    frame: Flags
+    """By shard, whether the sample stands for it."""
+    heavy_ids: int
+
+
+class ShardTally(Tally):
+    def __init__(
+        self, question: Question, scanned: Scanned, sample: Sample, reach: KeyReach, live: Flags
+    ) -> None:
+        engine, plan, terms = question.engine, question.plan, question.terms
+        self._sizes, self._frame = sample.sizes, int(sample.frame.sum())
+        self._scale = self._frame / sample.sizes.sum()
+        self._weights = np.where(sample.sizes > 0, self._scale, 1)
+        self._share, self._freedom = 1 / self._scale, int(np.count_nonzero(sample.sizes)) - 1
+        """These two are the sample's own, unless the tally is `foreseen`."""
+        parts, cuts = zip(*map(_without_cut, sample.digests), strict=True)
+        self.is_cut = any(cuts)
+        cells = Cells(engine, terms, question.table, key_names(plan), list(enumerate(parts)))
+        self._overall, everything = reach.overall(sample.frame), np.ones(len(cells.table), np.bool_)
+        axes = question.axes if plan.keys else []
+        super().__init__(engine, plan, scanned, cells, everything, self._room(live), axes)
+
+        is_total = cells.table["sure0"].is_valid().to_numpy()[self.cells]
+        at, self._group = self.cells[is_total], self.group_of_cell[is_total]
+        self._batch = cells.depth[at]
+        self._reach = reach.by_group(sample.frame, self.exact)
+        self._hidden, self._slacks = np.zeros((len(terms.totals), self.size)), dict[int, Floats]()
+        self._totals, residuals, sizes = [], [], self._sizes[self._batch]
+        for t in range(len(terms.totals)):
+            own = np.where(sizes > 0, cells.moments[f"sure{t}"][at], 0)
+            self._totals.append(self._by_group(own) * self._scale)
+            swollen = self._by_group(np.where(sizes > 0, 0, cells.moments[f"sure{t}"][at]))
+            self.known[t], self._hidden[t] = (
+                self.subtotals[t] + swollen,
+                self._cut(cuts, f"sure{t}"),
+            )
+            expected = sizes * self._totals[t][self._group] / self._frame
+            residuals.append((own - expected) / np.sqrt(np.maximum(sizes, 1)))
+            if f"heavy{t}" in cells.table.column_names:
+                heavy = floats(cells.table[f"heavy{t}"], 0)[at]
+                self._add_ids(t, heavy, self._cut(cuts, f"heavy{t}"), sample.heavy_ids)
+        absent = self._sizes.sum() - self._by_group(sizes)
+        self._spreads = {}
+        """By pair of terms, the covariance between shards, times their number."""
+        for s, t in (*terms.pairs, *((t, t) for t in range(len(terms.totals)))):
+            zeros = absent * self._totals[s] * self._totals[t] / self._frame**2
+            squares = self._by_group(residuals[s] * residuals[t]) + zeros
+            self._spreads[s, t] = squares * self._frame / self._freedom
+        self._distributions = self.distributions
+        self._set_moments(np.ones(self.size))
+
+    def at(self, z: Floats) -> "ShardTally":
+        scores, places = np.unique(np.maximum(z, 0.1), return_inverse=True)
+        student = (stdtrit(self._freedom, ndtr(-scores)) / scores) ** 2
+        unlucky = self._freedom / chdtri(self._freedom, 1 - LUCKY)
+        tally = copy(self)
+        tally._set_moments(np.maximum(student, unlucky)[places])
+        return tally
+
+    def foreseen(self, shards: int, batches: int) -> "ShardTally":
+        """Gives the tally that so many shards would, if they were like these. It bounds nothing."""
+        tally = copy(self)
+        tally._share, tally._freedom = shards / self._frame, batches - 1
+        tally.room = tally._room(self.room.live)
+        tally.tau = tally.room.counted_tau
+        tally._hidden = self._hidden * np.sqrt(self._share / tally._share)
+        return tally
+
+    def group_tau(self, t: int) -> Floats:
+        """What digests left out of a group is allowed for as if it were one unseen key."""
+        hidden = np.where(self._overall[t, :, None] > 0, self._hidden[t], 0)
+        return np.asarray(self._reach[t] / self._share + hidden)
+
+    def slack(self, t: int) -> Floats | float:
+        return self._slacks.get(t, 0.0)
+
+    def _room(self, live: Flags) -> Room:
+        tau, none = self._overall / self._share, np.zeros_like(self._overall)
+        most = np.where(tau.any(axis=1, keepdims=True) & (tau == 0), 0, np.inf)
+        return Room(tau[:, :, None], tau, none, most, none[:, 0], 1, live)
+
+    def _by_group(self, amounts: Floats) -> Floats:
+        return np.bincount(self._group, amounts, self.size).astype(np.float64, copy=False)
+
+    def _cut(self, cuts: tuple[dict[str, float], ...], name: str) -> Floats:
+        """Gives by group the most that the digests which left it out would have added."""
+        if not self.is_cut:
+            return np.zeros(self.size)
+        amounts = self._weights * [cut.get(name, 0.0) for cut in cuts]
+        missing = amounts.sum() - self._by_group(amounts[self._batch])
+        return np.asarray(np.maximum(np.fmin(missing, np.inf), 0))
+
+    def _add_ids(self, t: int, heavy: Floats, hidden: Floats, listed: int) -> None:
+        """Adds the ids that may also lie in other units: heavy ones, and those of other chunks.
+
+        A heavy id is met at least as often as a light one. The middle of the range is taken.
+        """
+        fewest = np.zeros(self.size)
+        np.maximum.at(fewest, self._group, heavy)
+        scaled = self._by_group(heavy * self._weights[self._batch]) + hidden
+        most = gamma.upper(scaled, scaled * self._scale, self._scale, np.array(HEAVY_SCORE))
+        most = np.maximum(np.minimum(most, listed), fewest) + self.subtotals[t]
+        self.known[t] = self.known[t] - self.subtotals[t] + (fewest + most) / 2
+        self._slacks[t] = (most - fewest) / 2
+
+    def _set_moments(self, caution: Floats) -> None:
+        odds, self.moments = 1 / self._share - 1, dict(self.moments)
+        for (s, t), spread in self._spreads.items():
+            if s == t:
+                self.moments |= self._sides(t, odds * self._within_reason(t, caution * spread))
+            else:
+                self.moments[f"cov{s}_{t}"] = odds * caution * spread
+        self.distributions = {i: x.scaled(odds * caution) for i, x in self._distributions.items()}
+
+    def _within_reason(self, t: int, spread: Floats) -> Floats:
+        """The spread is the sum of each key's square. A key adds at most its reach, and at least 1
+        to a count, so a distinct count needs no estimate. Terms that meet must keep in step."""
+        if not self.terms.is_alone(t) or self._overall[t, 1]:
+            return spread
+        if self.terms.totals[t].power == COUNT:
+            spread = np.maximum(spread, self._totals[t])
+        return np.asarray(np.fmin(spread, self._totals[t] * self._reach[t, 0]))
+
+    def _sides(self, t: int, variance: Floats) -> dict[str, Floats]:
+        total = self._totals[t]
+        if not self._overall[t, 1]:
+            return {f"up{t}": total, f"upvar{t}": variance}
+        cancelled = CANCELLED * np.nan_to_num(np.sqrt(self._spreads[t, t] * self._scale), posinf=0)
+        up, down = cancelled + np.maximum([total, -total], 0)
+        return {f"up{t}": up, f"down{t}": down} | {
+            f"{side}var{t}": variance / 2 for side in ("up", "down")
+        }
+
+    def _sampled_bins(self, i: int, cells: Cells, is_own: Flags) -> Bins:
+        """A group has bins only if every batch that met it gave them. Any other gets one bin of
+        open variance, and so open bounds."""
+        at, group = self.cells[is_own], self.group_of_cell[is_own]
+        least, most, mass = (floats(cells.table[x], 0)[at] for x in ("least", "most", "mass"))
+        batch = cells.depth[at]
+        bins = Bins(group, least, most, mass * self._weights[batch], 0 * mass).merged()
+        middle = Distribution(bins, self.size).value(self.plan.aggregates[i].quantile or 0.0)
+        sides = least <= middle[group], most < middle[group]
+        effect = np.fmax(*(self._clustering(group, batch, mass, side) for side in sides))
+        counted = self.moments[f"sure{self.terms.of[i][COUNT]}"]
+        lacking = np.flatnonzero(np.bincount(group, mass, self.size) < counted)
+        ends = np.full(len(lacking), np.inf)
+        blanks = Bins(lacking, ends, ends, np.zeros(len(lacking)), ends)
+        bins = bins._replace(variance=bins.mass * np.fmax(effect, 1)[bins.group])
+        return Bins._make(map(np.concatenate, zip(bins, blanks, strict=True)))
+
+    def _clustering(self, group: Places, batch: Places, mass: Floats, is_below: Flags) -> Floats:
+        """Gives by group how many times more the share of values below a point varies between
+        batches than it would if each row were drawn alone."""
+        shape, is_drawn = (self.size, len(self._sizes)), self._sizes > 0
+        below, whole = (
+            np.bincount(group * shape[1] + batch, x, shape[0] * shape[1]).reshape(shape)[
+                :, is_drawn
+            ]
+            for x in (mass * is_below, mass)
+        )
+        share = below.sum(axis=1) / whole.sum(axis=1)
+        squares = ((below - share[:, None] * whole) ** 2 / self._sizes[is_drawn]).sum(axis=1)
+        alone = whole.sum(axis=1) * share * (1 - share) / self._sizes.sum()
+        return np.asarray(squares / self._freedom / alone)
+
+
+def _without_cut(digest: pa.Table) -> tuple[pa.Table, dict[str, float]]:
+    if "is_cut" not in digest.column_names:
+        return digest, {}
+    is_cut, digest = digest["is_cut"].is_valid(), digest.drop_columns("is_cut")
+    totals = [name for name in digest.column_names if name.startswith(("sure", "heavy"))]
+    return digest.filter(pc.invert(is_cut)), digest.select(totals).filter(is_cut).to_pylist()[0]

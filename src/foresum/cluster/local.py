@@ -8,6 +8,7 @@ import tempfile
 import time
 import weakref
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Literal, Self
@@ -96,6 +97,7 @@ class LocalCluster:
         tuning: Tuning | None = None,
         audit: Audit | None = None,
         oidc: Oidc | None = None,
+        outputs: Sequence[str | os.PathLike[str]] | None = None,
     ) -> None:
         workers = usable_cores() if workers is None else workers
         with ExitStack() as stack:
@@ -112,6 +114,7 @@ class LocalCluster:
                 "gateways": gateways,
                 "audit": audit,
                 "oidc": oidc,
+                "outputs": None if outputs is None else tuple(map(_place, map(str, outputs))),
             }
             config = msgspec.structs.replace(
                 saved or Config(members, gateways=_gateways(len(members), workers)),
@@ -183,6 +186,10 @@ def _gateways(coordinators: int, workers: int) -> int:
 def _close(stack: ExitStack, owner: int) -> None:
     if os.getpid() == owner:  # a forked copy of the user's process must leave the cluster alone
         stack.close()
+
+
+def _place(path: str) -> str:
+    return path if path.startswith("s3://") else str(Path(path).absolute())
 
 
 def _claim(folder: str | os.PathLike[str] | None, stack: ExitStack) -> Path:

@@ -29,7 +29,7 @@ def load(path: Path) -> Config:
 
 
 def save(config: Config, path: Path) -> None:
-    fields = {k: v for k, v in msgspec.to_builtins(config).items() if v not in (None, {})}
+    fields = {k: v for k, v in msgspec.to_builtins(config).items() if v not in (None, {}, ())}
     with drafted(path, durable=True) as draft:
         draft.write_bytes(msgspec.toml.encode(fields))
 

@@ -6,6 +6,7 @@ import pyarrow as pa
 from msgspec import Meta, Struct
 
 from foresum.model.access import Grant
+from foresum.model.forecast import Forecast
 from foresum.model.fragments import FragmentGraph
 from foresum.model.job import Job, Positive, Progress, Request, Seed
 from foresum.model.machine import MachineClass
@@ -65,6 +66,8 @@ class Outline(Struct, frozen=True):
     """It has no rows."""
     tables: tuple[str, ...] = ()
     """The tables and views that the query reads, also through views."""
+    forecast: Forecast | None = None
+    """If one was asked for."""
 
     @property
     def types(self) -> list[pa.DataType]:

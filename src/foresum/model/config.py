@@ -93,3 +93,5 @@ class Config(Struct, frozen=True, forbid_unknown_fields=True):
     at most one for each four cores."""
     audit: Audit = field(default_factory=Audit)
     oidc: Oidc | None = None
+    outputs: tuple[Annotated[str, Meta(pattern="^(/|s3://[^/])")], ...] = ()
+    """The folders and S3 prefixes under which `COPY ... TO` may write."""

@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 from foresum.model.access import Caller, Guard, Source
 from foresum.model.parameters import Parameters
 from foresum.model.table import Layout
+from foresum.model.unload import Destination
 
 EDITION = 5
 """Raised by a release that changes any query's answer, so that older results are not reused."""
@@ -137,6 +138,8 @@ class Job(Struct, frozen=True):
     has the time of its last purge before those rows were read, or 0."""
     rehomed: int = 0
     """How many of the last moves in `left` changed nothing but the holders of its chunks."""
+    unloads: Destination | None = None
+    """Where its rows are written. Its answer then only says what was written."""
 
     @property
     def pins(self) -> list[Pin]:

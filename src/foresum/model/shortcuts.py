@@ -167,7 +167,9 @@ REUSE = Shortcut(
     | features("Typed.", "type value")
     | features("Tolerance.", "relative absolute"),
     unsafe=features("Request.", "deadline max_cost")
-    | features("Job.", "makes made_from is_input left rehomed"),
+    | features("Job.", "makes made_from is_input left rehomed unloads")
+    | features("Destination.", "path partition_by token")
+    | features("Destination.compression=", "snappy zstd gzip uncompressed"),
     name="reuse",
 )
 """A job copies another's snapshots. A safe field must be equal in both, but for those that

@@ -1,4 +1,4 @@
-"""What a statement asks for besides a query: to make or drop a view or a table.
+"""What a statement asks besides a query: to make or drop a view or a table, or to write files.
 
 Only its opening words are read here. The query within it is left to DuckDB's parser, which gives
 no tree for any other statement, nor for a PIVOT whose values are not listed. So such a PIVOT is
@@ -7,21 +7,30 @@ given a mark in the place of its list.
 
 import re
 from collections.abc import Iterator
-from typing import Literal, NamedTuple
+from itertools import pairwise
+from typing import Literal, NamedTuple, cast, get_args
 
 from foresum.model.errors import QueryError
 from foresum.model.lexing import Token, spell, statements
+from foresum.model.unload import Compression, Destination
 
 Kind = Literal["view", "table"]
 
 SHOW_TABLES = "SELECT table_name AS name FROM information_schema.tables ORDER BY 1"
 BY_SQL = "SQL cannot drop or replace one"
-_WORTH_READING = re.compile(r"\b(create|drop|show|pivot|pivot_wider)\b", re.IGNORECASE)
+_WORTH_READING = re.compile(r"\b(create|drop|copy|explain|show|pivot|pivot_wider)\b", re.IGNORECASE)
 _AFTER_ON = {"using", "group", "order", "limit", "offset", "union", "except", "intersect"}
 _FORMS = (
     "CREATE [OR REPLACE] VIEW or TABLE [IF NOT EXISTS] name AS SELECT ..., "
     "or DROP VIEW or TABLE [IF EXISTS] name"
 )
+_UNLOAD = (
+    "COPY (query) TO 'folder' (FORMAT parquet, PARTITION_BY (columns), COMPRESSION snappy, zstd, "
+    "gzip or uncompressed), where each option may be left out"
+)
+_TEXT_NAME = re.compile(r"(?i)\.([ct]sv|(nd)?jsonl?)(\.gz|\.zst)?$")
+_NOT_EXPLAINED = {"analyze", "analyse", "verbose", "format", "costs", "explain"}
+_NOT_EXPLAINED |= {"create", "drop", "copy"}
 
 
 class Change(NamedTuple):
@@ -52,6 +61,14 @@ class Statement(NamedTuple):
     query: str
     """Empty for a DROP."""
     change: Change | None = None
+    destination: Destination | None = None
+    is_explained: bool = False
+    around: tuple[str, str] = "", ""
+    """The text of a COPY or an EXPLAIN before its query, and after it."""
+
+    def spelled(self, query: str) -> str:
+        """The same statement about another query."""
+        return self.change.spelled(query) if self.change else query.join(self.around)
 
 
 def read_statement(sql: str) -> Statement:
@@ -63,8 +80,76 @@ def read_statement(sql: str) -> Statement:
         return Statement(SHOW_TABLES)
     if tokens[0].kind == "word" and tokens[0].name in ("create", "drop"):
         return _change(tokens)
+    if tokens[0].kind == "word" and tokens[0].name == "explain":
+        return _explain(tokens)
+    if at := place_of_destination(tokens):
+        return _unload(tokens, at)
     marked = _marked(tokens)
     return Statement(sql if marked == tokens else spell(marked))
+
+
+def place_of_destination(tokens: list[Token]) -> int | None:
+    """Which token is the path, if they are a `COPY ... TO 'path'`."""
+    pairs = enumerate(pairwise(tokens), 1) if tokens and tokens[0].text.lower() == "copy" else ()
+    places = (at for at, (a, b) in pairs if a.text.lower() == "to" and b.text.startswith("'"))
+    return next((at for at in places if not _depth(tokens[:at])), None)
+
+
+def copied_query(source: list[Token]) -> list[Token]:
+    """The query that `(query)`, `table` or `table (columns)` stands for after COPY."""
+    opening = next((at for at, token in enumerate(source) if token.text == "("), len(source))
+    table, within = spell(source[:opening]), spell(source[opening + 1 : -1])
+    if not source or (source[opening:] and (source[-1].text != ")" or not within)):
+        raise QueryError("Parser Error: write COPY (query) or COPY table (columns)")
+    return statements(f"SELECT {within or '*'} FROM {table}" if table else within)[0]
+
+
+def _depth(tokens: list[Token]) -> int:
+    return sum((token.text == "(") - (token.text == ")") for token in tokens)
+
+
+def _explain(tokens: list[Token]) -> Statement:
+    words = [token.name for token in tokens[1:3] if token.kind == "word"][:1]
+    if not tokens[1:] or not _NOT_EXPLAINED.isdisjoint(words):
+        raise QueryError(
+            "EXPLAIN takes only a query, with no options. To see how a job ran, use "
+            "`foresum explain --job`."
+        )
+    return Statement(spell(_marked(tokens[1:])), is_explained=True, around=("EXPLAIN ", ""))
+
+
+def _unload(tokens: list[Token], at: int) -> Statement:
+    path = tokens[at].value.rstrip("/")
+    names = path.removeprefix("s3:/").split("/")
+    if names[0] or not names[1:] or "\0" in path or {"", ".", ".."} & {*names[1:]}:
+        raise QueryError("COPY writes to an absolute path or an s3:// URL, with no . or .. in it.")
+    options = _options(tokens[at + 1 :])
+    codec = "".join(options.pop("compression", ["snappy"])).lower()
+    keys, form = options.pop("partition_by", []), "".join(options.pop("format", ["parquet"]))
+    is_parquet = form.lower() == "parquet" and not _TEXT_NAME.search(path)
+    if options or not is_parquet or codec not in get_args(Compression):
+        raise QueryError(f"This COPY is not supported. Write {_UNLOAD}.")
+    destination = Destination(path, tuple(keys), cast(Compression, codec))
+    around = "COPY (", f"\n) {spell(tokens[at - 1 :])}"
+    return Statement(
+        spell(_marked(copied_query(tokens[1 : at - 1]))), None, destination, False, around
+    )
+
+
+def _options(tokens: list[Token]) -> dict[str, list[str]]:
+    """The values of each, in `[WITH] (name value, name (value, ...))`."""
+    tokens = tokens[1:] if tokens and tokens[0].name == "with" else tokens
+    items, depth = [list[str]()], 0
+    for token in tokens:
+        depth += (token.text == "(") - (token.text == ")")
+        if token.text == "," and depth == 1:
+            items.append([])
+        elif token.text not in ("(", ",", ")"):
+            items[-1].append(token.value)
+    options = {name.lower(): values for name, *values in filter(None, items) if values}
+    if tokens and (depth or tokens[0].text != "(" or len(options) < len(items)):
+        raise QueryError(f"This COPY is not supported. Write {_UNLOAD}.")
+    return options
 
 
 def _change(tokens: list[Token]) -> Statement:

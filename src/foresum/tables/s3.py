@@ -17,13 +17,13 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
 from functools import cache
 from itertools import count
 from typing import NamedTuple
-from urllib.parse import unquote_plus
+from urllib.parse import quote, unquote_plus
 from xml.etree import ElementTree
 
 from foresum.model.errors import TableError, Unavailable
@@ -33,7 +33,7 @@ SCHEME = "s3://"
 CHANGED = "it has changed since the table was added or refreshed"
 EXPIRED = re.compile(r"ExpiredToken|TokenRefreshRequired|InvalidToken|[Tt]oken.* expired")
 WRONG_KEY = re.compile(r"InvalidAccessKeyId|SignatureDoesNotMatch")
-BUSY = re.compile(r"status (408|429|5\d\d)|RequestTimeout|SlowDown|Throttl")
+BUSY = re.compile(r"status (408|429|5\d\d)|RequestTimeout|RequestConflict|SlowDown|Throttl")
 THROTTLED = re.compile(r"status (429|503)|SlowDown|Throttl")
 RENEWABLE = (
     *("AWS_PROFILE", "AWS_SHARED_CREDENTIALS_FILE", "AWS_CONFIG_FILE"),
@@ -43,6 +43,8 @@ RENEWABLE = (
 """Any of these has botocore find the keys, and renew them as they expire."""
 STALL_SECONDS = 10.0
 """A request that brings nothing for so long is dropped."""
+PUT_SECONDS = 120.0
+"""For all of a body to be sent, or an object to be copied."""
 PAUSES = (0.05, 0.2)
 """Before each further try of a request that may yet succeed."""
 THROTTLED_SECONDS, LISTING_SECONDS, LONGEST_PAUSE = 3.0, 30.0, 2.0
@@ -144,6 +146,31 @@ def contents(url: str) -> bytes:
     return read(version, 0, version.size) if version.size else b""
 
 
+def put(url: str, data: bytes) -> None:
+    _send(Request("PUT", url.removeprefix(SCHEME), body=data))
+
+
+def put_once(url: str, data: bytes) -> bytes:
+    """Write the object unless there is one. Gives what it then holds."""
+    with suppress(ValueError):
+        _send(Request("PUT", url.removeprefix(SCHEME), {}, {"if-none-match": "*"}, body=data))
+    return contents(url)
+
+
+def copy(source: str, url: str) -> None:
+    def check(reply: Reply) -> None:
+        if b"<CopyObjectResult" not in reply.body:  # a copy can fail after its status is sent
+            raise Outage("the store did not finish a copy")
+
+    origin = {"x-amz-copy-source": quote(f"/{source.removeprefix(SCHEME)}")}
+    _send(Request("PUT", url.removeprefix(SCHEME), {}, origin), check)
+
+
+def delete(url: str) -> None:
+    with suppress(FileNotFoundError):
+        _send(Request("DELETE", url.removeprefix(SCHEME)))
+
+
 def access() -> tuple[str | None, str, Keys]:
     """For a library that makes requests of its own."""
     return _client().access()
@@ -228,7 +255,8 @@ def _send(
     """A successful reply that has passed `check`. A listing that `is_midway` has work to lose."""
 
     def attempt() -> Reply:
-        reply, url = _client().send(request, STALL_SECONDS), SCHEME + request.path
+        seconds = PUT_SECONDS if request.method == "PUT" else STALL_SECONDS
+        reply, url = _client().send(request, seconds), SCHEME + request.path
         if request.method == "HEAD" and reply.status in (400, 401, 403):  # no body says why
             probe = Request("GET", request.path, {}, {"range": "bytes=0-0"}, 1)
             again = _client().send(probe, STALL_SECONDS)

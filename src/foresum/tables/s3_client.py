@@ -23,7 +23,7 @@ from urllib.parse import quote, urlsplit
 LAPSED = "the store no longer takes this worker's credentials, so renew them"
 CONNECT_SECONDS = 5.0
 ERROR_BYTES = 64 << 10
-_NO_BODY = hashlib.sha256().hexdigest()
+_DIGEST, _NO_BODY = "x-amz-content-sha256", hashlib.sha256().hexdigest()
 
 Keys = tuple[str | None, ...]
 """The access key, the secret and the session's token."""
@@ -46,6 +46,7 @@ class Request(NamedTuple):
     """With names in lower case."""
     most: int = 16 << 20
     """Of a body that is longer, one more byte is read."""
+    body: bytes | None = None
 
 
 class Reply(NamedTuple):
@@ -90,6 +91,8 @@ class Client:
         host, path = self._locate(request.path)
         query = "&".join(f"{k}={quote(v, safe='')}" for k, v in sorted(request.query.items()))
         headers = {"host": host, **request.headers}
+        if request.body:
+            headers[_DIGEST] = hashlib.sha256(request.body).hexdigest()
         keys = self._keys or self._found_keys()
         if keys[0]:
             headers = signed(request.method, path, query, headers, keys, self._region, time.time())
@@ -103,8 +106,9 @@ class Client:
                 if is_new:
                     connection.response_class = _Response
                     connection.connect()
-                    connection.sock.settimeout(stall_seconds)
-                connection.request(request.method, path + (query and f"?{query}"), None, headers)
+                connection.sock.settimeout(stall_seconds)
+                target = path + (query and f"?{query}")
+                connection.request(request.method, target, request.body, headers)
                 return _receive(connection, request.most, idle)
             except (OSError, HTTPException) as error:
                 connection.close()
@@ -154,13 +158,13 @@ def _receive(connection: HTTPConnection, most: int, idle: deque[HTTPConnection])
 def signed(
     method: str, path: str, query: str, headers: dict[str, str], keys: Keys, region: str, now: float
 ) -> dict[str, str]:
-    """The headers of a request with no body, by Amazon's Signature Version 4."""
+    """The headers of a request, by Amazon's Signature Version 4."""
     (key, secret, token), stamp = keys, time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(now))
-    headers = headers | {"x-amz-content-sha256": _NO_BODY, "x-amz-date": stamp}
+    headers = {_DIGEST: _NO_BODY} | headers | {"x-amz-date": stamp}
     headers |= {"x-amz-security-token": token} if token else {}
     names, scope = sorted(headers), f"{stamp[:8]}/{region}/s3/aws4_request"
     lines = [method, path, query, *(f"{n}:{headers[n]}" for n in names), "", ";".join(names)]
-    digest = hashlib.sha256("\n".join([*lines, _NO_BODY]).encode()).hexdigest()
+    digest = hashlib.sha256("\n".join([*lines, headers[_DIGEST]]).encode()).hexdigest()
     text = f"AWS4-HMAC-SHA256\n{stamp}\n{scope}\n{digest}"
     signature = hmac.digest(_signing_key(secret, scope), text.encode(), "sha256").hex()
     fields = f"Credential={key}/{scope}, SignedHeaders={lines[-1]}, Signature={signature}"

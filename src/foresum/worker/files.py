@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from foresum.engine import BATCH_ROWS, Engine
 from foresum.model.errors import Crashed, OutOfMemory
+from foresum.model.unload import CloseStaging, CommitFiles, OpenStaging
 from foresum.scan.source import ChunkSource
 from foresum.tables import (
     Findings,
@@ -36,6 +37,7 @@ from foresum.tables import (
 from foresum.tables.erased import TakeDigests, take_digests
 from foresum.tables.mounts import CheckFolders, FindFilled, check_folders, find_filled
 from foresum.tables.watching import Look
+from foresum.unload.committing import close_staging, commit_files, open_staging
 from foresum.wire import Handlers
 from foresum.worker.host import WorkerHost
 from foresum.worker.watches import Watches
@@ -76,6 +78,9 @@ def handlers(host: WorkerHost) -> Handlers:
         CheckFolders: lambda _, order: asyncio.to_thread(check_folders, order, host.data),
         FindFilled: lambda _, order: asyncio.to_thread(find_filled, order, host.data),
         TakeDigests: lambda _, order: run(order.paths[0], _call, take_digests, order, host.data),
+        OpenStaging: lambda _, order: asyncio.to_thread(open_staging, order, host.data),
+        CommitFiles: lambda _, order: asyncio.to_thread(commit_files, order, host.data),
+        CloseStaging: lambda _, order: asyncio.to_thread(close_staging, order),
         HashWhole: lambda _, order: hash_now(order.path),
         ReadWhole: lambda _, order: run(order.chunks[0].path, _read_whole, host.source, order),
     }

@@ -9,8 +9,8 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Awaitable, Callable
-from contextlib import nullcontext, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
@@ -26,6 +26,7 @@ from foresum.coordinator.jobs.keeping import Keeping
 from foresum.coordinator.jobs.manifests import Manifests
 from foresum.coordinator.jobs.moving import Moves, resumable
 from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.coordinator.jobs.unloading import Unloads
 from foresum.coordinator.planners.supervisor import Planner, Planners
 from foresum.ledger import Change, View
 from foresum.model.codec import decode, encode
@@ -118,6 +119,7 @@ class Ownership:
         """The highest epoch that a planner was given and the ledger may not know of."""
         self.moves: Moves | None = None
         self.changes: Changes | None = None
+        self.unloads: Unloads | None = None
         self.keeping = Keeping(config, me.name)
         self._background = Background()
         self._adopting: set[asyncio.Task[None]] = set()
@@ -175,6 +177,10 @@ class Ownership:
                 await self._move(
                     tenure, self.moves.before_first(job, epoch, tenure.began, manifest)
                 )
+            if job.unloads and self.unloads:
+                async with self._failing(tenure):
+                    commit = partial(self.unloads.commit, job, epoch, manifest)
+                    manifest = await self._persist(tenure, commit)
             if manifest.exact and manifest.version == 1:
                 await _await_follower(tenure)
             blob, inline = await self._persist(tenure, lambda: self._manifests.put(manifest))
@@ -184,7 +190,8 @@ class Ownership:
                 return rules.publish(view, order.epoch, manifest, *facts)
 
             if manifest.exact and job.makes and self.changes:
-                await self._make_table(tenure, rule, partial(self.changes.keep, job, manifest))
+                async with self._failing(tenure):
+                    await self._commit(tenure, rule, partial(self.changes.keep, job, manifest))
             else:
                 await self._commit(tenure, rule)
 
@@ -347,10 +354,11 @@ class Ownership:
         self._drop(tenure)
         raise Fenced(f"job {tenure.job.id} moves to its table's new version")
 
-    async def _make_table(self, tenure: Tenure, rule: Rule, keep: Settle) -> None:
-        """If the table is refused, the job fails, and this raises `Fenced`."""
+    @asynccontextmanager
+    async def _failing(self, tenure: Tenure) -> AsyncIterator[None]:
+        """If what the job is to write is refused, the job fails, and this raises `Fenced`."""
         try:
-            await self._commit(tenure, rule, keep)
+            yield
         except Fenced:
             raise
         except Error as error:

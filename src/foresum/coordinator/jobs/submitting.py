@@ -35,6 +35,7 @@ from foresum.coordinator.jobs.pinning import large_of, pin
 from foresum.coordinator.jobs.resolving import Resolver
 from foresum.coordinator.jobs.reuse import Reuse
 from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.coordinator.jobs.unloading import outline_of_report
 from foresum.coordinator.reach import listed
 from foresum.engine import quote
 from foresum.ledger import revision_of
@@ -54,10 +55,12 @@ from foresum.model.errors import (
     TableError,
     Unavailable,
 )
+from foresum.model.forecast import Forecast, Predict
 from foresum.model.job import ColumnsByTable, Job, NewRows, Request
 from foresum.model.purge import PURGE_BEGUN
 from foresum.model.service import Sent, Translate, Translation
 from foresum.model.statements import Change, read_statement
+from foresum.model.unload import Destination
 from foresum.sql.intake import sql_types
 from foresum.sql.parse import table_key
 
@@ -88,6 +91,7 @@ class Submission(NamedTuple):
     """Records a statement's job together with its effect."""
     unread: tuple[str, ...] = ()
     """The tables that its text names, but that its job does not read."""
+    unloads: Destination | None = None
 
 
 class Submits:
@@ -124,7 +128,7 @@ class Submits:
         if len(request.sql.encode()) > self._limits.query_bytes:
             raise Refused(f"a query may take {self._limits.query_bytes} bytes at most")
         admit = cache(partial(self._admission.admit, id, caller.user))  # once for all its tries
-        query, change = read_statement(request.sql)
+        query, change, destination, is_explained, _ = read_statement(request.sql)
         written, request = request, replace(request, sql=query)
         submission = Submission(id, caller, request, require_caller, admit, written, change)
         self._recent_users[caller.user] = None
@@ -134,6 +138,10 @@ class Submits:
                 return await self._settle(
                     submission, Statement(change, caller, call, require_caller)
                 )
+            if destination:
+                return await self._unload(submission, destination)
+            if is_explained:
+                return await self._explain(submission)
             parse = partial(self._ownership.planners.table_names, caller.user, request.sql)
             guess = self._only_table(request.sql)
             names, failure = guess or await parse(), None
@@ -147,27 +155,74 @@ class Submits:
             tried, names = names, await parse() if guess else names
             if failure and list(map(key_of, names)) == list(map(key_of, tried)):
                 raise failure
-            for _ in range(TRIES):
-                await self._store.mirror.sync()
-                if id not in self._store.jobs:
-                    with suppress(Fenced):
-                        await self._create(submission, names)
-                if id in self._store.jobs:
-                    return self._store.jobs[id]
-        raise Unavailable(f"job {id} could not be started here")
+            return await self._record(submission, names)
+
+    async def _record(self, submission: Submission, names: list[str]) -> Status:
+        for _ in range(TRIES):
+            await self._store.mirror.sync()
+            if submission.id not in self._store.jobs:
+                with suppress(Fenced):
+                    await self._create(submission, names)
+            if submission.id in self._store.jobs:
+                return self._store.jobs[submission.id]
+        raise Unavailable(f"job {submission.id} could not be started here")
+
+    async def _unload(self, submission: Submission, destination: Destination) -> Status:
+        (id, caller, request, *_), unloads = submission, self._ownership.unloads
+        assert unloads
+        names = await self._ownership.planners.table_names(caller.user, request.sql)
+        unread = tuple(await self._resolver.unread(caller, request.sql, names))
+        await self._store.mirror.sync()
+        if id in self._store.jobs:
+            return self._store.jobs[id]
+        request = replace(request, stop_when_ready=False)
+        opened = await unloads.open(id, caller, destination)
+        submission = submission._replace(request=request, unread=unread, unloads=opened)
+        try:
+            return await self._record(submission, names)
+        except Error as error:
+            if not isinstance(error, Unavailable):  # after which the job may yet be recorded
+                await unloads.close(opened)
+            raise
+
+    async def _explain(self, submission: Submission) -> Status:
+        """Its job only gives the forecast, which is made here."""
+        _, caller, request, *_ = submission
+        outline = await self._outline(caller, request, is_explained=True)
+        named = list(filter(is_name, outline.tables))
+        named += await self._resolver.unread(caller, request.sql, named)
+        assert outline.forecast
+        said = Request(outline.forecast.sql, reuse=False)
+        return await self._record(submission._replace(request=said, unread=tuple(named)), [])
 
     async def describe(self, caller: Caller, request: Request, is_listed: bool = False) -> Outline:
         """For a listing of columns, no file is checked unless a lookup has yet to be read. That
         raises `TimeoutError` unless it is soon done."""
         if not is_listed:
             self._admission.require_room()
-        seconds = LISTING_SECONDS if is_listed else None
-        planners, (query, change) = self._ownership.planners, read_statement(request.sql)
+        query, change, destination, is_explained, _ = read_statement(request.sql)
         is_query = change is None or change.tag == "CREATE TABLE"
         request = (
             report(change, request) if change and not is_query else replace(request, sql=query)
         )
-        names = await planners.table_names(caller.user, request.sql)
+        outline = await self._outline(caller, request, change, is_listed)
+        if is_explained:
+            return replace(
+                await self._outline(caller, Request(Forecast().sql)), tables=outline.tables
+            )
+        return replace(outline_of_report(), tables=outline.tables) if destination else outline
+
+    async def _outline(
+        self,
+        caller: Caller,
+        request: Request,
+        change: Change | None = None,
+        is_listed: bool = False,
+        is_explained: bool = False,
+    ) -> Outline:
+        seconds, query = LISTING_SECONDS if is_listed else None, request.sql
+        sketch = self._predict if is_explained else self._ownership.planners.outline
+        names = await self._ownership.planners.table_names(caller.user, query)
         await self._store.mirror.sync()
         if change:
             self._changes.require_possible(caller, change)
@@ -179,11 +234,14 @@ class Submits:
             raise Unavailable(str(error)) from error
         with self._resolver.discreetly(caller, entries, query):
             try:
-                outline = await planners.outline(await self._pinned("", caller, request, entries))
+                outline = await sketch(await self._pinned("", caller, request, entries))
             except NeedsRows as refusal:
                 entries = await asyncio.wait_for(self._with_rows(entries, refusal), seconds)
-                outline = await planners.outline(await self._pinned("", caller, request, entries))
+                outline = await sketch(await self._pinned("", caller, request, entries))
         return replace(outline, tables=tuple(entries))
+
+    async def _predict(self, job: Job) -> Outline:
+        return await self._ownership.planners.least_busy().link.call(Predict(job), Outline)
 
     async def translate(self, ask: Translate) -> Translation:
         """A table that the caller cannot read is left out, for the query's own submit to refuse."""
@@ -395,7 +453,7 @@ class Submits:
         self, submission: Submission, entries: dict[str, Entry], with_rows: bool
     ) -> Job:
         """A statement's job is private, as its text may tell of private tables."""
-        id, caller, request, _, _, written, change, makes, _, unread = submission
+        id, caller, request, _, _, written, change, makes, _, unread, unloads = submission
         job = await self._pinned(id, caller, request, entries, bool(makes))
         if with_rows and job.whole is None:
             job = replace(job, whole="")
@@ -411,6 +469,7 @@ class Submits:
         if makes:
             made = {name.lower(): e.made_from for name, e in entries.items() if e.made_from}
             job = replace(job, made_from=made)
+        job = replace(job, unloads=unloads) if unloads else job
         return job if written == request else replace(job, written=written, makes=makes)
 
     async def _pinned(

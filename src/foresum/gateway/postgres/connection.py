@@ -56,6 +56,7 @@ from foresum.model.config import Limits
 from foresum.model.errors import Denied, Error, Unavailable
 from foresum.model.lexing import Token, statements
 from foresum.model.service import GetRevision, label_of
+from foresum.model.statements import place_of_destination
 from foresum.system import Background
 
 MOST_STATEMENTS, MOST_TOKENS, MOST_PORTALS = 1024, 200_000, 32
@@ -351,13 +352,18 @@ class Conversation:
     async def _carry_out(self, tokens: list[Token], params: list[Argument]) -> str:
         transaction = self._transaction
         if change := change_in(tokens):
-            transaction.require_writable(change)
+            transaction.require_writable(change.tag)
             write = await self._runner.write(change, tokens, params, transaction.write)
             if transaction.is_block:
                 transaction.write = await self._runner.tried(write)
             else:
                 transaction.write = write._replace(after=self._sent_after)
             return UNCOUNTED if change.tag == "CREATE TABLE" else change.tag
+        if place_of_destination(tokens):
+            transaction.require_writable("COPY TO")
+            tag, warnings = await self._runner.unload(tokens, params, transaction.write)
+            self._warn(warnings)
+            return tag
         if transaction.commits(tokens):
             await self._commit()
         return self._command(tokens)

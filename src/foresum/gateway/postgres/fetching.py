@@ -4,7 +4,8 @@ import re
 from typing import Literal, NamedTuple, cast
 
 from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
-from foresum.model.lexing import Token, spell, statements
+from foresum.model.lexing import Token
+from foresum.model.statements import copied_query, place_of_destination
 
 Format = Literal["text", "csv", "binary"]
 _OPTIONS = re.compile(r"(?:(?:format )?(text|csv|binary) |(header )(?:true |on |(false |off ))?)*")
@@ -32,7 +33,7 @@ class Fetch(NamedTuple):
 def fetching_in(tokens: list[Token]) -> Copy | Declare | Fetch | None:
     """None for any other statement. Raises for a form of these that is not supported."""
     match words := [token.name if token.kind != "quoted" else "" for token in tokens]:
-        case ["copy", *_]:
+        case ["copy", *_] if not place_of_destination(tokens):
             return _copy(tokens, words)
         case ["declare", _, *rest] if "for" in rest[:-1]:
             if _KINDS.fullmatch(" ".join(rest[: (at := rest.index("for"))])):
@@ -53,12 +54,7 @@ def _copy(tokens: list[Token], words: list[str]) -> Copy:
     if not (ends and options) or (options[1] == "binary" and options[2]):
         raise _unsupported(tokens, "COPY (query) TO STDOUT, with FORMAT and HEADER at most")
     source, has_header = tokens[1 : ends[-1]], bool(options[2] and not options[3])
-    opening = next((at for at, token in enumerate(source) if token.text == "("), len(source))
-    table, within = spell(source[:opening]), spell(source[opening + 1 : -1])
-    if source[opening:] and (source[-1].text != ")" or not within):
-        raise SqlError("42601", "write COPY (query) or COPY table (columns)")
-    (query,) = statements(f"SELECT {within or '*'} FROM {table}" if table else within)
-    return Copy(query, cast(Format, options[1] or "text"), has_header)
+    return Copy(copied_query(source), cast(Format, options[1] or "text"), has_header)
 
 
 def _unsupported(tokens: list[Token], forms: str) -> SqlError:

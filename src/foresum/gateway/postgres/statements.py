@@ -38,13 +38,13 @@ from foresum.model.lexing import Token, spell, statements
 from foresum.model.parameters import Parameter, portable
 from foresum.model.service import Evaluate, GetTable, ListColumns, Sent, Translate
 from foresum.model.snapshot import Manifest, bound_names
-from foresum.model.statements import SHOW_TABLES, Change, read_statement
+from foresum.model.statements import SHOW_TABLES, Change, place_of_destination, read_statement
 from foresum.system import Background
 
 T = TypeVar("T")
 
 QUERIES = {"select", "with", "from", "values", "(", "show"}
-ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize"}
+ALWAYS_JOBS = {"table", "pivot", "unpivot", "describe", "desc", "summarize", "explain"}
 """These read a table even if they have no FROM."""
 PATIENCE = 10.0
 """For a coordinator that has lost its quorum. A Postgres client does not try another by itself."""
@@ -99,7 +99,8 @@ class StatementRunner:
 
     async def parameter_types(self, tokens: list[Token], oids: list[int]) -> list[int]:
         """With a type for each that is open."""
-        query = tokens if is_query(tokens) else _query_in(tokens) if change_in(tokens) else []
+        holds_query = change_in(tokens) or place_of_destination(tokens)
+        query = tokens if is_query(tokens) else _query_in(tokens) if holds_query else []
         if isinstance(declare := fetching_in(tokens), Declare):
             query = declare.query
         examples = list(map(types.example_of, oids))
@@ -141,6 +142,19 @@ class StatementRunner:
                 ask = GetTable(self._session.caller, change.name)
                 table = await _patiently(lambda: self._session.front.ask(ask))
             return writes.together(held, write, has_grants=bool(table and table.grants))
+
+    async def unload(
+        self, tokens: list[Token], arguments: list[Argument], held: Write | None
+    ) -> tuple[str, Sequence[str]]:
+        """Write files at once, as Postgres does. Gives the statement's tag and its warnings."""
+        if held:
+            raise writes.unseen(held)
+        async with self._within_timeout() as deadline:
+            params = await self._settled(_query_in(tokens), arguments)
+            tokens = await self._with_user(tokens, params, _query_in)
+            request, _ = await self._meant(self._request(tokens, params))
+        manifest = await self._outcome(request, None, deadline)
+        return f"COPY {manifest.values(manifest.answer.cells)['rows'][0]}", manifest.stale
 
     async def tried(self, write: Write) -> Write:
         """Raises what can be foreseen of its commit. No write from now on may come before that."""
@@ -184,14 +198,14 @@ class StatementRunner:
 
     async def _meant(self, request: Request, may_refuse: bool = True) -> tuple[Request, list[str]]:
         """With Postgres's meaning, and the names of the columns that are to be called `numeric`."""
-        query, change = read_statement(request.sql)
-        if not query:
+        statement = read_statement(request.sql)
+        if not (query := statement.query):
             return request, []
         params = request.params if isinstance(request.params, list) else []
         ask = Translate(self._session.caller, query, cast(list[Parameter], portable(params)))
         meant = await _patiently(lambda: self._session.front.ask(ask))
         if meant.sql != query:
-            request = replace(request, sql=change.spelled(meant.sql) if change else meant.sql)
+            request = replace(request, sql=statement.spelled(meant.sql))
         if meant.spent:
             named = {str(number): value for number, value in enumerate(params, 1)}
             request = replace(request, params={n: named[n] for n in named if n not in meant.spent})

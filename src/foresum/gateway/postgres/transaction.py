@@ -12,7 +12,6 @@ from foresum.gateway.postgres.messages import UNSUPPORTED, SqlError
 from foresum.gateway.postgres.settings import SessionSettings, setting_named
 from foresum.gateway.postgres.writes import Write
 from foresum.model.lexing import Token, spell
-from foresum.model.statements import Change
 
 WRITES = {"insert", "update", "delete", "merge", "create", "drop", "alter", "truncate", "grant"}
 ONLY_WRITES = "the only writes are CREATE VIEW, CREATE TABLE AS, and DROP of either"
@@ -68,9 +67,9 @@ class Transaction:
         if self._has_failed and tokens and tokens[0].name not in ENDINGS:
             raise SqlError("25P02", FAILED)
 
-    def require_writable(self, change: Change) -> None:
+    def require_writable(self, tag: str) -> None:
         if self._settings.is_on(READ_ONLY):
-            raise SqlError("25006", f"cannot execute {change.tag} in a read-only transaction")
+            raise SqlError("25006", f"cannot execute {tag} in a read-only transaction")
 
     def command(self, tokens: list[Token]) -> str:
         """Carry out a statement that is no query and no write. Gives its tag."""

@@ -1,0 +1,22 @@
+"""A planner's reply to `EXPLAIN`."""
+
+import time
+
+from foresum.coordinator.planners.graphs import GraphJobs, Process
+from foresum.coordinator.planners.pricing import Work, priced, work_of_graph, work_of_plan
+from foresum.model.api import Compiled
+from foresum.model.forecast import Forecast
+from foresum.planner import Planner
+
+
+async def forecast(
+    process: Process, graphs: GraphJobs, planner: Planner, compiled: Compiled
+) -> Forecast:
+    job, work = compiled.job, list[Work]()
+    tables = await graphs.tables(job)
+    if compiled.graph:
+        work += work_of_graph(await graphs.prepare(job, tables, {}), tables)
+    for plan in compiled.stages or filter(None, [compiled.plan]):
+        pinned = next(each for each in tables if each.table.name == plan.table)
+        work += await process.compile("", job.user, work_of_plan, (plan, pinned), pinned.reused)
+    return priced(work, planner.pool.usable(now := time.monotonic()).values(), now)

@@ -1,0 +1,36 @@
+"""What `EXPLAIN` predicts of a query that has not been run."""
+
+from msgspec import Struct
+
+from foresum.model.job import Job
+from foresum.model.lexing import literal
+
+COST_UNIT = "credits"
+"""Of the machine classes' prices. A fast machine costs 8 an hour."""
+
+
+class Forecast(Struct, frozen=True):
+    bytes: int = 0
+    """What the workers read for the exact answer."""
+    seconds_to_ready: float = 0.0
+    seconds_to_exact: float = 0.0
+    """These two include the wait behind the work that is queued now."""
+    cost: float = 0.0
+    plan: str = ""
+    """For people, with a line for each step."""
+
+    @property
+    def sql(self) -> str:
+        """A query whose one row is this."""
+        return (
+            f"SELECT {self.bytes}::BIGINT AS bytes, "
+            f"{self.seconds_to_ready:.1e} AS seconds_to_ready, "
+            f"{self.seconds_to_exact:.1e} AS seconds_to_exact, "
+            f"{self.cost:.1e} AS cost, {literal(self.plan)} AS plan"
+        )
+
+
+class Predict(Struct, frozen=True):
+    """Asks a planner about a job. The reply is an `Outline` that has only a `forecast`."""
+
+    job: Job

@@ -1,0 +1,1 @@
+"""A worker's part in writing a result as Parquet files: see `model.unload`."""

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from foresum.blobs.versions import Versions
 from foresum.coordinator.planners.calls import COMPILING, CallQueue, Meter
 from foresum.coordinator.planners.evaluating import evaluate
+from foresum.coordinator.planners.forecasting import forecast
 from foresum.coordinator.planners.graphs import GraphJobs
 from foresum.coordinator.planners.outbox import Outbox
 from foresum.coordinator.planners.outlining import outline_of
@@ -52,6 +53,7 @@ from foresum.model.control import (
 )
 from foresum.model.digests import Rerun
 from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, Overloaded, QueryError
+from foresum.model.forecast import Predict
 from foresum.model.groups import Delegation, GroupReport
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
 from foresum.model.machine import Hello
@@ -127,6 +129,7 @@ class PlannerProcess:
             Stop: lambda _, order: self.stop(order.job, order.epoch, order.is_over),
             Compile: self._plan,
             Sketch: self._outline,
+            Predict: self._predict,
             Rerun: self._rerun,
             Evaluate: self._evaluate,
             Translate: self._translate,
@@ -253,6 +256,8 @@ class PlannerProcess:
         return Source(job, table, synopsis, lookups)
 
     async def _start(self, _: Link, order: Start) -> ColumnsByTable:
+        if order.job.unloads:
+            return await self.start_graph(order)
         outcome = await self._start_alone(order) if len(order.job.pins) == 1 else None
         if isinstance(outcome, dict):
             return outcome
@@ -334,6 +339,11 @@ class PlannerProcess:
         except NeedsRows as refusal:
             return Compiled(order.job, None, graph=(await self._graph(order.job, refusal)).graph)
         return Compiled(order.job, plan)
+
+    async def _predict(self, link: Link, order: Predict) -> Outline:
+        compiled = await self._plan(link, Compile(order.job))
+        predicted = await forecast(self, self._graphs, self._planner, compiled)
+        return Outline([], [], pa.table({}), forecast=predicted)
 
     async def _outline(self, _: Link, order: Sketch) -> Outline:
         try:

@@ -200,6 +200,8 @@ class ShardRead(Struct, frozen=True, tag=True):
     size: int = 0
     rows: int = 0
     """These two are about how much it will read, for the worker's queue."""
+    program: bytes = b""
+    """What `segments.translate` gave for the plan. Without it, each worker translates the plan."""
 
 
 class Held(Struct, frozen=True, array_like=True):

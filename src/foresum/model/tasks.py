@@ -16,6 +16,7 @@ from foresum.model.excerpt import Hashing
 from foresum.model.exchange import FragmentTask, TaskOutput
 from foresum.model.plan import Plan
 from foresum.model.rollup import Derivation, Rollup
+from foresum.model.shards import Sharding
 from foresum.model.snapshot import Page, Run
 from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk, Layout
@@ -191,8 +192,8 @@ class ShardRead(Struct, frozen=True, tag=True):
     all in one unit, so a distinct count need not list it."""
     is_apart: bool = False
     """Whether each shard is to be a run of its own. Otherwise there is one run."""
-    digest: bool = False
-    """Whether the outcome is to have `digests`."""
+    digest: Sharding | None = None
+    """If this is set, the outcome has `digests`, but for runs that do not fit in memory."""
     inline_rows: int = 0
     """A run with more rows than this is held on the worker, under the brief's lineage."""
     files: list[Chunk] = []

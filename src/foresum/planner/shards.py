@@ -160,7 +160,7 @@ class ShardReads(TaskSet):
             read,
             shards=splits,
             is_apart=splits[0] in self._apart,
-            digest=splits[0] in self._asked,
+            digest=self.catalog.sharding if splits[0] in self._asked else None,
             inline_rows=self._inline_rows,
             files=[source.table.by_id[id] for s in splits for id in ids[s :: self.total]],
             size=count * read.size,

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 from foresum import fold
 from foresum.bench.calibration_job import Rehearsal
 from foresum.estimate import Estimate
-from foresum.estimate.shards import ShardEstimator, digest
+from foresum.estimate.shards import ShardEstimator, digest, significant
 from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
 from foresum.model.codec import ChunkSet
 from foresum.model.shards import SPREAD, Extent, Facts, Sharding, Shards, Span, tabulate
@@ -64,9 +64,10 @@ class DealtTable:
         catalog, count = self._catalog, self._catalog.sharding.count
         asked = job.engine, job.plan, job.request, job.table, self._synopsis, job.lookups
         estimator = ShardEstimator(*asked, catalog, catalog.chunks)
-        exact, first = job.run(job.table.everything - catalog.chunks), estimator.significant()
-        order = np.random.default_rng(seed).permutation(np.delete(np.arange(count), first))
-        digests, done, more = [self._digest(job, first)] if first else [], 0, FIRST_WAVE
+        exact = job.run(job.table.everything - catalog.chunks)
+        first = significant(job.plan, catalog)
+        order = np.random.default_rng(seed).permutation(np.delete(np.arange(count), [*first]))
+        digests, done, more = [self._digest(job, [*first])] if first else [], 0, FIRST_WAVE
         while more:
             batches = np.array_split(order[done : done + more], min(more, NEW_BATCHES))
             digests += [self._digest(job, batch.tolist()) for batch in batches]

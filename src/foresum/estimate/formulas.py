@@ -88,7 +88,7 @@ class Evaluator:
         return Aggregates(self.arithmetic, self.limits, self.design)
 
     def at(self, z: Floats) -> "Evaluator":
-        return replace(self, arithmetic=Arithmetic(self.tally, z), _known={})
+        return replace(self, arithmetic=Arithmetic(self.tally.at(z), z), _known={})
 
     @cached_property
     def _strict(self) -> "Evaluator":

@@ -14,11 +14,13 @@ from foresum.estimate.reach import summary
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.layout import Leaves
+from foresum.model.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES
 from foresum.model.tasks import KeyProbe, KeySpan, Probe, Read
 from foresum.synopses.access import chunks_to_scan
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.layout import offers
+from foresum.synopses.shards import access as shards
 
 
 class Size(NamedTuple):
@@ -31,6 +33,10 @@ class Size(NamedTuple):
     """The share of the groups that were met just once."""
 
 
+def reading_cpu(packs: list[Pack]) -> float:
+    return len(packs) * costs.MEASURING_CPU + sum(p.rows for p in packs) * costs.SAMPLE_ROW_CPU
+
+
 class Prices:
     def __init__(self, inquiry: Inquiry) -> None:
         self._plan, self._table, self._synopsis = inquiry.plan, inquiry.table, inquiry.synopsis
@@ -41,6 +47,8 @@ class Prices:
         self._leaves = [way for way in ways if isinstance(way, Leaves)]
         self.laid = ChunkSet().union(*(each.chunks for each in self._leaves))
         """The chunks whose blocks serve the job."""
+        self.copied = self.laid
+        """The chunks whose blocks or shards do."""
         self._rows = np.nan_to_num(summary(self._synopsis.summaries, "rows"), posinf=0)
         """By chunk, that an exact read takes."""
         size = self._table.sizes * self._table.layout.share(self._plan.columns)
@@ -53,6 +61,12 @@ class Prices:
             )
             self._fixed[at], self._reading[at] = offers.BLOCK_CPU, each.share * whole
             self._rows[at] *= each.share
+        if path := shards.choose(inquiry, inquiry.wanted)[0]:
+            assert self._synopsis.shards
+            at, self.copied = places(self._table, path.chunks), self.laid | path.chunks
+            each_shard = max(path.cpu, path.read.size * costs.STORED_BYTE_CPU)
+            self._fixed[at] = 0
+            self._reading[at] = each_shard * self._synopsis.shards.sharding.count / len(at)
 
     def exact(self, chunks: ChunkSet, size: Size) -> float:
         """With the merging of its state, whose groups grow as those of a sample do."""
@@ -63,8 +77,7 @@ class Prices:
 
     def of(self, task: Read | Probe) -> float:
         if isinstance(task, Read):
-            rows = sum(pack.rows for pack in task.packs)
-            return len(task.packs) * costs.MEASURING_CPU + rows * costs.SAMPLE_ROW_CPU
+            return reading_cpu(task.packs)
         at = places(self._table, chunks := ChunkSet(chunk.id for chunk in task.chunks))
         reading = self._reading[at] / task.stride
         if isinstance(task, KeyProbe):

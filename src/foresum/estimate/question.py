@@ -87,7 +87,8 @@ class Question:
         tau = tally.tau[ROWS, 0]
         groups = np.full(tally.size, float(tally.size))
         groups[-1] += tally.moments[f"up{ROWS}"].sum() + (tau if np.isfinite(tau) else 0)
-        arithmetic = Arithmetic(tally, gamma.z_score((1 - self.request.confidence) / groups))
+        z = gamma.z_score((1 - self.request.confidence) / groups)
+        arithmetic = Arithmetic(tally.at(z), z)
         may_have_unseen = tau > 0 and not is_shortlisted and tally.domain.most_missing > 0
         return Evaluator(self._formulas, self.limits, design, may_have_unseen, arithmetic)
 

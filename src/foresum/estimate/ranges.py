@@ -176,7 +176,7 @@ class Arithmetic:
     """Operations at one level of confidence, which may differ from group to group."""
 
     def __init__(self, tally: Tally, z: Floats) -> None:
-        self.tally, self.z = tally.at(z), z
+        self.tally, self.z = tally, z
         self._totals: dict[int, Range] = {}
         self._outside: dict[int, Outside] = {}
 

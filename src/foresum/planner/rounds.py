@@ -86,6 +86,8 @@ class EstimationRounds:
         self.next = 0.0
         self.put_off = -inf
         """Nothing is read or estimated before this, as the exact answer may come as soon."""
+        self.resting = -inf
+        """No round begins before this, as shards serve the job."""
         self._freeze(context.shared.clock())
         if first.checkpoint is None:
             self.is_open = False
@@ -117,6 +119,11 @@ class EstimationRounds:
         return not self.is_open and self.is_current
 
     @property
+    def has_ended(self) -> bool:
+        """Whether any round has."""
+        return self._seen is not None
+
+    @property
     def _in_hand(self) -> int:
         return len(self._accumulator.inline) + self.collector.chunks
 
@@ -129,7 +136,8 @@ class EstimationRounds:
 
         `is_last`: nothing is being scanned, so to wait would bring no more.
         """
-        if self.is_open or self.is_current or now < self.next or self._is_deferring(now):
+        is_early = now < max(self.next, self.resting) or self._is_deferring(now)
+        if self.is_open or self.is_current or is_early:
             return False
         fresh = self._in_hand - (self._seen or 0)
         is_dear = self._must_reread and now < self.began + self._tuning.longest_pause

@@ -1,8 +1,6 @@
 """One job's estimator over shards. It does no input or output, and keeps nothing between waves."""
 
 import math
-from collections.abc import Collection
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -14,13 +12,15 @@ from foresum.engine import Engine
 from foresum.estimate.answer import Findings, Verdict, judge, no_rows
 from foresum.estimate.estimator import Estimate
 from foresum.estimate.evidence import places
-from foresum.estimate.gamma import Flags, Floats
+from foresum.estimate.gamma import Flags
+from foresum.estimate.prices import reading_cpu
 from foresum.estimate.question import Question
-from foresum.estimate.ranges import exactly, outward
+from foresum.estimate.ranges import blurred_from, exactly, outward
 from foresum.estimate.reach import Design
 from foresum.estimate.readiness import targets_of
 from foresum.estimate.shards.digests import as_totals, key_counts
 from foresum.estimate.shards.reach import KeyReach
+from foresum.estimate.shards.significance import best_scores
 from foresum.estimate.shards.tally import Sample, ShardTally
 from foresum.estimate.tally import Contest, Scanned, floats, is_number
 from foresum.estimate.terms import COUNT, aggregates_in, terms_of
@@ -38,12 +38,12 @@ from foresum.scan.columns import value_numbers
 from foresum.sql.expression import column
 
 FIRST_WAVE = 8
-MOST_SWOLLEN = 16
-"""No more than so many shards are counted first, nor more than one in 8."""
 MOST_SHARE = 0.5
 """A job that needs more of its shards to be ready had better count them all."""
 NEW_BATCHES = 8
 """A further wave comes in at least so many batches."""
+HOPE = 1.5
+"""The rate that the row samples need is overstated, by up to about so many times."""
 MARGIN = 1.12
 """A wave is sized for bounds that are so many times narrower than is needed."""
 
@@ -62,8 +62,8 @@ class Forecast(NamedTuple):
 
     shards: int = 0
     """So many more shards would. Zero says that no wave is worth asking for."""
-    rate: float = math.inf
-    """The row samples would, if they could be read at this rate."""
+    samples: tuple[float, float] = (math.inf, math.inf)
+    """The row samples would, for so many seconds of a core and so many bytes."""
 
 
 def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
@@ -100,6 +100,7 @@ class ShardEstimator(Question):
             engine, as_totals(plan, catalog.sharding), request, table, synopsis, lookups
         )
         self._scanned_plan, self._catalog, self._chunks = plan, catalog, chunks
+        self._synopsis = synopsis
         self._live = live = np.zeros(len(table.ids), np.bool_)
         live[places(table, chunks)] = True
         # A stride says that groups share sampling units, as they do in a probe.
@@ -108,16 +109,8 @@ class ShardEstimator(Question):
         self._key_reach = KeyReach(self, catalog, chunks, live, self._once)
 
     @np.errstate(all="ignore")
-    def significant(self) -> list[int]:
-        """Gives the shards to count first: those with an awaited extreme or an outsize key."""
-        most = min(MOST_SWOLLEN, self._catalog.sharding.count // 8)
-        extreme = [int(ends.argmax()) for i, ends in self._ends.items() if i in self.awaited]
-        terms = self.deciding + (self.terms.sizes if self.plan.keys else [])
-        return list(dict.fromkeys([*extreme, *self._key_reach.swollen(terms, most)]))[:most]
-
-    @np.errstate(all="ignore")
     def estimate(
-        self, exact: Run, digests: list[Run], first: Collection[int]
+        self, exact: Run, digests: list[Run], first: ChunkSet
     ) -> tuple[Estimate, Forecast]:
         """`exact` must cover every chunk that is neither pruned nor read from shards.
 
@@ -144,9 +137,11 @@ class ShardEstimator(Question):
             verdict = verdict.in_part()
         elif verdict.findings and not verdict.answer.ready:
             more = self._more_shards(tally, sample, verdict.shortfall)
-            forecast = Forecast(more, self._sample_rate(tally, verdict.findings))
-        basis = encode(ShardBasis(batches, ChunkSet(first)))
-        return Estimate(verdict.answer, self._chunks, basis, False, verdict.shortfall), forecast
+            forecast = Forecast(more, self._sample_cost(self._sample_rate(tally, verdict.findings)))
+        basis = encode(ShardBasis(batches, first))
+        return Estimate(
+            verdict.answer, self._chunks, basis, not verdict.answer.ready, verdict.shortfall
+        ), forecast
 
     def _groups(self, run: Run) -> pa.Table:
         return fold.groups(self.engine, self._scanned_plan, run)
@@ -166,25 +161,14 @@ class ShardEstimator(Question):
         except QueryError as error:
             return no_rows(self.plan, f"the query fails on the estimates so far: {error}")
 
-    @cached_property
-    def _ends(self) -> dict[int, Floats]:
-        """By MIN or MAX of a column, the best score that each shard holds."""
-        names, ends = {column("t", name).sql: name for name in self.plan.columns}, {}
-        for i, aggregate in enumerate(self.plan.aggregates):
-            if aggregate.function in ("min", "max") and aggregate.argument in names:
-                end, sign = ("high", 1) if aggregate.function == "max" else ("low", -1)
-                if (fact := self._catalog.fact(end, names[aggregate.argument])) is not None:
-                    ends[i] = sign * fact
-        return ends
-
     def _contest(self, i: int, tally: ShardTally, unread: Flags) -> Contest:
         seen, is_max = tally.seen(i), self.plan.aggregates[i].function == "max"
         best, limit = np.full(tally.size, np.nan), np.full(len(self._live), np.inf)
         if is_number(seen.type):
             best = np.where(np.isnan(floats(seen, 0)), np.inf, floats(seen, np.nan))
             best, limit = (best, self.limits.high[i]) if is_max else (-best, -self.limits.low[i])
-            if i in self._ends:
-                ends = outward(exactly(self._ends[i][unread])).high
+            if (scores := best_scores(self.plan, i, self._catalog)) is not None:
+                ends = outward(exactly(scores[unread]), blurred_from(seen.type)).high
                 limit = np.fmin(limit, ends.max(initial=-np.inf))
         return Contest(best, np.where(self.limits.possible[i] & self._live, limit, -np.inf))
 
@@ -211,6 +195,18 @@ class ShardEstimator(Question):
             frame / (1 + odds(trial) / max(then * x, 0.1) ** (1 / power)) for x in (1, MARGIN)
         )
         return 0 if needed > most else min(max(math.ceil(wanted), now * 5 // 4 + 1), most) - now
+
+    def _sample_cost(self, rate: float) -> tuple[float, float]:
+        rates = self._recipe.rates.get("estimate", []) if self._recipe else []
+        if not (self._synopsis and rates and rate <= HOPE * rates[-1]):
+            return math.inf, math.inf
+        depth = min(int(np.searchsorted(rates, rate)), len(rates) - 1)
+        packs = self._synopsis.packs_of("estimate")
+        packs = [
+            pack for pack in packs if pack.layer <= depth and pack.chunks.intersect(self._chunks)
+        ]
+        size = sum(pack.size for pack in packs) * self.table.layout.share(self.plan.columns)
+        return reading_cpu(packs), size
 
     def _sample_rate(self, tally: ShardTally, findings: Findings) -> float:
         """A sampled row adds at most τ to a total, whose variance is then at most τ times it."""

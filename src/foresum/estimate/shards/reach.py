@@ -28,8 +28,6 @@ from foresum.synopses.shards.peaks import ROWS
 
 ROUNDING = 1 + 1e-6
 """This allows for arithmetic in single precision."""
-SWOLLEN = 2
-"""A shard is swollen if its largest key is so many times the usual shard's."""
 
 
 class Multiple(NamedTuple):
@@ -58,14 +56,6 @@ class KeyReach:
         self._spans = [span for span in catalog.spans if span.chunks.intersect(chunks)]
         self._by_shard = np.array([self._shard_reach(each) for each in self._multiples])
         """Term × side × shard."""
-
-    def swollen(self, terms: list[int], most: int) -> list[int]:
-        """Gives up to `most` shards whose largest keys would widen the bounds of these terms."""
-        reach = self._by_shard[[t for t in terms if t not in self._once]].max(axis=1)
-        usual = np.sort(reach)[:, reach.shape[1] // 2, None]
-        excess = np.nan_to_num(reach / np.maximum(usual, 1e-200)).max(axis=0, initial=0)
-        order = np.argsort(-excess, kind="stable")[:most]
-        return [int(shard) for shard in order if excess[shard] > SWOLLEN]
 
     def overall(self, shards: Flags) -> Floats:
         """Gives term × side, for a key of these shards, over all its groups together."""

@@ -89,6 +89,17 @@ class Batches(ArrowScanSource):
             raise
 
 
+@contextmanager
+def _readers_errors(tables: Iterable[object]) -> Iterator[None]:
+    try:
+        yield
+    except QueryError:
+        for table in tables:
+            if isinstance(table, Batches) and table.error:
+                raise table.error from None
+        raise
+
+
 class Engine:
     def __init__(self, memory_mb: int = 1024, spill: Path | None = None) -> None:
         self._memory_mb, self._spill = memory_mb, spill
@@ -233,22 +244,14 @@ class Engine:
 
     def stream(self, sql: str, rows: int, /, **tables: "pa.Table | Batches") -> Iterator[pa.Table]:
         """As `query`, in at least one piece of up to `rows`. Other queries may run between them."""
-        try:
+        with _readers_errors(tables.values()):
             yield from self._stream(sql, rows, tables)
-        except QueryError:
-            for table in tables.values():
-                if isinstance(table, Batches) and table.error:
-                    raise table.error from None
-            raise
 
     def _stream(self, sql: str, rows: int, tables: dict[str, Any]) -> Iterator[pa.Table]:
         with self._session({}), self._db.cursor() as cursor:
             cursor.execute(f"SET TimeZone = {literal(self._time_zone)}")
             for name, table in tables.items():
-                if isinstance(table, Batches):
-                    cursor.register(name, table)
-                else:
-                    _register(cursor, name, table)
+                _register(cursor, name, table)
             relation = cursor.sql(sql)
             crossing = Crossing(relation.columns, relation.types)
             changed = crossing.sql(sql)
@@ -263,9 +266,9 @@ class Engine:
                 title = str(error).partition(" Error:")[0].replace(" ", "").lower()
                 raise _ERRORS.get(f"{title}exception", duckdb.Error)(str(error)) from None
 
-    def execute(self, sql: str, /, **tables: pa.Table) -> None:
+    def execute(self, sql: str, /, **tables: "pa.Table | Batches") -> None:
         """Run a statement that gives no rows."""
-        with self._session(tables):
+        with _readers_errors(tables.values()), self._session(tables):
             self._db.execute(sql)
 
     def describe(self, sql: str, /, **tables: pa.Table) -> list[Column]:
@@ -327,7 +330,7 @@ class Engine:
 
     def _unregister(self, name: str, table: pa.Table) -> None:
         """An interrupt that came too late for the query must not leave its tables behind."""
-        is_typed = bool(stored_types(table.schema))
+        is_typed = not isinstance(table, Batches) and bool(stored_types(table.schema))
         try:
             if is_typed:
                 self._db.execute(f"DROP VIEW IF EXISTS temp.{quote(name)}")
@@ -373,7 +376,10 @@ def _typed_sql(db: Any, source: str, table: pa.Table, named: dict[str, str] | No
     return f"{replaced}FROM {quote(source)}"
 
 
-def _register(db: Any, name: str, table: pa.Table) -> None:
+def _register(db: Any, name: str, table: "pa.Table | Batches") -> None:
+    if isinstance(table, Batches):
+        db.register(name, table)
+        return
     table = with_variants(table)
     if types := stored_types(table.schema):
         named = _long_enums(name, table)

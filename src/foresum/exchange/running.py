@@ -1,7 +1,7 @@
 """One task of a fragment: its relations are put in place, its SQL runs, and its rows are routed."""
 
-from collections.abc import Generator, Iterable, Mapping
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Generator, Iterable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -26,8 +26,10 @@ from foresum.model.exchange import (
     over,
 )
 from foresum.model.pieces import Parts, PiecesMissing
+from foresum.model.table import Column
 from foresum.pieces import Draft, LeasedPieces, LocalPiece
 from foresum.scan.source import ChunkSource
+from foresum.unload.writing import write_files
 
 BATCH_ROWS = 32_768
 """Their hashes and places stay in the CPU's cache."""
@@ -50,6 +52,10 @@ class Workspace:
 def run_fragment(engine: Engine, task: RunFragment, space: Workspace) -> TaskOutput | Partition:
     """Nothing is committed until every chunk has been found unchanged after its last row."""
     if isinstance(route := task.route, ToAnswer):
+        if route.files:
+            named = [Column(n, c.type) for n, c in zip(route.names, task.columns, strict=True)]
+            with _query(engine, task, space, "*") as (sql, tables):
+                return Partition(write_files(engine, sql, tables, named, route.files), [])
         select = ", ".join(f"#{n + 1} AS v{n}" for n in range(len(task.columns)))
         with closing(_rows(engine, task, space, select)) as rows:
             return _answer(rows, route, space.pieces)
@@ -114,6 +120,14 @@ def _rows(
     engine: Engine, task: RunFragment, space: Workspace, select: str
 ) -> Generator[pa.Table, None, None]:
     """What the select list makes of the task's rows, in at least one batch."""
+    with _query(engine, task, space, select) as (sql, tables):
+        yield from engine.stream(sql, BATCH_ROWS, **tables)
+
+
+@contextmanager
+def _query(
+    engine: Engine, task: RunFragment, space: Workspace, select: str
+) -> Iterator[tuple[str, dict[str, pa.Table | Batches]]]:
     tables: dict[str, pa.Table | Batches] = dict(space.lookups)
     relations = {}
     for read in task.reads:
@@ -129,4 +143,4 @@ def _rows(
         if scan := task.scan:
             chunks = space.source.open(engine, scan.layout, scan.chunks, scan.columns)
             relations[scan.relation] = f"FROM {stack.enter_context(chunks).sql}"
-        yield from engine.stream(over(relations, task.sql, select), BATCH_ROWS, **tables)
+        yield over(relations, task.sql, select), tables

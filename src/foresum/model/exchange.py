@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from foresum.model.pieces import MOST_PARTS
 from foresum.model.table import Chunk, Column, Layout
+from foresum.model.unload import Destination
 
 POSITIONS = 1 << 32
 """The hash of a row's keys gives it a position below this. A partition is a range of positions."""
@@ -113,6 +114,10 @@ class ToAnswer(Together, frozen=True):
     """Stores the rows as pages of the answer, or sends them in the outcome if they are few."""
 
     inline_bytes: int = 0
+    files: Destination | None = None
+    """If so, the rows are staged there as files, and the answer's rows only list those."""
+    names: tuple[str, ...] = ()
+    """Of the files' columns."""
 
 
 Partitioner = ByHash | ByRange | Together

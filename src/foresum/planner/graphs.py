@@ -73,6 +73,8 @@ def prepare_graph(
     facts |= {name: _facts(job, each) for name, each in by_name.items()}
     graph = plan_query(job.request, facts, job.submitted)
     check_targets(job.request, [column.name for column in graph.columns])
+    if job.unloads:
+        job.unloads.require_fit(graph.columns)
     engine.use_time_zone(graph.time_zone)
     uses: list[tuple[int | None, TableRead]] = [(f.id, f.scan) for f in graph.fragments if f.scan]
     unread = by_name.keys() - {read.table for _, read in uses}

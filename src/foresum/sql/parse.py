@@ -22,8 +22,8 @@ GIVEN_SCHEMAS = ("information_schema", "system")
 _ASCII_LOWER = str.maketrans(ascii_uppercase, ascii_lowercase)
 _GROUPING = "GROUPING_FUNCTION"
 OTHER_STATEMENTS = (
-    "The exceptions are CREATE VIEW, CREATE TABLE AS, DROP, DESCRIBE and SHOW TABLES. "
-    "To see a plan, use `foresum explain`, and to write a file, `foresum query --output`."
+    "The exceptions are CREATE VIEW, CREATE TABLE AS, DROP, DESCRIBE, SHOW TABLES, EXPLAIN "
+    "and COPY (query) TO 'folder'."
 )
 
 

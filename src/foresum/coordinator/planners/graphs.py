@@ -96,6 +96,8 @@ class GraphJobs:
 
     async def rerun(self, job: Job) -> pa.Table:
         """The checksums of the job's answer, from a run that prunes and inherits nothing."""
+        if job.unloads:
+            raise QueryError("a COPY keeps no rows to verify. Run its query, and verify that")
         tables, none = await self.tables(job), ChunkSet()
         floors = {each.version: ChunkStates(each.table.everything, none, none) for each in tables}
         prepared = await self.prepare(job, tables, floors)
@@ -155,7 +157,7 @@ class GraphJobs:
 
             most, is_resumed = self._process.config.limits.lookup_mb << 20, order.epoch > 1
             return FragmentExecution(
-                host.dispatcher, graph, scans, job.lookups, most, finish, is_resumed
+                host.dispatcher, graph, scans, job.lookups, most, finish, is_resumed, job.unloads
             )
 
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)

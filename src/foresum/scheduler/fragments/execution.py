@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from math import inf
 
 import pyarrow as pa
+from msgspec import structs
 
 from foresum.model.errors import QueryError
 from foresum.model.exchange import (
@@ -26,6 +27,7 @@ from foresum.model.exchange import (
 )
 from foresum.model.fragments import Fragment, FragmentGraph, Input, KeyFilter, TableRead
 from foresum.model.snapshot import Answer
+from foresum.model.unload import Destination
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.copying import Copies
 from foresum.scheduler.fragments.datasets import Dataset, Read, Relation
@@ -77,6 +79,7 @@ class FragmentExecution:
         lookup_bytes: int,
         finish: Callable[[Answer], None],
         is_resumed: bool = False,
+        files: Destination | None = None,
     ) -> None:
         """`scans` are by fragment, and `lookups` has each small table's blob id, by its name.
 
@@ -86,6 +89,7 @@ class FragmentExecution:
         self._dispatcher, self._graph, self._scans = dispatcher, graph, scans
         self._lookups, self._lookup_bytes, self._finish = lookups, lookup_bytes, finish
         self._tuning = dispatcher.tuning.exchange
+        self._to_answer = ToAnswer(0, files, tuple(c.name for c in graph.columns if files))
         self._forecast = Forecast(graph, scans, self._tuning)
         self._outputs = Outputs()
         self._inheritance = Inheritance(dispatcher, self._outputs) if is_resumed else None
@@ -286,12 +290,12 @@ class FragmentExecution:
             stage.add_split(into, (), 0)
         into.is_closed = True
         if isinstance(into.route, ToAnswer) and len(stage.wanted) == 1:
-            into.route = ToAnswer(INLINE_BYTES)
+            into.route = structs.replace(self._to_answer, inline_bytes=INLINE_BYTES)
 
     def _route(self, fragment: Fragment, tasks: float) -> AnyRoute:
         output = fragment.output
         if fragment is self._graph.fragments[-1]:
-            return ToAnswer()
+            return self._to_answer
         if output.kind == "hash":
             return ByHash(output.keys, self._forecast.partitions[fragment.id], output.spreads_nulls)
         if output.kind == "range":

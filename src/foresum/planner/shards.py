@@ -187,7 +187,7 @@ class ShardReads(TaskSet):
 
     # Placing
 
-    def _seconds(self, machine: Machine) -> float:
+    def seconds(self, machine: Machine) -> float:
         """What one shard takes there."""
         alone = costs.machine_seconds(machine.hello.machine, self.path.cpu, self.path.read.size)
         return self.pace * alone / machine.speed_ratio
@@ -220,7 +220,7 @@ class ShardReads(TaskSet):
         kind, setup = machine.hello.machine, self.policy.setup / machine.speed
         weight = kind.price / kind.cpu if is_thrifty and kind.price else 1.0
         start = self._wait(machine, now) + setup
-        return Taker(start, self._seconds(machine), setup * machine.users, weight)
+        return Taker(start, self.seconds(machine), setup * machine.users, weight)
 
     def _launch(self, placement: Placement[int], now: float) -> None:
         if not (shares := self._affordable(placement.assignments)):
@@ -234,7 +234,7 @@ class ShardReads(TaskSet):
         self._inline_rows = 0 if self.runs.is_full(self._tuning) else rows
         for name, share in shares.items():
             machine, finish = dispatcher.machines[name], placement.finish[name]
-            machine.book(dispatcher.queue("sweep"), len(share) * self._seconds(machine), now)
+            machine.book(dispatcher.queue("sweep"), len(share) * self.seconds(machine), now)
             due = now + dispatcher.speculation.allowance(finish)
             for shards in self._tasks_of(share):
                 task, work = self.task(shards, machine), len(shards) * self.cost(0)
@@ -256,7 +256,7 @@ class ShardReads(TaskSet):
             return shares
 
         def price(machine: Machine, shards: int) -> float:
-            seconds = self.policy.setup / machine.speed + shards * self._seconds(machine)
+            seconds = self.policy.setup / machine.speed + shards * self.seconds(machine)
             return seconds * machine.hello.machine.price / 3600
 
         if not self._paces:  # one shard shows what the others will cost
@@ -299,7 +299,7 @@ class ShardReads(TaskSet):
     def _learn(self, attempt: Attempt, splits: BitMap, outcome: Outcome, now: float) -> None:
         super()._learn(attempt, splits, outcome, now)
         seconds = max(outcome.seconds - self.policy.setup / attempt.machine.speed, 0.0)
-        slowdown = max(seconds, outcome.seconds / 2) / len(splits) / self._seconds(attempt.machine)
+        slowdown = max(seconds, outcome.seconds / 2) / len(splits) / self.seconds(attempt.machine)
         self._paces += 1
         self.pace *= 1 + (max(slowdown, 0.01) - 1) / min(self._paces, 8)
 

@@ -37,6 +37,7 @@ from foresum.planner.publisher import Publisher
 from foresum.planner.rollups import RollupReads
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Scans
+from foresum.planner.shard_waves import ShardWaves
 from foresum.planner.shards import ShardReads
 from foresum.planner.status import Status
 from foresum.planner.stragglers import Stragglers
@@ -47,6 +48,8 @@ from foresum.scheduler.pool import Machine
 from foresum.synopses.access import chunks_to_scan
 
 SALVAGE_SECONDS = 0.02
+FEW_FILES = 16
+"""Shards give the early answers unless over one chunk in so many must be scanned."""
 QUEUES = 3
 """A quick job is late once it has taken so many times the usual worker's urgent queue."""
 
@@ -127,7 +130,6 @@ class RunningStage:
                 life.note(f"took {len(runs.counted)} chunks from the last job that asked this")
         chunks = chunks_to_scan(table, inputs.synopsis, self.leaves)
         self.shards = shards = ShardReads(context, runs, owner.budget, prepared.paths.shards)
-        shards.release()
         if recorder and shards.chunks and not shards.path.read.sole_key:
             recorder.shards = shards.listed(shards.wanted)
         at_once = ChunkSet() if prepared.lineup else self.wanted - shards.chunks
@@ -137,6 +139,7 @@ class RunningStage:
         self.rollups = RollupReads(context, runs, scans, prepared.paths.reads, last)
         self._allotment = allotment = Allotment(owner.budget, scans, self._tuning)
         self._rounds = EstimationRounds(context, runs, allotment, self, prepared.progress)
+        self._shard_waves = ShardWaves(context, shards, runs, self._rounds, owner.publisher, self)
         self._priority_scan = PriorityScan(context, scans, allotment)
         self._sweep = Sweep(context, scans, allotment, self._rounds, owner.publisher)
         lineup, floor = prepared.lineup, owner.publisher.floor
@@ -327,6 +330,8 @@ class RunningStage:
 
     def _read_shards(self, now: float) -> None:
         shards, dispatcher = self.shards, self.dispatcher
+        has_files = FEW_FILES * len(self.scans.waiting) > len(shards.chunks) > 0
+        self._shard_waves.step(now, has_files and not self._is_quick(now))
         if shards.waiting:
             dispatcher.need = dispatcher.need or shards.need(now)
             shards.schedule(now)
@@ -342,6 +347,9 @@ class RunningStage:
         is_reading = self.rollups.awaited or (self.shards.is_awaited and not self.shards.runs.held)
         if self.scans.waiting and self._is_quick(now):
             self.life.move("queued", f"the {len(self.scans.waiting)} chunks to scan are quick")
+        elif now < self._rounds.resting:
+            if self.scans.waiting:
+                self.life.move("queued", f"{len(self.scans.waiting)} chunks are not in the shards")
         elif now >= self._rounds.put_off or (self.scans.waiting and not is_reading):
             self.life.move("sampling", f"{len(self.scans.uncounted)} chunks are left to estimate")
             self._rounds.put_off, self._put_off_at = now, -inf
@@ -379,8 +387,10 @@ class RunningStage:
         rounds.read(now)
         if rounds.is_cold and life.is_in("sampling"):
             life.move("queued", "the table has no stored sample for it")
-        coming = self.rollups.chunks | self.shards.chunks
-        rounds.estimate(now, may_rank=life.is_in("sampling", "ranked"), coming=coming)
+        is_held = self._shard_waves.is_holding
+        coming = self.rollups.chunks if is_held else self.rollups.chunks | self.shards.chunks
+        may_rank = life.is_in("sampling", "ranked") and not is_held
+        rounds.estimate(now, may_rank=may_rank, coming=coming)
 
     def _scan(self, now: float) -> float:
         life, tuning, rounds = self.life, self._tuning, self._rounds

@@ -64,3 +64,11 @@ async def test_a_ledger_that_refuses_is_not_waited_for(monkeypatch):
     monkeypatch.setattr(pool, "QUORUM_TRIES", (3600,))
     ledger = Mock(get=Mock(side_effect=Unavailable("no leader")))
     assert not await pool.Quorum(ledger, Mock(reached=-inf)).is_reached()
+
+
+async def test_a_crowd_is_not_sent_away_while_the_ledger_has_lately_answered():
+    ledger = Mock(get=Mock(side_effect=Unavailable("timed out")))
+    mirror = Mock(reached=pool.time.monotonic() - 1)
+    assert await pool.Quorum(ledger, mirror).is_reached(is_hurried=True, is_crowded=True)
+    mirror.reached -= pool.CROWD_FRESH
+    assert not await pool.Quorum(ledger, mirror).is_reached(is_hurried=True, is_crowded=True)

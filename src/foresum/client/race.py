@@ -31,22 +31,40 @@ _trials: dict[tuple[int, Hashable], Future[bool]] = {}
 """Whether a coordinator is given up, while that is being found out. A fork has its own."""
 
 
-def race(coordinator: Hashable, call: Callable[[], T], own: Check, others: Sequence[Check]) -> T:
+def race(
+    coordinator: Hashable,
+    call: Callable[[], T],
+    own: Check,
+    others: Sequence[Check],
+    overdue: float | None = None,
+    is_crowded: Callable[[], bool] = bool,
+) -> T:
+    """After `overdue` seconds there is a second trial, and then only a crowd excuses silence."""
     answer = _start(call)
-    if not _is_any_done([answer], LATE):
-        key, mine = (os.getpid(), coordinator), Future[bool]()
-        try:
-            if (trial := _trials.setdefault(key, mine)) is mine:
-                mine.set_result(_is_outrun([answer, _start(own)], others))
-        finally:
-            if _trials.get(key) is mine:
-                del _trials[key]
-            if not mine.done():
-                mine.set_result(False)
-        _is_any_done([answer, trial], None)
-        if not answer.done() and trial.result():
+    for seconds in (LATE, overdue):
+        if _is_any_done([answer], seconds) or is_crowded():
+            return answer.result()
+        if _loses_trial(coordinator, answer, own, others):
             raise Unavailable("a coordinator is silent while another answers")
+    if not (answer.done() or is_crowded()):
+        raise Unavailable("a coordinator has not answered in time")
     return answer.result()
+
+
+def _loses_trial(
+    coordinator: Hashable, answer: Future[Any], own: Check, others: Sequence[Check]
+) -> bool:
+    key, mine = (os.getpid(), coordinator), Future[bool]()
+    try:
+        if (trial := _trials.setdefault(key, mine)) is mine:
+            mine.set_result(_is_outrun([answer, _start(own)], others))
+    finally:
+        if _trials.get(key) is mine:
+            del _trials[key]
+        if not mine.done():
+            mine.set_result(False)
+    _is_any_done([answer, trial], None)
+    return not answer.done() and trial.result()
 
 
 def _start(call: Callable[[], T]) -> Future[T]:
@@ -60,7 +78,7 @@ def _start(call: Callable[[], T]) -> Future[T]:
         except BaseException as error:
             future.set_exception(error)
 
-    Thread(target=run).start()
+    Thread(target=run, daemon=True).start()
     return future
 
 

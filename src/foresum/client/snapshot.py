@@ -4,10 +4,12 @@ A snapshot is a view of a manifest, and outlives its connection and its cluster.
 a large answer are left behind, to be fetched when first asked for.
 """
 
+import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property, partial
 from itertools import islice
+from threading import Event
 from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import urlencode
 
@@ -35,6 +37,9 @@ Paths = dict[str, dict[int, str]]
 """By chunk id, in pieces that a table's versions share. Each piece is under its key."""
 _paths: dict[tuple[object, str], Paths] = {}
 """By cluster, caller and version of a table. A version never changes, so connections share it."""
+_fetching: dict[tuple[int, object, str], Event] = {}
+"""By process too. Other threads wait a while for the one that is fetching a version's paths."""
+FETCH_SECONDS = 5.0
 
 
 class Store:
@@ -48,6 +53,18 @@ class Store:
         return {each: self._paths_of(manifest.job, each, near) for each in manifest.table_names}
 
     def _paths_of(self, job: str, table: str, near: int | None) -> Paths:
+        if (paths := _paths.get((self.transport.identity, table))) is not None:
+            return paths
+        key, mine = (os.getpid(), self.transport.identity, table), Event()
+        try:
+            if (fetched := _fetching.setdefault(key, mine)) is not mine:
+                fetched.wait(FETCH_SECONDS)
+            return self._fetch_paths(job, table, near)
+        finally:
+            _fetching.pop(key, None)
+            mine.set()
+
+    def _fetch_paths(self, job: str, table: str, near: int | None) -> Paths:
         """Only the pieces that the last few versions lacked are fetched."""
         version = self.transport.identity, table
         if (paths := _paths.get(version)) is None:

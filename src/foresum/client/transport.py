@@ -4,7 +4,8 @@ Every call is safe to repeat, so the one policy is to repeat it elsewhere until 
 A healthy coordinator shows a sign of life each `KEEPALIVE_SECONDS`: it answers 202 while work is
 under way, and the same call, under the same key, picks that work up again. Silence for a little
 longer therefore means a paused or cut-off coordinator. After a full round of failures the silence
-allowed grows, so that an overloaded cluster is not buried in retries. One that says it is
+allowed grows, so that an overloaded cluster is not buried in retries. It is also longer while the
+cluster says that it is in a crowd, and signs of life are then asked for less often. One that is
 overloaded also says for how long, and the call waits that out, within a budget.
 
 An attempt that was given up on may still be carried out, much later. So a write to a table carries
@@ -30,10 +31,18 @@ from urllib.parse import quote, urlsplit
 import msgspec
 import urllib3
 
-from foresum.client import slow
+from foresum.client import crowds, slow
 from foresum.client.race import race
 from foresum.client.shelter import sheltered
-from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, SINCE_HEADER, USER_HEADER, Failure
+from foresum.model.api import (
+    CROWD_KEEPALIVE_SECONDS,
+    CROWDED_HEADER,
+    KEEPALIVE_SECONDS,
+    KEY_HEADER,
+    SINCE_HEADER,
+    USER_HEADER,
+    Failure,
+)
 from foresum.model.errors import Denied, Error, Fenced, Overloaded, Refused, Unavailable, rebuild
 from foresum.wire.tls import is_loopback
 
@@ -43,7 +52,10 @@ T = TypeVar("T")
 SILENCE, LONGEST_SILENCE = KEEPALIVE_SECONDS + 0.75, 16.0
 RACED = 2
 """An urgent call has a quicker way to find a stuck coordinator, so it allows this many times the
-silence. In a crowd, to repeat a submit elsewhere only adds to what made it slow."""
+silence."""
+CROWDED = 5
+"""Any call to a cluster that is in a crowd allows this many times the silence."""
+PATIENT = {"Prefer": f"respond-async, wait={CROWD_KEEPALIVE_SECONDS}"}
 SHUNNED = 10.0
 """The seconds for which a coordinator that failed is tried last."""
 WRONG_ADDRESS = 8.0
@@ -164,14 +176,17 @@ class Transport:
         began, refusals, is_in_doubt = time.monotonic(), 0, False
         is_submit = method == "PUT" and path.startswith(route("jobs"))
         for number, following in self._rounds(near):
-            allowed = min(silence, max(SILENCE, until - time.monotonic()))
-            ask = partial(self._ask, number, method, path, body, headers, allowed)
+            ask = partial(
+                self._ask, number, method, path, body, headers, silence=silence, until=until
+            )
             taken_at = None
             try:
                 if is_urgent and following is not None:
                     others = [following, *(set(range(len(self._pools))) - {number, following})]
                     own, *rivals = (partial(self._is_crowded, n) for n in (number, *others))
-                    data = race((self.url, number), ask, own, rivals)
+                    patiently = partial(ask, silence=CROWDED * SILENCE)
+                    is_crowded = partial(crowds.is_crowded, self.url)
+                    data = race((self.url, number), patiently, own, rivals, silence, is_crowded)
                 else:
                     data = sheltered(ask)
                 while data is None:
@@ -231,7 +246,9 @@ class Transport:
         health = self._ask(number, "GET", "/health", None, {}, RACED * SILENCE) or b""
         facts = Reply(health, number).json(dict[str, object])
         slow.note(self._addresses[number], bool(facts.get("slow")))
-        return bool(facts.get("crowded"))
+        if is_crowded := bool(facts.get("crowded")):
+            crowds.note(self.url)
+        return is_crowded
 
     def _ask(
         self,
@@ -241,9 +258,12 @@ class Transport:
         body: bytes | None,
         headers: dict[str, str],
         silence: float,
+        until: float = inf,
     ) -> bytes | None:
         """None while the work is still under way."""
-        pool = self._pools[number]
+        if crowds.is_crowded(self.url):
+            headers, silence = headers | PATIENT, max(silence, CROWDED * SILENCE)
+        pool, silence = self._pools[number], min(silence, max(SILENCE, until - time.monotonic()))
         try:
             response = pool.urlopen(
                 method, path, body, headers, retries=False, redirect=False, timeout=silence
@@ -255,6 +275,8 @@ class Transport:
             self._exists |= isinstance(error, urllib3.exceptions.ReadTimeoutError)
             raise Unavailable(f"{pool.host}:{pool.port}: {error.__cause__ or error}") from error
         self._exists = True
+        if CROWDED_HEADER in response.headers:
+            crowds.note(self.url)
         is_empty = response.status in (202, 204) or response.headers.get("Content-Length") == "0"
         if not (response.data or is_empty):
             raise Unavailable(f"{pool.host}:{pool.port}: the reply was cut short")

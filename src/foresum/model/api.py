@@ -16,6 +16,9 @@ from foresum.model.table import ReaderOptions
 
 KEEPALIVE_SECONDS = 1.0
 """The seconds that a coordinator may keep a client that prefers it waiting for a sign of life."""
+CROWD_KEEPALIVE_SECONDS = 3
+"""The same, for a client that prefers this `wait` because a reply had `CROWDED_HEADER`."""
+CROWDED_HEADER = "Foresum-Crowded"
 USER_HEADER = "Foresum-User"
 KEY_HEADER = "Idempotency-Key"
 SINCE_HEADER = "Foresum-Since"

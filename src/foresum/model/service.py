@@ -309,7 +309,8 @@ class GetHealth(Ask[Health], frozen=True):
 
 
 class RequireQuorum(Ask[None], frozen=True):
-    pass
+    is_crowded: bool = False
+    """Whether a crowd is waiting at the gateway."""
 
 
 class GetMetrics(Ask[tuple[bytes, str]], frozen=True):

@@ -28,6 +28,8 @@ QUORUM_WAIT, QUORUM_FRESH = 0.5, 0.25
 QUORUM_TRIES = (QUORUM_WAIT,) * 4
 SLOWER = 3
 """A hurried caller waits `QUORUM_WAIT`, or so many times what the last read took."""
+CROWD_FRESH = 4.0
+"""In a crowd, callers are not sent elsewhere while the ledger has answered within so long."""
 
 
 class Quorum:
@@ -42,10 +44,10 @@ class Quorum:
         self._probe: asyncio.Task[bool] | None = None
         self._took = 0.0
 
-    async def is_reached(self, is_hurried: bool = False) -> bool:
+    async def is_reached(self, is_hurried: bool = False, is_crowded: bool = False) -> bool:
         """A caller that could turn to another coordinator `is_hurried`."""
         now = time.monotonic()
-        if now - self._mirror.reached < QUORUM_FRESH:
+        if now - self._mirror.reached < (CROWD_FRESH if is_crowded else QUORUM_FRESH):
             return True
         if self._probe is None or (self._probe.done() and now - self._asked > QUORUM_FRESH):
             self._probe, self._asked = asyncio.create_task(self._read()), now
@@ -114,8 +116,9 @@ class PoolAnswers:
             ready_jobs=sum(progress.first_ready is not None for progress in running),
         )
 
-    async def _require_quorum(self, _: Visit, __: service.RequireQuorum) -> None:
-        if not await self.quorum.is_reached(is_hurried=True):
+    async def _require_quorum(self, _: Visit, ask: service.RequireQuorum) -> None:
+        is_crowded = ask.is_crowded or self.jobs.is_crowded
+        if not await self.quorum.is_reached(is_hurried=True, is_crowded=is_crowded):
             raise Unavailable(f"{self.name} cannot reach a quorum")
 
     async def _drain(self, _: Visit, ask: service.DrainWorker) -> None:

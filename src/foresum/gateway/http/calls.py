@@ -5,11 +5,15 @@ respond-async` and an idempotency key hears within `KEEPALIVE_SECONDS`: either t
 while the work goes on, and it then repeats the call to wait some more. Only a coordinator that
 reaches a quorum says 202. One that is cut off says 503, and the client goes elsewhere.
 
+Those repeats are a load that grows with the wait. So while many calls wait, replies say that there
+is a crowd, and a client may then prefer a longer `wait`.
+
 A coordinator that wakes from a pause finds calls whose clients have long gone elsewhere. So it asks
 `is_waiting` before it commits a write.
 """
 
 import asyncio
+import re
 from collections.abc import Awaitable, Callable
 from functools import partial
 from math import ceil
@@ -22,7 +26,13 @@ from foresum.gateway.front import Front
 from foresum.gateway.queries import QuerySession
 from foresum.model import errors
 from foresum.model.access import Caller
-from foresum.model.api import KEEPALIVE_SECONDS, KEY_HEADER, SINCE_HEADER, Failure
+from foresum.model.api import (
+    CROWD_KEEPALIVE_SECONDS,
+    KEEPALIVE_SECONDS,
+    KEY_HEADER,
+    SINCE_HEADER,
+    Failure,
+)
 from foresum.model.config import Limits
 from foresum.model.export import to_json
 from foresum.model.service import Ask, RequireQuorum
@@ -49,6 +59,9 @@ STATUSES: dict[type, int] = {
     errors.Unavailable: 503,
 }
 ABANDONED = 60.0
+CROWD = 32
+"""So many calls under way at one gateway are a crowd."""
+WAIT = re.compile(r"\bwait=([0-9]{1,9})")
 
 
 def reply(value: object, status: int = 200) -> web.Response:
@@ -113,6 +126,11 @@ class SlowCalls:
             tuple[Any, ...], tuple[web.Request, asyncio.Future[web.StreamResponse]]
         ] = {}
         self._timers: dict[tuple[Any, ...], asyncio.TimerHandle] = {}
+        self._waiting = 0
+
+    @property
+    def is_crowded(self) -> bool:
+        return self._waiting >= CROWD
 
     async def answer(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if "respond-async" not in request.headers.get("Prefer", ""):
@@ -127,9 +145,7 @@ class SlowCalls:
         if timer := self._timers.pop(key, None):
             timer.cancel()
         self._timers[key] = asyncio.get_running_loop().call_later(ABANDONED, self._forget, key)
-        await asyncio.wait([work], timeout=KEEPALIVE_SECONDS)
-        if not work.done():
-            await ask(request, RequireQuorum())
+        if not await self._is_soon_done(request, work):
             if _is_connected(request):
                 first[PROMISED] = True
             return web.Response(status=202)
@@ -138,6 +154,19 @@ class SlowCalls:
             return work.result()
         finally:
             del work  # or its error and this frame keep each other alive, and with them an upload
+
+    async def _is_soon_done(self, request: web.Request, work: "asyncio.Future[Any]") -> bool:
+        """If it is not, this raises unless the coordinator reaches a quorum."""
+        wait = WAIT.search(request.headers["Prefer"])
+        seconds = max(KEEPALIVE_SECONDS, min(int(wait[1]) if wait else 0, CROWD_KEEPALIVE_SECONDS))
+        self._waiting += 1
+        try:
+            done, _ = await asyncio.wait([work], timeout=seconds)
+            if not done:
+                await ask(request, RequireQuorum(self.is_crowded))
+            return bool(done)
+        finally:
+            self._waiting -= 1
 
     def _forget(self, key: tuple[Any, ...]) -> None:
         if key in self._work:

@@ -17,6 +17,7 @@ from foresum.gateway.http.access import IDENTITIES, Gate, is_api
 from foresum.gateway.http.calls import CALLER, FRONT, LIMITS, Handler, SlowCalls, failure
 from foresum.gateway.http.uploads import InFlight
 from foresum.gateway.identity import Identities
+from foresum.model.api import CROWDED_HEADER
 from foresum.model.config import Config
 from foresum.model.errors import Error, NotFound, Refused
 from foresum.web import routes as page
@@ -84,6 +85,8 @@ def application(config: Config, name: str, front: Front, identities: Identities)
 
     async def finish(_: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(HEADERS)
+        if slow_calls.is_crowded:
+            response.headers[CROWDED_HEADER] = "true"
         replies.counts[response.status] += 1
 
     app = web.Application(middlewares=[guard], client_max_size=most_mb << 20)

@@ -1,0 +1,49 @@
+"""Calls to a cluster that is in a crowd wait, and are not sent again elsewhere."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import pytest
+
+from foresum.client import crowds, transport
+from foresum.model.api import ChunkList, Health
+from tests.client.test_failover import JOB, connect
+
+
+@pytest.fixture(autouse=True)
+def short_silence(monkeypatch):
+    monkeypatch.setattr(transport, "SILENCE", 0.5)
+    monkeypatch.setattr(transport, "CROWDED", 120)
+    monkeypatch.setattr(crowds, "_heard", {})
+
+
+def health(is_crowded):
+    return 200, msgspec.json.encode(Health("c", True, 1, crowded=is_crowded))
+
+
+def test_a_late_submit_in_a_crowd_is_sent_once(scripted):
+    def late(path):
+        return health(True) if path == "/health" else time.sleep(1.5) or JOB
+
+    servers = scripted(late), scripted(late)
+    with connect(*servers, timeout=0) as db:
+        db.submit("SELECT 1").refresh()
+    assert sorted(len(server.calls) for server in servers) == [0, 2]
+
+
+def test_with_no_crowd_a_submit_whose_connection_is_dead_is_sent_again(scripted, monkeypatch):
+    monkeypatch.setattr(transport, "CROWDED", 7200)
+    dead = scripted(lambda path: health(False) if path == "/health" else None)
+    with connect(dead, scripted(lambda _: JOB)) as db:
+        assert db._transport.call("PUT", "/v1/jobs/j", near=0, is_urgent=True).coordinator == 1
+
+
+def test_a_process_fetches_a_tables_paths_once_for_all_its_threads(scripted, manifest):
+    listed = 200, msgspec.json.encode(ChunkList([0, 1, 2], ["a", "b", "c"]))
+    server = scripted(lambda _: time.sleep(0.2) or listed)
+    with connect(server) as db, ThreadPoolExecutor(8) as threads:
+        crowds.note(db._transport.url)
+        found = list(threads.map(db._store.paths, [manifest()] * 8))
+    assert found == [{"t": {"": {0: "a", 1: "b", 2: "c"}}}] * 8
+    assert len(server.calls) == 1

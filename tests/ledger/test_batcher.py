@@ -105,3 +105,22 @@ async def test_in_a_known_crowd_even_the_first_calls_gather():
     group = Batcher(ledger := Counted())
     group.is_crowded = lambda: True
     assert all(await asyncio.gather(*creations(group, FEW))) and len(ledger.commits) == 1
+
+
+async def test_one_stale_change_does_not_give_each_of_the_others_a_commit():
+    group = Batcher(ledger := Counted())
+    await ledger.commit({}, {"k70": b"taken"})
+    revisions = await asyncio.gather(*creations(group, 100))
+    assert [n for n, revision in enumerate(revisions) if revision is None] == [70]
+    assert len(ledger.commits) < 20
+
+
+async def test_a_slow_ledger_is_sent_few_commits(monkeypatch):
+    monkeypatch.setattr(batcher, "STALLED_SECONDS", 3600)
+    group, calls = Batcher(ledger := Counted()), []
+    ledger.open.clear()
+    for creation in creations(group, 20):
+        calls.append(asyncio.create_task(creation))
+        await asyncio.sleep(2 * batcher.GATHER_SECONDS)
+    ledger.open.set()
+    assert all(await asyncio.gather(*calls)) and len(ledger.commits) <= FEW + 2

@@ -2,8 +2,11 @@
 
 A commit costs every member a sync and some CPU, whatever its size. While few calls are under way,
 each leaves at once. Beyond that they gather for a moment, and changes with no key between them are
-merged into one. If that is refused, each is sent again by itself, so only the stale ones fail.
+merged into one. If that is refused, each half is sent again, so only the stale ones fail.
 The revision of a commit also answers everyone who asked for the revision before it left.
+
+A slow ledger is sent fewer and larger commits. Otherwise each would need a new connection, whose
+handshake costs more than the commit does.
 """
 
 import asyncio
@@ -18,6 +21,8 @@ FEW = 3
 """Calls under way."""
 GATHER_SECONDS, CROWD_SECONDS = 0.01, 0.04
 """Calls gather for longer when they are known to come from a crowd, which waits anyway."""
+STALLED_SECONDS = 0.25
+"""Calls go on gathering while an earlier batch is under way, but no longer than this."""
 MOST_KEYS, MOST_BYTES = 120, 1 << 19
 """etcd takes 128 expectations and 128 writes."""
 
@@ -69,6 +74,7 @@ class Batcher:
         self._under_way = 0
         self._gathered: list[Call] = []
         self._background = Background()
+        self._carrying: set[asyncio.Task[None]] = set()
 
     async def commit(self, change: Change) -> int | None:
         return await self._call(change)
@@ -86,7 +92,9 @@ class Batcher:
                 return await self._alone(change)
             loop = asyncio.get_running_loop()
             if not self._gathered:
-                loop.call_later(CROWD_SECONDS if is_crowded else GATHER_SECONDS, self._send)
+                self._background.start(
+                    self._gather(CROWD_SECONDS if is_crowded else GATHER_SECONDS)
+                )
             self._gathered.append(call := Call(change, loop.create_future()))
             return await call.reply or await self._alone(change)
         finally:
@@ -95,17 +103,32 @@ class Batcher:
     def _alone(self, change: Change | None) -> Awaitable[int | None]:
         return self._ledger.revision() if change is None else self._ledger.commit(*change)
 
-    def _send(self) -> None:
-        gathered, self._gathered = self._gathered, []
-        for batch in _batches([call for call in gathered if not call.reply.done()]):
-            self._background.start(self._carry(batch))
+    async def _gather(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+        if self._carrying:
+            await asyncio.wait(self._carrying, timeout=STALLED_SECONDS)
+        gathered, self._gathered, self._carrying = self._gathered, [], set()
+        self._send(gathered)
+
+    def _send(self, calls: list[Call]) -> None:
+        for batch in _batches([call for call in calls if not call.reply.done()]):
+            self._carrying.add(carrying := self._background.start(self._carry(batch)))
+            carrying.add_done_callback(self._carrying.discard)
+
+    def _hear(self, batch: Batch, commit: "asyncio.Future[int | None]") -> None:
+        is_refused = not (commit.cancelled() or commit.exception()) and commit.result() is None
+        if is_refused and len(batch.calls) > FEW:
+            self._send(batch.calls[::2])
+            self._send(batch.calls[1::2])
+        else:
+            _answer(batch, commit)
 
     async def _carry(self, batch: Batch) -> None:
         """A reply of None has its call made alone. The commit is given up once no caller waits."""
         replies = [call.reply for call in batch.calls]
         has_writes = any(call.change is not None for call in batch.calls)
         commit = asyncio.ensure_future(self._alone(batch.change if has_writes else None))
-        commit.add_done_callback(lambda _: _answer(batch, commit))
+        commit.add_done_callback(lambda _: self._hear(batch, commit))
         await asyncio.wait(replies)
         commit.cancel()
 

@@ -22,7 +22,7 @@ from foresum.ledger.base import MOST_RESTORED_MB
 from foresum.ledger.etcd import etcd_url
 from foresum.ledger.sockets import socket_folder
 from foresum.model.config import Config, Member
-from foresum.system import child
+from foresum.system import child, usable_cores
 from foresum.wire import tls
 
 TUNING = {
@@ -34,6 +34,8 @@ TUNING = {
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "1m",
     "snapshot-count": 5000,  # `scrubbing` must write so many entries to be rid of a log file
+    # Its log makes a write durable. Each sync of the database costs more, and stalls later writes.
+    "backend-batch-interval": "1s",
     "quota-backend-bytes": 8 << 30,
     "max-request-bytes": (MOST_RESTORED_MB << 20) + (1 << 19),
     "logger": "zap",
@@ -54,6 +56,8 @@ NOT_DAMAGE = re.compile(
     r"|out of memory|cannot allocate memory|resource temporarily unavailable"
     r"|failed to repair WAL"  # etcd could not copy the file, as it does before it cuts a torn tail
 )
+THREADS = 2
+"""With one for each core, Go spends a fifth of etcd's time in waking and parking them."""
 ROOM_BYTES = 64 << 20
 """A disk with less counts as full. This is the size of one file of etcd's log."""
 Ending = Literal["killed", "refused", "damaged"]
@@ -97,7 +101,8 @@ async def run_etcd(
     async with child(
         "etcd",
         *(f"--{name}={value}" for name, value in flags.items()),
-        env={"PATH": os.environ.get("PATH", "")},  # ETCD_* and proxies would override the flags
+        # The rest is left out, as ETCD_* and proxies would override the flags.
+        env={"PATH": os.environ.get("PATH", ""), "GOMAXPROCS": str(min(THREADS, usable_cores()))},
         cwd=sockets,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,

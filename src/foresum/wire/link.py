@@ -120,14 +120,14 @@ class Link(Stream):
                 future.exception()
 
     def begin_call(self, message: object, reply: type[T]) -> "asyncio.Future[T]":
-        """Send a call before returning, without waiting for its reply."""
+        """Put a call in line before returning, without waiting for its reply."""
         self._last_number += 1
         number, future = self._last_number, asyncio.get_running_loop().create_future()
         if self.closed.done():
             future.set_exception(Unavailable(self._why_closed))
             return future
         self._request(number, message)
-        self.flush()
+        self.flush_soon()
         self._calls[number] = reply, future
         future.add_done_callback(partial(self._end_call, number))
         return future
@@ -242,7 +242,7 @@ class Link(Stream):
         body = encode(reply)
         if (size := len(body)) <= TINY or self._can_go(SMALL_REPLIES, size):
             self._gather_whole(name, number, body)
-            self.flush()
+            self.flush_soon()
         elif not self.closed.done():
             lane = self._outgoing[LARGE_REPLIES if size > self.share else SMALL_REPLIES]
             room, self.allowances.last_reply[call] = self.allowances.replies[call], size

@@ -66,7 +66,7 @@ class Stream(asyncio.Protocol):
         self._gathered: list[bytes | memoryview] = []
         self._unread: list[bytes] = []
         self._lacking = HEADER.size
-        self._is_greeted = self._is_reading = self._owes_flush = False
+        self._is_greeted = self._is_reading = self._owes_flush = self._has_written = False
         self._why_closed = "the link closed"
         self.closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -99,7 +99,22 @@ class Stream(asyncio.Protocol):
             self._transport.writelines(frames)
             self.allowances.sent += sum(map(len, frames))
 
+    def flush_soon(self) -> None:
+        """The first message in a turn of the loop leaves at once, and the rest in one write."""
+        if self._has_written:
+            self._owes_flush = True
+        else:
+            self._has_written = True
+            self.closed.get_loop().call_soon(self._end_turn)
+            self.flush()
+
+    def _end_turn(self) -> None:
+        self._has_written = False
+        if self._owes_flush:
+            self.flush()
+
     def close(self) -> None:
+        self._end_turn()
         self._transport.abort()
 
     def deliver(self, name: bytes, number: int, body: memoryview, hold: Hold | None) -> None:

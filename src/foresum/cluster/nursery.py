@@ -15,6 +15,7 @@ import select
 import signal
 import sys
 import threading
+import time
 import traceback
 from contextlib import suppress
 from importlib import import_module
@@ -28,6 +29,9 @@ from foresum.cluster.launch import run_coordinator, run_worker
 from foresum.cluster.processes import LOG, Launch, Session, kill
 from foresum.model.errors import Error
 from foresum.system import forgo_pandas
+
+WORKER_NICENESS = 7
+"""Of each worker's session. A coordinator, or the user's own program, then outweighs five."""
 
 
 def main() -> None:
@@ -73,6 +77,7 @@ def _become(launch: Launch, lifeline: tuple[int, int]) -> NoReturn:
         if launch.machine is None:
             run_coordinator(launch.config, launch.name, folder)
         else:
+            threading.Thread(target=_step_back, daemon=True).start()
             run_worker(launch.config, launch.name, folder, launch.machine)
     except Error as error:
         print(error, file=sys.stderr)
@@ -82,6 +87,17 @@ def _become(launch: Launch, lifeline: tuple[int, int]) -> NoReturn:
         with suppress(OSError):
             sys.stderr.flush()
         os._exit(1)
+
+
+def _step_back() -> None:
+    """Linux may share the CPU between sessions first, whatever their processes' niceness. All of a
+    coordinator, with its etcd, would then get no more than one busy worker does."""
+    with suppress(OSError):
+        while True:
+            with suppress(BlockingIOError):  # the whole machine may do this ten times a second
+                Path("/proc/self/autogroup").write_bytes(b"%d" % WORKER_NICENESS)
+                return
+            time.sleep(0.1)
 
 
 def _end_with_nursery(lifeline: int) -> None:

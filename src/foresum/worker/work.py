@@ -9,7 +9,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from math import inf
-from typing import Any, Literal, TypeAlias
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import pyarrow as pa
 from msgspec.structs import replace
@@ -204,9 +204,19 @@ class Slice:
         return next(turn for turn in self.turns if turn.slice is self)
 
 
-Product: TypeAlias = Run | Held | Partition | dict[str, pa.Table] | pa.Table | list[TaskOutput]
-"""A scan's run, which includes `Work.run`; the same but held; a partition; sketches; moments; or
-the outputs of fragments."""
+class ShardRuns(NamedTuple):
+    """These are the fields of `ShardsCounted`."""
+
+    runs: list[Run]
+    held: list[Held]
+    digests: list[Run]
+
+
+Product: TypeAlias = (
+    Run | Held | Partition | dict[str, pa.Table] | pa.Table | list[TaskOutput] | ShardRuns
+)
+"""A scan's run, which includes `Work.run`; the same but held; a partition; sketches; moments; the
+outputs of fragments; or the runs of shards."""
 
 
 @dataclass(frozen=True)

@@ -6,6 +6,7 @@ say. Every other column is an integer that adds:
     _rows, n{i}, w{j}        counts. An absent `n{i}` equals `_rows`.
     sum{i}:{p}, sq{i}:{p}    limb p of a sum, or of a sum of squares. An absent one is zero.
     up{i}, down{i}           the infinities met, by sign; a NaN is one of each. Absent, zero.
+    own{i}                   further distinct values, which no other run can have. Absent, zero.
 
 Large state may also have doubles that are not yet added, since one row's limbs would take far more
 room: `term{i}`, for a sum, and `root{i}`, for a sum and a sum of squares. Combining adds them.

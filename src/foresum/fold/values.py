@@ -53,7 +53,8 @@ def _value(totals: pa.Table, i: int, aggregate: Aggregate) -> pa.Array | pa.Chun
         return totals[f"min{i}" if function == "min" else f"max{i}"]
     counts = integers(totals, f"n{i}")
     if function in ("count", "count_distinct"):
-        return pa.array(counts)
+        has_own = f"own{i}" in totals.column_names
+        return pa.array(counts + integers(totals, f"own{i}") if has_own else counts)
 
     total = read_limbs(totals, f"sum{i}")
     if aggregate.centre:

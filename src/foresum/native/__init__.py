@@ -4,8 +4,8 @@
     def total(values: Int64s, count: int) -> int: ...
 
 Such a function takes flat contiguous arrays and integers, and gives an integer or nothing. It may
-not allocate or raise, and nothing checks its indexes. It may call what is in `words`, and the
-`helper`s of its own module.
+not allocate or raise, and nothing checks its indexes. It may call what is in `words` and `memory`,
+and the `helper`s and `routine`s of its own module and of those that it `include`s.
 
 numba compiles each module once for a machine, in one process of its own, into an object file in the
 user's cache. Nodes only load that file, which takes a twentieth of the time and memory of importing
@@ -18,11 +18,15 @@ from foresum.native.library import (
     Doubles,
     Flags,
     Int64s,
+    address_of,
     await_compilers,
     compiled,
     helper,
+    in_background,
+    include,
     is_ready,
     on_demand,
+    routine,
     wait,
 )
 from foresum.native.words import word
@@ -33,11 +37,15 @@ __all__ = [
     "Doubles",
     "Flags",
     "Int64s",
+    "address_of",
     "await_compilers",
     "compiled",
     "helper",
+    "in_background",
+    "include",
     "is_ready",
     "on_demand",
+    "routine",
     "wait",
     "word",
 ]

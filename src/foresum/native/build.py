@@ -1,10 +1,11 @@
-"""The compiler: `python -P -m foresum.native.build MODULE ROOT FILE`. Nothing else imports numba.
+"""The compiler: `python -P -m foresum.native.build MODULE ROOT FILE`. Only it loads numba.
 
 Each function gets a C entry point that takes an array as an address and a length. The object file
 is loaded without numba's runtime, so code that would need it is refused here.
 """
 
 import hashlib
+import os
 import sys
 from collections.abc import Callable
 from importlib import import_module
@@ -14,17 +15,31 @@ from typing import Any
 from llvmlite import binding as llvm
 from numba.extending import register_jitable
 
+from foresum.native import intrinsics
 from foresum.native.library import Library, libraries, parameter_types, symbol, target_machine
 from foresum.native.words import WORDS
 from foresum.system import drafted
 
 numba: Any = import_module("numba")  # its stubs lack half of what is used here
 OPTIONS: dict[str, Any] = {"error_model": "numpy"}
+INNER = OPTIONS | {"no_cfunc_wrapper": True}
 
 
 def build(library: Library) -> bytes:
-    for function in (*WORDS, *library.helpers, *library.functions):
-        register_jitable(forceinline=True, **OPTIONS)(function)
+    if is_layered := bool(library.routines):
+        # numba would optimise each function again for every caller, and take three times as long.
+        os.environ["NUMBA_OPT"] = "0"
+        numba.core.config.reload_config()
+    intrinsics.register()
+    parts = [library, *filter(None, (libraries.get(m.__name__) for m in library.included))]
+    for function in (*WORDS, *(f for each in parts for f in (*each.helpers, *each.functions))):
+        register_jitable(forceinline=True, **INNER)(function)
+    for function in (f for each in parts for f in each.routines):
+        register_jitable(**INNER)(function)
+    for scope in map(vars, library.included):
+        for name, value in list(scope.items()):
+            if any(getattr(value, "__wrapped__", None) in each.functions for each in parts):
+                scope[name] = value.__wrapped__
     module = llvm.parse_assembly("")
     for function in library.functions:
         entry = _entry_point(function)
@@ -38,8 +53,9 @@ def build(library: Library) -> bytes:
     machine = target_machine()
     tuning = llvm.create_pipeline_tuning_options(speed_level=3)
     tuning.slp_vectorization = True
-    passes = llvm.create_pass_builder(machine, tuning)
-    passes.getModulePassManager().run(module, passes)
+    for _ in range(1 + is_layered):
+        passes = llvm.create_pass_builder(machine, tuning)
+        passes.getModulePassManager().run(module, passes)
     missing = [f.name for f in module.functions if f.is_declaration and f.name[:5] != "llvm."]
     if missing:
         raise ValueError(f"a function of {library.module} allocates or raises: it needs {missing}")

@@ -19,6 +19,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, cached_property, wraps
 from pathlib import Path
+from types import ModuleType
 from typing import Any, TypeVar, cast, get_args
 
 import numpy as np
@@ -42,7 +43,7 @@ runpy.run_module("foresum.native.build", run_name="__main__")
 """
 """A compiler takes over 200 MB, so a machine runs one for each core, and the others wait small."""
 DIGEST_BYTES = 32
-SHARED_SOURCES = ("build.py", "words.py")
+SHARED_SOURCES = ("build.py", "intrinsics.py", "memory.py", "words.py")
 
 log = logging.getLogger(__name__)
 _loading = threading.Lock()
@@ -54,6 +55,8 @@ class Library:
         self.module = module
         self.functions: list[Callable[..., Any]] = []
         self.helpers: list[Callable[..., Any]] = []
+        self.routines: list[Callable[..., Any]] = []
+        self.included: list[ModuleType] = []
         self.entries: dict[str, Callable[..., int]] = {}
         """By name. Empty until the file is loaded."""
         self._compiler: subprocess.Popen[bytes] | None = None
@@ -76,6 +79,7 @@ class Library:
     def _name(self) -> str:
         sources = [
             Path(inspect.getfile(self.functions[0])),
+            *(Path(inspect.getfile(module)) for module in self.included),
             *map(Path(__file__).with_name, SHARED_SOURCES),
         ]
         scope = self.functions[0].__globals__  # what it has imported is compiled in too
@@ -148,6 +152,7 @@ class Library:
 
 libraries: dict[str, Library] = {}
 _on_demand: set[str] = set()
+_unawaited: set[str] = set()
 
 
 def on_demand(module: str) -> None:
@@ -155,17 +160,23 @@ def on_demand(module: str) -> None:
     _on_demand.add(module)
 
 
+def in_background(module: str) -> None:
+    """`is_ready` loads the module or has it compiled, but can be true without it."""
+    _unawaited.add(module)
+
+
 def is_ready() -> bool:
     """Whether every imported module's code is loaded. If not, it is being compiled."""
-    needed = (library for name, library in libraries.items() if name not in _on_demand)
-    return not [library for library in needed if not library.is_ready()]
+    wanted = (each for name, each in libraries.items() if each.functions and name not in _on_demand)
+    return {library.module for library in wanted if not library.is_ready()} <= _unawaited
 
 
 def wait() -> None:
     """Until `is_ready`. Raises if the code cannot be compiled or kept."""
     is_ready()
     for library in libraries.values():
-        library.wait()
+        if library.functions:
+            library.wait()
 
 
 def await_compilers() -> None:
@@ -178,6 +189,17 @@ def await_compilers() -> None:
 def helper(function: F) -> F:
     _library_of(function).helpers.append(function)
     return function
+
+
+def routine(function: F) -> F:
+    """A helper that need not be inlined, and so compiles sooner. It may take no array."""
+    _library_of(function).routines.append(function)
+    return function
+
+
+def include(module: str, *others: ModuleType) -> None:
+    """Lets the module's compiled code use the functions and constants of these others."""
+    libraries.setdefault(module, Library(module)).included += others
 
 
 def compiled(function: F) -> F:
@@ -194,7 +216,7 @@ def compiled(function: F) -> F:
             elif arg.dtype is not kind and arg.dtype != kind:
                 raise TypeError(f"{name} needs an array of {kind}")
             else:
-                words += _address(arg), arg.size
+                words += address_of(arg), arg.size
         if not library.entries:
             library.wait()
         return library.entries[name](*words)
@@ -229,7 +251,7 @@ def target_machine() -> Any:
     return llvm.Target.from_default_triple().create_target_machine(name, features, 3, jit=True)
 
 
-def _address(array: npt.NDArray[Any]) -> int:
+def address_of(array: npt.NDArray[Any]) -> int:
     try:
         return ctypes.addressof(_view(array))  # much the quicker
     except (TypeError, ValueError):  # it is read-only or empty, or has gaps

@@ -41,8 +41,15 @@ def from_arrow(array: pa.Array | pa.ChunkedArray, texts: Texts) -> Vector:
 
 
 def to_arrow(vector: Vector, kind: pa.DataType, texts: Texts) -> pa.Array:
-    values, rows = vector.by_row()[1:], len(vector.codes)
     is_null = vector.codes == 0 if vector.has_nulls else None
+    return values_to_arrow(vector.by_row()[1:], is_null, kind, texts)
+
+
+def values_to_arrow(
+    values: Values, is_null: Values | None, kind: pa.DataType, texts: Texts
+) -> pa.Array:
+    """Takes a value for each row, as a vector holds it. A double may be given as its bits."""
+    rows = len(values)
     if _is_text(kind):
         numbers = pa.array(values, mask=is_null)
         return pc.take(texts.array(), numbers, boundscheck=False).cast(kind)
@@ -51,7 +58,7 @@ def to_arrow(vector: Vector, kind: pa.DataType, texts: Texts) -> pa.Array:
     elif pa.types.is_decimal(kind):
         values = np.stack([values, values >> 63], axis=1)
     elif pa.types.is_floating(kind):
-        values = values.astype(f"f{kind.byte_width}", copy=False)
+        values = values.view(np.float64).astype(f"f{kind.byte_width}", copy=False)
     else:
         values = values.astype(f"i{kind.byte_width}", copy=False)
     bitmap = None if is_null is None else pa.py_buffer(np.packbits(~is_null, bitorder="little"))

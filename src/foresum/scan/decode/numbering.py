@@ -6,7 +6,7 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from foresum.native import Bytes, Codes, Int64s
+from foresum.native import Bytes, Codes, Int64s, address_of
 from foresum.scan.decode import hashing
 from foresum.scan.decode.vector import Unsupported
 
@@ -64,6 +64,16 @@ class Numbering(_Table):
             if done == len(items):
                 return out
             self._grow()
+
+    def lend(self, room: int) -> tuple[int, ...]:
+        """Makes room for so many more values, for a loop that calls `number_integers` itself.
+
+        Gives that function's last four arguments, with an address and a length for each table.
+        """
+        while len(self) + room > len(self._keys):
+            self._grow()
+        slots, keys, count = address_of(self._slots), *map(address_of, (self._keys, self._count))
+        return slots, len(self._slots), self._shift, keys, len(self._keys), count
 
 
 class Texts(_Table):

@@ -6,15 +6,24 @@ once for each. That is done at both ends of the step, and if they differ the ker
 Other operands whose values hardly repeat are evaluated afresh for each batch.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
+from foresum.engine import Engine
 from foresum.model.errors import OutOfMemory, QueryError
 from foresum.native import Codes, Int64s
-from foresum.scan.decode import Numbering, Texts, Unsupported, Vector, from_arrow, to_arrow
+from foresum.scan.decode import (
+    Numbering,
+    Texts,
+    Unsupported,
+    Vector,
+    arrow_type,
+    from_arrow,
+    to_arrow,
+)
 from foresum.scan.decode.vector import constant, counting, take
 from foresum.scan.kernel.nodes import Column
 from foresum.scan.kernel.rows import Node, Rows
@@ -27,12 +36,20 @@ MOST_STEPS = 4096
 """That are looked up to learn whether a batch lies in one bucket, which spares its decoding."""
 
 
+class Recipe(NamedTuple):
+    query: str
+    """It gives `value` for each `x` of the table `operands`."""
+    kind: str
+    """This is the operand's type."""
+    zone: str
+    step: int
+    """The step is in the unit of the operand's type. It is 1 for all but times."""
+
+
 class Memo:
-    def __init__(
-        self, ask: Callable[[pa.Array], pa.ChunkedArray], kind: pa.DataType, texts: Texts, step: int
-    ) -> None:
-        """`step` is in the unit of the operand's type, `kind`. It is 1 for all but times."""
-        self._ask, self._kind, self._texts, self.step = ask, kind, texts, step
+    def __init__(self, engine: Engine, recipe: Recipe, texts: Texts) -> None:
+        self._engine, self.recipe, self._texts, self.step = engine, recipe, texts, recipe.step
+        self._kind = arrow_type(engine, recipe.kind, recipe.zone)
         self._is_full = False
         self._forget()
 
@@ -95,7 +112,8 @@ class Memo:
     def _results_of(self, chosen: Codes, operands: Int64s) -> Vector:
         values = operands.view(np.float64) if pa.types.is_floating(self._kind) else operands
         try:
-            found = self._ask(to_arrow(Vector(chosen, values, True), self._kind, self._texts))
+            asked = to_arrow(Vector(chosen, values, True), self._kind, self._texts)
+            found = self._engine.query(self.recipe.query, operands=pa.table([asked], ["x"]))[0]
         except OutOfMemory:
             raise
         except QueryError as error:

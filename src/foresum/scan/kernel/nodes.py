@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from foresum.model.macros import SPLITTER
-from foresum.native import Doubles, Flags, compiled
+from foresum.native import Doubles, Flags, compiled, helper
 from foresum.scan.decode import Unsupported, Vector
 from foresum.scan.decode.vector import Values, constant, counting, own_codes, take
 from foresum.scan.kernel.rows import Batch, Node, Rows
@@ -54,6 +54,7 @@ class Column(Node):
 class Constant(Node):
     value: float | None
     dtype: type
+    is_text: bool = False
 
     def evaluate(self, rows: Rows) -> Vector:
         return constant(self.value, rows.count, self.dtype)
@@ -143,6 +144,7 @@ class Among(Operation):
     """IN, with whole numbers or texts that are not null."""
 
     members: Values
+    is_text: bool
 
     def apply(self, *operands: Operand) -> Operand:
         (x,) = operands
@@ -260,10 +262,14 @@ class ProductError(Operation):
 @compiled
 def _product_errors(a: Doubles, b: Doubles, errors: Doubles, count: int) -> None:
     for i in range(count):
-        x, y = a[i], b[i]
-        x_high, y_high = x * SPLITTER - (x * SPLITTER - x), y * SPLITTER - (y * SPLITTER - y)
-        x_low, y_low = x - x_high, y - y_high
-        errors[i] = x_high * y_high - x * y + x_high * y_low + x_low * y_high + x_low * y_low
+        errors[i] = product_error(a[i], b[i])
+
+
+@helper
+def product_error(x: Any, y: Any) -> Any:
+    x_high, y_high = x * SPLITTER - (x * SPLITTER - x), y * SPLITTER - (y * SPLITTER - y)
+    x_low, y_low = x - x_high, y - y_high
+    return x_high * y_high - x * y + x_high * y_low + x_low * y_high + x_low * y_low
 
 
 @dataclass(eq=False)

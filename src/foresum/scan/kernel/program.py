@@ -73,26 +73,26 @@ class Programs:
 
     def find(self, plans: Sequence[Plan], layout: Layout) -> list[Program | None]:
         """None for each that DuckDB should scan for. They have one time zone."""
-        columns, zone = layout.columns, plans[0].time_zone
+        programs = [self.translated(plan, layout) for plan in plans]
+        for place, program in enumerate(programs):
+            if program and program.scans_off:
+                program.scans_off, programs[place] = program.scans_off - 1, None
+        return programs
+
+    def translated(self, plan: Plan, layout: Layout) -> Program | None:
+        columns, zone = layout.columns, plan.time_zone
         self._engine.use_time_zone(zone)
         if not (translator := self._translators.get((columns, zone))):
             kinds = {column.name: column.type for column in columns}
             translator = Translator(self._engine, kinds, zone, self.texts, self._memos)
             self._translators[columns, zone] = translator
-        return [self._find(plan, translator, layout) for plan in plans]
-
-    def _find(self, plan: Plan, translator: Translator, layout: Layout) -> Program | None:
         key = (translator, plan)
         if key not in self._programs:
             try:
                 self._programs[key] = self._translate(plan, translator, layout)
             except (Unsupported, QueryError, RecursionError):
                 self._programs[key] = None
-        program = self._programs[key]
-        if program and program.scans_off:
-            program.scans_off -= 1
-            return None
-        return program
+        return self._programs[key]
 
     def _translate(self, plan: Plan, translator: Translator, layout: Layout) -> Program:
         if not KERNEL.applies_to(plan):

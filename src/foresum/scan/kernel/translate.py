@@ -16,10 +16,10 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.macros import PRODUCT_ERROR
 from foresum.model.types import FLOATS, INTEGERS, decimal_scale
-from foresum.scan.decode import Texts, Unsupported, arrow_type, from_arrow, is_held
+from foresum.scan.decode import Texts, Unsupported, from_arrow, is_held
 from foresum.scan.decode.vector import whole_range
 from foresum.scan.kernel import nodes
-from foresum.scan.kernel.lookup import Lookup, Memo
+from foresum.scan.kernel.lookup import Lookup, Memo, Recipe
 from foresum.scan.kernel.rows import Node
 from foresum.sql import Expr, read_expressions
 from foresum.sql.ends import ZONE_STEP, Grains
@@ -32,8 +32,7 @@ _OF_FLOATS = {"-": np.negative, "abs": np.abs, "floor": np.floor, "ceil": np.cei
 _OPERAND = Expr("name", "x0")
 
 
-Memos = dict[tuple[str, str, int], Memo]
-"""By query, time zone and step."""
+Memos = dict[Recipe, Memo]
 
 
 class Term(NamedTuple):
@@ -97,10 +96,8 @@ class Translator:
         kind, found = self._ask(f"SELECT typeof({x.sql}) AS kind, {x.sql} AS value").columns
         term = _held(kind[0].as_py())
         vector = from_arrow(found, self._texts)
-        value = vector.values[1] if vector.codes[0] else None
-        return Term(
-            nodes.Constant(None if value is None else value.item(), vector.values.dtype.type), term
-        )
+        value = vector.values[1].item() if vector.codes[0] else None
+        return Term(nodes.Constant(value, vector.values.dtype.type, term == "VARCHAR"), term)
 
     def _operation(self, x: Expr) -> Term:
         name, args = x.text, x.args
@@ -159,7 +156,7 @@ class Translator:
         found = from_arrow(self._ask(f"SELECT unnest([{listed}]) AS value")[0], self._texts)
         if found.has_nulls:
             raise Unsupported("a list with a null")
-        return nodes.Among((self._as(subject, kind),), found.values[1:])
+        return nodes.Among((self._as(subject, kind),), found.values[1:], kind == "VARCHAR")
 
     def _unary(self, x: Expr) -> Term:
         node, kind = self._term(x.args[0])
@@ -226,18 +223,12 @@ class Translator:
         return self._lookup(x, _only([part for part in x.walk() if part.is_column()]))
 
     def _lookup(self, x: Expr, subject: Expr, step: int = 1) -> Term:
-        operand, sql, engine = self._term(subject), x.replace(subject, _OPERAND).sql, self._engine
+        operand, sql = self._term(subject), x.replace(subject, _OPERAND).sql
         kind = self._kind_of_sql(sql, [operand.kind])
         query = f"SELECT {sql} AS value FROM (SELECT CAST(x AS {operand.kind}) AS x0 FROM operands)"
-        memo = Memo(
-            lambda values: engine.query(query, operands=pa.table([values], ["x"]))[0],
-            arrow_type(engine, operand.kind, self._zone),
-            self._texts,
-            step,
-        )
-        return Term(
-            Lookup(operand.node, self._memos.setdefault((query, self._zone, step), memo)), kind
-        )
+        recipe = Recipe(query, operand.kind, self._zone, step)
+        memo = self._memos.setdefault(recipe, Memo(self._engine, recipe, self._texts))
+        return Term(Lookup(operand.node, memo), kind)
 
     def _all_as(self, args: Sequence[Expr], kind: str) -> tuple[Node, ...]:
         return tuple(self._as(arg, kind) for arg in args)

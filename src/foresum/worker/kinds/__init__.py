@@ -16,6 +16,7 @@ from foresum.model.tasks import (
     Reduce,
     RollupRead,
     Scan,
+    ShardRead,
     Task,
 )
 from foresum.synopses.samples.loan import Decoded
@@ -27,12 +28,14 @@ from foresum.worker.kinds.merges import MergeKind
 from foresum.worker.kinds.rollups import CoverKind, RollupKind
 from foresum.worker.kinds.samples import ProbeKind, ReadKind
 from foresum.worker.kinds.scans import ScanKind
+from foresum.worker.kinds.shards import ShardKind
 from foresum.worker.work import Product
 
 __all__ = ["Context", "Order", "kind_of", "perform"]
 
 KINDS: dict[type, Kind[Any]] = {
     Scan: ScanKind(),
+    ShardRead: ShardKind(),
     Read: ReadKind(),
     RollupRead: RollupKind(),
     CoverRead: CoverKind(),

@@ -14,7 +14,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk, Layout
-from foresum.model.tasks import Brief, Held, Outcome, Scan, weight
+from foresum.model.tasks import Brief, Held, Outcome, Scan, ShardRead, weight
 from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples.loan import PackLoan
@@ -111,9 +111,9 @@ class Kind(Generic[T]):
 
 
 def shuffle_of(engine: Engine, context: Context, order: Order[T]) -> fold.Shuffle:
-    """For the job's large state. Only a scan's run may be taken over by the job's next owner."""
+    """For the job's large state. Its next owner may take over a run of chunks or of shards."""
     root = PieceStore(context.folder).root("job")
-    lineage = order.brief.lineage if isinstance(order.task, Scan) else ""
+    lineage = order.brief.lineage if isinstance(order.task, Scan | ShardRead) else ""
     spill = fold.Spill.within(root, order.job, context.memory_mb, lineage)
     return fold.Shuffle(engine, order.brief.plan, spill, order.brief.partitions, context.name)
 

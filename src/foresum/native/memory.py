@@ -1,0 +1,47 @@
+"""What compiled functions may call to work on raw addresses. Python cannot run these.
+
+A loop that reads many mapped files cannot take each as an array. It takes tables of addresses, and
+its caller keeps the memory alive. A pointer is indexed as an array is, but has no length.
+`native.intrinsics` has the machine code of each.
+"""
+
+from typing import Any
+
+LANES = 16
+
+
+def bytes_at(address: Any) -> Any:
+    raise NotImplementedError
+
+
+def codes_at(address: Any) -> Any:
+    raise NotImplementedError
+
+
+def int64s_at(address: Any) -> Any:
+    raise NotImplementedError
+
+
+def doubles_at(address: Any) -> Any:
+    raise NotImplementedError
+
+
+def as_array(pointer: Any, length: Any) -> Any:
+    raise NotImplementedError
+
+
+def count_bits(value: Any) -> Any:
+    raise NotImplementedError
+
+
+def prefetch(address: Any) -> None:
+    """Starts to load a line of the cache. The address need not be valid."""
+    raise NotImplementedError
+
+
+def unpack_lanes(source: Any, shift: Any, mask: Any, base: Any, target: Any) -> None:
+    """Writes `base + (x >> shift & mask)` as a uint32 for each of `LANES` lanes.
+
+    The source is two rows of uint32. A lane's x has its low half in the first row.
+    """
+    raise NotImplementedError

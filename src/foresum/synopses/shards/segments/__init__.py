@@ -1,0 +1,43 @@
+"""The stored form of a shard, and the compiled loop that reads it.
+
+    facts = segments.write(path, rows, chunks, columns, "user_id", {"country": 0.3})
+    shelf, meter = segments.shelf_of(engine, path.parent, generation), segments.Meter()
+    query = segments.Query(plan, layout, spans, chunks)
+    state = segments.ShardScan(engine, shelf, query, shards, meter).state(shards)
+
+| Modules | Job |
+| --- | --- |
+| `writing`, `forms`, `tree`, `pages`, `file` | Rows are coded, sorted into leaves and packed. |
+| `shelf` | A process keeps segments open. |
+| `programs` | A planner translates a plan into formulas. |
+| `assembly`, `conditions`, `tabulating`, `lowering` | Formulas become tests and instructions. |
+| `totalling`, `grouping`, `measures`, `pairs` | Groups and totals are set up, and become state. |
+| `machine`, `loop`, `selecting`, `fetching`, `computing`, `adding` | These are compiled. |
+| `scanning`, `decoding` | The loop's declined plans go to the kernel or DuckDB, as rows. |
+"""
+
+from foresum.synopses.shards.segments.assembly import Meter
+from foresum.synopses.shards.segments.decoding import merge, read
+from foresum.synopses.shards.segments.file import Damaged, Segment, check
+from foresum.synopses.shards.segments.programs import serves, translate
+from foresum.synopses.shards.segments.scanning import Query, ShardScan
+from foresum.synopses.shards.segments.shelf import Lacking, Shelf, shelf_of
+from foresum.synopses.shards.segments.writing import can_store, write
+
+__all__ = [
+    "Damaged",
+    "Lacking",
+    "Meter",
+    "Query",
+    "Segment",
+    "ShardScan",
+    "Shelf",
+    "can_store",
+    "check",
+    "merge",
+    "read",
+    "serves",
+    "shelf_of",
+    "translate",
+    "write",
+]

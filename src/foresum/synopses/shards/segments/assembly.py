@@ -1,0 +1,230 @@
+"""A list of tests and instructions is put together, and the loop runs it on a shard at a time."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import count
+from threading import local
+from typing import NamedTuple
+
+import numpy as np
+
+from foresum.model.codec import ChunkSet
+from foresum.model.table import Column
+from foresum.model.types import FLOATS
+from foresum.native import address_of
+from foresum.scan.decode import Unsupported
+from foresum.scan.kernel.formulas import Formula
+from foresum.synopses.shards.segments import conditions, loop
+from foresum.synopses.shards.segments import machine as m
+from foresum.synopses.shards.segments.conditions import CHUNKS, Test
+from foresum.synopses.shards.segments.file import Damaged
+from foresum.synopses.shards.segments.shelf import Selection, Shelf
+from foresum.synopses.shards.segments.tabulating import Table
+
+MOST_REGISTERS = 400
+_stamps = count()
+
+
+@dataclass
+class Meter:
+    """Reads that share a meter check each page once, and are charged for it once."""
+
+    bytes_read: int = 0
+    stamp: int = field(default_factory=lambda: next(_stamps) % (2**32 - 1) + 1)
+
+
+class Source(NamedTuple):
+    """The rows that one job reads in one call."""
+
+    shelf: Shelf
+    selections: Sequence[Selection]
+    chunks: ChunkSet
+    columns: dict[str, Column]
+    meter: Meter
+
+
+class Value(NamedTuple):
+    at: int
+    """This is the address of its register."""
+    low: int = m.BOTTOM
+    high: int = m.TOP
+    is_float: bool = False
+    nulls: float = 0.0
+    """About this share of the rows are null. It is 0 only if none can be."""
+
+
+class _Arena(local):
+    """The loop's state, scratch arrays and registers."""
+
+    def __init__(self) -> None:
+        data = np.zeros(m.REGISTERS_AT + (MOST_REGISTERS + 1) * m.REGISTER_BYTES, np.uint8)
+        data = data[-address_of(data) % 64 :][: len(data) - 64]
+        data[m.ONES_AT : m.ONES_AT + m.ROOM] = 1
+        set_bits = np.argsort(~np.arange(256)[:, None] >> np.arange(8) & 1, kind="stable")
+        data[m.SET_BITS_AT : m.REGISTERS_AT].view(np.uint32)[:] = set_bits.ravel()
+        self.at, self.words = address_of(data), data.data.cast("q")
+
+
+_arena = _Arena()
+
+
+class Assembly:
+    """Its methods raise `Damaged` or `Lacking` as they open the columns that they name."""
+
+    def __init__(self, source: Source) -> None:
+        self.source, self.state, self._at = source, _arena.words, _arena.at
+        self.code: list[list[int]] = []
+        self.known: dict[object, Value] = {}
+        """These values are in their registers when the next instruction runs."""
+        self._slots: dict[Column, int] = {}
+        self._opened: set[tuple[Column, int]] = set()
+        self._constants: dict[int | None, int] = {}
+        self._registers, self._tests = 0, list[Test]()
+
+    def slot(self, column: Column, mode: int = m.AS_VALUE) -> int:
+        if (use := (column, mode if mode <= m.AS_NUMBER else m.AS_VALUE)) not in self._opened:
+            for each in self.source.selections:
+                each.shard.records(*use, each.places)
+            self._opened.add(use)
+        return self._slots.setdefault(column, len(self._slots))
+
+    def add_tests(self, formulas: Iterable[Formula]) -> list[Formula]:
+        """Masks the other chunks, and takes the conditions that can be tests. Gives the rest."""
+        source, tests, rest = self.source, [], []
+        for formula in conditions.conjuncts_of(formulas):
+            if test := self._test(formula):
+                tests.append(test)
+            else:
+                rest.append(formula)
+        self._tests = sorted(conditions.joined(tests), key=self._share)
+        if not all(each.chunks <= source.chunks for each in source.selections):
+            self.slot(CHUNKS)
+            self._tests.append(conditions.keeping(source.shelf, source.chunks))
+        return rest
+
+    def _test(self, formula: Formula) -> Test | None:
+        if len(formula.columns) != 1:
+            return None
+        try:
+            self.slot(column := self.source.columns[formula.columns[0]])
+        except Unsupported:
+            return None
+        return conditions.as_test(self.source.shelf, column, formula)
+
+    def _share(self, test: Test) -> float:
+        """Guesses what share of the rows in the leaves that are met will pass."""
+        domain = self.source.shelf.domain(test.column)
+        if test.column.type in FLOATS or not domain.has_one_plane:
+            return 0.5
+        width = min(test.high, domain.high) - max(test.low, domain.low) + 1
+        return width / max(domain.high - domain.low + 1, 1)
+
+    def register(self) -> int:
+        if self._registers == MOST_REGISTERS:
+            raise Unsupported("a very long program")
+        self._registers += 1
+        return self._at + m.REGISTERS_AT + (self._registers - 1) * m.REGISTER_BYTES
+
+    def emit(self, op: int, *operands: Value, x: int = 0, y: int = 0, z: int = 0) -> int:
+        """Appends an instruction, and gives its output's register."""
+        a, b, c, *_ = [each.at for each in operands] * 3 or (0, 0, 0)
+        self.code.append([op, out := self.register(), a, b, c, x, y, z])
+        return out
+
+    def constant(self, value: int | None, is_float: bool = False) -> Value:
+        if value not in self._constants:
+            self._constants[value] = self.register()
+        return Value(self._constants[value], value or 0, value or 0, is_float, float(value is None))
+
+    def load(self, column: Column, mode: int = m.AS_VALUE) -> Value:
+        """A text is loaded as its number in the column's `Domain`."""
+        if (column, mode) not in self.known:
+            at = self.emit(m.LOAD, x=self.slot(column, mode), y=mode)
+            domain = self.source.shelf.domain(column)
+            low, high, nulls = domain.low, domain.high, domain.nulls / max(domain.rows, 1)
+            for test in self._tests:
+                if test.column == column and test.ranks is None:
+                    low, high = max(low, test.low), min(high, test.high)
+            if mode == m.AS_NUMBER:
+                low, high = 1, max(len(each.shard.keys) for each in self.source.selections) - 1
+            low, high = (low, high) if low <= high else (0, 0)
+            self.known[column, mode] = Value(at, low, high, column.type in FLOATS, nulls)
+        return self.known[column, mode]
+
+    def look_up(self, column: Column, table: Table) -> Value:
+        at, domain = (
+            self.emit(m.MAP, x=self.slot(column), y=table.address),
+            self.source.shelf.domain(column),
+        )
+        nulls = 0.5 if table.loses_values else domain.nulls / max(domain.rows, 1)
+        return Value(at, *table.bounds, table.is_float, nulls)
+
+    def narrow(self, condition: Value) -> None:
+        self.emit(m.NARROW, condition)
+        self.known.clear()
+
+    def if_any(self, condition: Value, make: Callable[[], Value]) -> Value:
+        """What `make` appends is skipped, and gives null, in a leaf with no row that is true."""
+        start, known = len(self.code), dict(self.known)
+        value, self.known = make(), known
+        if skipped := len(self.code) - start:
+            is_new = any(each[m.OUT] == value.at for each in self.code[start:])
+            out = value.at if is_new else self.register()
+            self.code.insert(start, [m.UNLESS, out, condition.at, 0, 0, skipped, 0, 0])
+        return value
+
+    def seal(self) -> None:
+        """Must come between the last change and a `run`."""
+        rows = [
+            [self._slots[test.column], *test[1:4], test.table.address if test.table else 0]
+            + [0 if test.ranks is None else address_of(test.ranks)]
+            + [0] * (m.TEST_SIZE - m.FIRST)
+            for test in self._tests
+        ]
+        self._test_table, self.instructions = (
+            np.array(rows, np.int64),
+            np.array(self.code, np.int64),
+        )
+
+    def rows_met(self) -> int:
+        """Counts the rows of the leaves that the tests do not prune."""
+        self.seal()
+        met = 0
+        for each in self.source.selections:
+            self._enter(each, 0, len(each.table))
+            met += loop.run(self._at, 1)
+        return met
+
+    def run(self, selection: Selection, place: int | None = None) -> Iterator[int]:
+        """Runs the loop over the segments, or over the one at that place.
+
+        It yields `FULL` or `OUT_OF_WINDOW`, and no other assembly may run until it is resumed.
+        """
+        state = self.state
+        self._enter(selection, place or 0, len(selection.table) if place is None else place + 1)
+        while True:
+            state[m.STATUS] = state[m.BYTES_READ] = 0
+            loop.run(self._at, 0)
+            self.source.meter.bytes_read += state[m.BYTES_READ]
+            if (status := state[m.STATUS]) == m.DONE:
+                return
+            if status == m.DAMAGED:
+                raise Damaged(selection.segments[state[m.SEGMENT]].path)
+            if status == m.DECLINED:
+                raise Unsupported("a value that is left to the kernel")
+            yield status
+
+    def _enter(self, selection: Selection, first: int, end: int) -> None:
+        state, records = self.state, selection.shard.records
+        addresses = [address_of(records(each, m.AS_CODE, 0)) for each in self._slots]
+        self._columns = np.array([*addresses, 0], np.int64)
+        state[m.SEGMENTS], state[m.COLUMNS] = map(address_of, (selection.table, self._columns))
+        state[m.TESTS], state[m.TEST_COUNT] = address_of(self._test_table), len(self._tests)
+        state[m.CODE], state[m.CODE_COUNT] = address_of(self.instructions), len(self.instructions)
+        state[m.SEGMENT], state[m.SEGMENT_COUNT], state[m.LEAF] = first, end, 0
+        state[m.STAMP], state[m.STATUS] = self.source.meter.stamp, m.DONE
+        for value, register in self._constants.items():
+            at = (register - self._at) // 8
+            state[at + m.NULLS] = m.ALL if value is None else m.NONE
+            state[at + m.IS_CONSTANT] = state[at + m.FILLED] = 1
+            state[at + m.VALUES_AT // 8] = value or 0

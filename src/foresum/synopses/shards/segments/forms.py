@@ -1,0 +1,171 @@
+"""A column's values as planes of small codes, in the forms that `file.Stored` lists.
+
+A wide column is cut so that its first plane is of use alone. That plane has the minute of a time,
+or the sign, exponent and first eight bits of a float. Most filters and keys then need no other.
+"""
+
+from math import gcd, log2
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from foresum.native import Bytes, Codes, Doubles, Flags, Int64s
+from foresum.scan.decode import Numbering, Texts, Vector
+from foresum.scan.decode.vector import take
+from foresum.synopses.shards.segments import machine as m
+from foresum.synopses.shards.segments.file import Segment, Stored
+
+MOST_CODES, MOST_DECIMALS = 2**31, 6
+GLANCE = 4096
+"""So many rows say whether a dictionary or a scale is worth trying."""
+SPARE_BITS = 3
+"""A dictionary must save so many bits a row, as every read of the column pays for it."""
+_UNITS = {m.SINGLE: (2**15, 1), m.DOUBLE: (2**44, 2**22, 1)}
+_MINUTES = {"TIMESTAMP_S": 60, "TIMESTAMP_MS": 60 * 10**3, "TIMESTAMP_NS": 60 * 10**9}
+_CODEC = pa.Codec("zstd", 1)
+
+
+class Encoded(NamedTuple):
+    stored: Stored
+    units: tuple[int, ...]
+    planes: list[Codes]
+    dictionary: Bytes = np.zeros(0, np.uint8)
+
+
+def minute_of(kind: str) -> int:
+    """Gives a minute in the ticks of this type, or 0 if it is not a time."""
+    return _MINUTES.get(kind, 60 * 10**6) if kind.startswith("TIMESTAMP") else 0
+
+
+def ranks_of(bits: Int64s) -> Int64s:
+    """Turns the bits of doubles into integers in their order, and back. Both zeros give 0."""
+    return np.where(bits < 0, m.BOTTOM - bits, bits)
+
+
+def encode_texts(vector: Vector, texts: Texts) -> Encoded:
+    numbers = take(vector.values.astype(np.uint32), vector.codes)
+    used = np.flatnonzero(np.bincount(numbers, minlength=1)[1:]) + 1
+    entries = texts.array().take(used)
+    order, codes = pc.sort_indices(entries), np.zeros(len(texts), np.uint32)
+    codes[used[order.to_numpy()]] = np.arange(1, len(used) + 1)
+    _, ends, data = entries.take(order).buffers()
+    offsets = np.frombuffer(ends, np.int64, len(used) + 1)
+    stored = Stored(m.LISTED, nulls=len(numbers) - int(np.count_nonzero(numbers)))
+    heap = np.frombuffer(data or b"", np.uint8)[: offsets[-1]]
+    return _listed(stored, take(codes, numbers), offsets[1:], heap)
+
+
+def encode_numbers(values: np.ndarray, is_valid: Flags | None, minute: int, is_id: bool) -> Encoded:
+    """`values` are those that are not null. An id always gets a dictionary."""
+    is_float = values.dtype.kind == "f"
+    form, scale, numbers = _whole_floats(values) if is_float else (m.WHOLE, 1, values)
+    least, most = (int(numbers.min()), int(numbers.max())) if len(numbers) else (0, 0)
+    nulls = 0 if is_valid is None else len(is_valid) - len(values)
+    stored = Stored(form, is_float, nulls, least=least, most=most, scale=scale)
+    origin, units = _cuts(stored, numbers, minute)
+    may_list = not minute and form not in (m.BITS, m.SCALED)
+    if is_id or (may_list and _repeats(numbers, (most - least) // units[-1] + 1)):
+        made = _listed_numbers(stored, ranks_of(values.view(np.int64)) if is_float else values)
+    else:
+        left, planes = (numbers - origin).view(np.uint64), []
+        for unit in units:
+            codes = left // np.uint64(unit) if unit > 1 else left
+            planes.append(codes.astype(np.uint32))
+            left = left - codes * np.uint64(unit) if unit != units[-1] else left
+        planes[0] += 1
+        count = (most - origin) // units[0] + 1 if len(numbers) else 0
+        made = Encoded(replace(stored, origin=origin, codes=count), units, planes)
+    for place, plane in enumerate(made.planes if nulls else ()):
+        made.planes[place] = np.zeros(len(values) + nulls, np.uint32)
+        made.planes[place][is_valid] = plane
+    return made
+
+
+def read_numbers(segment: Segment, stored: Stored) -> Int64s:
+    """Gives a zero, and then the dictionary's entries. Floats are given as their bits."""
+    entries = _opened(segment, stored)[0]
+    return ranks_of(entries) if stored.is_float else entries
+
+
+def read_texts(segment: Segment, stored: Stored) -> pa.Array:
+    buffers = [None, *map(pa.py_buffer, _opened(segment, stored))]
+    return pa.Array.from_buffers(pa.large_string(), stored.codes, buffers)
+
+
+def _cuts(stored: Stored, numbers: Int64s, minute: int) -> tuple[int, tuple[int, ...]]:
+    """Gives the origin, and the unit of each plane."""
+    origin, span = stored.least, stored.most - stored.least
+    if units := _UNITS.get(stored.form):  # a code ends at a round number, for the sake of `>`
+        return (origin - 1) // units[0] * units[0] + 1, units
+    by_minute = minute and span // minute < MOST_CODES - 2 and origin > m.BOTTOM + minute
+    origin -= origin % minute if by_minute else 0
+    few = (numbers[:: len(numbers) // 64 + 1] - origin).view(np.uint64)
+    step = gcd(stored.most - origin, *few.tolist(), minute if by_minute else 0)
+    offsets = (numbers - origin).view(np.uint64) if step > 1 else few
+    if not 1 < step < 2**40 or (offsets // np.uint64(step) * np.uint64(step) != offsets).any():
+        step = 1
+    count = (minute if by_minute else span) // step
+    shifts = [44] * (count >= 2**52) + [22] * (count >= MOST_CODES - 2) + [0]
+    coarse = [minute] if by_minute and step < minute else []
+    return origin, (*coarse, *(step << shift for shift in shifts))
+
+
+@np.errstate(all="ignore")
+def _whole_floats(values: Doubles) -> tuple[int, int, Int64s]:
+    def is_same(a: Doubles, b: Doubles) -> bool:
+        return np.array_equal(a.view(np.int64), b.view(np.int64))
+
+    def scaled(some: Doubles, scale: int) -> Int64s:
+        return np.asarray(np.rint(some * scale), np.int64)
+
+    few, bits = values[:: len(values) // 64 + 1].copy(), values.view(np.int64)
+    for scale in (10**decimals for decimals in range(MOST_DECIMALS + 1)):
+        if all(is_same(scaled(some, scale) / scale, some) for some in (few, values)):
+            return m.SCALED, scale, scaled(values, scale)
+    is_signed = bits.min() < 0
+    if is_signed and ((bits < 0) & ~(values < 0)).any():  # a zero or a NaN has a sign
+        return m.BITS, 1, bits
+    if all(is_same(some.astype(np.float32).astype(np.float64), some) for some in (few, values)):
+        narrow = values.astype(np.float32).view(np.int32).astype(np.int64)
+        return m.SINGLE, 1, np.where(narrow < 0, -(2**31) - narrow, narrow) if is_signed else narrow
+    return m.DOUBLE, 1, ranks_of(bits) if is_signed else bits
+
+
+def _repeats(numbers: Int64s, span: int) -> bool:
+    """Says whether a dictionary should be much the smaller."""
+    if span < 2**16:
+        return False
+    few = np.sort(numbers[:: len(numbers) // GLANCE + 1])
+    is_same = np.concatenate([[False], few[1:] == few[:-1], [False]])
+    unseen = np.count_nonzero(~is_same[1:] & ~is_same[:-1]) / len(few)
+    entries = len(few) - np.count_nonzero(is_same) + unseen * (len(numbers) - len(few))
+    saved = log2(span / entries) * (1 - entries / len(numbers))
+    return bool(unseen < 0.1 and saved > SPARE_BITS)
+
+
+def _listed_numbers(stored: Stored, values: Int64s) -> Encoded:
+    numbering = Numbering()
+    numbers = numbering.number(values)
+    order, codes = np.argsort(numbering.values[1:]) + 1, np.zeros(len(numbering), np.uint32)
+    codes[order] = np.arange(1, len(numbering))
+    return _listed(replace(stored, form=m.LISTED), take(codes, numbers), numbering.values[order])
+
+
+def _listed(stored: Stored, codes: Codes, rising: Int64s, *rest: Bytes) -> Encoded:
+    """A dictionary is the steps between rising numbers, a byte of each at a time, and any text."""
+    steps = np.diff(rising, prepend=0).view(np.uint8).reshape(-1, 8).T.ravel()
+    data = np.concatenate([steps, *rest])
+    stored = replace(stored, codes=len(rising), dictionary_size=len(data))
+    return Encoded(stored, (1,), [codes], np.frombuffer(_CODEC.compress(data), np.uint8))
+
+
+def _opened(segment: Segment, stored: Stored) -> tuple[Int64s, Bytes]:
+    packed, count = segment.read(stored.dictionary), stored.codes
+    data = np.frombuffer(_CODEC.decompress(packed, stored.dictionary_size), np.uint8)
+    rising = np.zeros(count + 1, np.int64)
+    for byte in range(8):
+        rising[1:].view(np.uint8)[byte::8] = data[byte * count : (byte + 1) * count]
+    return np.cumsum(rising, out=rising), data[8 * count :]

@@ -1,0 +1,177 @@
+"""The instructions that give each row its group, and the keys that a group's number stands for.
+
+Each key is made a small index. If all their combinations are few for the rows, a group's number is
+those indexes side by side. Otherwise that number is itself numbered, by a hash table.
+"""
+
+from collections.abc import Callable
+from math import prod
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.native import Int64s, address_of
+from foresum.scan.decode import Numbering, Texts
+from foresum.scan.decode.arrow import values_to_arrow
+from foresum.scan.kernel.formulas import Formula
+from foresum.synopses.shards.segments import lowering
+from foresum.synopses.shards.segments import machine as m
+from foresum.synopses.shards.segments.assembly import Assembly, Value
+from foresum.synopses.shards.segments.forms import ranks_of
+from foresum.synopses.shards.segments.shelf import Keys
+
+MOST_NUMBERS = 2**27
+FEW_CELLS, MOST_CELLS, CELLS_A_ROW = 2**15, 2**22, 2
+"""A table with a place for every combination may have so many totals: always, ever, and for each
+row that is read."""
+
+Reader = Callable[[Int64s, Keys], tuple[np.ndarray, Texts]]
+"""It gives the values that a register's numbers stand for, as a vector with those texts would."""
+
+
+class _Index(NamedTuple):
+    value: Value
+    """It is never null. Its least is for the key's null, if the key `has_nulls`."""
+    first: int
+    """The index from 0 stands for the key's number from this."""
+    has_nulls: bool
+    read: Reader
+
+    @property
+    def size(self) -> int:
+        return self.value.high - self.value.low + 1
+
+
+class Grouping:
+    def __init__(
+        self, code: Assembly, keys: list[Formula], shard_key: str | None, width: int, tables: int
+    ) -> None:
+        """Each group will have about `width` totals, in each of so many `tables` in turn."""
+        self._code, self._shard_key = code, shard_key
+        self.is_by_shard = False
+        """Whether a group's number means another key in each shard."""
+        self._numberings: list[Numbering] = []
+        self._lent: list[Int64s] = []
+        self._indexes = [self._index(key) for key in keys]
+        self._steps: list[tuple[int, int | None]] = []
+        """Each is a key's place, and the numbering that came before it was multiplied in."""
+        self._last: int | None = None
+        """This numbering has the groups, unless there is a place for every combination."""
+        self._is_renumbered, self._size = False, prod(index.size for index in self._indexes)
+        tables = len(code.source.selections) if self.is_by_shard else tables
+        cells = self._size * width
+        if cells <= FEW_CELLS or (
+            cells <= MOST_CELLS and cells * tables <= CELLS_A_ROW * code.rows_met()
+        ):
+            self._steps = [(place, None) for place in range(len(keys))]
+            sizes = [index.size for index in self._indexes]
+            self._terms = [(x.value, prod(sizes[i + 1 :])) for i, x in enumerate(self._indexes)]
+        else:
+            self._terms = [(self._hashed(), 1)]
+        self._instructions = []
+        for value, _ in self._terms:
+            code.emit(m.KEY, value, x=value.low)
+            self._instructions.append(code.code[-1])
+        code.emit(m.COUNT_ROWS)
+
+    def __len__(self) -> int:
+        """Every group's number is less than this."""
+        return self._size if self._last is None else len(self._numberings[self._last])
+
+    @property
+    def is_dense(self) -> bool:
+        return self._last is None
+
+    def space(self, cells: int) -> None:
+        """Puts groups so many totals apart."""
+        for instruction, (_, stride) in zip(self._instructions, self._terms, strict=True):
+            instruction[m.Y] = stride * cells
+
+    def clear(self) -> None:
+        self._numberings = [Numbering() for _ in self._lent]
+
+    def make_room(self) -> int:
+        """Gives the most groups that there can be before the loop is next `FULL`."""
+        for numbering, lent in zip(self._numberings, self._lent, strict=True):
+            lent[:] = numbering.lend(2 * m.LEAF_ROWS)
+        return self._size if self._last is None else int(self._lent[self._last][4])
+
+    def arrays(self, groups: Int64s, kinds: list[pa.DataType], keys: Keys) -> list[pa.Array]:
+        if self._last is not None and self._is_renumbered:
+            groups = self._numberings[self._last].values[groups]
+        arrays = []
+        for place, numbering in reversed(self._steps):
+            index, own = self._indexes[place], groups
+            if place:
+                groups = own // index.size
+                own = own - groups * index.size
+            values, texts = index.read(own + index.first, keys)
+            is_null = own == 0 if index.has_nulls else None
+            arrays.append(values_to_arrow(values, is_null, kinds[place], texts))
+            groups = groups if numbering is None else self._numberings[numbering].values[groups]
+        return arrays[::-1]
+
+    def _index(self, key: Formula) -> _Index:
+        code, (value, read) = self._code, self._lowered(key)
+        if value.is_float or value.high - value.low >= MOST_NUMBERS or value.low == m.BOTTOM:
+            value, read = self._numbered_key(value, read)
+        if not value.nulls:
+            return _Index(value, value.low, False, read)
+        index = Value(code.emit(m.INDEX, value, x=value.low), 0, value.high - value.low + 1)
+        return _Index(index, value.low - 1, True, read)
+
+    def _lowered(self, key: Formula) -> tuple[Value, Reader]:
+        code, shelf = self._code, self._code.source.shelf
+        if key.kind == "Column":
+            column = code.source.columns[key.columns[0]]
+            if column.name == self._shard_key:
+                self.is_by_shard = True
+                return code.load(column, m.AS_NUMBER), lambda x, keys: (keys.values(x), keys.texts)
+            return code.load(column), lambda x, _: (x, shelf.domain(column).texts)
+        if table := lowering.table_of(code, key):
+            numbers, results = table.numbered
+            value = code.look_up(code.source.columns[key.columns[0]], numbers)
+            return value, lambda x, _: (results[x], shelf.texts)
+        return lowering.lower(code, key), lambda x, _: (x, shelf.texts)
+
+    def _numbered_key(self, value: Value, read: Reader) -> tuple[Value, Reader]:
+        code, place = self._code, len(self._lent)
+        rank = lowering.ranked(code, value, is_shown=True)
+        if value.nulls:
+            is_null = lowering.is_null(code, [rank])
+            plain = self._number(lowering.choose(code, is_null, code.constant(0), rank))
+            numbers = lowering.choose(code, is_null, code.constant(None), plain)._replace(low=1)
+        else:
+            numbers = self._number(rank)
+
+        def read_numbers(x: Int64s, keys: Keys) -> tuple[np.ndarray, Texts]:
+            ranks = self._numberings[place].values[x]
+            return read(ranks_of(ranks) if value.is_float else ranks, keys)
+
+        return numbers, read_numbers
+
+    def _number(self, value: Value) -> Value:
+        self._lent.append(np.zeros(6, np.int64))
+        return Value(
+            self._code.emit(m.NUMBER, value, x=address_of(self._lent[-1])), 1, MOST_NUMBERS
+        )
+
+    def _hashed(self) -> Value:
+        code, packed = self._code, None
+        if len(self._indexes) == len(self._lent) == 1:
+            self._steps, self._last = [(0, None)], 0
+            return self._indexes[0].value
+        for place, index in enumerate(self._indexes):
+            own, numbering = index.value, None
+            if own.low:
+                own = lowering.exact(code, [own, code.constant(own.low)], "-")
+            if packed and (packed.high + 1) * index.size > m.TOP:
+                packed, numbering = self._number(packed), len(self._lent) - 1
+            if packed:
+                packed = lowering.exact(code, [packed, code.constant(index.size)], "*")
+            packed = lowering.exact(code, [packed, own], "+") if packed else own
+            self._steps.append((place, numbering))
+        assert packed
+        self._last, self._is_renumbered = len(self._lent), True
+        return self._number(packed)._replace(low=0)

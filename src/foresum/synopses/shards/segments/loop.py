@@ -1,0 +1,122 @@
+"""The one compiled loop that reads segments. `machine` describes what it is given."""
+
+from typing import Any
+
+import numpy as np
+
+from foresum.native import compiled, helper, in_background, include, routine
+from foresum.native.memory import bytes_at, codes_at, int64s_at
+from foresum.scan.decode import hashing
+from foresum.scan.kernel import nodes
+from foresum.synopses.shards.segments import adding, computing, fetching, pages, selecting
+from foresum.synopses.shards.segments import machine as m
+
+in_background(__name__)
+include(__name__, m, pages, fetching, selecting, computing, adding, hashing, nodes)
+
+
+@compiled
+def wait() -> None:
+    """Returns once the loop has been compiled, which takes a new machine about half a minute."""
+
+
+@compiled
+def run(at: int, only_counts: int) -> int:
+    """Goes on from the state's segment and leaf, until it ends or has a status other than `DONE`.
+
+    It gives the rows of the leaves that it did not prune. With `only_counts`, it reads no page.
+    """
+    state, met = int64s_at(at), 0
+    while state[m.SEGMENT] < state[m.SEGMENT_COUNT]:
+        segment = int64s_at(state[m.SEGMENTS] + 8 * m.SEGMENT_SIZE * state[m.SEGMENT])
+        leaves, starts = (
+            segment[m.LEAVES] * selecting.enter_segment(at),
+            codes_at(segment[m.STARTS]),
+        )
+        leaf = selecting.next_leaf(at, state[m.LEAF], leaves)
+        while leaf < leaves:
+            state[m.LEAF], state[m.NEXT_LEAF] = leaf, selecting.next_leaf(at, leaf + 1, leaves)
+            state[m.ROWS] = np.int64(starts[leaf + 1] - starts[leaf])
+            if not only_counts:
+                _run_leaf(at)
+            met += state[m.ROWS]
+            leaf = state[m.LEAF] = state[m.NEXT_LEAF]
+            if state[m.STATUS]:
+                return int(met)
+        state[m.SEGMENT], state[m.LEAF] = state[m.SEGMENT] + 1, 0
+    return met
+
+
+@helper
+def _run_leaf(at: Any) -> None:
+    state, place = int64s_at(at), 0
+    selecting.choose_rows(at)
+    state[m.FIXED_GROUP], state[m.IS_ONE_GROUP] = 0, 1
+    while place < state[m.CODE_COUNT] and state[m.CHOSEN_COUNT] and state[m.STATUS] <= m.FULL:
+        code = int64s_at(state[m.CODE] + 8 * m.INSTRUCTION_SIZE * place)
+        if code[m.OP] >= m.JUNCTION:
+            computing.compute(at, code)
+        elif code[m.OP] >= m.KEY:
+            _add(at, code)
+        else:
+            place += _move(at, code)
+        place += 1
+
+
+@helper
+def _move(at: Any, code: Any) -> Any:
+    """Gives the number of instructions to skip."""
+    op, count = code[m.OP], int64s_at(at)[m.CHOSEN_COUNT]
+    if op == m.LOAD:
+        fetching.load(at, fetching.column_at(at, code[m.X]), code[m.Y], code[m.OUT])
+    elif op == m.MAP:
+        fetching.map_column(
+            at, fetching.column_at(at, code[m.X]), int64s_at(code[m.Y]), code[m.OUT]
+        )
+    elif op == m.NUMBER:
+        adding.number(at, code)
+    elif op == m.EMIT:
+        _emit(at, code)
+    elif op == m.NARROW:
+        computing.mark_true(at, code[m.A], count)
+        selecting.narrow(at)
+    else:
+        count = 1 if int64s_at(code[m.A])[m.IS_CONSTANT] else count
+        computing.mark_true(at, code[m.A], count)
+        if not selecting.is_any_set(at + m.MARKS_AT, count):
+            fetching.make_constant(code[m.OUT], 0, False)
+            return code[m.X]
+    return 0
+
+
+@helper
+def _add(at: Any, code: Any) -> None:
+    op = code[m.OP]
+    if op == m.KEY:
+        adding.add_key(at, code)
+    elif op == m.COUNT_ROWS:
+        adding.count_rows(at)
+    elif op <= m.SUM:
+        adding.add_whole(at, code)
+    elif op == m.FLOAT_SUM:
+        adding.add_floats(at, code)
+    elif op == m.DISTINCT:
+        adding.add_pairs(at, code)
+    else:
+        adding.keep_best(at, code)
+
+
+@routine
+def _emit(at: Any, code: Any) -> None:
+    """Appends a register to the values at X and the flags at Y. Z is set for the leaf's last."""
+    state, count = int64s_at(at), int64s_at(at)[m.CHOSEN_COUNT]
+    values, valid = (
+        int64s_at(computing.values_of(code[m.A], count)),
+        computing.valid_of(at, code[m.A]),
+    )
+    out, flags = int64s_at(code[m.X] + 8 * state[m.EMITTED]), bytes_at(code[m.Y] + state[m.EMITTED])
+    for i in range(count):
+        out[i], flags[i] = values[i] & -np.int64(valid[i]), valid[i]
+    state[m.EMITTED] += count * code[m.Z]
+    if state[m.EMITTED] + m.LEAF_ROWS > state[m.EMIT_ROOM]:
+        computing.stop(at, m.FULL)

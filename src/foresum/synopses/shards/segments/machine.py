@@ -1,0 +1,75 @@
+"""The records that Python shares with the compiled loop. Each is a row of int64.
+
+The loop is a small machine that works a leaf at a time. It prunes the leaf and narrows its rows by
+*tests*, and then runs *instructions* on *registers*, each of which has a value for every row left.
+"""
+
+from foresum.native.memory import LANES
+
+LEAF_ROWS = 2048
+ROOM = LEAF_ROWS + 64
+"""A scratch array has so many items, as unpacking runs past the last row."""
+LINE = 4 * LANES
+"""A page is a whole number of lines of so many bytes."""
+TOP, BOTTOM = 2**63 - 1, -(2**63)
+
+# The head of a page is four uint32. `PLACE` is its first line, its width, and whether it has nulls.
+LEAST_CODE, MOST_CODE, PLACE, CHECKSUM, HEAD_SIZE = range(5)
+NULLS_BIT, WIDTH_MASK, LINE_SHIFT = 64, 63, 7
+
+# These are the forms of a column, which `file.Stored` describes.
+WHOLE, SCALED, SINGLE, DOUBLE, BITS, LISTED = range(6)
+
+# One column of one segment is followed by its planes. `ENTRIES` and `NUMBERS` are addresses of the
+# value and the shard's own number for each code. `UNPAID` is what is left to charge for them.
+FORM, IS_FLOAT, ORIGIN, LEAST, MOST, SCALE, CODES, HAS_NULLS, PLANES = range(9)
+ENTRIES, NUMBERS, DICTIONARY_BYTES, PAID_AT, UNPAID, FIRST_PLANE = range(9, 15)
+UNIT, HEADS, PAGES, STAMPS, PLANE_SIZE = range(5)
+MOST_PLANES = 3
+COLUMN_SIZE = FIRST_PLANE + MOST_PLANES * PLANE_SIZE
+
+# A segment has a count of leaves, and the address of the row at which each starts.
+LEAVES, STARTS, SEGMENT_SIZE = range(3)
+
+# A test passes the values of a column whose ranks are from `LOW` to `HIGH`, and for which `TABLE`
+# is true if it has one. `RANKS` has those of texts. The loop fills in the rest for each segment.
+SLOT, LOW, HIGH, NULL_PASSES, TABLE, RANKS = range(6)
+FIRST, LAST, LOW_EDGE, HIGH_EDGE, HAS_GAPS, IS_SETTLED, TEST_SIZE = range(6, 13)
+
+# A table has a result for null, and then one for each `STEP` of values from `BASE` steps on.
+# `RUNS` counts the changes of result up to each. `KNOWN` is 0 if only null gives null.
+BASE, STEP, RESULTS, KNOWN, RUNS = range(5)
+
+# A register begins with these fields. A constant has only `FILLED` copies of its value.
+NULLS, IS_CONSTANT, FILLED = range(3)
+VALUES_AT, VALID_AT, REGISTER_BYTES = 64, 64 + 8 * ROOM, 64 + 9 * ROOM
+NONE, SOME, ALL = range(3)
+
+# `OUT`, `A`, `B` and `C` are addresses of registers. `assembly` says what each operation takes.
+OP, OUT, A, B, C, X, Y, Z, INSTRUCTION_SIZE = range(9)
+LOAD, MAP, NARROW, UNLESS, NUMBER, EMIT = range(6)
+KEY, COUNT_ROWS, COUNT, SUM, FLOAT_SUM, BEST, BEATS, DISTINCT = range(6, 14)
+JUNCTION, IS_NULL, CHOOSE, ONLY_IF, INDEX = range(14, 19)
+COMPARE, RANK, PLUS, MINUS, TIMES, DIVIDE, HALF = range(19, 26)
+TO_FLOAT, FLOAT_PLUS, FLOAT_MINUS, FLOAT_TIMES, FLOAT_OVER, PRODUCT_ERROR = range(26, 32)
+NEGATIVE, ABSOLUTE, FLOOR, CEIL = range(32, 36)
+
+# `LOAD` gives one of these. The last two are bounds on the value, from the first plane alone.
+AS_VALUE, AS_CODE, AS_NUMBER, AS_LEAST, AS_MOST = range(5)
+
+# A set of pairs of a group and a key's number is a list, or else a bitmap for each group.
+PAIRS, PAIR_COUNT, PAIR_ROOM, BITMAPS, WORDS, GROUP_SHIFT, PAIR_SET_SIZE = range(7)
+
+# The state of the loop. `COLUMNS` has, by slot, the address of that column of the first segment.
+SEGMENTS, SEGMENT_COUNT, COLUMNS, TESTS, TEST_COUNT, CODE, CODE_COUNT = range(7)
+TOTALS, LANE_STRIDE, STAMP, BYTES_READ, STATUS, EMITTED, EMIT_ROOM = range(7, 14)
+SEGMENT, LEAF, NEXT_LEAF, ROWS, CHOSEN_COUNT, FIXED_GROUP, IS_ONE_GROUP, STATE_SIZE = range(14, 22)
+# Its scratch arrays follow it, at these bytes.
+ONES_AT, ZEROS_AT, MARKS_AT = (256 + n * ROOM for n in range(3))
+CHOSEN_AT, CODES_AT, GROUPS_AT, PLACES_AT = (256 + (3 + 4 * n) * ROOM for n in range(4))
+LOWS_AT, HIGHS_AT, SPARE_REGISTER_AT = (256 + (19 + 8 * n) * ROOM for n in range(3))
+SET_BITS_AT = SPARE_REGISTER_AT + REGISTER_BYTES
+REGISTERS_AT = SET_BITS_AT + 256 * 32
+
+# The loop ends with one of these. After `FULL` it can go on, once its tables have been grown.
+DONE, FULL, OUT_OF_WINDOW, DECLINED, DAMAGED = range(5)

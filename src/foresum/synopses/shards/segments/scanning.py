@@ -1,0 +1,132 @@
+"""A plan's state from shards: the same, bit for bit, as from the chunks' files.
+
+The loop does all the work for most plans. For the rest, and wherever it declines, it gives the rows
+that pass its tests to the kernel or to DuckDB, which apply the whole plan to them.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from foresum import fold, scan
+from foresum.engine import Engine
+from foresum.fold.runs import combined, state_of
+from foresum.fold.sections import padded
+from foresum.model.codec import ChunkSet
+from foresum.model.plan import Plan
+from foresum.model.table import Layout
+from foresum.scan.decode import Unsupported
+from foresum.scan.guard import sparing_excluded_rows
+from foresum.synopses.shards.segments import decoding
+from foresum.synopses.shards.segments.assembly import Meter, Source
+from foresum.synopses.shards.segments.programs import program_of, translate
+from foresum.synopses.shards.segments.shelf import Lacking, Selection, Shelf
+from foresum.synopses.shards.segments.totalling import Pass, Widened, passes_of
+
+
+class Query(NamedTuple):
+    plan: Plan
+    layout: Layout
+    spans: tuple[str, ...]
+    chunks: ChunkSet
+    """The rows of the spans' other chunks are masked."""
+    program: bytes = b""
+    """This is what `translate` gave for the plan. Without it, the scan translates the plan."""
+    lookups: Mapping[str, pa.Table] = {}
+    owns_keys: bool = False
+    """Whether the state will be merged only with that of other shards, for the same chunks. A
+    distinct count of the key then has its light keys as counts, in `own{i}`."""
+
+
+class ShardScan:
+    """One job's reading of some shards. It and its methods raise `Damaged` or `Lacking`."""
+
+    def __init__(
+        self,
+        engine: Engine,
+        shelf: Shelf,
+        query: Query,
+        shards: Sequence[int],
+        meter: Meter,
+        states: int = 1,
+    ) -> None:
+        """It expects to be asked for about so many `states`."""
+        self._engine, self._query, plan = engine, query, query.plan
+        engine.use_time_zone(plan.time_zone)
+        self._selections = {number: shelf.shard(number).select(query.spans) for number in shards}
+        for number, selection in self._selections.items():
+            if not query.chunks <= selection.chunks:
+                raise Lacking(number)
+        self._program = program_of(query.program or translate(engine, plan, query.layout))
+        columns = {c.name: c for c in query.layout.columns if c.name in plan.columns}
+        self._source = Source(shelf, list(self._selections.values()), query.chunks, columns, meter)
+        segments = (s for each in self._source.selections for s in each.segments.values())
+        key = next((segment.footer.key for segment in segments), None)
+        self._begin = partial(Pass, self._source, plan, self._program, key, query.owns_keys, states)
+        self._passes: dict[int | None, Pass] = {}
+        """This is empty once the loop has declined the plan."""
+        if self._program.is_whole and shards:
+            with suppress(Unsupported):
+                self._passes = {j: self._begin(j) for j in passes_of(self._program, key)}
+
+    @property
+    def is_compiled(self) -> bool:
+        """Whether the loop has done all the work so far."""
+        return bool(self._passes)
+
+    def state(self, shards: Sequence[int]) -> pa.Table:
+        """Gives the state of some of its shards."""
+        return self.gather(list(self.pieces(shards)))
+
+    def pieces(self, shards: Sequence[int]) -> Iterator[pa.Table]:
+        """Gives the same as `scan.stream_rows` would, for state that may not fit in memory."""
+        left = [self._selections[number] for number in shards]
+        while left and self._passes:
+            try:
+                taken, pieces = self._by_loop(left)
+            except Unsupported:
+                self._passes = {}
+            else:
+                yield from pieces
+                left = left[taken:]
+        if left:
+            query, source = self._query, self._source._replace(selections=left)
+            for rows in decoding.tables(source, self._program.conditions):
+                yield _aggregate(self._engine, query.plan, query.layout, rows, dict(query.lookups))
+
+    def gather(self, pieces: list[pa.Table]) -> pa.Table:
+        """Gives the state that has all these pieces."""
+        engine, plan = self._engine, self._query.plan
+        states = pieces if self._passes else [state_of(plan, piece) for piece in pieces]
+        if len(states) == 1:
+            return states[0]
+        blank = fold.empty(engine, plan).state
+        states = [padded(s, blank) if self._program.values else s for s in states if len(s)]
+        return combined(engine, plan, states) if states else blank
+
+    def _by_loop(self, selections: list[Selection]) -> tuple[int, list[pa.Table]]:
+        first, *others = self._passes
+        taken, pieces = self._run(first, selections)
+        for j in others:
+            done = 0
+            while done < taken:
+                more, made = self._run(j, selections[done:taken])
+                done, pieces = done + more, pieces + made
+        return taken, pieces
+
+    def _run(self, j: int | None, selections: list[Selection]) -> tuple[int, list[pa.Table]]:
+        while True:
+            try:
+                return self._passes[j].run(selections)
+            except Widened:
+                self._passes[j] = self._begin(j)
+
+
+@sparing_excluded_rows
+def _aggregate(
+    engine: Engine, plan: Plan, _: Layout, rows: pa.Table, lookups: dict[str, pa.Table]
+) -> pa.Table:
+    return scan.aggregate_table(engine, plan, rows, lookups)

@@ -1,0 +1,236 @@
+"""The part of the loop that applies tests: to a segment, then to a leaf's bounds, then to rows."""
+
+from typing import Any
+
+import numpy as np
+
+from foresum.native import helper, routine
+from foresum.native.memory import bytes_at, codes_at, count_bits, int64s_at, unpack_lanes
+from foresum.synopses.shards.segments import machine as m
+from foresum.synopses.shards.segments.fetching import (
+    column_at,
+    end_of,
+    fetch,
+    find_places,
+    head_of,
+    load,
+    pay_for_entries,
+    places_in,
+    rank_of,
+    value_of,
+)
+
+FEW_CODES, SOME_CODES = 32, 1024
+"""A table is asked about each code of a leaf, and of a segment, that has no more than these."""
+
+
+@routine
+def enter_segment(at: Any) -> bool:
+    """Puts each test in terms of the segment's own codes. Says whether any row could pass."""
+    state = int64s_at(at)
+    for number in range(state[m.TEST_COUNT]):
+        test = int64s_at(state[m.TESTS] + 8 * m.TEST_SIZE * number)
+        column = column_at(at, test[m.SLOT])
+        test[m.LOW_EDGE] = test[m.HIGH_EDGE] = test[m.HAS_GAPS] = test[m.IS_SETTLED] = 0
+        test[m.FIRST], test[m.LAST] = 1, column[m.CODES]
+        if column[m.FORM] != m.BITS:
+            _find_codes(state, test, column)
+        if test[m.FIRST] > test[m.LAST] and not (test[m.NULL_PASSES] and column[m.HAS_NULLS]):
+            return False
+    return True
+
+
+@helper
+def _find_codes(state: Any, test: Any, column: Any) -> None:
+    """A code is an *edge* if it takes the other planes to tell whether its rows pass."""
+    first, last = _count_codes(test, column, True) + 1, _count_codes(test, column, False)
+    if first <= last and column[m.PLANES] > 1:
+        test[m.LOW_EDGE] = first * (_rank(test, column, first, False) < test[m.LOW])
+        test[m.HIGH_EDGE] = last * (_rank(test, column, last, True) > test[m.HIGH])
+    looked, test[m.HAS_GAPS] = 32, test[m.TABLE] != 0
+    if test[m.TABLE] and last - first < SOME_CODES:
+        passing, low, high = 0, last + 1, 0
+        for code in range(first, last + 1):
+            if _passes(test, column, code):
+                passing, low, high = passing + 1, min(low, code), code
+        looked += max(last - first, 0)
+        first, last, test[m.HAS_GAPS] = low, high, 0 < passing <= high - low
+    if column[m.FORM] == m.LISTED:
+        pay_for_entries(state, column, looked)
+    is_plain = not (test[m.LOW_EDGE] or test[m.HIGH_EDGE] or test[m.HAS_GAPS])
+    is_whole = first == 1 and last == column[m.CODES] and test[m.NULL_PASSES] >= column[m.HAS_NULLS]
+    test[m.FIRST], test[m.LAST], test[m.IS_SETTLED] = first, last, is_plain and is_whole
+
+
+@routine
+def _count_codes(test: Any, column: Any, is_below: Any) -> Any:
+    """Counts the codes that are wholly below the test's range, or else not wholly above it."""
+    low, high = 0, column[m.CODES]
+    code = high
+    while low < high:
+        rank = _rank(test, column, code, is_below)
+        if rank < test[m.LOW] if is_below else rank <= test[m.HIGH]:
+            low = code
+        else:
+            high = code - 1
+        code = (low + high + 1) >> 1 if low else 1  # most segments are settled by their ends
+    return low
+
+
+@routine
+def _rank(test: Any, column: Any, code: Any, is_high: Any) -> Any:
+    if column[m.FORM] == m.LISTED:
+        value = int64s_at(column[m.ENTRIES])[code]
+    else:
+        value = value_of(column[m.FORM], column[m.SCALE], end_of(column, code, is_high))
+    if test[m.RANKS]:
+        return int64s_at(test[m.RANKS])[value]
+    return rank_of(value) if column[m.IS_FLOAT] else value
+
+
+@helper
+def _passes(test: Any, column: Any, code: Any) -> Any:
+    table = int64s_at(test[m.TABLE])
+    start, unit = places_in(table, column)
+    x = int64s_at(column[m.ENTRIES])[code] if column[m.FORM] == m.LISTED else code
+    return int64s_at(table[m.RESULTS])[start + unit * x]
+
+
+@routine
+def _passing_bits(test: Any, column: Any, least: Any, most: Any) -> Any:
+    bits = 0
+    for code in range(least, most + 1):
+        bits |= _passes(test, column, code) << code - least
+    return bits
+
+
+@helper
+def _verdict(test: Any, column: Any, leaf: Any) -> Any:
+    """Says whether `NONE` of the leaf's rows pass, or `ALL`, or perhaps `SOME`."""
+    head = head_of(column, 0, leaf)
+    least, most = np.int64(head[m.LEAST_CODE]), np.int64(head[m.MOST_CODE])
+    of_nulls, verdict = m.ALL if test[m.NULL_PASSES] else m.NONE, m.SOME
+    if not most:
+        return of_nulls
+    if max(least, test[m.FIRST]) > min(most, test[m.LAST]):
+        verdict = m.NONE
+    elif test[m.HAS_GAPS]:
+        if most - least < FEW_CODES:
+            passing = count_bits(_passing_bits(test, column, least, most))
+            verdict = m.ALL if passing > most - least else m.SOME if passing else m.NONE
+    elif test[m.FIRST] <= least and most <= test[m.LAST] and column[m.FORM] != m.BITS:
+        verdict = m.SOME if least == test[m.LOW_EDGE] or most == test[m.HIGH_EDGE] else m.ALL
+    return m.SOME if head[m.PLACE] & m.NULLS_BIT and verdict != of_nulls else verdict
+
+
+@routine
+def next_leaf(at: Any, first: Any, leaves: Any) -> Any:
+    """Gives the first leaf from there on in which a row may pass, or else their count."""
+    state, looked, leaf = int64s_at(at), 0, first
+    while leaf < leaves:
+        is_met = True
+        for number in range(state[m.TEST_COUNT]):
+            test = int64s_at(state[m.TESTS] + 8 * m.TEST_SIZE * number)
+            if not test[m.IS_SETTLED]:
+                looked += 1
+                if _verdict(test, column_at(at, test[m.SLOT]), leaf) == m.NONE:
+                    is_met = False
+                    break
+        if is_met:
+            break
+        leaf += 1
+    state[m.BYTES_READ] += looked * 4 * m.HEAD_SIZE
+    return leaf
+
+
+@routine
+def choose_rows(at: Any) -> None:
+    """Chooses the rows of the leaf that pass every test."""
+    state, marks, is_marked = int64s_at(at), bytes_at(at + m.MARKS_AT), False
+    rows = state[m.CHOSEN_COUNT] = state[m.ROWS]
+    for number in range(state[m.TEST_COUNT]):
+        test = int64s_at(state[m.TESTS] + 8 * m.TEST_SIZE * number)
+        column = column_at(at, test[m.SLOT])
+        if test[m.IS_SETTLED] or _verdict(test, column, state[m.LEAF]) == m.ALL:
+            continue
+        if is_marked and not is_any_set(at + m.MARKS_AT, rows):
+            break
+        for i in range(0 if is_marked else rows):
+            marks[i] = 1
+        is_marked = True
+        fetch(at, column, 0)
+        if test[m.HAS_GAPS]:
+            _mark_by_table(at, test, column)
+        else:
+            _mark_by_range(at, test, column)
+    if is_marked:
+        narrow(at)
+
+
+@helper
+def _mark_by_range(at: Any, test: Any, column: Any) -> None:
+    marks, codes, rows = bytes_at(at + m.MARKS_AT), codes_at(at + m.CODES_AT), int64s_at(at)[m.ROWS]
+    first, count = np.uint32(test[m.FIRST]), np.uint32(max(test[m.LAST] - test[m.FIRST] + 1, 0))
+    null = np.uint32(test[m.NULL_PASSES] - 1)
+    for i in range(rows):
+        marks[i] &= (np.uint32(codes[i] - first) < count) | (codes[i] == null)
+    low, high = np.uint32(test[m.LOW_EDGE] or -1), np.uint32(test[m.HIGH_EDGE] or -1)
+    is_doubtful = np.uint8(column[m.FORM] == m.BITS)
+    for i in range(rows if test[m.LOW_EDGE] or test[m.HIGH_EDGE] else 0):
+        is_doubtful = np.uint8(is_doubtful | marks[i] & ((codes[i] == low) | (codes[i] == high)))
+    if is_doubtful:
+        load(at, column, m.AS_VALUE, at + m.SPARE_REGISTER_AT)
+        values = int64s_at(at + m.SPARE_REGISTER_AT + m.VALUES_AT)
+        step = not int64s_at(at + m.SPARE_REGISTER_AT)[m.IS_CONSTANT]
+        least, most, is_float = test[m.LOW], test[m.HIGH], column[m.IS_FLOAT]
+        for i in range(rows):
+            rank = rank_of(values[i * step]) if is_float else values[i * step]
+            marks[i] &= (least <= rank) & (rank <= most)
+
+
+@helper
+def _mark_by_table(at: Any, test: Any, column: Any) -> None:
+    state, marks, codes = int64s_at(at), bytes_at(at + m.MARKS_AT), codes_at(at + m.CODES_AT)
+    head, table, rows = head_of(column, 0, state[m.LEAF]), int64s_at(test[m.TABLE]), state[m.ROWS]
+    least, most = np.int64(head[m.LEAST_CODE]), np.int64(head[m.MOST_CODE])
+    if most - least < FEW_CODES and not head[m.PLACE] & m.NULLS_BIT:
+        bits = np.uint32(_passing_bits(test, column, least, most))
+        for i in range(rows):
+            marks[i] &= np.uint8(bits >> np.uint32((codes[i] - least) & 31))
+    else:
+        find_places(at, column, table)
+        results = int64s_at(table[m.RESULTS])
+        for i in range(rows):
+            marks[i] &= results[codes[i]]
+
+
+@routine
+def is_any_set(flags: Any, count: Any) -> Any:
+    found = np.uint8(0)
+    for i in range(count):
+        found = np.uint8(found | bytes_at(flags)[i])
+    return found != 0
+
+
+@routine
+def narrow(at: Any) -> None:
+    """Keeps only those of the chosen rows that are marked."""
+    state, marks, chosen = int64s_at(at), bytes_at(at + m.MARKS_AT), codes_at(at + m.CHOSEN_AT)
+    count, kept = state[m.CHOSEN_COUNT], 0
+    if count < state[m.ROWS]:
+        for i in range(count):
+            chosen[kept] = chosen[i]
+            kept += marks[i]
+    else:
+        for i in range(64):
+            marks[count + i] = 0
+        for first in range(0, count, 64):
+            eights, found = int64s_at(at + m.MARKS_AT + first), 0
+            for i in range(8):
+                found |= eights[i]
+            for i in range(8 if found else 0):  # eight rows are taken at a time, with no branch
+                byte = eights[i] * 0x0102040810204080 >> 56 & 255
+                target = at + m.CHOSEN_AT + 4 * kept
+                unpack_lanes(at + m.SET_BITS_AT + 32 * byte, 0, 7, first + 8 * i, target)
+                kept += count_bits(byte)
+    state[m.CHOSEN_COUNT] = kept

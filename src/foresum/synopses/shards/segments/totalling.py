@@ -1,0 +1,184 @@
+"""One pass of the loop over some shards, and the pieces of state that it gives."""
+
+from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+
+from foresum.model.plan import Plan
+from foresum.native import Int64s, address_of
+from foresum.scan.columns import key_types, value_numbers, value_types
+from foresum.scan.decode import Unsupported, arrow_type
+from foresum.scan.decode.arrow import values_to_arrow
+from foresum.scan.decode.numbering import grown
+from foresum.scan.kernel.aggregation import integers
+from foresum.scan.kernel.formulas import Formula
+from foresum.synopses.shards.segments import lowering
+from foresum.synopses.shards.segments import machine as m
+from foresum.synopses.shards.segments.adding import LANES
+from foresum.synopses.shards.segments.assembly import Assembly, Source
+from foresum.synopses.shards.segments.grouping import Grouping
+from foresum.synopses.shards.segments.measures import MOST_ROWS, WIDTHS, Columns, Measures
+from foresum.synopses.shards.segments.pairs import PairSet
+from foresum.synopses.shards.segments.programs import Program
+from foresum.synopses.shards.segments.shelf import Keys, Selection
+
+LANE_CELLS = 1024
+"""A table of so few totals has lanes."""
+PIECE_CELLS, MOST_CELLS = 2**22, 2**25
+"""A piece ends with the shard that brings it so many totals, and may never have more than these."""
+
+
+class Widened(Exception):
+    """A sum of doubles needs more totals. A new pass will have them."""
+
+
+def passes_of(program: Program, key: str | None) -> list[int | None]:
+    """Gives, for each pass that a program takes, the j of the `d{j}` that it also groups by."""
+    grouped = [j for j in range(len(program.values)) if not _counts_key(program, j, key)]
+    return [*grouped] if 0 < len(grouped) == len(program.values) else [None, *grouped]
+
+
+def _counts_key(program: Program, j: int, key: str | None) -> bool:
+    value = program.values[j]
+    bare = value.args[0] if value.kind == "Filtered" else value
+    return bare.kind == "Column" and bare.columns[0] == key and j not in program.weighted
+
+
+class Pass:
+    def __init__(
+        self,
+        source: Source,
+        plan: Plan,
+        program: Program,
+        key: str | None,
+        owns_keys: bool,
+        tables: int,
+        grouped: int | None,
+    ) -> None:
+        """The first of a program's passes has its measures, and its distinct counts of the key."""
+        self._plan, self._program, self._grouped = plan, program, grouped
+        self._owns_keys = owns_keys and plan.grouping_sets is None
+        self._is_first = grouped == passes_of(program, key)[0]
+        self._code = code = Assembly(source)
+        for condition in code.add_tests(program.conditions):
+            code.narrow(lowering.lower(code, condition))
+        measures = program.measures if self._is_first else ()
+        keys = [*program.keys, *([] if grouped is None else [program.values[grouped]])]
+        width = 1 + sum(WIDTHS[each.function] for each in measures)
+        self._groups = Grouping(code, keys, key, width, tables)
+        self._measures = Measures(code, plan, measures)
+        self._pairs = {
+            j: self._count_keys(value)
+            for j, value in enumerate(program.values)
+            if grouped is None and _counts_key(program, j, key)
+        }
+        width = self._measures.width
+        self._width = 1 << (width - 1).bit_length() if self._pairs else width
+        is_small = self._groups.is_dense and len(self._groups) * self._width <= LANE_CELLS
+        self._lanes = LANES if is_small else 1
+        self._groups.space(self._lanes * self._width)
+        code.seal()
+        kinds = key_types(plan) | (value_types(plan) if program.values else {})
+        engine, zone = source.shelf.engine, plan.time_zone
+        self._kinds = {name: arrow_type(engine, kind, zone) for name, kind in kinds.items()}
+        self._names = [*key_types(plan), *([] if grouped is None else [f"d{grouped}"])]
+
+    def run(self, selections: Sequence[Selection]) -> tuple[int, list[pa.Table]]:
+        """Counts as many of the first shards as make one piece, and says how many those were.
+
+        The tables are as `scan.stream_rows` gives them. Raises `Widened` or `Unsupported`.
+        """
+        self._groups.clear()
+        self._totals: Int64s = np.zeros(0, np.int64)
+        self._counts = {j: np.zeros(0, np.int64) for j in self._pairs}
+        taken = rows = 0
+        listed: list[pa.Table] = []
+        for selection in selections:
+            if (rows := rows + selection.rows) > MOST_ROWS:
+                break
+            listed += self._add(selection)
+            taken, size = taken + 1, len(self._groups) * self._width * (not self._groups.is_dense)
+            if self._groups.is_by_shard or size + 4 * sum(map(len, listed)) > PIECE_CELLS:
+                break
+        if not taken:
+            raise Unsupported("a shard with more rows than a total can count")
+        return taken, [self._table(selections[0].shard.keys), *listed]
+
+    def _count_keys(self, value: Formula) -> PairSet:
+        code, pairs, is_filtered = self._code, PairSet(), value.kind == "Filtered"
+        name = (value.args[0] if is_filtered else value).columns[0]
+        load = partial(code.load, code.source.columns[name], m.AS_NUMBER)
+        if is_filtered:
+            numbers = lowering.only_if(code, lowering.lower(code, value.args[1]), load)
+        else:
+            numbers = load()
+        code.emit(m.DISTINCT, numbers, x=address_of(pairs.record))
+        return pairs
+
+    def _add(self, selection: Selection) -> list[pa.Table]:
+        groups, shard = self._groups, selection.shard
+        shift = (self._lanes * self._width).bit_length() - 1
+        for pairs in self._pairs.values():
+            pairs.begin(len(shard.keys), len(groups) if groups.is_dense else None, shift)
+        self._make_room()
+        for status in self._code.run(selection):
+            if status == m.OUT_OF_WINDOW:
+                self._measures.widen()
+                raise Widened
+            self._make_room()
+        return [table for j in self._pairs if (table := self._end_pairs(j, shard.keys))]
+
+    def _make_room(self) -> None:
+        if (cells := self._groups.make_room() * self._lanes * self._width) > MOST_CELLS:
+            raise Unsupported("more groups than memory should hold")
+        self._totals, state = grown(self._totals, cells), self._code.state
+        state[m.TOTALS] = address_of(self._totals)
+        state[m.LANE_STRIDE] = self._width * (self._lanes > 1)
+        for pairs in self._pairs.values():
+            pairs.make_room()
+
+    def _end_pairs(self, j: int, keys: Keys) -> pa.Table | None:
+        is_listed = np.full(-len(keys) // 64 * -64, not self._owns_keys)
+        is_listed[list(keys.heavy)] = True
+        bits = np.packbits(is_listed, bitorder="little").view(np.int64)
+        self._counts[j] = grown(self._counts[j], len(self._groups))
+        groups, numbers = self._pairs[j].end(bits, self._counts[j][: len(self._groups)])
+        if not len(groups):
+            return None
+        values = values_to_arrow(keys.values(numbers), None, self._kinds[f"d{j}"], keys.texts)
+        return _table(self._keys(groups, keys) | {f"d{j}": values})
+
+    def _keys(self, groups: Int64s, keys: Keys) -> Columns:
+        arrays = self._groups.arrays(groups, [self._kinds[name] for name in self._names], keys)
+        return dict(zip(self._names, arrays, strict=True))
+
+    def _table(self, keys: Keys) -> pa.Table:
+        groups, totals = self._filled()
+        columns = self._keys(groups, keys)
+        if self._is_first:
+            columns |= self._measures.columns(totals)
+        for i, j in value_numbers(self._plan).items() if self._pairs else ():
+            if j in self._pairs:
+                columns[f"d{j}"] = pa.nulls(len(groups), self._kinds[f"d{j}"])
+                if self._owns_keys:
+                    columns[f"own{i}"] = self._counts[j][groups]
+        if (j := self._grouped or 0) == self._grouped and j in self._program.weighted:
+            is_valid = pa.chunked_array([columns[f"d{j}"]]).is_valid().to_numpy()
+            columns[f"w{j}"] = totals[0] * is_valid
+        return _table(columns)
+
+    def _filled(self) -> tuple[Int64s, Int64s]:
+        """Gives the groups that have rows, and their totals. With no keys there is always one."""
+        lanes = self._totals.reshape(-1, self._lanes, self._width)[: len(self._groups)]
+        totals = lanes.sum(axis=1) if self._lanes > 1 else lanes[:, 0]
+        for place in self._measures.extremes if self._lanes > 1 else ():
+            totals[:, place] = lanes[:, :, place].view(np.uint64).max(axis=1).view(np.int64)
+        groups = np.flatnonzero(totals[:, 0] != 0) if self._names else np.zeros(1, np.int64)
+        return groups, np.ascontiguousarray(totals.take(groups, axis=0).T)
+
+
+def _table(columns: Columns) -> pa.Table:
+    arrays = [integers(c) if isinstance(c, np.ndarray) else c for c in columns.values()]
+    return pa.Table.from_arrays(arrays, list(columns))

@@ -1,0 +1,100 @@
+"""Counting shards from their segments, for one job or for several that share the bytes read."""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import chain
+
+import pyarrow as pa
+
+from foresum.engine import Engine
+from foresum.estimate.shards import digest
+from foresum.model.plan import Plan
+from foresum.model.snapshot import Run
+from foresum.model.tasks import Held, Outcome, ShardRead, ShardsCounted
+from foresum.model.units import units_of
+from foresum.synopses.shards import segments
+from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffle_of
+from foresum.worker.work import Job, Product, ShardRuns
+
+ROW_CPU = 2e-9
+MEMORY_PART = 16
+"""State is cut as it is made once it takes this part of the executor's memory."""
+
+
+class ShardKind(Kind[ShardRead]):
+    """A shard that lacks a segment is left out, and a damaged segment is removed."""
+
+    def cost(self, task: ShardRead, job: Job) -> tuple[float, float]:
+        return task.rows * ROW_CPU, task.size
+
+    def describe(self, task: ShardRead) -> str:
+        return "a read of shards"
+
+    def perform_all(
+        self, engine: Engine, context: Context, orders: list[Order[ShardRead]]
+    ) -> list[Product]:
+        meter = segments.Meter()
+        made: list[Product] = [_read(engine, context, order, meter) for order in orders]
+        context.bytes_read += meter.bytes_read
+        return made
+
+    def outcome(self, product: Product) -> Callable[..., Outcome]:
+        assert isinstance(product, ShardRuns)
+        return partial(ShardsCounted, **product._asdict())
+
+
+def _read(
+    engine: Engine, context: Context, order: Order[ShardRead], meter: segments.Meter
+) -> ShardRuns:
+    task, brief, made = order.task, order.brief, ShardRuns([], [], [])
+    context.source.require_unchanged(task.files)
+    room = (context.memory_mb << 20) // 4
+    shelf = segments.shelf_of(engine, context.folder / "packs", task.generation, room)
+    what = brief.plan, brief.layout, task.spans, task.chunks, task.program
+    query = segments.Query(*what, order.inputs.lookups, owns_keys=bool(task.sole_key))
+    left = list(task.shards)
+    while left:
+        try:
+            states = len(left) if task.is_apart else 1
+            scan = segments.ShardScan(engine, shelf, query, left, meter, states)
+            while left:
+                shards = left[:1] if task.is_apart else left
+                _count(engine, context, order, scan, shards, made)
+                left = left[len(shards) :]
+        except segments.Damaged as error:
+            left.remove(shelf.discard(error))
+        except segments.Lacking as error:
+            left.remove(error.number)
+    return made
+
+
+def _count(
+    engine: Engine,
+    context: Context,
+    order: Order[ShardRead],
+    scan: segments.ShardScan,
+    shards: list[int],
+    made: ShardRuns,
+) -> None:
+    rest, taken, room = scan.pieces(shards), [], (context.memory_mb << 20) // MEMORY_PART
+    for piece in rest:
+        taken.append(piece)
+        if (room := room - piece.nbytes) < 0:
+            break
+    if room >= 0:
+        run = Run(units_of(shards), scan.gather(taken))
+        if sharding := order.task.digest:
+            made.digests.append(Run(run.chunks, digest(engine, order.brief.plan, run, sharding)))
+        result = send_or_hold(engine, context, order, run)
+    else:
+        begun = [chain(taken, rest)]
+
+        def pieces(_: Plan) -> Iterable[pa.Table]:
+            return begun.pop() if begun else scan.pieces(shards)
+
+        shuffle, most = shuffle_of(engine, context, order), order.task.inline_rows
+        result = shuffle.cut(order.brief.layout, pieces, units_of(shards), most)
+    if isinstance(result, Held):
+        made.held.append(result)
+    else:
+        made.runs.append(result)

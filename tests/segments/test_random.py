@@ -1,0 +1,56 @@
+"""Segments give the bits that DuckDB's scan of the files gives, for any schema and query."""
+
+import os
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from foresum.model.errors import QueryError
+from foresum.synopses.shards.segments import grouping, pairs, totalling, tree
+from tests.scan.files import random_table
+from tests.scan.test_kernel import ZONES, Queries
+from tests.segments.rig import Sharded
+
+KEYS = [("id", [3, 7]), ("name", ["shop-7"]), (None, []), ("wide", []), ("small", [1])]
+SEEDS = int(os.environ.get("FORESUM_SEGMENT_SEEDS", "6"))
+
+
+class KeyedQueries(Queries):
+    counted = "id"
+
+    def key(self):
+        return self.counted if self.random() < 0.1 else super().key()
+
+    def aggregate(self):
+        if self.random() < 0.8:
+            return super().aggregate()
+        only = f" FILTER ({self.condition(0)})" if self.random() < 0.4 else ""
+        return f"count(DISTINCT {self.counted}){only}"
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatch, seed):
+    random, chance = np.random.default_rng(seed), KeyedQueries(seed)
+    if seed % 2:
+        monkeypatch.setattr(grouping, "FEW_CELLS", 64)
+        monkeypatch.setattr(pairs, "FEW_WORDS", 0)
+        monkeypatch.setattr(pairs, "FIRST_ROOM", tree.MOST_ROWS + 100)
+        monkeypatch.setattr(totalling, "PIECE_CELLS", 1000)
+    for number in range(3):
+        pq.write_table(rows := random_table(random, 5000), tmp_path / f"{number}.parquet")
+    key, heavy = KEYS[seed // 2 % len(KEYS)]
+    sort_by = {name: chance.random() for name in chance.sample(rows.column_names, 5)}
+    events, chance.counted, compiled = Sharded(tmp_path, key, heavy, sort_by), key or "id", []
+    while len(compiled) < 40:
+        try:
+            plan = events.plan(sql := chance.query(), ZONES[seed % len(ZONES)])
+            want = events.from_files(plan)
+        except QueryError:
+            continue
+        how = {"is_apart": chance.random() < 0.3, "owns_keys": chance.random() < 0.7}
+        print(sql, how)
+        got, is_compiled = events.from_shards(plan, **how)
+        assert got == want, sql
+        compiled.append(is_compiled)
+    assert sum(compiled) >= 10

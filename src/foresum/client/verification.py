@@ -1,4 +1,4 @@
-"""Recomputes a snapshot from the chunks and samples that it lists, and compares the two.
+"""Recomputes a snapshot from the chunks, shards and samples that it lists, and compares the two.
 
 Nothing that the job computed is used. Workers read the listed chunks and samples afresh, and this
 process folds and estimates. It runs the same code as the job did, so it catches a chunk counted
@@ -7,6 +7,7 @@ twice or left out, a changed file and a damaged snapshot, but not a fault in the
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import chain
 
 import numpy as np
 import pyarrow as pa
@@ -17,15 +18,18 @@ from foresum.client.snapshot import Snapshot
 from foresum.client.transport import Transport, ahead, route
 from foresum.engine import Engine
 from foresum.estimate import Estimator
+from foresum.estimate.shards import ShardBasis, ShardEstimator, digest
 from foresum.model.api import Compiled
-from foresum.model.codec import ChunkSet, encode, table_from_bytes
+from foresum.model.codec import ChunkSet, decode, encode, table_from_bytes
 from foresum.model.job import STAGE_MARK
-from foresum.model.snapshot import Answer, Manifest, Run
+from foresum.model.snapshot import Answer, Manifest, Run, ShardList
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Chunk, Table
-from foresum.model.tasks import Probe, Read, Scan
+from foresum.model.tasks import Probe, Read, Scan, ShardRecount
+from foresum.model.units import units_of
 from foresum.model.versions import load
 from foresum.sql.listing import Contest
+from foresum.synopses.shards.recounting import states_in
 
 AT_ONCE, CHUNKS_A_TASK, MEMORY_MB = 32, 4, 16_384
 TOLERANCE = 1e-7
@@ -33,7 +37,7 @@ TOLERANCE = 1e-7
 earlier edition's exact ones."""
 EXACT_FLOATS = 4
 """The first edition whose exact answers are the same bit for bit."""
-Task = Scan | Read | Probe
+Task = Scan | Read | Probe | ShardRecount
 
 
 class Verification:
@@ -47,7 +51,7 @@ class Verification:
         self._table = load(self._blob, job.table, Table)
         self._lookups = {name: table_from_bytes(self._blob(id)) for name, id in job.lookups.items()}
         synopsis = load(self._blob, job.synopsis, Synopsis) if job.synopsis else None
-        self._summaries = (synopsis or self._table).summaries
+        self._synopsis, self._summaries = synopsis, (synopsis or self._table).summaries
         self._estimator = Estimator(
             self._engine, plan, job.request, self._table, synopsis, self._lookups, seed=0
         )
@@ -71,15 +75,41 @@ class Verification:
                 faults.append("it is marked exact but does not cover the table")
             request = self._job.request
             return fold.finish(self._engine, self._plan, run, request, self._lookups), faults
+        if (listed := manifest.shards) and not listed.chunks <= manifest.scanned:
+            return self._from_shards(manifest, listed, run, faults), faults
         estimator.replay(manifest.basis)
         while wanted := estimator.wants(manifest.scanned):
             for task, moments in self._recount([p for t in wanted for p in _parts(t)]):
-                assert not isinstance(task, Scan)
+                assert isinstance(task, Read | Probe)
                 estimator.receive(task, moments)
         estimate = estimator.estimate(run)
         if estimate.sampled != manifest.sampled:
             faults.append("it lists other chunks as sampled than its samples cover")
         return estimate.answer, faults
+
+    def _from_shards(
+        self, manifest: Manifest, listed: ShardList, run: Run, faults: list[str]
+    ) -> Answer:
+        """Gives the estimate from the listed shards, each counted again from the files."""
+        assert self._synopsis and self._synopsis.shards
+        engine, plan, catalog = self._engine, self._plan, self._synopsis.shards
+        basis, sharding = decode(manifest.basis, ShardBasis), catalog.sharding
+        if sorted(chain.from_iterable(basis.batches)) != list(listed.counted):
+            faults.append("it lists other shards than its estimate rests on")
+        if manifest.sampled != listed.chunks - manifest.pruned:
+            faults.append("it lists other chunks as sampled than its shards cover")
+        runs = [fold.empty(engine, plan)] * len(basis.batches)
+        parts = self._by_holders(listed.chunks)
+        for _, states in self._recount([ShardRecount(p, sharding, basis.batches) for p in parts]):
+            pairs = zip(runs, states_in(states), strict=True)
+            runs = [fold.merge(engine, plan, [old, Run(ChunkSet(), new)]) for old, new in pairs]
+        digests = [
+            Run(units_of(batch), digest(engine, plan, own, sharding))
+            for batch, own in zip(basis.batches, runs, strict=True)
+        ]
+        about = self._job.request, self._table, self._synopsis, self._lookups, catalog
+        estimator = ShardEstimator(engine, plan, *about, listed.chunks)
+        return estimator.estimate(run, digests, basis.first)[0].answer
 
     def _outranked(self, run: Run) -> ChunkSet:
         if self._plan.listing is None or self._plan.listing.most is None:
@@ -92,16 +122,20 @@ class Verification:
         groups = fold.groups(self._engine, self._plan, self._fold(chunks))
         return any(groups["_rows"].to_pylist())
 
-    def _fold(self, scanned: ChunkSet) -> Run:
-        """Runs of like size are merged as they come, so that memory follows the answer's size."""
+    def _by_holders(self, ids: ChunkSet) -> list[list[Chunk]]:
+        """Cuts the chunks into those of one task each."""
         by_holders: dict[tuple[str, ...], list[Chunk]] = defaultdict(list)
-        for id in scanned:
+        for id in ids:
             by_holders[self._table.by_id[id].holders].append(self._table.by_id[id])
-        tasks: list[Task] = [
-            Scan(chunks[at : at + CHUNKS_A_TASK], 0, 0)
+        return [
+            chunks[at : at + CHUNKS_A_TASK]
             for chunks in by_holders.values()
             for at in range(0, len(chunks), CHUNKS_A_TASK)
         ]
+
+    def _fold(self, scanned: ChunkSet) -> Run:
+        """Runs of like size are merged as they come, so that memory follows the answer's size."""
+        tasks: list[Task] = [Scan(chunks, 0, 0) for chunks in self._by_holders(scanned)]
         runs = [fold.empty(self._engine, self._plan)]
         for task, state in self._recount(tasks):
             assert isinstance(task, Scan)

@@ -205,6 +205,14 @@ class ShardRead(Struct, frozen=True, tag=True):
     """What `segments.translate` gave for the plan. Without it, each worker translates the plan."""
 
 
+class ShardRecount(Struct, frozen=True, tag=True):
+    """Count the rows of these files that each batch of shards has, without any segment."""
+
+    chunks: list[Chunk]
+    sharding: Sharding
+    batches: list[ChunkSet]
+
+
 class Held(Struct, frozen=True, array_like=True):
     """A run that stays on a worker, cut into the job's key partitions; or a read's table."""
 
@@ -275,9 +283,9 @@ class Merge(Gather, frozen=True, kw_only=True):
     """For tables, the read, without its packs or chunks."""
 
 
-Repeatable = Scan | Measure
+Repeatable = Scan | Measure | ShardRecount
 """What a snapshot is verified with."""
-Task = Repeatable | RollupRead | ShardRead | Merge | Gather | Reduce | FragmentTask
+Task = Scan | Measure | RollupRead | ShardRead | Merge | Gather | Reduce | FragmentTask
 
 
 class Assign(Struct, frozen=True, tag=True):

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from foresum.model.errors import NotFound
 from foresum.model.snapshot import Run
-from foresum.model.tasks import Brief, Recount, Scan
-from foresum.synopses.samples.loan import UnreadablePack
+from foresum.model.tasks import Brief, Recount, Scan, ShardRecount
+from foresum.synopses.samples.loan import PackLoan, UnreadablePack
+from foresum.synopses.shards import recounting
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import Order, kind_of, perform
 from foresum.worker.packs import ensure_packs
@@ -18,7 +19,11 @@ GONE = "the samples that this snapshot used are no longer stored"
 
 
 async def recount(host: WorkerHost, call: Recount) -> pa.Table:
-    task, kind = call.task, kind_of(call.task)
+    if isinstance(task := call.task, ShardRecount):
+        source, lookups = host.context(PackLoan()).source, await host.lookups.get_all(call.lookups)
+        what = source, call.plan, call.layout, lookups, task
+        return await host.background(recounting.recount, *what)
+    kind = kind_of(task)
     if isinstance(task, Scan):
         task = replace(task, inline_rows=sys.maxsize)
     if await ensure_packs(host, kind.packs(task), call.peers):

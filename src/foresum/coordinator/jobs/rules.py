@@ -225,8 +225,10 @@ def _sources(manifest: Manifest) -> set[str]:
     if manifest.stages:
         return set().union(*(_sources(stage.manifest) for stage in manifest.stages))
     rolled, laid = manifest.rolled, manifest.laid
-    chunks = {"summaries": manifest.pruned, "samples": manifest.sampled, "rollups": rolled}
-    chunks |= {"layout": laid, "files": manifest.scanned - rolled - laid}
+    sharded = manifest.shards.chunks if manifest.shards else laid
+    chunks = {"summaries": manifest.pruned, "samples": manifest.sampled - sharded}
+    chunks |= {"rollups": rolled, "layout": laid | sharded}
+    chunks |= {"files": manifest.scanned - rolled - laid}
     return {source for source, served in chunks.items() if served}
 
 

@@ -22,22 +22,24 @@ from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
 from foresum.coordinator.workers import Workers
 from foresum.model.api import Compiled
-from foresum.model.codec import decode, encode, table_to_bytes
+from foresum.model.codec import ChunkSet, decode, encode, table_to_bytes
 from foresum.model.errors import Denied, NotFound, QueryError, Unavailable
 from foresum.model.job import Job
 from foresum.model.plan import Plan
 from foresum.model.service import GetPlan, RunRecount, Stowed
+from foresum.model.shards import Sharding
 from foresum.model.snapshot import Manifest
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable
+from foresum.model.tasks import KeyProbe, KeyRead, Read, Recount, Repeatable, ShardRecount
 from foresum.sql.expression import column
 
 
 class Inputs(NamedTuple):
     compiled: Compiled
     table: Table
-    packs: list[Pack]
+    packs: list[Pack] = []  # noqa: RUF012
+    sharding: Sharding | None = None
 
 
 class RecountAnswers:
@@ -108,6 +110,10 @@ def _checked(body: bytes, plan: Plan, inputs: Inputs) -> Repeatable:
         is_own = not has_sql and all(pack in inputs.packs for pack in task.packs)
     else:
         is_own = all(inputs.table.by_id.get(chunk.id) == chunk for chunk in task.chunks)
+    if isinstance(task, ShardRecount):
+        shards = ChunkSet().union(ChunkSet(), *task.batches)
+        is_own &= task.sharding == inputs.sharding and len(task.batches) <= len(shards)
+        is_own = is_own and shards <= ChunkSet(range(task.sharding.count))
     if not is_own:
         raise Denied("a recount may name only the job's own chunks and samples, and no SQL")
     return task
@@ -117,7 +123,10 @@ def _checked(body: bytes, plan: Plan, inputs: Inputs) -> Repeatable:
 async def _inputs(blobs: Blobs, planners: Planners, encoded: bytes) -> Inputs:
     job = decode(encoded, Job)
     table = await blobs.versions.load(job.table, Table)
-    packs: list[Pack] = []
+    compiled = await planners.compiled(job)
     with suppress(NotFound):  # its plan does not need a synopsis that is lost
-        packs = (await blobs.versions.load(job.synopsis, Synopsis)).packs if job.synopsis else []
-    return Inputs(await planners.compiled(job), table, packs)
+        if job.synopsis:
+            synopsis = await blobs.versions.load(job.synopsis, Synopsis)
+            sharding = synopsis.shards.sharding if synopsis.shards else None
+            return Inputs(compiled, table, synopsis.packs, sharding)
+    return Inputs(compiled, table)

@@ -37,6 +37,7 @@ from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.jobs.stories import Stories
 from foresum.coordinator.jobs.submitting import CROWD
+from foresum.coordinator.jobs.unloading import Unloads
 from foresum.coordinator.naming import Names
 from foresum.coordinator.planners.supervisor import Forked, Planners
 from foresum.coordinator.purging.beginning import Beginning
@@ -127,6 +128,9 @@ class Coordinator:
         )
         self.ownership = Ownership(
             config, self.member, self.store, manifests, self.planners, self.detector
+        )
+        self.ownership.unloads = self._unloads = Unloads(
+            config.outputs, self.store, self.blobs, self.catalog.access, self.workers
         )
         self._stories = Stories(config, manifests, self.blobs, self.planners)
         self._admission = Admission(config, self.store, self.ownership.tenures, self._scan_seconds)
@@ -223,6 +227,7 @@ class Coordinator:
                 parts.create_task(self.detector.run(lambda: bool(self.planners.answering)))
                 parts.create_task(self.catalog.run(self._pinned_synopses))
                 parts.create_task(self.retention.run())
+                parts.create_task(self._unloads.run(self._is_first_fit))
                 parts.create_task(self._cleaner.run())
                 parts.create_task(self._repair.run())
                 parts.create_task(self._pack_repair.run())

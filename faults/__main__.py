@@ -19,6 +19,7 @@ from faults.beside import PATIENCE, beside
 from faults.check import check
 from faults.cluster import TABLES, Cluster, wait_until
 from faults.inject import Scene
+from faults.lakes import LAKES, Editor
 from faults.load import Load
 from faults.oracle import Oracle
 from faults.others import chosen_queries, other_clients
@@ -119,6 +120,7 @@ def watch(
 @click.option("--joins", is_flag=True, help="Add joins and windows, with exchanges in two levels.")
 @click.option("--statements", is_flag=True, help="Make and drop tables and views, and cancel jobs.")
 @click.option("--purges", is_flag=True, help="Keep planting a value in a table, and purging it.")
+@click.option("--lakes", is_flag=True, help="Delete and update rows of lakes, and rename columns.")
 @click.option("--restores", default=0, help="Keep taking backups, and restore so many in the end.")
 @jobs_option
 @seed_option
@@ -136,6 +138,7 @@ def run(
     joins: bool,
     statements: bool,
     purges: bool,
+    lakes: bool,
     restores: int,
     jobs: int,
     seed: int,
@@ -176,6 +179,8 @@ def run(
         clients |= {"the canceller": load.cancel_some} if statements else {}
         clients |= {"the purger": Purger(cluster, record).keep_purging} if purges else {}
         clients |= {"the taker of backups": backups.keep_taking} if restores else {}
+        for mode in LAKES if lakes else ():
+            clients[f"the editor of {mode}"] = Editor(cluster, record, mode, seed).keep_editing
         queries = chosen_queries(others, joins)
         asking = other_clients(cluster.access, record, data, TABLES, seed, queries)
         with asking if queries else contextlib.nullcontext(), load.running(jobs):

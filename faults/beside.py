@@ -3,15 +3,27 @@
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from typing import TypeVar
 
+import foresum
 from faults.record import Asked, Record
+
+T = TypeVar("T")
 
 PATIENCE = 180
 """Seconds that jobs have to finish once the faults are over. Past that they count as hung."""
 
 Client = Callable[[threading.Event], None]
 """The event is set once the faults are over."""
+
+
+def insist(call: Callable[[], T]) -> T:
+    """Repeats a call for as long as faults keep it from being answered."""
+    while True:
+        with suppress(foresum.Unavailable, foresum.Refused):
+            return call()
+        time.sleep(0.5)
 
 
 @contextmanager

@@ -9,11 +9,10 @@ import itertools
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -21,11 +20,10 @@ import pyarrow.parquet as pq
 
 import foresum
 from faults import backups
+from faults.beside import insist
 from faults.cluster import Cluster
 from faults.decoding import holds
 from faults.record import Fault, Finding, Purged, Record
-
-T = TypeVar("T")
 
 TABLE, PLANTED = "people", "zz.plant3d@example.com"
 FILES, ROWS = 4, 30_000
@@ -59,26 +57,26 @@ class Purger:
 
     def _once(self, db: foresum.Connection, number: int, over: threading.Event) -> Purged:
         self._write(number % FILES, is_planted=True)
-        _insist(lambda: db.table(TABLE).refresh())
-        jobs = [_insist(partial(db.submit, sql)) for sql in SPREADING[:-1]]
+        insist(lambda: db.table(TABLE).refresh())
+        jobs = [insist(partial(db.submit, sql)) for sql in SPREADING[:-1]]
         for job in jobs:
-            _insist(partial(job.result, allow_stale=True))
+            insist(partial(job.result, allow_stale=True))
         before = self._places()
-        jobs.append(_insist(lambda: db.submit(SPREADING[-1])))
+        jobs.append(insist(lambda: db.submit(SPREADING[-1])))
         self._write(number % FILES, is_planted=False)
 
-        sent, info = time.monotonic(), _insist(lambda: db.purge(TABLE))
+        sent, info = time.monotonic(), insist(lambda: db.purge(TABLE))
         while info.working or info.absent:
             time.sleep(0.25)
-            info = _insist(lambda: db.last_purge(TABLE))
+            info = insist(lambda: db.last_purge(TABLE))
         ended, places = time.monotonic(), self._places()
         purged = Purged(sent, ended, time.monotonic(), before, places)
 
         for job in jobs:
             with suppress(foresum.NotFound):
-                _insist(job.refresh)
+                insist(job.refresh)
                 purged.left.append(f"job {job.id}")
-        answer = _insist(lambda: db.submit(SPREADING[0]).result(allow_stale=True))
+        answer = insist(lambda: db.submit(SPREADING[0]).result(allow_stale=True))
         purged.left += ["a new answer"] * (PLANTED in answer["email"].to_pylist())
         file = self._cluster.folder / f"purged-{number:04}.tar"
         while not backups.take(self._cluster, self._record, file, over.is_set()):
@@ -111,13 +109,6 @@ class Purger:
                     if self._held[key]:
                         places.setdefault(node.name, []).append(str(path.relative_to(node.folder)))
         return places
-
-
-def _insist(call: Callable[[], T]) -> T:
-    while True:
-        with suppress(foresum.Unavailable, foresum.Refused):
-            return call()
-        time.sleep(0.5)
 
 
 def judge(events: Sequence[object], met: Counter[str]) -> Iterator[Finding]:

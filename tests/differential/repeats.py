@@ -1,7 +1,8 @@
 """The differential test for repeated queries: `python -m tests.differential.repeats ROUNDS`.
 
 Each batch of random queries is asked several times. In between, files come, go and are rewritten,
-and the times in the queries move on, as a dashboard's do. Every answer must be DuckDB's.
+and the times in the queries move on, as a dashboard's do. In a lake, rows are deleted and updated,
+and columns trade names. Every answer must be DuckDB's.
 """
 
 import random
@@ -20,10 +21,71 @@ import pyarrow.parquet as pq
 import foresum
 from tests.differential.compare import BATCH, SECONDS
 from tests.differential.queries import KINDS, Analysts
-from tests.sql.messy import LOOKUPS, Oracle, difference, messy_chunk, ragged
+from tests.sql.messy import LOOKUPS, SCHEMA, Oracle, difference, messy_chunk, ragged
+from tests.tables.deleting import Delta
 
 TIME = re.compile(r"(?<=')2026-\d\d-\d\d( \d\d:\d\d:\d\d)?(?=')")
-STEPS = ("add", "add", "slide", "slide", "remove", "rewrite")
+
+
+class Files:
+    """A folder of Parquet files. Each step but "slide" is a method."""
+
+    steps = "add", "add", "slide", "slide", "remove", "rewrite"
+
+    def __init__(self, folder, seed, dice):
+        self.source, self._is_ragged, self._dice, self._numbers = folder, seed % 2, dice, count()
+
+    def oracle(self):
+        return Oracle(self.source)
+
+    def add(self):
+        self._write(self.source / f"{next(self._numbers):03}.parquet")
+
+    def remove(self):
+        self._any().unlink()
+
+    def rewrite(self):
+        self._write(self._any())
+
+    def _any(self):
+        return self._dice.choice(sorted(self.source.glob("*.parquet")))
+
+    def _write(self, path):
+        rows, draft = messy_chunk(self._dice, self._dice.randrange(8)), self.source / ".draft"
+        pq.write_table(ragged(self._dice, rows) if self._is_ragged else rows, draft)
+        draft.rename(path)
+
+
+class Lake:
+    """A Delta Lake table with deletion vectors. Its true rows are those that deltalake reads."""
+
+    steps = "delete", "slide", "update", "rename", "delete"
+
+    def __init__(self, folder, seed, dice):
+        self._lake, self._folder, self._dice = Delta(folder / "lake", SCHEMA, "name"), folder, dice
+        self.source, self._sizes = self._lake.source, []
+
+    def oracle(self):
+        pq.write_table(self._lake.truth(), self._folder / "truth.parquet")
+        return Oracle(self._folder)
+
+    def add(self):
+        self._lake.append(rows := messy_chunk(self._dice, len(self._sizes)), row_group_size=16)
+        self._sizes.append(len(rows))
+
+    def delete(self):
+        dice, sizes = self._dice, self._sizes
+        files = dice.sample([number for number, size in enumerate(sizes) if size], 4)
+        self._lake.delete(
+            {n: dice.sample(range(sizes[n]), dice.randint(1, sizes[n])) for n in files}
+        )
+
+    def update(self):
+        self.delete()
+        self.add()
+
+    def rename(self):
+        self._lake.rename({"won": "fraud", "fraud": "won"})
 
 
 def slid(query, hours):
@@ -33,15 +95,10 @@ def slid(query, hours):
     return query._replace(sql=TIME.sub(later, query.sql))
 
 
-def run_round(seed, batches):
+def run_round(seed, batches, kind=Files):
     """Gives the faults, and how many jobs took runs after each kind of step."""
-    dice, numbers, faults, took = random.Random(seed), count(), [], Counter()
+    dice, faults, took = random.Random(seed), [], Counter()
     analysts = Analysts(seed, KINDS + ("drilldown",) * 6)
-
-    def write(path):
-        rows = messy_chunk(dice, dice.randrange(8))
-        pq.write_table(ragged(dice, rows) if seed % 2 else rows, folder / ".draft")
-        (folder / ".draft").rename(path)
 
     def ask(query):
         try:
@@ -51,7 +108,7 @@ def run_round(seed, batches):
             return error, False
 
     def check(batch, step):
-        oracle = Oracle(folder)
+        oracle = files.oracle()
         for query, (found, has_taken) in zip(batch, threads.map(ask, batch), strict=True):
             took[step] += has_taken
             try:
@@ -68,23 +125,19 @@ def run_round(seed, batches):
         foresum.connect(cluster.url) as db,
         ThreadPoolExecutor(4) as threads,
     ):
-        folder = Path(name)
+        files = kind(Path(name), seed, dice)
         for _ in range(16):
-            write(folder / f"{next(numbers):03}.parquet")
-        table = db.add_table("events", folder, seed=seed, samples=seed % 3 != 1).wait()
+            files.add()
+        table = db.add_table("events", files.source, seed=seed, samples=seed % 3 != 1).wait()
         for lookup, rows in LOOKUPS.items():
             db.upload(lookup, rows)
         for _ in range(batches):
             check(batch := analysts.batch(BATCH), "first")
-            for step in STEPS:
-                present = sorted(folder.glob("*.parquet"))
+            for step in files.steps:
                 if step == "slide":
                     batch = [slid(query, dice.choice([1, 7, 24])) for query in batch]
-                elif step == "remove":
-                    dice.choice(present).unlink()
                 else:
-                    new = folder / f"{next(numbers):03}.parquet"
-                    write(new if step == "add" else dice.choice(present))
+                    getattr(files, step)()
                 table.refresh()
                 check(batch, step)
     return faults, took
@@ -93,6 +146,7 @@ def run_round(seed, batches):
 if __name__ == "__main__":
     results = []
     for seed in range(int(sys.argv[1])):
-        results.append(run_round(seed, 6))
-        print(seed, *results[-1], flush=True)
+        for kind in Files, Lake:
+            results.append(run_round(seed, 6, kind))
+            print(seed, kind.__name__, *results[-1], flush=True)
     sys.exit(any(faults for faults, _ in results))

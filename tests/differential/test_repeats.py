@@ -1,7 +1,13 @@
-from tests.differential.repeats import run_round
+from tests.differential.repeats import Lake, run_round
 
 
 def test_repeated_queries_give_duckdbs_answers_as_files_and_windows_change():
     faults, took = run_round(seed=0, batches=1)
     assert faults == []
     assert took["add"] > 16 and took["slide"] > 0
+
+
+def test_repeated_queries_give_duckdbs_answers_as_a_lakes_rows_are_deleted():
+    faults, took = run_round(seed=0, batches=1, kind=Lake)
+    assert faults == []
+    assert took["delete"] > 0

@@ -4,11 +4,12 @@ import json
 import struct
 import uuid
 import zlib
+from itertools import count
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from deltalake import DeltaTable
+from deltalake import DeltaTable, Schema
 from pyiceberg import manifest
 from pyiceberg.avro.file import AvroOutputFile
 from pyiceberg.table.snapshots import Operation, Snapshot, Summary
@@ -17,8 +18,6 @@ from pyroaring import BitMap64
 
 from tests.tables.rig import write
 from tests.tables.test_lakes import catalog_in, hinted, protocol
-
-DELTA_TYPES = {"int64": "long", "string": "string", "decimal128(20, 2)": "decimal(20,2)"}
 
 
 def framed_vector(rows):
@@ -36,12 +35,13 @@ class Delta:
 
     def __init__(self, folder, schema, mode):
         self.source, self.files, self._mode, self._version = folder, [], mode, 0
-        self.names, self._types = schema.names, [DELTA_TYPES[str(t)] for t in schema.types]
-        self._commit(protocol("deletionVectors", "columnMapping"), self._metadata())
+        self.names, self._schema = schema.names, schema
+        self._commit(protocol("deletionVectors", "columnMapping", "timestampNtz"), self._metadata())
 
     def truth(self):
         rows = pa.table(DeltaTable(self.source).scan())
-        return pa.table(rows.to_pydict()) if len(rows) else rows
+        schema = pa.schema(zip(self.names, self._schema.types, strict=True))
+        return pa.table(rows.to_pydict(), schema)
 
     def append(self, rows, **options):
         ids = range(1, len(self.names) + 1)
@@ -75,11 +75,18 @@ class Delta:
         self._commit(self._metadata())
 
     def _metadata(self):
-        fields = []
-        for id, (name, kind) in enumerate(zip(self.names, self._types, strict=True), 1):
-            keys = {"delta.columnMapping.id": id, "delta.columnMapping.physicalName": f"col-{id}"}
-            fields.append({"name": name, "type": kind, "nullable": True, "metadata": keys})
-        settings = {"mode": self._mode, "maxColumnId": str(len(fields))}
+        """The files give a struct's fields no ids, so a table with one must be mapped by name."""
+
+        def stored_as(name):
+            return {"delta.columnMapping.id": next(ids), "delta.columnMapping.physicalName": name}
+
+        fields, ids = json.loads(Schema.from_arrow(self._schema).to_json())["fields"], count(1)
+        for number, (field, name) in enumerate(zip(fields, self.names, strict=True), 1):
+            field |= {"name": name, "metadata": stored_as(f"col-{number}")}
+        for kind in (field["type"] for field in fields if isinstance(field["type"], dict)):
+            for inner in kind.get("fields", []):
+                inner["metadata"] = stored_as(inner["name"])
+        settings = {"mode": self._mode, "maxColumnId": str(next(ids))}
         metadata = {
             "id": str(uuid.UUID(int=1)),
             "format": {"provider": "parquet", "options": {}},

@@ -20,7 +20,7 @@ from foresum.wire import link
 from foresum.worker import node, pieces
 from simulation import checker, network, planners, workers
 from simulation.patching import patched
-from simulation.world import Node, Violation, this_node
+from simulation.world import Node, Violation
 
 
 class Complaints(logging.Handler):
@@ -62,7 +62,10 @@ def installed() -> Iterator[None]:
         patched(supervisor, child=planners.child, state_of=_nothing),
         patched(process, publish=planners.publish, warm=_nothing),
         patched(process, gc=SimpleNamespace(freeze=_nothing)),
-        patched(process, uuid4=lambda: SimpleNamespace(hex=str(next(this_node().world.numbers)))),
+        patched(
+            process,
+            **{"uuid4": lambda: SimpleNamespace(hex="")} if hasattr(process, "uuid4") else {},
+        ),
         patched(node, files=no_calls, building=no_calls, PackStore=_nothing),
         patched(node, Memory=lambda *_: SimpleNamespace(run=asyncio.Event().wait)),
         patched(node, Runner=workers.Runner),

@@ -11,7 +11,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import TypeVar, cast
-from uuid import uuid4
 from weakref import WeakKeyDictionary
 
 import pyarrow as pa
@@ -22,7 +21,7 @@ from foresum.coordinator.planners.calls import COMPILING, CallQueue, Meter
 from foresum.coordinator.planners.evaluating import evaluate
 from foresum.coordinator.planners.forecasting import forecast
 from foresum.coordinator.planners.graphs import GraphJobs
-from foresum.coordinator.planners.outbox import Outbox
+from foresum.coordinator.planners.hub import Hub
 from foresum.coordinator.planners.outlining import outline_of
 from foresum.coordinator.planners.sending import publish, put_page
 from foresum.coordinator.planners.staging import StagedJobs
@@ -54,15 +53,12 @@ from foresum.model.control import (
 from foresum.model.digests import Rerun
 from foresum.model.errors import Error, Fenced, NeedsRows, NotFound, Overloaded, QueryError
 from foresum.model.forecast import Predict
-from foresum.model.groups import Delegation, GroupReport
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
-from foresum.model.machine import Hello
 from foresum.model.plan import Plan
 from foresum.model.purge import ClearScratch
 from foresum.model.service import Evaluate, Translate, Translation
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Assign, Merge, Probe, Read, Report
 from foresum.model.versions import reusable
 from foresum.planner import (
     Computation,
@@ -82,7 +78,6 @@ from foresum.planner.outlet import WorkerOrder
 from foresum.planner.partials import Recorder, keep
 from foresum.planner.passing import would_pass
 from foresum.planner.scripts import Question, attempt
-from foresum.planner.stepping import Stepper
 from foresum.sql.hiding import spell_out_granted
 from foresum.sql.postgres import translate
 from foresum.sql.reads import tables_mentioned
@@ -96,8 +91,8 @@ T = TypeVar("T")
 class PlannerProcess:
     def __init__(self, config: Config, executors: Executors) -> None:
         self._loop, self.config = asyncio.get_running_loop(), config
-        self._planner = Planner(self, time.monotonic, config.tuning, config.limits, uuid4().hex)
-        self._outbox = Outbox(config.planners, config.tuning.planner)
+        self._planner = Planner(self, time.monotonic, config.tuning, config.limits)
+        self._hub = Hub(self._planner, config)
         self._executors = executors
         self._calls = CallQueue(executors, config.tuning.planner)
         self._background = Background()
@@ -105,24 +100,17 @@ class PlannerProcess:
         """The jobs that are being compiled, by id and epoch."""
         self._recorders = WeakKeyDictionary[RunningJob, tuple[bytes, Recorder]]()
         """For each job that is to keep its runs, with its hint."""
-        self._links: dict[str, Link] = {}
-        self._names: dict[Link, str] = {}
         self._versions = Versions(self.fetch)
         self._lookups = LookupCache(config.limits.lookup_mb, self.fetch)
         self._staged = StagedJobs(self, self._planner)
         self._graphs = GraphJobs(self, self._planner)
-        self._stepper = Stepper(self._planner.step, self._planner.pool, self._links)
+        self._stepper = self._hub.stepper
 
     async def run(self, member: Member, number: int) -> None:
         config = self.config
         await self._prime(warm)
         server_tls = node_context(config.certificates, server=True)
-        from_workers: Handlers = {
-            Hello: self._greet,
-            Report: self._hear,
-            GroupReport: self._hear_group,
-        }
-        server = await listen(member.planner_address(number), from_workers, server_tls)
+        server = await listen(member.planner_address(number), self._hub.handlers, server_tls)
         orders: Handlers = {
             Preload: self._preload,
             Start: self._start,
@@ -144,14 +132,12 @@ class PlannerProcess:
         self._coordinator = await dial(member.address, orders, client_tls)
         self._coordinator.send(Attach(number))
         gc.freeze()
-        self._background.start(self._stepper.run())
+        self._background.start(self._hub.run())
         await self._coordinator.closed
         server.close()
 
     def to_worker(self, name: str, message: WorkerOrder) -> None:
-        order = message.order if isinstance(message, Delegation) else message
-        is_read = isinstance(order, Assign) and isinstance(order.task, Read | Probe | Merge)
-        self._outbox.send(self._links[name], message, is_urgent=is_read)
+        self._hub.send(name, message)
 
     def to_coordinator(self, message: Publish | Conclude) -> None:
         id = message.job if isinstance(message, Conclude) else message.manifest.job
@@ -205,33 +191,6 @@ class PlannerProcess:
 
     def withdraw(self, job: str) -> None:
         self._calls.withdraw(job)
-
-    def _greet(self, link: Link, hello: Hello) -> None:
-        if old := self._links.get(hello.name):
-            self._part(old)
-            old.close()
-        self._links[hello.name], self._names[link] = link, hello.name
-        link.closed.add_done_callback(lambda _: self._part(link))
-        self._planner.join(hello)
-        self._stepper.wake()
-
-    def _part(self, link: Link) -> None:
-        if name := self._names.pop(link, None):
-            self._planner.leave(name)
-            del self._links[name]
-            self._stepper.wake()
-
-    def _hear(self, link: Link, report: Report) -> None:
-        if name := self._names.get(link):
-            self._planner.hear(name, report)
-            if report.outcomes:
-                self._stepper.wake()
-
-    def _hear_group(self, link: Link, report: GroupReport) -> None:
-        if link in self._names:
-            self._planner.hear_group(report)
-            if report.outcomes:
-                self._stepper.wake()
 
     async def _preload(self, _: Link, order: Preload) -> None:
         with suppress(Error):  # the first job will try again

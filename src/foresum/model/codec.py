@@ -28,7 +28,7 @@ def table_from_bytes(data: bytes | memoryview) -> pa.Table:
 
 def _flatten(value: object) -> bytes | memoryview:
     if isinstance(value, AbstractBitMap):
-        return value.serialize()
+        return ChunkSet(value, optimize=True).serialize()  # a range of ids then takes 15 bytes
     if isinstance(value, pa.Table):
         return table_to_bytes(value)
     raise NotImplementedError(f"cannot encode {type(value).__name__}")

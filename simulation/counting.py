@@ -15,6 +15,7 @@ from math import inf
 from typing import Any, NamedTuple, cast
 
 import numpy as np
+from msgspec import structs
 
 from foresum import fold, scan
 from foresum.estimate import Estimate, Ranking
@@ -156,7 +157,7 @@ class Counting:
         return Plan(table, (), request.sql, (), (), (Output("n", "n", is_measure=True),))
 
     def _prepare(self, usual: Any, *args: Any) -> computations.Prepared:
-        engine, _, plan, scanned, _ = args
+        engine, source, plan, scanned, quick = args
         if self.synopsis and self.synopsis.shards:
             pruned = ChunkSet(self.table.ids[: self.query(plan).pruned].tolist())
             wanted = self.table.everything - pruned - scanned
@@ -164,9 +165,10 @@ class Counting:
             if path := access.choose(inquiry, wanted)[0]:
                 progress = computations.Progress(None, [], False, False)
                 return computations.Prepared(plan, pruned, progress, Paths(shards=path))
+            source = replace(source, synopsis=structs.replace(self.synopsis, shards=None))
         chunks = ChunkSet().union(*(pack.chunks for pack in self.rollup)) - scanned
         if not (self.query(plan).is_rolled and chunks):
-            return cast(computations.Prepared, usual(*args))
+            return cast(computations.Prepared, usual(engine, source, plan, scanned, quick))
         packs = [pack for pack in self.rollup if pack.chunks.intersect(chunks)]
         paths = Paths([RollupRead(packs, chunks, Rollup((), (), "", 1, ()), [])])
         return computations.Prepared(
@@ -282,10 +284,9 @@ class Counting:
 
     def count_shards(self, plan: Plan, task: ShardRead, shards: list[int]) -> Run:
         query = self.query(plan)
-        rows = query.rows * len(task.chunks) * len(shards) // self._shard_count
-        return Run(
-            units_of(shards), State(parts_of(shards, task.chunks), min(rows + 1, query.groups))
-        )
+        chunks = task.chunks - ChunkSet(self.table.ids[: query.pruned].tolist())
+        rows = query.rows * len(chunks) * len(shards) // self._shard_count
+        return Run(units_of(shards), State(parts_of(shards, chunks), min(rows + 1, query.groups)))
 
     @property
     def _shard_count(self) -> int:

@@ -30,7 +30,7 @@ from foresum.scheduler.pool import Machine
 from foresum.scheduler.speculation import Speculation
 from foresum.synopses.shards.access import ShardPath
 
-NO_PATH = ShardPath(ShardRead("", (), ChunkSet()), 0.0, 0.0)
+NO_PATH = ShardPath(ChunkSet(), ShardRead("", (), ChunkSet()), 0.0, 0.0)
 HEDGE_SLACK = 0.02
 """A read is late after twice the time of its peers, and so many seconds more."""
 TASK_ROWS = 64_000_000

@@ -252,8 +252,8 @@ class RunningStage:
             self.scans.add(self.shards.drop())
             self.life.note(why)
         elif self.finishing.needs_scans:
-            for number in list(self.dispatcher.open):
-                self.dispatcher.abandon(number, len(self.wanted))
+            for tasks in dict.fromkeys(self.dispatcher.owners.values()):
+                tasks.stop()
             self._owner.compute.dismiss()
             self.life.start_again(why)
             paths = self._prepared.paths._replace(shards=None)

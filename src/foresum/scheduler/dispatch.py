@@ -46,6 +46,8 @@ class Owner(Protocol):
 
     def check(self, now: float) -> None: ...
 
+    def stop(self) -> None: ...
+
 
 class Dispatcher:
     def __init__(

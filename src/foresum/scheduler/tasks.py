@@ -269,6 +269,11 @@ class TaskSet(ABC):
             self._speculate(late, now)
         self._retry(now)
 
+    def stop(self) -> None:
+        """Recall every attempt. Their splits wait."""
+        for attempt in list(self.attempts.values()):
+            self._abandon(attempt)
+
     # Placing
 
     def _wait(self, machine: Machine, now: float) -> float:

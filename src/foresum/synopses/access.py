@@ -28,6 +28,7 @@ from foresum.synopses.rollups.covers import Cover
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards import access as shards
 from foresum.synopses.shards.access import ShardPath
+from foresum.synopses.shards.segments import translate
 
 NONE = ChunkSet()
 
@@ -73,6 +74,7 @@ def access_paths(
     unrolled = wanted.difference(NONE, *(offer.chunks for offer in rivals))
     path, limit = shards.choose(inquiry, unrolled) if unrolled else (None, "")
     if path:
+        path = path._replace(read=replace(path.read, program=translate(engine, plan, table.layout)))
         served["the shards"], left = len(path.chunks), left - path.chunks
     for offer in sorted((o for bid in bids for o in bid.offers), key=lambda offer: offer.cost):
         if chunks := left & offer.chunks:

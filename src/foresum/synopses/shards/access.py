@@ -23,16 +23,14 @@ SHARDS = PRUNING._replace(name="shards")
 class ShardPath(NamedTuple):
     """A job counts some of its chunks by reading every shard."""
 
+    chunks: ChunkSet
     read: ShardRead
-    """The task names no shard, and has the `size` and `rows` of one."""
+    """The task names no shard, and has the `size` and `rows` of one. It also lists pruned chunks,
+    as they add nothing, and to mask them would cost a column."""
     cpu: float
     """The seconds of a full core that one shard should take."""
     files_cpu: float
     """The same, for scanning all the chunks' files instead."""
-
-    @property
-    def chunks(self) -> ChunkSet:
-        return self.read.chunks
 
 
 def choose(inquiry: Inquiry, wanted: ChunkSet) -> tuple[ShardPath | None, str]:
@@ -69,8 +67,10 @@ def _path(inquiry: Inquiry, shards: Shards, spans: list[Span], chunks: ChunkSet)
     is_alone = len(chunks) + len(inquiry.pruned) == len(table.chunks)
     key = sharding.key.name if sharding.key and is_alone and plan.counts_distinct else ""
     names = tuple(span.name for span in spans)
-    read = ShardRead(sharding.name, names, chunks, sole_key=key, size=int(size), rows=int(rows))
+    listed = chunks.union(*(span.chunks & inquiry.pruned for span in spans))
+    read = ShardRead(sharding.name, names, listed, sole_key=key, size=int(size), rows=int(rows))
     sizes = table.sizes[np.searchsorted(table.ids, chunks.to_array())]
     files = (float(sizes.sum()) + len(chunks) * OPENING_BYTES) * BYTE_SECONDS
     files *= costs.DISTINCT_SCANS if plan.counts_distinct else 1
-    return ShardPath(read, len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU, files)
+    cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU
+    return ShardPath(chunks, read, cpu, files)

@@ -18,6 +18,7 @@ from foresum.model.groups import GroupReport
 from foresum.model.job import Job, Progress
 from foresum.model.snapshot import Manifest
 from foresum.model.tasks import Failed, Gathered, Holding, Released, Report, Scanned
+from foresum.model.units import units_of
 from foresum.planner import Planner
 from foresum.planner.job import AggregateJob
 from foresum.planner.scans import Scans
@@ -111,6 +112,8 @@ class Checker:
             return
         m, everything = order.manifest, self._load.table.everything
         self._load.verify(self.jobs[m.job].job.request.sql, m)
+        if m.exact and self._load.synopsis and self._load.synopsis.shards:
+            self._world.note(f"an answer came from {'shards' if m.shards else 'files instead'}")
         listed = m.scanned | m.sampled | m.pruned
         require(len(listed) == len(m.scanned) + len(m.sampled) + len(m.pruned), "lists overlap")
         require(not m.exact or m.scanned | m.pruned == everything, "an exact answer lacks chunks")
@@ -204,11 +207,14 @@ def _inspect_stage(stage: RunningStage, key: str) -> None:
         runs |= run.chunks
     require(runs == accumulator.counted, "{} counts chunks that are in no run", key)
     require(not runs.intersect(scans.waiting), "counted chunks of {} are waiting", key)
+    runs = runs - units_of(stage.shards.wanted) | stage.shards.chunks
     runs |= scans.waiting | stage.rollups.awaited
     for grant in scans.grants.values():
         if grant.is_trusted:
             runs |= grant.left
     require(runs == stage.wanted, "some chunks of {} are neither waiting nor granted", key)
+    if stage.shards.chunks:
+        _inspect_task_set(stage.shards, key)
     finishing = stage.finishing
     for each in (finishing.gathering, *finishing.reduction.stages):
         _inspect_task_set(each, key)

@@ -128,10 +128,19 @@ def lose_held_run(cluster: Cluster, _: float) -> None:
 @fault
 def lose_packs(cluster: Cluster, _: float) -> None:
     chance, synopsis = cluster.world.random, cluster.load.synopsis
-    if synopsis is not None:
+    if synopsis and synopsis.packs:
         pack = chance.choice(synopsis.packs)
         for name in pack.holders[: chance.randint(1, 2)]:
             cluster.machines[name].lost_packs.add(pack.id)
+
+
+def lose_shard(cluster: Cluster, _: float) -> None:
+    """It is drawn as well, for tables that have shards."""
+    assert cluster.load.synopsis and cluster.load.synopsis.shards
+    chance = cluster.world.random
+    shard, holders = chance.choice(list(enumerate(cluster.load.synopsis.shards.holders)))
+    for name in holders[: chance.randint(1, 2)]:
+        cluster.machines[name].lost_shards.add(shard)
 
 
 @fault

@@ -20,8 +20,9 @@ from foresum.model.tasks import Stage
 from foresum.model.tuning import GroupTuning, PlannerTuning, StateTuning, Tuning
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
-from simulation.faults import FAULTS, GROUP_FAULTS
+from simulation.faults import FAULTS, GROUP_FAULTS, kill_worker, lose_shard
 from simulation.real import QUERIES, Real
+from simulation.sharding import shards_of
 from simulation.tables import Tables
 from simulation.workers import Machine
 from simulation.workload import Workload
@@ -63,11 +64,12 @@ def play(
     covered: bool = False,
     grouped: bool = False,
     cheap: bool = False,
+    sharded: bool = False,
 ) -> Outcome:
     """If `covered`, each job has chunks that it can prune only after its first read.
 
     If `grouped`, the pool has groups and merge trees, and the faults are also aimed at those.
-    If `cheap`, jobs defer their deeper reads.
+    If `cheap`, jobs defer their deeper reads. If `sharded`, most chunks are counted from shards.
     """
     world, problem = World(seed), None
     world.trace = [] if traced else None
@@ -101,6 +103,11 @@ def play(
     world.tuning = replace(world.tuning, planner=planner)
     if grouped and isinstance(load, Counting) and not covered and seed % 3 == 0:
         _add_rollup(load, chance, [machine.name for machine in machines])
+    faults = [*FAULTS, *GROUP_FAULTS * 3] if grouped else FAULTS
+    if sharded and isinstance(load, Counting):
+        shards = shards_of(load.table, chance, [machine.name for machine in machines])
+        load.synopsis = replace(load.synopsis or Synopsis(load.table.summaries), shards=shards)
+        faults = [*faults, *[lose_shard, kill_worker] * 3]
     tables = Tables(seed, world.trace)
     try:
         with load.installed():
@@ -111,7 +118,7 @@ def play(
                 world.run(1.0)
             for sql in queries:
                 cluster.submit(_request(chance, sql), chance.choice("ab"), chance.uniform(0, 0.3))
-            _disturb(cluster, [*FAULTS, *GROUP_FAULTS * 3] if grouped else FAULTS)
+            _disturb(cluster, faults)
             cluster.settle(SETTLE_SECONDS)
         tables.play()
     except Exception as error:

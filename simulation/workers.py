@@ -27,6 +27,7 @@ from foresum.model.tasks import (
     Reduce,
     RollupRead,
     Scan,
+    ShardRead,
     weight,
 )
 from foresum.pieces.fetching import Caller, Wanted
@@ -39,10 +40,12 @@ from foresum.worker.work import (
     Product,
     Result,
     Resume,
+    ShardRuns,
     Slice,
     Store,
     Work,
 )
+from simulation.counting import Counting
 from simulation.network import Network, Process
 from simulation.workload import Workload
 from simulation.world import this_node
@@ -60,6 +63,7 @@ class Machine:
     slow_until: float = 0.0
     unreadable: set[int] = field(default_factory=set)
     lost_packs: set[str] = field(default_factory=set)
+    lost_shards: set[int] = field(default_factory=set)
     is_full: bool = False
     """Whether its steps fail, as on a full disk."""
 
@@ -255,6 +259,8 @@ class Runner:
             partition = load.reduce(brief, task, self._node.name)
             self._keep(work, partition.held)
             return partition
+        if isinstance(task, ShardRead):
+            return self._count_shards(work, task)
         if isinstance(task, Read | Probe):
             made = self._send_or_hold(work, load.measure(brief.plan, task))
         elif isinstance(task, RollupRead):
@@ -276,6 +282,19 @@ class Runner:
         self._keep(work, made)
         return made
 
+    def _count_shards(self, work: Work, task: ShardRead) -> ShardRuns:
+        machine, load = self._node.machine, cast(Counting, self._load)
+        shards = [shard for shard in task.shards if shard not in machine.lost_shards]
+        if len(shards) < len(task.shards):
+            self._node.world.note("a shard was lacking")
+        if not shards:
+            return ShardRuns([], [], [])
+        made = self._send_or_hold(work, load.count_shards(work.job.brief.plan, task, shards))
+        self._keep(work, made)
+        if isinstance(made, Held):
+            return ShardRuns([], [made], [])
+        return ShardRuns([cast(Run, made)], [], [])
+
     def _send_or_hold(self, work: Work, made: Any) -> Product:
         assert not isinstance(work.task, FragmentTask)
         load, most = self._load, work.task.inline_rows
@@ -287,4 +306,5 @@ class Runner:
     def _keep(self, work: Work, made: object) -> None:
         if isinstance(made, Held):
             self._node.held[made.id] = work.job.name
-            self._node.labels[made.id] = RunLabel(made, work.job.brief.lineage * work.is_scan)
+            is_counted = isinstance(work.task, Scan | ShardRead)
+            self._node.labels[made.id] = RunLabel(made, work.job.brief.lineage * is_counted)

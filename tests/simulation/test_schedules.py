@@ -72,6 +72,15 @@ def test_no_schedule_breaks_an_invariant_in_a_pool_with_groups():
     assert [what for what in wanted if not seen[what]] == []
 
 
+def test_no_schedule_breaks_an_invariant_when_chunks_are_counted_from_shards():
+    outcomes = [play(seed, sharded=True, grouped=seed % 8 == 0) for seed in COUNTING_SEEDS[:200]]
+    assert {o.seed: o.problem for o in outcomes if o.problem} == {}
+    seen = sum((outcome.seen for outcome in outcomes), Counter())
+    wanted = "a shard was lacking", "an answer came from files instead", "a reduce lacked a run"
+    assert [what for what in wanted if not seen[what]] == []
+    assert seen["an answer came from shards"] > 150
+
+
 def test_real_snapshots_match_duckdb_under_faults():
     outcomes = [play(seed * REAL_EVERY) for seed in range(15)]
     assert {o.seed: o.problem for o in outcomes if o.problem} == {}

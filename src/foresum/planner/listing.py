@@ -32,12 +32,16 @@ class Waves:
         sweep: Sweep,
         lineup: Lineup,
         floor: ChunkSet,
+        sharded: ChunkSet,
     ) -> None:
-        """`scans` wants nothing yet. An earlier owner listed `floor` as scanned, so it stays so."""
+        """`scans` wants nothing yet. An earlier owner listed `floor` as scanned, so it stays so.
+
+        The chunks that are `sharded` are all counted, and are in no wave.
+        """
         self._context, self._accumulator, self._scans = context, accumulator, scans
         self._lineup, self._sweep = lineup, sweep
-        self._wanted, self._unwanted = BitMap(floor), BitMap(lineup.chunks) - floor
-        self._floor = floor
+        self._wanted, self._unwanted = BitMap(floor), BitMap(lineup.chunks) - floor - sharded
+        self._floor, self._sharded = floor, sharded
         self._first_wave = len(floor | ChunkSet(lineup.chunks[: lineup.first_wave]))
         scans.add(floor)
         listing = context.plan.listing
@@ -61,7 +65,7 @@ class Waves:
             self._widen()
             if self._most < inf and len(runs.counted) != self._judged:
                 self._judge()
-        return ChunkSet(self._wanted | self._unwanted)
+        return self._sharded | self._wanted | self._unwanted
 
     def _widen(self) -> None:
         """Once most of the wanted chunks have proved too few. It waits for no straggler."""

@@ -143,7 +143,9 @@ class RunningStage:
         self._priority_scan = PriorityScan(context, scans, allotment)
         self._sweep = Sweep(context, scans, allotment, self._rounds, owner.publisher)
         lineup, floor = prepared.lineup, owner.publisher.floor
-        self._waves = lineup and Waves(context, runs, scans, self._sweep, lineup, floor)
+        self._waves = lineup and Waves(
+            context, runs, scans, self._sweep, lineup, floor, shards.chunks
+        )
         self.salvage = Salvage(self.dispatcher, self._lineage, self._adopt)
         self.finishing = Finishing(context, runs, scans, shards, self.salvage, self._on_answer)
         self.status = Status(
@@ -379,7 +381,10 @@ class RunningStage:
             return
         is_eager = not (self._publisher.is_ready or rounds.is_hopeless)
         is_enough = self._priority_scan.is_nearly_done if life.is_in("ranked") else None
+        has_no_rows = self.plan.outer is not None or self._inputs.job.is_input
+        is_futile = has_no_rows and self.accumulator.size > self._tuning.resume_bytes
         is_wanted = is_eager or life.age >= self._publisher.due
+        is_wanted &= not is_futile  # a round would merge the state, and then show or keep none
         if is_wanted and rounds.is_due(now, is_enough, is_last=not self.scans.grants):
             rounds.begin(now)
         elif life.age >= self._publisher.due and rounds.is_caught_up:

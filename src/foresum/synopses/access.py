@@ -72,7 +72,9 @@ def access_paths(
     bids.append(layout.bid(inquiry, rivals))
     ways, served, left = [], Counter[str](), wanted
     unrolled = wanted.difference(NONE, *(offer.chunks for offer in rivals))
-    path, limit = shards.choose(inquiry, unrolled) if unrolled else (None, "")
+    footprint = shards.footprint(inquiry, unrolled)
+    conditions = footprint.conditions if footprint else ()
+    path, limit = shards.choose(inquiry, unrolled, conditions) if unrolled else (None, "")
     if path:
         path = path._replace(read=replace(path.read, program=translate(engine, plan, table.layout)))
         served["the shards"], left = len(path.chunks), left - path.chunks

@@ -4,20 +4,34 @@ A read of shards calls every holder, however few chunks it wants. So a few chunk
 a window's edges, are read from their files.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from foresum.engine import Engine
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
+from foresum.model.layout import Footprint
+from foresum.model.plan import Plan
 from foresum.model.shards import Shards, Span
 from foresum.model.shortcuts import PRUNING
-from foresum.model.table import BYTE_SECONDS, OPENING_BYTES
+from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Layout
 from foresum.model.tasks import ShardRead
+from foresum.model.types import FLOATS
+from foresum.sql import Expr, read_expressions
+from foresum.sql.ends import only_column
+from foresum.sql.expression import column, conjuncts
+from foresum.sql.fallible import partition
 from foresum.synopses.bids import Inquiry
+from foresum.synopses.shards.segments import serves
+from foresum.synopses.shards.segments.machine import LEAF_ROWS
 
 SHARDS = PRUNING._replace(name="shards")
 """Rows come in another order, on which no aggregate depends."""
+MOST_CONDITION = 2000
+"""A longer condition is not learned from."""
+Conditions = Sequence[tuple[str, str]]
 
 
 class ShardPath(NamedTuple):
@@ -33,12 +47,25 @@ class ShardPath(NamedTuple):
     """The same, for scanning all the chunks' files instead."""
 
 
-def choose(inquiry: Inquiry, wanted: ChunkSet) -> tuple[ShardPath | None, str]:
+def footprint(inquiry: Inquiry, unrolled: ChunkSet) -> Footprint | None:
+    """Gives what the job would need of the table's shards, if it can have any."""
+    engine, plan, table, synopsis, wanted, _ = inquiry
+    if synopsis.ranged is None or not SHARDS.applies_to(plan):
+        return None
+    conditions = _conditions_of(engine, plan, table.layout)
+    short = tuple(pair for pair in conditions if len(pair[1]) <= MOST_CONDITION)
+    shares = len(wanted) / len(table.chunks), len(unrolled) / len(wanted)
+    return Footprint(plan.columns, (), short, *shares)
+
+
+def choose(
+    inquiry: Inquiry, wanted: ChunkSet, conditions: Conditions = ()
+) -> tuple[ShardPath | None, str]:
     """Gives the way to count some of `wanted` from shards, and the reason why not all are."""
     plan, shards = inquiry.plan, inquiry.synopsis.shards
     if shards is None:
         return None, "" if inquiry.synopsis.ranged is None else "the table has no shards yet"
-    if not SHARDS.applies_to(plan) or plan.listing:
+    if not SHARDS.applies_to(plan) or not serves(plan):
         return None, "shards are turned off, or not known to be safe for this query"
     spans = [s for s in shards.serving(plan.columns) if s.chunks.intersect(wanted)]
     chunks, limit = wanted & ChunkSet().union(ChunkSet(), *(span.chunks for span in spans)), ""
@@ -49,28 +76,74 @@ def choose(inquiry: Inquiry, wanted: ChunkSet) -> tuple[ShardPath | None, str]:
         limit = f"the shards lack {', '.join(sorted(lacking))}" if lacking else limit
     if not chunks:
         return None, limit
-    path = _path(inquiry, shards, spans, chunks)
+    shares = [_share_met(span, shards.sharding.count, conditions) for span in spans]
+    if plan.listing and _needs_few_files(inquiry, min(shares)):
+        return None, "the query lists rows that a few files should have"
+    path = _path(inquiry, shards, dict(zip((s.name for s in spans), shares, strict=True)), chunks)
     calls = max(0, min(len(shards.held), shards.sharding.count) - len(chunks))
     if calls * costs.SHARD_CALL_CPU > path.files_cpu:
         return None, f"{len(chunks):,} files cost less than a call to every holder of shards"
     return path, limit
 
 
-def _path(inquiry: Inquiry, shards: Shards, spans: list[Span], chunks: ChunkSet) -> ShardPath:
+def _share_met(span: Span, shards: int, conditions: Conditions) -> float:
+    """Guesses the share of a span's leaves that hold the values which the filter names."""
+    named = {name for name, sql in conditions if " = " in sql or " IN (" in sql}
+    leaves = max(1.0, span.rows / shards / LEAF_ROWS)
+    return float(leaves ** -sum(span.order.get(name, 0.0) for name in named))
+
+
+def _needs_few_files(inquiry: Inquiry, share: float) -> bool:
+    """Rows that are listed with no limit are read from files, as that watches their size."""
+    plan = inquiry.plan
+    assert plan.listing
+    first = plan.keys[int(plan.listing.order[0].sql[1:])].sql
+    is_ranged = any(first == column("t", name).sql for name in inquiry.synopsis.ranged or ())
+    return not plan.listing.most or (is_ranged and share == 1)
+
+
+def _path(inquiry: Inquiry, shards: Shards, met: dict[str, float], chunks: ChunkSet) -> ShardPath:
+    """`met` has the spans to read, each with the share of its leaves that the filter meets."""
     plan, table, sharding = inquiry.plan, inquiry.table, shards.sharding
     rows = size = 0.0
-    for span in spans:
-        share = span.chunks.intersection_cardinality(chunks) / len(span.chunks) / sharding.count
+    for span in (spans := [span for span in shards.spans if span.name in met]):
+        share = span.chunks.intersection_cardinality(chunks) / len(span.chunks)
+        share *= met[span.name] / sharding.count
         stored = table.layout.share([column.name for column in span.columns])
         rows += share * span.rows
         size += share * span.size * table.layout.share(plan.columns) / (stored or 1.0)
     is_alone = len(chunks) + len(inquiry.pruned) == len(table.chunks)
     key = sharding.key.name if sharding.key and is_alone and plan.counts_distinct else ""
-    names = tuple(span.name for span in spans)
     listed = chunks.union(*(span.chunks & inquiry.pruned for span in spans))
-    read = ShardRead(sharding.name, names, listed, sole_key=key, size=int(size), rows=int(rows))
+    read = ShardRead(
+        sharding.name, tuple(met), listed, sole_key=key, size=int(size), rows=int(rows)
+    )
     sizes = table.sizes[np.searchsorted(table.ids, chunks.to_array())]
     files = (float(sizes.sum()) + len(chunks) * OPENING_BYTES) * BYTE_SECONDS
     files *= costs.DISTINCT_SCANS if plan.counts_distinct else 1
     cpu = len(spans) * costs.SEGMENT_CPU + rows * costs.SHARD_ROW_CPU
     return ShardPath(chunks, read, cpu, files)
+
+
+def _conditions_of(engine: Engine, plan: Plan, layout: Layout) -> list[tuple[str, str]]:
+    """Gives the parts of the filter that read one column and cannot fail."""
+    if not plan.filter:
+        return []
+    types = {column.name: column.type for column in layout.columns}
+    found = []
+    for condition in conjuncts(read_expressions(engine, [plan.filter])[0]):
+        if name := only_column(condition):
+            bare = _without_arithmetic(condition) if types[name] in FLOATS else condition
+            if partition([bare], types)[0]:
+                found.append((name, condition.sql))
+    return found
+
+
+def _without_arithmetic(x: Expr) -> Expr:
+    """That of a float column with a number, which cannot fail."""
+    x = x.map(_without_arithmetic)
+    if x.kind in ("operator", "call") and x.text in ("+", "-", "*", "/"):
+        varying = [arg for arg in x.args if arg.number is None]
+        if len(varying) == 1 and varying[0].is_column():
+            return varying[0]
+    return x

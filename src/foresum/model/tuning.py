@@ -201,22 +201,28 @@ class PlannerTuning(Section, frozen=True):
 
 
 class GroupTuning(Section, frozen=True):
+    """How a large pool is grouped into cells."""
+
     size: int = 32
-    """The most workers in a group. Work for no more workers than this goes straight to them."""
+    """About the workers in a cell. Work for no more workers than this is not delegated."""
     least_groups: int = 4
-    """A pool too small to fill so many has none: its planners can look after every worker."""
+    """A pool too small to fill so many cells has none: its planners can hear every worker."""
     member_rows: int = 4_000
-    """The most that a member sends its scheduler at once. It holds a larger result."""
+    """The most that a member sends its relay's scheduler at once. It holds a larger result."""
     stretch: float = 2.0
-    """A scheduler hears its members so many times less often than a small pool's planner does."""
+    """A relay hears its members so many times less often than a small pool's planner does."""
+    beat: float = 0.5
+    """Between a busy relay's reports to a planner, and between a member's pings of its relay."""
+    patience: float = 0.5
+    """A member turns to its standby if a ping takes longer than this."""
     silence: float = 1.5
     idle_silence: float = 3.0
-    """Without a report from a scheduler that has work, or has none, before it is replaced."""
+    """Without a report from a relay that has work, or has none, before a planner gives it up."""
     replaced_share: float = 0.25
     replacing_seconds: float = 10.0
-    """Silence replaces at most this share of a planner's schedulers in so long, or two."""
+    """A planner gives up at most this share of the relays for silence in so long, or two."""
     review_gap: float = 0.1
-    """Between a planner's looks at its groups."""
+    """Between a planner's looks at the relays."""
 
     @property
     def least_pool(self) -> int:

@@ -199,7 +199,9 @@ def test_cluster_up_prints_its_url_and_stops_on_sigterm():
 
 def test_explain_shows_the_plan_the_pruning_and_the_state(run, db):
     sql = "SELECT device, sum(price_micros) AS spend FROM events WHERE region = 'emea' GROUP BY 1"
-    shown = run("explain", "--user=curious", sql).stdout
+    predicted = run("explain", "--user=curious", sql).stdout
+    assert re.search(r"(?s)18 of 24 chunks are pruned.*costs about 0\.\d+ credits", predicted)
+    shown = run("explain", "--user=curious", "--wait=2", sql).stdout
     assert re.search(r"filter .*region.*emea", shown)
     assert "24 in the table: 18 pruned" in shown
     assert "Readiness" in shown

@@ -101,7 +101,7 @@ def test_table_names_leave_out_ctes():
         ("SELECT count(*) FROM events; SELECT 1", "but found 2"),
         ("DROP TABLE events", "other than SELECT"),
         ("COPY events TO 'out.csv'", "other than SELECT"),
-        ("EXPLAIN SELECT count(*) FROM events", "use `foresum explain`"),
+        ("EXPLAIN SELECT count(*) FROM events", "The exceptions are"),
         ("FROM events ORDER BY random() LIMIT 3", "use hash"),
         ("SELECT skewness(n) FROM events", "in a CTE, and aggregate that"),
         ("SUMMARIZE events", "SUMMARIZE"),

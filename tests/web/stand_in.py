@@ -115,7 +115,11 @@ class Handler(SimpleHTTPRequestHandler):
 def snapshot(version, error, **changes):
     """Two rows: a headline one with that error, and a small one with no upper bound."""
     is_ready = error <= 0.02
-    spend = {"values": [1000, 50], "low": [1000 - 1000 * error, 20], "high": [1001, None]}
+    spend = {
+        "values": [1000, 50],
+        "low": [1000 - 1000 * error, 20],
+        "high": [1000 + 500 * error, None],
+    }
     columns = [{"name": "key", "values": ["a", "b"]}, {"name": "spend", "error": error, **spend}]
     return {
         "version": version,

@@ -6,8 +6,9 @@ the data or from another user reaches either as markup or as a terminal escape.
 
 import shutil
 import sys
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import IO, Any, cast
 
@@ -29,6 +30,7 @@ from foresum.system import drafted
 
 STYLES = {"estimate": "bold black on yellow", "ready": "bold black on cyan", "exact": "bold green"}
 AROUND_THE_ROWS, FOLDED, GAP = 9, 4, 3
+TICK_SECONDS, LOGGED_TICK_SECONDS = 1.0, 10.0
 UNLIMITED = 100_000
 """The width of a console that is not a terminal, so that no value is folded."""
 
@@ -102,15 +104,40 @@ class Follower:
         if self._console.is_terminal:
             self._in_place()
         else:
-            self._line_by_line()
+            with self._ticking(LOGGED_TICK_SECONDS, say):
+                self._line_by_line()
+
+    @contextmanager
+    def _ticking(self, seconds: float, tell: Callable[[str], None]) -> Iterator[None]:
+        """Tells the job's outlook so often, as its snapshots may be far apart."""
+
+        def tick() -> None:
+            while not over.wait(seconds):
+                with suppress(Error):
+                    words = present.outlook(self._job.outlook())
+                    if not over.is_set():
+                        tell(f"job {self._job.id}: {words}")
+
+        over = threading.Event()
+        threading.Thread(target=tick, daemon=True).start()
+        try:
+            yield
+        finally:
+            over.set()
 
     def _in_place(self) -> None:
-        waiting = Text(f"job {self._job.id}: waiting for the first snapshot", style="dim")
-        with Live(waiting, console=self._console, transient=True, auto_refresh=False) as live:
+        frame = Group(Text(f"job {self._job.id}", style="dim"), "waiting for the first snapshot")
+        live = Live(frame, console=self._console, transient=True, auto_refresh=False)
+
+        def show(place: int, part: RenderableType) -> None:
+            frame.renderables[place] = part
+            live.refresh()
+
+        with live, self._ticking(TICK_SECONDS, lambda words: show(0, Text(words, style="dim"))):
             for snapshot in self._job.snapshots(on_wait=say):
                 self.best = snapshot
                 if not snapshot.exact:
-                    live.update(self._frame(snapshot), refresh=True)
+                    show(1, self._frame(snapshot))
 
     def _line_by_line(self) -> None:
         for snapshot in self._job.snapshots(on_wait=say):

@@ -6,11 +6,24 @@ from itertools import groupby
 from typing import Any
 
 import click
+from rich.filesize import decimal
 
 from foresum.cli.display import listing
 from foresum.client import Job, present
+from foresum.model.forecast import Forecast
 from foresum.model.fragments import Fragment
 from foresum.model.plan import Aggregate, Plan
+
+
+def show_forecast(forecast: Forecast) -> None:
+    _section("Plan", forecast.plan.splitlines())
+    figures = [
+        f"reads {decimal(forecast.bytes)}",
+        f"ready in about {forecast.seconds_to_ready:g} s",
+        f"exact in about {forecast.seconds_to_exact:g} s",
+        f"costs about {present.cost(forecast.cost)}",
+    ]
+    _section("Forecast", figures)
 
 
 def show(job: Job, top: int) -> None:

@@ -14,7 +14,7 @@ from foresum.model.errors import JobStopped, QueryError, Unavailable
 @click.command()
 @click.argument("sql", required=False)
 @click.option("--job", "id", help="Explain this job, in place of SQL.")
-@click.option("--wait", type=POSITIVE, default=2.0, show_default=True, help="Seconds to run SQL.")
+@click.option("--wait", type=POSITIVE, help="Run the SQL for up to so many seconds.")
 @click.option(
     "--top", type=click.IntRange(1), default=10, show_default=True, help="Chunks to list."
 )
@@ -25,26 +25,33 @@ def explain(
     address: Address,
     sql: str | None,
     id: str | None,
-    wait: float,
+    wait: float | None,
     top: int,
     embedded: Embedded,
     **options: Any,
 ) -> None:
-    """Show a query's plan, its pruning, its top-ranked chunks and why it is not ready.
+    """Predict what a query will read, take and cost, without running it.
 
-    Ranks come from samples, so SQL is run until it is ready or --wait has passed.
+    With --wait or --job, show a job's plan, its top-ranked chunks and why it is not ready.
     """
-    from foresum.cli.explanation import show
+    from foresum.cli.explanation import show, show_forecast
     from foresum.cli.session import Session
-    from foresum.client.job import is_change
+    from foresum.model.forecast import Forecast
+    from foresum.model.statements import read_statement
 
     if id is not None and sql is None:
         show(address.connect().job(id), top)
         return
     if id is not None or sql is None:
         raise click.UsageError("give either SQL or --job")
-    if is_change(sql := read_sql(sql)):
-        raise QueryError("explain runs its SQL, so it takes only a query, and no CREATE or DROP")
+    statement = read_statement(sql := read_sql(sql))
+    if statement.change or statement.destination:
+        raise QueryError("explain takes only a query, and no CREATE or DROP, nor a COPY")
+    if wait is None:
+        job = Session(address, embedded).submit(f"EXPLAIN {sql}", **options)
+        show_forecast(Forecast(**job.result().to_pylist()[0]))
+        job.delete()
+        return
     options["stop_when_ready"], options["reuse"] = True, False
     job = Session(address, embedded).submit(sql, **options)
     try:

@@ -8,28 +8,29 @@ import click
 
 from foresum.cli.options import Address, with_address
 
-NAMES = "tables", "synopses", "workers"
+NAMES = "tables", "synopses", "workers", "users"
 
 
 @click.command()
 @click.argument("names", nargs=-1, type=click.Choice(NAMES))
 @with_address
 def system(address: Address, names: tuple[str, ...]) -> None:
-    """Show how tables, synopses and workers stand.
+    """Show how tables, synopses and workers stand, and whose jobs are running.
 
-    SQL can query the same as system.tables, system.synopses and system.workers, and jobs with
-    their cost as system.jobs.
+    SQL can query the same as system.tables and so on, and jobs with their cost as system.jobs.
     """
     from rich.filesize import decimal
 
     from foresum.cli.display import listing
+    from foresum.client.present import cost
 
     formats: dict[str, Callable[[Any], str]] = {
         "bytes": decimal,
         "checked": lambda at: f"{datetime.fromisoformat(at).astimezone():%m-%d %H:%M:%S}",
         **dict.fromkeys(["rows", "chunks"], "{:,}".format),
         **dict.fromkeys(["progress", "hit_rate"], "{:.0%}".format),
-        **dict.fromkeys(["urgent_seconds", "sweep_seconds"], "{:.1f}".format),
+        **dict.fromkeys(["urgent_seconds", "sweep_seconds", "waited_seconds"], "{:.1f}".format),
+        "cost": cost,
         **dict.fromkeys(["private", "pinned"], lambda _: "yes"),
     }
 
@@ -40,7 +41,7 @@ def system(address: Address, names: tuple[str, ...]) -> None:
     for number, name in enumerate(names or NAMES):
         print("\n" * bool(number), end="")
         if not (rows := db.system(name)):
-            print(f"There are no {name}.")
+            print(f"There are no {name}{' with running jobs' * (name == 'users')}.")
             continue
         columns = [c for c in rows[0] if c != "source" and any(text(c, row[c]) for row in rows)]
         listing(columns, ([text(column, row[column]) for column in columns] for row in rows))

@@ -25,6 +25,7 @@ from foresum.model.codec import decode
 from foresum.model.control import Event
 from foresum.model.errors import Error, JobStopped, QueryError, Stale, Unavailable
 from foresum.model.job import Progress, Request
+from foresum.model.outlook import Outlook
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Manifest
 from foresum.model.statements import read_statement
@@ -71,6 +72,10 @@ class Job:
     def refresh(self) -> Progress:
         self.progress = self._call("GET").json(JobInfo).progress
         return self.progress
+
+    def outlook(self) -> Outlook:
+        """Its time and cost so far, about how long is left, and how many jobs it is behind."""
+        return self._call("GET", "/outlook").json(Outlook)
 
     def cancel(self) -> None:
         """Stop the job. It keeps its snapshots."""

@@ -13,10 +13,14 @@ from typing import Any
 
 import pyarrow as pa
 
+from foresum.model.forecast import COST_UNIT
+from foresum.model.outlook import Outlook, counted_from
 from foresum.model.snapshot import Manifest
 from foresum.model.spelling import to_python
 
 CONTROLS = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
+LOPSIDED, SMALL_MARGIN = 3, 0.02
+"""Bounds are spelt out if one is so many times as far as the other, and the margin is not small."""
 Number = int | float | Decimal
 
 
@@ -70,8 +74,9 @@ def margin(value: Any, low: Any, high: Any) -> str:
     if high is None:
         return "or more" if low == value and least == text(value) else f"≥ {least}"
     if all(map(_is_number, (value, low, high))):
-        widest = max(float(value) - float(low), float(high) - float(value))
-        if widest <= abs(float(value)):
+        nearest, widest = sorted([float(value) - float(low), float(high) - float(value)])
+        is_lopsided = widest > max(LOPSIDED * nearest, SMALL_MARGIN * abs(float(value)))
+        if widest <= abs(float(value)) and not is_lopsided:
             return f"± {math.ceil(widest / abs(float(value)) * 1000) / 10:g}%" if widest else "± 0"
     return f"{least} to {most}"
 
@@ -88,9 +93,22 @@ def status(manifest: Manifest) -> str:
     parts = [] if manifest.exact else [f"{manifest.confidence * 100:g}% bounds"]
     counts = manifest.counts()
     parts += [f"{len(manifest.stages)} stages"] if len(manifest.stages) > 1 else []
-    parts += [f"{counts.pop('scanned'):,} chunks scanned"] if manifest.table else []
-    parts += [f"{count:,} {state}" for state, count in counts.items() if count]
+    del counts["scanned"]
+    parts += [f"{count:,} chunks from {source}" for source, count in counted_from(manifest).items()]
+    parts += [f"{count:,} chunks {state}" for state, count in counts.items() if count]
     return ", ".join([*parts, f"{manifest.elapsed:.2f} s"])
+
+
+def cost(amount: float) -> str:
+    return f"{Decimal(f'{amount:.2g}'):f} {COST_UNIT}"
+
+
+def outlook(now: Outlook) -> str:
+    parts = [f"{now.elapsed:,.0f} s so far"]
+    parts += [] if now.left is None else [f"about {math.ceil(now.left):,} s left"]
+    parts += [cost(now.cost)]
+    parts += [f"behind {now.behind:,} job{'s' * (now.behind > 1)}"] if now.behind else []
+    return ", ".join(parts)
 
 
 def notes(manifest: Manifest, shown: int) -> list[str]:

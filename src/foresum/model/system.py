@@ -65,6 +65,9 @@ SCHEMAS = {
         sweep_seconds=NUMBER,
         packs=COUNT,
     ),
+    "users": _schema(
+        user_name=TEXT, running=COUNT, waiting=COUNT, waited_seconds=NUMBER, cost=NUMBER
+    ),
 }
 
 

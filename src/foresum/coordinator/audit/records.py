@@ -26,12 +26,19 @@ from foresum.model.codec import encode
 from foresum.model.entry import Entry, is_name
 from foresum.model.job import Job
 from foresum.model.lexing import statements
+from foresum.model.outlook import GetOutlook
 from foresum.model.tokens import CheckToken, RevokeToken
 from foresum.model.versions import ROOT
 
 OPEN = "audit/open/"
 ACTIONS: dict[type, str] = {service.Submit: "query", CheckToken: "connect"}
-ABOUT_A_JOB_ONLY = service.GetJob, service.GetPlan, service.GetStory, service.GetTableVersion
+ABOUT_A_JOB_ONLY = (
+    service.GetJob,
+    service.GetPlan,
+    service.GetStory,
+    service.GetTableVersion,
+    GetOutlook,
+)
 """Any other read of a job is taken to give its results."""
 MOST_TEXT, MOST_COLUMN_TEXT = 2000, 100_000
 PIECE = re.compile(

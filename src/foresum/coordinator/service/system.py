@@ -5,6 +5,7 @@ rows as it would an upload's. The command and the page ask for them directly, wh
 """
 
 import asyncio
+import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -59,7 +60,7 @@ class SystemTables:
 
     async def _make(self, name: str, caller: Caller) -> pa.Table:
         await self.pool.store.mirror.sync()
-        makers = self._jobs, self._tables, self._synopses, self._workers
+        makers = self._jobs, self._tables, self._synopses, self._workers, self._users
         rows = await dict(zip(SCHEMAS, makers, strict=True))[name](caller)
         return await asyncio.to_thread(_table, SCHEMAS[name], rows)
 
@@ -74,6 +75,14 @@ class SystemTables:
             if not number % JOBS_AT_ONCE:
                 await asyncio.sleep(0)
         return rows
+
+    async def _users(self, caller: Caller) -> list[Row]:
+        await self.catalog.learn_tables(running := list(self.pool.store.running.values()))
+        by_user = defaultdict[str, list[Status]](list)
+        for status in running:
+            if self.catalog.access.may_read_job(caller, status.job):
+                by_user[status.job.user].append(status)
+        return [_user_row(user, by_user[user]) for user in sorted(by_user)]
 
     async def _tables(self, caller: Caller) -> list[Row]:
         async def row(entry: Entry) -> Row:
@@ -127,6 +136,12 @@ def _job_row(caller: Caller, status: Status, has_sql: bool) -> Row:
     sql = (job.written or job.request).sql[:SQL_CHARACTERS] if has_sql else None
     state = progress.state, progress.first_ready is not None, progress.ended, progress.cost
     return job.id, job.user, groups, job.submitted, *state, names_of(job), progress.served_by, sql
+
+
+def _user_row(user: str, running: list[Status]) -> Row:
+    waits = [time.time() - job.submitted for job, progress in running if not progress.first_ready]
+    cost = sum(progress.cost or 0.0 for _, progress in running)
+    return user, len(running), len(waits), max(waits, default=None), cost
 
 
 def _uses(statuses: Iterable[Status]) -> tuple[Counter[str], dict[str, Counter[str]]]:

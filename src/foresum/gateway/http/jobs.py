@@ -20,6 +20,7 @@ from foresum.gateway.http.calls import (
 )
 from foresum.model.errors import NotFound, Refused
 from foresum.model.job import Request
+from foresum.model.outlook import GetOutlook
 from foresum.model.service import GetJob, ListJobs, Sent
 
 JOB = "/v1/jobs/{id:[A-Za-z0-9_-]{1,64}}"
@@ -65,6 +66,11 @@ async def list_jobs(request: web.Request) -> web.Response:
 @routes.get(JOB)
 async def get_job(request: web.Request) -> web.Response:
     return reply(await ask(request, GetJob(request[CALLER], request.match_info["id"])))
+
+
+@routes.get(JOB + "/outlook")
+async def outlook(request: web.Request) -> web.Response:
+    return reply(await ask(request, GetOutlook(request[CALLER], request.match_info["id"])))
 
 
 @routes.post(JOB + "/cancel")

@@ -40,6 +40,7 @@ from foresum.model.export import (
     Prepared,
     to_json,
 )
+from foresum.model.outlook import counted_from
 from foresum.model.service import GetJob, GetPlan, GetStory, RunRecount
 from foresum.model.snapshot import Manifest
 from foresum.model.spelling import to_python
@@ -291,6 +292,7 @@ def _view(manifest: Manifest, cells: pa.Table, offset: int, total: int) -> dict[
         "cost": manifest.cost,
         "elapsed": manifest.elapsed,
         "chunks": counts | {"unread": total - sum(counts.values())},
+        "counted_from": counted_from(manifest),
         "rows": manifest.num_rows,
         "offset": offset,
         "columns": columns,

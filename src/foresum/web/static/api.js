@@ -179,6 +179,6 @@ $("sign-in").addEventListener("submit", (event) => {
 });
 $("sign-out").hidden = !sessionStorage.getItem("token");
 $("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem("token");
+  sessionStorage.clear();
   location.reload();
 });

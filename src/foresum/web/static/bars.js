@@ -6,7 +6,7 @@ import { valueScale } from "./scale.js";
 
 const amount = (value, roundingMode) => brief(value, 3, roundingMode);
 
-export function bars(measure, rows, labels, isExact) {
+export function bars(measure, rows, labels, isExact, isMinor) {
   const { values, low, high } = measure;
   const { at, ends } = valueScale(measure, rows, true);
   const span = (kind, from, to) =>
@@ -20,7 +20,7 @@ export function bars(measure, rows, labels, isExact) {
     ];
     return html(
       "li",
-      {},
+      isMinor(row) ? { class: "uncovered" } : {},
       html("span", { class: "label", title: labels[row] }, labels[row]),
       html("span", { class: "track" }, ...(isNumber(value) ? marks : [])),
       html("span", { class: "amount" }, amount(value)),

@@ -35,7 +35,9 @@ function choose(snapshot) {
   const held = snapshot.columns[0].values.length;
   if (!keys.length || !measures.length || held < 2) return null;
   const clock = clockOf(keys, measures);
-  const drawing = (clock ? asLines : asBars)(snapshot, keys, measures, clock);
+  const headline = new Set(snapshot.headline);
+  const isMinor = (row) => !snapshot.exact && !headline.has(row);
+  const drawing = (clock ? asLines : asBars)({ ...snapshot, isMinor }, keys, measures, clock);
   if (!drawing) return null;
   const panels = measures
     .slice(0, MOST_PANELS)
@@ -46,6 +48,8 @@ function choose(snapshot) {
     drawing.note,
     measures.length > MOST_PANELS && `The first ${MOST_PANELS} of ${measures.length} measures.`,
     !snapshot.exact && `${clock ? "The band shows" : "Whiskers show"} the bounds.`,
+    drawing.rows.some(isMinor) &&
+      `Ready does not cover the ${clock ? "grey points" : "hollow bars"}.`,
   ];
   return { ...drawing, panels, notes };
 }
@@ -91,7 +95,7 @@ function labelsOf(keys, length) {
   return Array.from({ length }, (_, row) => texts.map((column) => column[row]).join(" · "));
 }
 
-function asLines({ rows, exact }, keys, [first], { key, times }) {
+function asLines({ rows, exact, isMinor }, keys, [first], { key, times }) {
   if (times.length < rows) return null;
   const told = keys.filter((other) => other !== key && isTold(other, times));
   const others = keys.filter((other) => other !== key && !told.includes(other));
@@ -113,7 +117,8 @@ function asLines({ rows, exact }, keys, [first], { key, times }) {
     told.length && `Point at it to read ${told.map(({ name }) => visible(name)).join(" and ")}.`,
     timed.length < rows && `It leaves out ${plural(rows - timed.length, "row")} with no time.`,
   ];
-  return { ...line(series, times, moments, periods, exact), note: note.filter(Boolean).join(" ") };
+  const drawing = line(series, times, moments, periods, exact, isMinor);
+  return { ...drawing, note: note.filter(Boolean).join(" ") };
 }
 
 /** Whether a key only names the time, or its weekday or hour, and so parts no lines. */
@@ -128,7 +133,7 @@ function isTold({ texts }, times) {
   return distinct(texts) > 1 && [times, days, hours].some(names);
 }
 
-function asBars({ rows, exact }, keys, measures) {
+function asBars({ rows, exact, isMinor }, keys, measures) {
   const [first] = measures;
   const held = [...first.values.keys()];
   const isOrdered = [keys[0], ...measures].some(({ values }) => isRanking(values));
@@ -139,7 +144,8 @@ function asBars({ rows, exact }, keys, measures) {
   const labels = labelsOf(keys, held.length);
   const which = isOrdered ? `first ${SOME_BARS}` : `${SOME_BARS} largest`;
   return {
-    draw: (measure) => [bars(measure, shown, labels, exact)],
+    draw: (measure) => [bars(measure, shown, labels, exact, isMinor)],
+    rows: shown,
     note: isCut && `The ${which} of ${plural(rows, "row")}.`,
   };
 }

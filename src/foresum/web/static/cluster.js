@@ -74,7 +74,7 @@ function showPool(pool) {
   $("pool").replaceChildren(
     html("p", {}, `${count(pool.busy_workers)} of ${plural(pool.workers.length, "worker")} busy`),
     ...classes,
-    quiet(`Cost an hour: ${digits(pool.busy_price, 4)} of ${digits(pool.price, 4)}`),
+    quiet(`Credits an hour: ${digits(pool.busy_price, 4)} of ${digits(pool.price, 4)}`),
     quiet(`${plural(pool.running_jobs, "job")} running`, longest && `${seconds(longest)} queued`),
     problem(down.length ? `Not fit: ${down.join(", ")}` : ""),
   );

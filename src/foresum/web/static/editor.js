@@ -29,6 +29,7 @@ const TOKENS = /--.*|\/\*[^]*?\*\/|'[^']*'?|"[^"]*"?|\d[\w.]*|[\p{L}\w]+|\s+|[^]
 const EXCERPT = /\nLINE (\d+): ([^\n]*)\n( *)\^\s*$/;
 
 const box = $("sql");
+box.value = sessionStorage.getItem("draft") ?? "";
 let kept = ""; // text that can be had again from the job list, and so may be replaced
 let answered = { sql: "", options: [] }; // of the open job
 
@@ -43,6 +44,7 @@ function paint(fault = -1) {
     const kind = index <= fault && fault < index + token.length ? "fault" : kindOf(token);
     return kind ? html("span", { class: kind }, token) : token;
   });
+  sessionStorage.setItem("draft", box.value === kept ? "" : box.value);
   $("painted").replaceChildren(...parts, "\n");
   $("other-query").hidden = box.value === answered.sql && areCarried(answered.options);
 }

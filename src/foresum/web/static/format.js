@@ -1,6 +1,7 @@
 // Numbers and bounds in words. Margins follow the same rules as in the command's tables.
 
 const CONTROLS = /[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]/g;
+const [LOPSIDED, SMALL_MARGIN] = [3, 0.02];
 
 export const isNumber = (value) => typeof value === "number";
 export const count = (number) => number.toLocaleString("en");
@@ -9,6 +10,7 @@ export const digits = (number, most, roundingMode) =>
   number.toLocaleString("en", { maximumSignificantDigits: most, roundingMode });
 export const compact = (number) => number.toLocaleString("en", { notation: "compact" });
 export const percent = (share) => `${digits(share * 100, 5)}%`;
+export const credits = (cost) => `${digits(cost, 2)} credits`;
 export const seconds = (time) =>
   time < 1 ? `${digits(time * 1000, 3)} ms` : `${digits(time, 3)} s`;
 
@@ -79,7 +81,9 @@ export function margin(value, low, high, show = estimated) {
   if ([value, low, high].every(isNumber)) {
     const wider = Math.max(value - low, high - value);
     if (!wider) return "± 0";
-    if (wider <= Math.abs(value)) return `± ${Math.ceil((wider / Math.abs(value)) * 1000) / 10}%`;
+    const [nearer, share] = [Math.min(value - low, high - value), wider / Math.abs(value)];
+    const isLopsided = wider > LOPSIDED * nearer && share > SMALL_MARGIN;
+    if (share <= 1 && !isLopsided) return `± ${Math.ceil(share * 1000) / 10}%`;
   }
   return `${least} to ${most}`;
 }

@@ -13,6 +13,8 @@ import { drawPlot } from "./plot.js";
 import { clearRows, showRows } from "./rows.js";
 import { showFreshness, showVerdict } from "./verdict.js";
 
+const TICK_MS = 1000;
+
 export class OpenJob {
   #closing = new AbortController();
   #history = new Map(); // by version and without rows, for the plot
@@ -96,6 +98,7 @@ export class OpenJob {
 
   async #follow() {
     this.#watchChunks();
+    this.#watchClock();
     await follow(this.job, BLOCK, this.#closing.signal, {
       snapshot: (snapshot) => this.#receive(snapshot),
       progress: (progress) => {
@@ -204,6 +207,17 @@ export class OpenJob {
     showVerdict(this.job, this.#shown, ready, this.#isBroken);
     showFreshness(this.job, this.#shown, this.#tables);
     drawPlot(history, this.job.request.error, this.#shown?.version);
+  }
+
+  async #watchClock() {
+    const { signal } = this.#closing;
+    for (;;) {
+      await pause(TICK_MS);
+      if (this.job.progress.state !== "running" || signal.aborted) return;
+      if (document.hidden) continue;
+      this.job.now = await get(`jobs/${this.job.id}/outlook`, { signal }).catch(() => null);
+      if (!signal.aborted) this.#draw();
+    }
   }
 
   /** A story costs the planner time for each chunk, so a large one is asked for less often. */

@@ -17,7 +17,7 @@ const amount = (value, roundingMode) => brief(value, 4, roundingMode);
  * Each of `series` has a `name`, and its `rows` in order of time. `moments` are times as text.
  * `periods`, if given, label the axis in place of dates.
  */
-export function line(series, times, moments, periods, isExact) {
+export function line(series, times, moments, periods, isExact, isMinor) {
   const all = series.flatMap(({ rows }) => rows);
   const instants = [...new Set(all.map((row) => times[row]))].sort((a, b) => a - b);
   const steps = instants.slice(1).map((time, at) => time - instants[at]);
@@ -44,6 +44,7 @@ export function line(series, times, moments, periods, isExact) {
     const bands = runs.map((run) => `M${[...edge(run, 1), ...edge(run, 0).reverse()].join("L")}Z`);
     const points = runs.map((run) => run.map((row) => point(row, at(values[row]))));
     const dots = points.filter((run) => run.length === 1 || all.length <= MOST_DOTS).flat();
+    const uncovered = runs.flat().filter(isMinor);
     return svg(
       "g",
       { "--colour": colourOf(place) },
@@ -55,6 +56,10 @@ export function line(series, times, moments, periods, isExact) {
       path(
         "dots",
         dots.map((dot) => `M${dot}h0`),
+      ),
+      path(
+        "uncovered",
+        uncovered.map((row) => `M${point(row, at(values[row]))}h0`),
       ),
     );
   }
@@ -116,5 +121,5 @@ export function line(series, times, moments, periods, isExact) {
   }
 
   const legend = series.map(({ name }, place) => name && legendItem(colourOf(place), name));
-  return { draw, legend: legend.filter(Boolean) };
+  return { draw, rows: all, legend: legend.filter(Boolean) };
 }

@@ -1,8 +1,8 @@
-// The system tables of tables, synopses and workers, in a dialog that is kept current while open.
+// The system tables but for jobs, in a dialog that is kept current while open.
 
 import { get } from "./api.js";
 import { $, html, list, say } from "./dom.js";
-import { count, digits, isNumber, seconds, visible } from "./format.js";
+import { count, credits, digits, isNumber, seconds, visible } from "./format.js";
 
 const MOST_ROWS = 200;
 const UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
@@ -19,6 +19,8 @@ const FORMATS = {
   hit_rate: share,
   urgent_seconds: seconds,
   sweep_seconds: seconds,
+  waited_seconds: seconds,
+  cost: credits,
   checked: (time) => new Date(time).toLocaleString(),
 };
 
@@ -55,7 +57,7 @@ async function show(name) {
 async function refresh() {
   if (!$("system").open) return;
   try {
-    await Promise.all(["tables", "synopses", "workers"].map(show));
+    await Promise.all(["tables", "synopses", "workers", "users"].map(show));
     say($("system-trouble"), "");
   } catch (error) {
     say($("system-trouble"), error.message);

@@ -1,18 +1,20 @@
 // What is said around an answer: its grade, what that means, and what the job is waiting on.
 
 import { $, html, list, say } from "./dom.js";
-import { count, digits, percent, plural, seconds, visible } from "./format.js";
+import { count, credits, digits, percent, plural, seconds, visible } from "./format.js";
 
 const GRADES = { estimate: "Estimate", ready: "Ready", exact: "Exact" };
 const GOING_ON = "Going on to the exact answer.";
 
 /** `snapshot` is the one in the table, and `ready` the first ready one. Either may be missing. */
-export function showVerdict({ request, progress }, snapshot, ready, isBroken) {
+export function showVerdict({ request, progress, now }, snapshot, ready, isBroken) {
   const isRunning = progress.state === "running";
   $("answer").dataset.grade = $("grade").dataset.grade = snapshot?.grade ?? "none";
   say($("grade"), GRADES[snapshot?.grade] ?? (isRunning ? "Starting" : "No answer"));
   say($("meaning"), snapshot ? meaning(request, snapshot) : "");
-  say($("waiting"), isBroken ? "The connection broke. Resuming…" : outlook(progress, snapshot));
+  const waiting = outlook(progress, snapshot, isRunning && now?.behind);
+  say($("waiting"), isBroken ? "The connection broke. Resuming…" : waiting);
+  say($("clock"), isRunning && now?.elapsed ? clock(now) : "");
   $("waiting").classList.toggle("problem", progress.state === "failed");
   $("cancel").hidden = !isRunning;
   $("progress").hidden = $("facts").hidden = !snapshot;
@@ -25,17 +27,28 @@ export function showVerdict({ request, progress }, snapshot, ready, isBroken) {
   const total = scanned + sampled + pruned + unread;
   Object.assign($("progress"), { max: total, value: scanned + pruned });
   const facts = [
-    `${count(scanned)} of ${plural(total, "chunk")} scanned`,
+    `${count(scanned)} of ${plural(total, "chunk")} counted${sources(snapshot)}`,
     sampled && `${count(sampled)} sampled`,
     pruned && `${count(pruned)} pruned`,
     ready?.version < snapshot.version && `ready at ${seconds(ready.elapsed)}`,
     `${snapshot.exact ? "exact at" : "as of"} ${seconds(snapshot.elapsed)}`,
-    `cost ${digits(snapshot.cost, 2)}`,
+    credits(snapshot.cost),
     snapshot.reused && "reused from an earlier job",
     snapshot.checked &&
       `files checked at ${new Date(snapshot.checked * 1000).toLocaleTimeString()}`,
   ];
   say($("facts"), facts.filter(Boolean).join(" · "));
+}
+
+function clock({ elapsed, left, cost }) {
+  const about = left && `about ${count(Math.ceil(left))} s left`;
+  return [`${count(Math.round(elapsed))} s so far`, about, credits(cost)].filter(Boolean).join(" · ");
+}
+
+function sources({ counted_from }) {
+  const parts = Object.entries(counted_from ?? {});
+  if (parts.length < 2) return parts.map(([source]) => ` from ${source}`).join("");
+  return ` (${parts.map(([source, chunks]) => `${count(chunks)} from ${source}`).join(", ")})`;
 }
 
 /** What the answer says of its files, and what has become of its tables since. */
@@ -66,10 +79,11 @@ function meaning({ error, targets }, { exact, ready, confidence }) {
   return `${claim} ${target}, at ${percent(confidence)} confidence.`;
 }
 
-function outlook({ state, message, version }, snapshot) {
+function outlook({ state, message, version }, snapshot, behind) {
   if (state === "deleted") return "The job has been deleted.";
   const lines = [];
-  if (snapshot?.waiting_on) lines.push(`Waiting on: ${visible(snapshot.waiting_on)}`);
+  if (behind) lines.push(`It is behind ${plural(behind, "job")}.`);
+  else if (snapshot?.waiting_on) lines.push(`Waiting on: ${visible(snapshot.waiting_on)}`);
   if (snapshot && snapshot.version < version) lines.push("This is an earlier snapshot.");
   else if (state === "running") lines.push(message || (snapshot?.grade === "ready" && GOING_ON));
   else if (state === "cancelled") lines.push("The job was cancelled.");

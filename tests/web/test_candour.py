@@ -1,0 +1,54 @@
+"""The page says where an answer came from, what it waits for, and what ready does not cover."""
+
+from tests.web.stand_in import snapshot
+from tests.web.test_answer import DAYS, key, measure
+
+
+def test_chunks_are_credited_to_what_answered(page, coordinator):
+    page.get(coordinator.url)
+    chunks = {"scanned": 48, "sampled": 0, "pruned": 0, "unread": 0}
+    coordinator.events.put(snapshot(1, 0.01, chunks=chunks, counted_from={"rollups": 48}))
+    page.expect("#facts", "48 of 48 chunks counted from rollups")
+    sources = {"files": 2, "shards": 46}
+    coordinator.events.put(snapshot(2, 0.01, chunks=chunks, counted_from=sources))
+    page.expect("#facts", "counted (2 from files, 46 from shards)")
+    page.expect("#facts", "0.1 credits")
+
+
+def test_the_clock_runs_between_snapshots_and_a_queue_is_not_blamed_on_bounds(page, coordinator):
+    page.get(coordinator.url)
+    coordinator.events.put(snapshot(1, 0.5))
+    now = {"elapsed": 7.2, "cost": 0.25, "left": 11.5, "behind": 6}
+    coordinator.replies["/v1/jobs/j/outlook"] = now
+    page.expect("#clock", "7 s so far · about 12 s left · 0.25 credits")
+    assert page.texts("#waiting") == ["It is behind 6 jobs."]
+    now |= {"elapsed": 9, "left": None, "behind": 0}
+    page.expect("#clock", "9 s so far · 0.25 credits")
+    page.expect("#waiting", "the bounds of spend")
+
+
+def test_a_one_sided_bound_is_no_margin(page, coordinator):
+    page.get(coordinator.url)
+    most = measure("most", [100, 100]) | {"low": [100, 90], "high": [168, 111]}
+    coordinator.events.put(snapshot(1, 0.68, columns=[key("k", ["a", "b"]), most]))
+    page.until(lambda: page.texts(".margin") == page.texts(".give") == ["100 to 168", "± 11%"])
+
+
+def test_a_chart_marks_the_rows_that_ready_does_not_cover(page, coordinator):
+    page.get(coordinator.url)
+    coordinator.events.put(snapshot(1, 0.01))
+    page.expect("#caption", "Ready does not cover the hollow bars.")
+    assert page.texts(".uncovered .label") == ["b"]
+    columns = [key("day", DAYS[:3], "date32[day]"), measure("n", [5, 9, 7])]
+    coordinator.events.put(snapshot(2, 0.01, columns=columns, rows=3, headline=[1]))
+    page.expect("#caption", "grey points")
+    assert page.find("path.uncovered").get_attribute("d").count("M") == 2
+
+
+def test_a_reload_keeps_a_draft(page, coordinator):
+    page.get(coordinator.url)
+    page.until(lambda: page.find("#sql").get_property("value") == "SELECT ...")
+    page.find("#sql").send_keys(" and <b>more")
+    page.refresh()
+    page.expect("#answered", "SELECT ...")
+    assert page.find("#sql").get_property("value") == "SELECT ... and <b>more"

@@ -41,7 +41,7 @@ def test_a_copy_escapes_as_postgres_does(pg, options, expected):
     "sql",
     [
         "COPY regions FROM STDIN",
-        "COPY regions TO 'out.csv'",
+        "COPY regions TO PROGRAM 'cat'",
         "COPY regions TO STDOUT (DELIMITER ';')",
         "COPY (DROP TABLE regions) TO STDOUT",
         "BEGIN; DECLARE c SCROLL CURSOR FOR SELECT 1",

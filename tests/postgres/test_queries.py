@@ -99,7 +99,7 @@ def test_a_statement_is_described_without_running(pg, db):
         ("SELECT count(*) FROM nothing", errors.UndefinedTable),
         ("SELECT max(country::INT) FROM events", errors.InvalidTextRepresentation),
         ("DROP TABLE events", errors.ReadOnlySqlTransaction),
-        ("COPY events TO '/tmp/x'", errors.FeatureNotSupported),
+        ("COPY events TO '/tmp/x'", errors.InsufficientPrivilege),
         ("SET foresum.error = 7", errors.InvalidParameterValue),
         ("SET foresum.eror = 0.1", errors.UndefinedObject),
         ("SET TIME ZONE '../x'", errors.InvalidParameterValue),

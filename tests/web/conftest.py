@@ -18,6 +18,7 @@ def browser():
 def page(browser):
     """A test fails if the page throws, or breaks its content security policy."""
     yield browser
+    browser.execute_script("try { sessionStorage.removeItem('draft') } catch {}")
     browser.get("about:blank")
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
 

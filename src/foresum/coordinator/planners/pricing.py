@@ -28,13 +28,14 @@ class Work(NamedTuple):
     """The most machines that can share it."""
 
 
-def work_of_plan(engine: Engine, plan: Plan, pinned: PinnedTable) -> list[Work]:
+def work_of_plan(engine: Engine, plan: Plan, pinned: PinnedTable, is_frank: bool) -> list[Work]:
+    """Unless it `is_frank`, the words name no column."""
     _, table, synopsis = pinned
     engine.use_time_zone(plan.time_zone)
     pruned = pruned_by_summaries(engine, plan, table, synopsis)
     paths = access_paths(engine, plan, table, synopsis, left := table.everything - pruned, pruned)
     work = [Work(f"{table.name}: {len(pruned):,} of {len(table.chunks):,} chunks are pruned")]
-    work += map(Work, paths.reasons)
+    work += map(Work, paths.reasons if is_frank else ())
     for read in paths.reads:
         rows, size = sum(p.rows for p in read.packs), sum(p.size for p in read.packs)
         work.append(Work("", rows * costs.ROLLUP_ROW_CPU, size * costs.SHARE_READ, len(read.packs)))

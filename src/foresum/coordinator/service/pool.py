@@ -14,7 +14,6 @@ from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
-from foresum.coordinator.service.outlook import OutlookAnswers
 from foresum.coordinator.workers import Workers
 from foresum.ledger import Ledger, Mirror
 from foresum.ledger.base import retried
@@ -90,7 +89,6 @@ class PoolAnswers:
             service.RequireQuorum: self._require_quorum,
             service.GetPool: lambda _, __: self.pool(),
             service.DrainWorker: self._drain,
-            **OutlookAnswers(self.store, self.jobs, self.planners).answers,
         }
 
     async def health(self) -> Health:

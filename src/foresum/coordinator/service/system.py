@@ -19,6 +19,7 @@ from foresum.coordinator.catalog.service import ROSTER, Catalog
 from foresum.coordinator.jobs.store import Status
 from foresum.coordinator.reach import names_of
 from foresum.coordinator.service.dispatch import Answers, Visit
+from foresum.coordinator.service.outlook import OutlookAnswers
 from foresum.coordinator.service.pool import PoolAnswers
 from foresum.model.access import NO_SOURCE, WITHHELD, Caller
 from foresum.model.codec import decode
@@ -47,7 +48,8 @@ class SystemTables:
 
     @property
     def answers(self) -> Answers:
-        return {GetSystemTable: self._get}
+        outlook = OutlookAnswers(self.pool.store, self.pool.jobs, self.pool.planners)
+        return {GetSystemTable: self._get, **outlook.answers}
 
     @property
     def providers(self) -> dict[str, Callable[[Caller], Awaitable[pa.Table]]]:

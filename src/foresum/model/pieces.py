@@ -150,6 +150,19 @@ class ListPieces(Struct, frozen=True):
     lease: Lease
 
 
+class Locate(Struct, frozen=True):
+    """A call to a worker, by one that may be on the same machine. Reply: `Location`."""
+
+
+class Location(Struct, frozen=True):
+    """Where a worker's folder is. Whoever finds the same at that path shares its file system."""
+
+    host: str
+    folder: str
+    device: int
+    inode: int
+
+
 class Release(Struct, frozen=True):
     """Tells a worker to delete these pieces, or with None, all that the lease has."""
 

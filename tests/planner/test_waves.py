@@ -26,7 +26,7 @@ def test_it_counts_all_that_was_listed_as_scanned_though_fewer_would_do(most, fi
     context.plan.listing.most, context.shared.limits.result_mb = most, 1
     context.compute.call = judge
     lineup, floor = Lineup(list(range(8)), first_wave), ChunkSet([2, 5, 9])
-    waves = Waves(context, runs, scans, Mock(), lineup, floor)
+    waves = Waves(context, runs, scans, Mock(), lineup, floor, ChunkSet())
     for _ in range(20):
         wanted = waves.review()
         if scans.waiting:

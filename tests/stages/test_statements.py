@@ -39,13 +39,26 @@ def test_a_statement_is_read(sql, statement):
 
 def test_any_text_is_read_or_refused():
     words = "create drop or replace view table if not exists as pivot on in using for show tables"
-    words += " ( ) ( ) , ; . public t \"t\" \" ' 'a' /* */ -- select from 1 case end [ ] $$ \n \0"
+    words += (
+        " to ( ) ( ) , ; . public t \"t\" \" ' 'a' /* */ -- select from 1 case end [ ] $$ \n \0"
+    )
     pick, changes = random.Random(1), 0
     for _ in range(5000):
-        start = pick.choice(["", "create view v", "drop table", "pivot t on", "create table t as"])
+        start = pick.choice(
+            [
+                "",
+                "create view v",
+                "drop table",
+                "pivot t on",
+                "create table t as",
+                "explain",
+                "copy",
+                "copy t to '/a'",
+            ]
+        )
         sql = " ".join([start, *pick.choices(words.split(" "), k=pick.randint(0, 7))])
         with suppress(QueryError):
-            query, change = read_statement(sql)
+            query, change, *_ = read_statement(sql)
             changes += change is not None
             assert change is None or sql.lstrip().startswith(("create", "drop", "/*", "--", ";"))
             table_names(query)

@@ -15,6 +15,7 @@ from foresum.model.pieces import (
     Lease,
     LeaseKind,
     ListPieces,
+    Locate,
     Parts,
     Piece,
     PiecesMissing,
@@ -29,6 +30,7 @@ from foresum.pieces.serving import PieceServer
 from foresum.pieces.sinks import Copy
 from foresum.wire import Handlers, Link, Ping, bulk
 from foresum.worker.held import HeldRuns
+from foresum.worker.neighbours import Neighbours, location_of
 from foresum.worker.yielding import RightOfWay
 
 T = TypeVar("T")
@@ -52,6 +54,7 @@ class WorkerPieces:
         self.server.readers[RunRows] = HeldRuns(self.store).read
         self.right_of_way = RightOfWay()
         self.fetcher = Fetcher(dial, self.right_of_way.give_way)
+        self.neighbours = Neighbours(dial)
         self.leases = JobLeases(self._delete)
         self._dial, self._on_release = dial, on_release
         self.keepers: dict[LeaseKind, Callable[[Replicate], Awaitable[Piece]]] = {}
@@ -59,6 +62,7 @@ class WorkerPieces:
         self.handlers: Handlers = {
             **dict.fromkeys(FETCHES, bulk(self._serve)),
             ListPieces: self._list,
+            Locate: lambda _, __: location_of(folder),
             Release: self._release,
             Replicate: lambda _, call: self.keepers.get(call.lease.kind, self.replicate)(call),
         }

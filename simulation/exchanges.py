@@ -87,7 +87,7 @@ class Play:
         self.frozen = set[str]()
         """The workers that say nothing. A fetch from one never ends."""
         for _ in range(workers):
-            self._join()
+            self.join()
         self._own(is_resumed=False)
 
     def at(self, when: float, event: Callable[[], None]) -> None:
@@ -116,7 +116,7 @@ class Play:
         with self._timed():
             self._dispatcher.lose(machine, self.now)
             self.execution.lose(machine, self.now)
-        self._join()
+        self.join()
 
     def change_owner(self) -> None:
         """The job's owner dies. The workers drop its tasks, and keep its pieces."""
@@ -159,7 +159,7 @@ class Play:
                 is_resumed,
             )
 
-    def _join(self) -> None:
+    def join(self) -> None:
         name = next(self._names)
         self.workers[name] = Worker(name)
         self._pool.join(Hello(name, f"{name}:1", UNTHROTTLED), self.now)
@@ -285,8 +285,7 @@ class Play:
 
 
 def sources_of(task: RunFragment) -> list[Source]:
-    tested = [task.test.source] if task.test else []
-    return [*tested, *(source for read in task.reads for source in read.sources)]
+    return [source for read in task.reads for source in read.sources]
 
 
 def keep_every_byte(_: str, task: RunFragment) -> Callable[..., Outcome]:

@@ -186,7 +186,8 @@ class Engine:
         self._db.execute(
             f"{_CHECK_SPILLS}; SET temp_directory = {literal(str(self._spill))};"
             f"SET allowed_directories = [{folders}]; SET enable_external_access = false;"
-            "SET allowed_configs = ['TimeZone']; SET lock_configuration = true"
+            "SET allowed_configs = ['TimeZone', 'disabled_optimizers'];"
+            "SET lock_configuration = true"
         )
         self._is_locked = True
 
@@ -247,15 +248,28 @@ class Engine:
         with _readers_errors(tables.values()):
             yield from self._stream(sql, rows, tables)
 
+    @contextmanager
+    def keeping_join_order(self) -> Iterator[None]:
+        """For SQL that has been planned. With no counts of distinct values, DuckDB might first
+        join two large inputs by a key that has few."""
+        try:
+            self.execute("SET disabled_optimizers = 'join_order'")
+            yield
+        finally:
+            self._optimize_fully()
+
+    def _optimize_fully(self) -> None:
+        try:
+            self._db.execute("SET disabled_optimizers = ''")
+        except duckdb.InterruptException:
+            self._optimize_fully()
+
     def _stream(self, sql: str, rows: int, tables: dict[str, Any]) -> Iterator[pa.Table]:
         with self._session({}), self._db.cursor() as cursor:
             cursor.execute(f"SET TimeZone = {literal(self._time_zone)}")
             for name, table in tables.items():
                 _register(cursor, name, table)
-            relation = cursor.sql(sql)
-            crossing = Crossing(relation.columns, relation.types)
-            changed = crossing.sql(sql)
-            reader = (cursor.sql(changed) if changed else relation).to_arrow_reader(rows)
+            crossing, reader = _begin(cursor, sql, rows, self._binds_once)
             pieces = (_crossed(crossing, pa.Table.from_batches([batch])) for batch in reader)
             try:
                 first = next(pieces, None)
@@ -345,6 +359,7 @@ class Engine:
 _Result = tuple[pa.Table, list[str], list[Any]]
 """With the columns' names, and DuckDB's types."""
 _UNTYPED = "untyped rows of "
+_MAY_CHANGE = re.compile("INTERVAL|UHUGEINT|TIME WITH|BIT")
 _LONG_TYPE = 20_000
 _TEXT = re.compile(r"'((?:[^']|'')*+)'")
 _ENUM = re.compile(rf"ENUM\((?:{_TEXT.pattern}, )*+{_TEXT.pattern}\)")
@@ -402,6 +417,20 @@ def _submit(db: Any, sql: str) -> _Result:
     result = db._submit(sql, None, "arrow", BATCH_ROWS)
     columns = result.description
     return result.arrow_table(), [each[0] for each in columns], [each[1] for each in columns]
+
+
+def _begin(db: Any, sql: str, rows: int, binds_once: bool) -> tuple[Crossing, Any]:
+    """Gives a reader of batches. Text that names no type which must be changed is bound once."""
+    if binds_once and not _MAY_CHANGE.search(sql):
+        result = db._submit(sql, None, "stream", rows)
+        names, kinds, *_ = zip(*result.description, strict=True)
+        if not (crossing := Crossing(names, kinds)).sql(sql):
+            return crossing, result.arrow_reader()
+        result.close()
+    relation = db.sql(sql)
+    crossing = Crossing(relation.columns, relation.types)
+    changed = crossing.sql(sql)
+    return crossing, (db.sql(changed) if changed else relation).to_arrow_reader(rows)
 
 
 def _submit_over(db: Any, sql: str, tables: dict[str, pa.Table]) -> _Result | None:

@@ -66,23 +66,31 @@ def test_two_large_tables_join(logs, check, kind):
     assert max(read_sizes(check(join(logs, "views", "clicks", kind)))) < 2.5 * SMALL.task_bytes
 
 
-def test_the_tasks_are_the_same_on_any_pool(logs, check):
-    few, many = (check(window(logs, "clicks"), workers=n) for n in (1, 50))
-    assert {task.id for _, task in few.ran} == {task.id for _, task in many.ran}
+def test_a_new_owner_keeps_to_the_same_tasks_on_a_larger_pool(logs, rig, check):
+    tuning = replace(SMALL, task_bytes=400_000)
+    few, many = (check(window(logs, "views"), tuning, workers=n) for n in (1, 8))
+    assert len(few.ran) < len(many.ran)
+    played = rig(window(logs, "views")[0], tuning, workers=1)
+    for event in [played.join] * 7 + [played.change_owner]:
+        played.at(0.5 * few.now, event)
+    played.run()
+    assert {task.id for _, task in played.ran} == {task.id for _, task in few.ran}
 
 
-def test_a_small_side_is_broadcast_and_the_large_one_does_not_move(logs, check):
-    job, truth = join(logs, "views", "rare")
-    tuning = replace(SMALL, most_partitions=4, most_sources=64, task_bytes=80_000)
-    played = check((job, truth), tuning)
+@pytest.mark.parametrize("workers", [4, 12])
+def test_a_small_side_is_broadcast_and_the_large_one_does_not_move(logs, check, workers):
+    """A worker that has several of the tasks fetches the small side once."""
+    played = check(join(logs, "views", "rare"), workers=workers)
     views = [t for _, t in played.ran if t.scan and "views" in t.scan.chunks[0].path]
-    assert len(views) == 12
+    assert sum(len(task.scan.chunks) for task in views) == 12
     assert not any(isinstance(task.route, ByHash) for task in views)
     fetchers = [w for w, t in played.ran for source in t.broadcasts if source.holder != w]
-    assert 0 < len(fetchers) < len(views)
+    assert 0 < len(fetchers) < len(views) if workers == 4 else not fetchers
 
-    job.lookup_bytes = 1000
-    assert not any(task.broadcasts for _, task in check((job, truth), tuning).ran)
+
+def test_a_side_that_does_not_fit_in_a_task_is_not_broadcast(logs, check):
+    played = check(join(logs, "views", "clicks"), workers=1)
+    assert all(isinstance(task.route, ByHash) for _, task in played.ran if task.scan)
 
 
 def test_a_rare_side_thins_the_large_one_before_it_moves(logs, check):
@@ -129,7 +137,7 @@ def test_partitions_that_prove_too_large_are_cut_again(logs, check):
     assert max(read_sizes(played)) < 200_000
 
 
-@pytest.mark.parametrize(("key", "grouping"), [("n", 2), ("n % 10", 12)])
+@pytest.mark.parametrize(("key", "grouping"), [("n", 1), ("n % 10", 12)])
 def test_a_partial_aggregation_is_dropped_if_it_removes_few_rows(logs, check, key, grouping):
     rows, last = f"{key} AS id, 0 AS n, '' AS note FROM t", "SELECT DISTINCT id AS h FROM a"
     first = replace(

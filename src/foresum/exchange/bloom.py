@@ -5,7 +5,9 @@ from hashlib import shake_128
 import numpy as np
 import numpy.typing as npt
 
-Words = npt.NDArray[np.uint64]
+from foresum.exchange import loops
+from foresum.exchange.loops import Words
+from foresum.fold.loops import are_worthwhile
 
 _PATTERNS, _BITS = 1 << 12, 4
 _PLACES = np.frombuffer(shake_128().digest(_PATTERNS * _BITS), np.uint8).astype(np.uint64) & 63
@@ -14,12 +16,19 @@ _MASKS: Words = np.bitwise_or.reduce(np.uint64(1) << _PLACES.reshape(_BITS, _PAT
 
 
 def add(words: Words, hashes: Words) -> None:
-    np.bitwise_or.at(words, *_bits(words, hashes))
+    if are_worthwhile(len(hashes)):
+        loops.add_keys(words, _MASKS, hashes)
+    else:
+        np.bitwise_or.at(words, *_bits(words, hashes))
 
 
 def may_have(words: Words, hashes: Words) -> npt.NDArray[np.bool_]:
-    places, masks = _bits(words, hashes)
-    found: npt.NDArray[np.bool_] = words.take(places) & masks == masks
+    found = np.empty(len(hashes), np.bool_)
+    if are_worthwhile(len(hashes)):
+        loops.find_keys(words, _MASKS, hashes, found)
+    else:
+        places, masks = _bits(words, hashes)
+        np.equal(words.take(places) & masks, masks, found)
     return found
 
 

@@ -14,13 +14,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.engine import quote
+from foresum.exchange import loops
 from foresum.fold.cutting import Places
-from foresum.model.exchange import ByHash, ByRange, Partitioner
+from foresum.fold.loops import are_worthwhile
+from foresum.model.exchange import POSITIONS, ByHash, ByRange, Partitioner
 
 Positions = npt.NDArray[np.uint32]
 
-_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-"""DuckDB's own tables use the top bits of the same hash, which must still vary in a partition."""
 _SAMPLED_ROWS, _HOT_SHARE = 1024, 1 / 64
 
 
@@ -42,10 +42,16 @@ def by_hash(
     route: ByHash, rows: pa.Table, hashes: pa.ChunkedArray, task: str
 ) -> tuple[Positions, Places]:
     """Each row's position and partition."""
-    mixed, width = hashes.to_numpy() * _MULTIPLIER, route.high - route.low
+    words, width = hashes.to_numpy(), route.high - route.low
+    keys = route.keys if route.spreads_nulls else ()
+    nulls = [rows[key].is_null() for key in keys if rows[key].null_count]
+    if width == POSITIONS and not nulls and are_worthwhile(len(words)):
+        positions, places = np.empty(len(words), np.uint32), np.empty(len(words), np.uint16)
+        loops.place_rows(words, route.count, positions, places)
+        return positions, places
+    mixed = words * loops.MULTIPLIER
     mixed >>= 32
-    nulls = [rows[key].is_null() for key in route.keys if rows[key].null_count]
-    if nulls and route.spreads_nulls:  # the task's id spreads even rows that are all alike
+    if nulls:  # the task's id spreads even rows that are all alike
         free = reduce(pc.or_, nulls).to_numpy()
         mixed[free] = route.low + (mixed[free] + crc32(task.encode())) % width
     positions = mixed.astype(np.uint32)

@@ -2,7 +2,7 @@
 
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
@@ -18,8 +18,10 @@ from foresum.fold.paging import PAGE_BYTES, write_pages
 from foresum.model.codec import decode, encode
 from foresum.model.exchange import (
     OUTPUT_PREFIX,
+    ExchangeRead,
     Partitioner,
     RunFragment,
+    Source,
     TaskOutput,
     ToAnswer,
     ToFilter,
@@ -47,6 +49,15 @@ class Workspace:
     lookups: Mapping[str, pa.Table]
     source: ChunkSource
     buffer_bytes: int
+    at_hand: Mapping[str, LeasedPieces] = field(default_factory=dict)
+    """By holder, the job's pieces on other workers of this machine."""
+
+    def parts_of(self, read: ExchangeRead) -> list[LocalPiece]:
+        def opened(source: Source) -> LocalPiece:
+            theirs = None if read.is_broadcast else self.at_hand.get(source.holder)
+            return (theirs or self.pieces).open(source.id).select(Parts(read.first, read.end))
+
+        return [self.fetched.get((read.relation, s.id)) or opened(s) for s in read.sources]
 
 
 def run_fragment(engine: Engine, task: RunFragment, space: Workspace) -> TaskOutput | Partition:
@@ -81,7 +92,8 @@ def _partition(
         select += f", {hashed} AS {_ROUTE}"
     if test := task.test:
         select += f", {routing.hash_sql(test.keys)} AS {_TEST}"
-        ((_, data),) = space.pieces.open(test.source.id).parts()
+        (piece,) = space.parts_of(next(r for r in task.reads if r.relation == test.relation))
+        ((_, data),) = piece.parts()
         words = np.frombuffer(data, np.uint64)
     writer = PartitionWriter(task.id, route, draft, space.buffer_bytes)
     with closing(_rows(engine, task, space, select)) as batches:
@@ -95,8 +107,9 @@ def _build_filter(
     engine: Engine, task: RunFragment, route: ToFilter, space: Workspace, draft: Draft
 ) -> TaskOutput:
     words = np.zeros(route.words, np.uint64)
-    for rows in _rows(engine, task, space, routing.hash_sql(route.keys)):
-        bloom.add(words, rows[0].to_numpy())
+    with closing(_rows(engine, task, space, routing.hash_sql(route.keys))) as batches:
+        for rows in batches:
+            bloom.add(words, rows[0].to_numpy())
     draft.append(0, words.data)
     offsets = np.array([0, words.nbytes], np.uint64).tobytes()
     return TaskOutput(task.id, route.words, int(words.sum()), offsets)
@@ -130,12 +143,8 @@ def _query(
 ) -> Iterator[tuple[str, dict[str, pa.Table | Batches]]]:
     tables: dict[str, pa.Table | Batches] = dict(space.lookups)
     relations = {}
-    for read in task.reads:
-        parts, schema = Parts(read.first, read.end), schema_of(engine, read.columns)
-        pieces = [
-            space.fetched.get((read.relation, each.id)) or space.pieces.open(each.id).select(parts)
-            for each in read.sources
-        ]
+    for read in (each for each in task.reads if each.columns):  # a Bloom filter has none
+        pieces, schema = space.parts_of(read), schema_of(engine, read.columns)
         name = f"{read.relation}_batches"
         tables[name] = Batches(schema, read.rows, partial(read_batches, pieces, schema))
         relations[read.relation] = f"SELECT {typed(read.columns)} FROM {name}"
@@ -143,4 +152,5 @@ def _query(
         if scan := task.scan:
             chunks = space.source.open(engine, scan.layout, scan.chunks, scan.columns)
             relations[scan.relation] = f"FROM {stack.enter_context(chunks).sql}"
-        yield over(relations, task.sql, select), tables
+        with engine.keeping_join_order():
+            yield over(relations, task.sql, select), tables

@@ -1,6 +1,7 @@
 """Writing rows into a piece, a bufferful at a time, with a part for each partition."""
 
 from collections import Counter
+from functools import cached_property
 
 import numpy as np
 import pyarrow as pa
@@ -24,14 +25,17 @@ class PartitionWriter:
         self._buffer: list[pa.Table] = []
         self._places: list[Places] = []
         self._positions: list[routing.Positions] = []
-        self._buffered = self._rows = self._digest = 0
+        self._buffered = self._rows = self._digest = self._repeated = 0
         self._sizes = np.zeros(route.count + 1, np.uint64)
         """The bytes of each partition, after a zero."""
         self._hot = Counter[int]()
         self._hot_texts: dict[int, str] = {}
         self._samples: list[tuple[float, bytes]] = []
         """The keys that drew the least random numbers."""
-        self._random = np.random.default_rng(list(id.encode()))
+
+    @cached_property
+    def _random(self) -> np.random.Generator:
+        return np.random.default_rng(list(self._id.encode()))
 
     def add(self, rows: pa.Table, hashes: pa.ChunkedArray | None) -> None:
         """`hashes` are what `routing.routing_sql` gave for the rows."""
@@ -49,7 +53,7 @@ class PartitionWriter:
                 self._places.append(routing.by_range(route, rows[route.key]))
         self._buffer.append(rows)
         self._rows += len(rows)
-        self._buffered += rows.nbytes
+        self._buffered += rows.get_total_buffer_size()
         if self._buffered >= self._buffer_bytes:
             self._flush()
 
@@ -58,7 +62,12 @@ class PartitionWriter:
         self._flush()
         hot = [HotKey(p, n, self._hot_texts[p]) for p, n in self._hot.most_common(MOST_HOT_KEYS)]
         offsets, samples = np.cumsum(self._sizes).tobytes(), [key for _, key in self._samples]
-        return TaskOutput(self._id, self._rows, self._digest, offsets, hot, samples)
+        repeated = self._repeated * self._is_repeated
+        return TaskOutput(self._id, self._rows, self._digest, offsets, hot, samples, repeated)
+
+    @property
+    def _is_repeated(self) -> bool:
+        return isinstance(self._route, ByHash) and self._rows <= self._route.whole_rows
 
     def _flush(self) -> None:
         if not self._buffer:
@@ -71,7 +80,9 @@ class PartitionWriter:
         (batch,) = rows.combine_chunks().to_batches()
         counts = np.diff(ends).tolist()
         frames = {p: to_frame(batch.slice(ends[p], n)) for p, n in enumerate(counts) if n}
-        self._draft.extend((p, half) for p, frame in frames.items() for half in frame)
+        whole = {self._route.count: to_frame(batch)} if self._is_repeated else {}
+        self._repeated += sum(len(half) for frame in whole.values() for half in frame)
+        self._draft.extend((p, half) for p, frame in (frames | whole).items() for half in frame)
         sizes = {p: len(length) + len(body) for p, (length, body) in frames.items()}
         self._sizes[1:][list(sizes)] += np.array(list(sizes.values()), np.uint64)
         for position, partition, count in hot:

@@ -74,6 +74,9 @@ class ByHash(Route, frozen=True):
     """Whether a row with a null key takes its position from all its values, and the task's id."""
     low: int = 0
     high: int = POSITIONS
+    whole_rows: int = 0
+    """An output of at most so many rows has them all again in part `count`, for the tasks that read
+    it whole. Those would otherwise pay for each partition's frames."""
 
     def start(self, partition: int) -> int:
         return self.low - (-partition * (self.high - self.low) // self.count)
@@ -125,13 +128,10 @@ AnyRoute = Partitioner | ToFilter | ToAnswer
 
 
 class KeyTest(Struct, frozen=True):
-    """Drops the rows whose keys are not in the Bloom filter that `source` holds.
-
-    The worker keeps a copy of the filter, as of a broadcast.
-    """
+    """Drops the rows whose keys are not in the Bloom filter that one of the task's reads holds."""
 
     keys: tuple[str, ...]
-    source: Source
+    relation: str
 
 
 class RunFragment(Struct, frozen=True, tag=True):
@@ -154,8 +154,7 @@ class RunFragment(Struct, frozen=True, tag=True):
     @property
     def broadcasts(self) -> list[Source]:
         """The sources of which its worker keeps a copy."""
-        read = [source for each in self.reads if each.is_broadcast for source in each.sources]
-        return [*read, self.test.source] if self.test else read
+        return [source for each in self.reads if each.is_broadcast for source in each.sources]
 
 
 class FindOutputs(Struct, frozen=True, tag=True):
@@ -189,3 +188,5 @@ class TaskOutput(Struct, frozen=True, array_like=True):
     """As uint64: the bytes that come before each partition, and last the bytes of all."""
     hot: list[HotKey] = []
     samples: list[bytes] = []
+    repeated: int = 0
+    """The bytes of the part that has all its rows again, if there is one."""

@@ -105,6 +105,8 @@ class Fragment(Struct, frozen=True):
     passing_sql: str | None = None
     """If `sql` ends in a partial aggregation, the same with each row passed on as a group of its
     own. Any task may run either. This costs less where few rows share a key."""
+    adds_no_rows: bool = False
+    """Whether it is sure to give no more rows than it reads, or else just one."""
 
     @property
     def is_partitioned(self) -> bool:

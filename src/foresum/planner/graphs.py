@@ -126,13 +126,13 @@ def _facts(job: Job, pinned: PinnedTable) -> TableFacts:
     table = pinned.table
     columns = job.narrow(table.name, table.layout).columns
     known = Summaries(table.layout, (pinned.synopsis or table).summaries)
-    counts = {column.name: _most_values(known, column.name) for column in columns}
+    counts = {column.name: most_values(known, column.name) for column in columns}
     distinct = {name: count for name, count in counts.items() if count}
     rows = int(np.where(np.isnan(known.rows), table.sizes / TEXT_ROW_BYTES, known.rows).sum())
     return TableFacts(columns, rows, int(table.sizes.sum()), True, distinct)
 
 
-def _most_values(known: Summaries, column: str) -> float | None:
+def most_values(known: Summaries, column: str) -> float | None:
     """The most distinct values that the column can have, if every chunk's summary limits them."""
     summaries = known.table
     if known.is_complete("values", column):

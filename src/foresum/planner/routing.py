@@ -15,6 +15,7 @@ from foresum.model.errors import QueryError
 from foresum.model.plan import Plan
 from foresum.model.table import Table
 from foresum.plan import TableFacts, lookup_facts, plan_query
+from foresum.planner.graphs import most_values
 from foresum.planner.scripts import Course, Question
 from foresum.sql.summary import Summaries
 
@@ -22,8 +23,12 @@ LEAST_ROWS = 2_000_000
 WIDE_BYTES = 5
 """A column that takes more for each row has many values. A dictionary's codes take under half."""
 _NOT_NULL = re.compile(r'NOT \(t\."[^"]*" IS NULL\)')
-_SELECTIVE = re.compile(r"[=~]| [<>] | (IN|BETWEEN|LIKE|IS NULL)\b|\w\(")
-"""Anything in a filter but `<>` and `IS NOT NULL`, which keep most rows."""
+_RANGE = re.compile(r" (?:[<>]=?|BETWEEN) ")
+_SELECTIVE = re.compile(r"(?<![<>])=|~| (IN|LIKE|IS NULL)\b|\w(?<!CAST)\(")
+"""Anything in a filter but ranges, `<>` and `IS NOT NULL`, which are taken to keep many rows."""
+RANGE_KEEPS = 0.5
+LEAST_IDS, ID_BYTES = 100_000, 0.5
+"""Integers are taken for serial ids if they span so many values, and each row stores so much."""
 
 
 def has_bulky_result(course: Course, tables: Sequence[Table], lookup_bytes: int) -> bool:
@@ -38,11 +43,15 @@ def has_bulky_result(course: Course, tables: Sequence[Table], lookup_bytes: int)
     needed = {name for stage in stages for name in stage.lookups}
     by_name = {table.name: table for table in tables}
     for stage, plan in zip(stages, course.plans, strict=True):
-        if plan is not last or rest is not None or last.outer:
-            size = _key_bytes(plan, by_name[plan.table])
+        if plan is not last or rest is not None or last.outer is not None:
+            size = _key_bytes(plan, by_name[plan.table], lookup_bytes)
             if size and (not is_early or (stage.name in needed and size > lookup_bytes)):
                 return True
     return False
+
+
+def has_many_groups(plan: Plan, table: Table) -> bool:
+    return _key_bytes(plan, table, 0) > 0
 
 
 def can_be_graph(engine: Engine, question: Question) -> bool:
@@ -55,15 +64,26 @@ def can_be_graph(engine: Engine, question: Question) -> bool:
     return False
 
 
-def _key_bytes(plan: Plan, table: Table) -> float:
-    """What one row group's values of a key take, if the plan keeps most of many. Otherwise 0."""
-    if plan.having or plan.qualify or plan.is_cut or plan.steps[1:] or plan.joins:
+def _key_bytes(plan: Plan, table: Table, lookup_bytes: int) -> float:
+    """At least what the values of a key take, if the plan keeps many. Otherwise 0."""
+    if plan.having or plan.qualify or plan.is_cut or plan.joins:
         return 0
+    condition = _NOT_NULL.sub("", plan.filter or "")
     known, keys = Summaries(table.layout, table.summaries), {key.sql for key in plan.keys}
     rows = known.rows.sum()
-    if _SELECTIVE.search(_NOT_NULL.sub("", plan.filter or "")) or not rows >= LEAST_ROWS:
+    kept = rows * RANGE_KEEPS ** len(_RANGE.findall(condition))
+    if _SELECTIVE.search(condition) or not kept >= LEAST_ROWS:
         return 0
-    names = (c.name for c in table.layout.columns if f"t.{quote(c.name)}" in keys)
-    sizes = (table.summaries[at] for name in names if (at := known.name("bytes", name)))
-    size = max((pc.sum(each).as_py() or 0 for each in sizes), default=0)
-    return size / pc.sum(table.summaries["blocks"]).as_py() if size > WIDE_BYTES * rows else 0
+    sizes = [0.0]
+    for name, type in known.types.items():
+        if f"t.{quote(name)}" not in keys or not (at := known.name("bytes", name)):
+            continue
+        if plan.steps[1:] and type != "VARCHAR":
+            continue  # Its groups stay on workers, and the scan's kernel is quicker for such keys.
+        stored = pc.sum(table.summaries[at]).as_py() or 0
+        if stored > WIDE_BYTES * rows:
+            sizes.append(stored / pc.sum(table.summaries["blocks"]).as_py())
+        elif stored > ID_BYTES * rows and LEAST_IDS <= (most_values(known, name) or 0) <= 4 * rows:
+            size = 8 * min(kept, (most_values(known, name) or 0) / 2)
+            sizes.append(size * (size > min(lookup_bytes, 8 * LEAST_ROWS)))
+    return max(sizes)

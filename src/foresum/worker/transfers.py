@@ -17,7 +17,7 @@ from foresum.model.pieces import Parts, PiecesMissing, RunRows, Selection, job_l
 from foresum.model.sealing import read_sealed
 from foresum.model.snapshot import Page
 from foresum.model.tasks import Gather, Held, Reduce
-from foresum.pieces import LocalPiece
+from foresum.pieces import LeasedPieces, LocalPiece
 from foresum.pieces.fetching import Caller, Wanted
 from foresum.pieces.sinks import Copy, Spool
 from foresum.worker.held import extents_of
@@ -148,14 +148,23 @@ class Transfers:
 
     async def _prepare_fragment(self, work: Work, task: RunFragment) -> Inputs:
         async def fetch(read: ExchangeRead) -> None:
-            wanted = [Wanted(each.id, each.holders, each.size) for each in read.sources]
+            far = (each for each in read.sources if each.holder not in inputs.at_hand)
+            wanted = [Wanted(each.id, each.holders, each.size) for each in far]
             for part in await self.fetch_parts(work, wanted, Parts(read.first, read.end), inputs):
                 inputs.parts[read.relation, part.piece.id] = part
 
         inputs = Inputs(await self._host.lookups.get_all(task.lookups), [])
+        inputs.at_hand.update(await self._at_hand(work))
         copies = [self._keep_copy(work, source) for source in task.broadcasts]
         await _while_wanted(work, copies + [fetch(r) for r in task.reads if not r.is_broadcast])
         return inputs
+
+    async def _at_hand(self, work: Work) -> dict[str, LeasedPieces]:
+        """By holder, the job's pieces that this worker can read with no fetch."""
+        me, pieces, lease = self._host.name, self._host.pieces, job_lease(work.job.name)
+        others = {name: address for name, address in work.peers.items() if name != me}
+        stores = await pieces.neighbours.among(others) | {me: pieces.store}
+        return {name: store.of(lease) for name, store in stores.items()}
 
     async def _keep_copy(self, work: Work, source: Source) -> None:
         """Raises `PiecesMissing`."""
@@ -170,17 +179,17 @@ class Transfers:
                 await asyncio.to_thread(draft.commit, source.id, copy.label)
 
     async def _fetch_runs(self, work: Work, task: Gather | Reduce, inputs: Inputs) -> None:
-        """Add them to `inputs`. The worker's own are read where they lie."""
+        """Add them to `inputs`. Those that are on this machine are read where they lie."""
         bounds = (task.low, task.high) if isinstance(task, Reduce) else ()
         rows = RunRows(task.partition, task.partition + task.span, *bounds)
-        pieces, me = self._host.pieces.store.of(job_lease(work.job.name)), self._host.name
-        own = extents_of(
-            pieces, [run.id for run in task.held if me in (run.worker, run.spare)], rows
-        )
+        at_hand, own = await self._at_hand(work), dict[str, Extent]()
+        for run in task.held:
+            for name in at_hand.keys() & {run.worker, run.spare}:
+                own |= extents_of(at_hand[name], [run.id], rows)
         inputs.runs.extend(own.values())
         others = [_wanted(run, task.span) for run in task.held if run.id not in own]
         if others and work.state == "preparing":
-            await self._spool(work, others, rows, spool := Spool(pieces, inputs))
+            await self._spool(work, others, rows, spool := Spool(at_hand[self._host.name], inputs))
             inputs.runs.append(Extent(str(spool.path)))
 
     async def _spool(

@@ -20,7 +20,7 @@ from foresum.model.exchange import TaskOutput
 from foresum.model.snapshot import Run
 from foresum.model.table import BYTE_SECONDS, Chunk, Layout
 from foresum.model.tasks import Brief, Held, Outcome, Scan, Task
-from foresum.pieces import LocalPiece
+from foresum.pieces import LeasedPieces, LocalPiece
 from foresum.worker.queue import Demand, Item
 
 MOST_JOBS, MOST_CHUNKS = 1024, 256
@@ -174,6 +174,8 @@ class Inputs:
     """The file of those that were fetched lasts as long as this object."""
     parts: dict[tuple[str, str], LocalPiece] = field(default_factory=dict)
     """What a fragment's task reads of each source, by relation and id. These last as long, too."""
+    at_hand: dict[str, LeasedPieces] = field(default_factory=dict)
+    """By holder, the job's pieces that are on this machine, and so were not fetched."""
 
 
 @dataclass(eq=False)

@@ -1,7 +1,8 @@
 """On a node's PYTHONPATH, this logs the tasks of fragments, and holds up those of one phase.
 
 Each task adds a line to GATE/log: its phase, its worker, and the holders of its sources. It then
-waits for as long as GATE has a file that is named after its phase.
+waits for as long as GATE has a file that is named after its phase. Workers fetch from each
+other, as if they were on different machines.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import os
 from pathlib import Path
 
 from foresum.model.exchange import RunFragment, ToAnswer, ToFilter
+from foresum.worker.neighbours import Neighbours
 from foresum.worker.transfers import Transfers
 
 gate, prepare, store = Path(os.environ["GATE"]), Transfers.prepare, Transfers.store
@@ -16,7 +18,7 @@ gate, prepare, store = Path(os.environ["GATE"]), Transfers.prepare, Transfers.st
 
 def phase_of(task):
     if task.scan:
-        return "broadcast" if task.broadcasts else "scan"
+        return "broadcast" if task.reads else "scan"
     if not task.reads:
         return "lookup"
     if isinstance(task.route, ToFilter | ToAnswer):
@@ -42,4 +44,5 @@ async def store_at_gate(self, order):
     return await store(self, order)
 
 
+Neighbours.among = lambda *_: asyncio.sleep(0, {})
 Transfers.prepare, Transfers.store = prepare_at_gate, store_at_gate

@@ -76,12 +76,14 @@ class StagedJobs:
 
     async def is_better(self, job: Job, plan: Plan, key: str = "") -> bool:
         """Whether a job that has this plan is to be cut up all the same."""
-        if plan.outer and not plan.is_part:
+        if plan.steps[1:] and not routing.has_many_groups(plan, await self._host.table(job.table)):
+            return False
+        if plan.outer is not None and not plan.is_part:
             try:
                 _, _, course = await self._course(job, key, None)
             except QueryError as refusal:
                 return isinstance(refusal, _Bulky)
-            return bool(course.early and course.script.rest)
+            return bool(plan.outer and course.early and course.script.rest)
         return False
 
     async def outline(self, job: Job, refusal: QueryError | None) -> Outline:

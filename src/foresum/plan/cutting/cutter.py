@@ -27,7 +27,20 @@ from foresum.plan.simplifying import (
     with_strict_keys,
     with_totals_joined,
 )
-from foresum.plan.tree import Project, Received, Rel, Scan, SetOperation, Shared, Tree
+from foresum.plan.tree import (
+    Aggregate,
+    Filter,
+    Limit,
+    Project,
+    Received,
+    Rel,
+    Scan,
+    SetOperation,
+    Shared,
+    Sort,
+    Tree,
+    Window,
+)
 from foresum.plan.trimming import trim
 
 SMALL_BYTES = 2 << 20
@@ -80,6 +93,7 @@ class _Writer:
             lookups=tuple(read for read in reads.values() if read not in large),
             inputs=inputs,
             last_resort=next((each.last_resort for each in whole if each.last_resort), None),
+            adds_no_rows=not any(map(_may_add_rows, rel.walk())),
         )
         assert len(large) + fragment.is_partitioned <= 1
         self.fragments.append(fragment)
@@ -114,6 +128,12 @@ class _Writer:
             return None
         senders = self._sent(by)
         return KeyFilter(keys, senders, self.fragments[senders[0]].output.keys)
+
+
+def _may_add_rows(rel: Rel) -> bool:
+    if isinstance(rel, Aggregate):
+        return bool(rel.sets)
+    return not isinstance(rel, Received | Scan | Project | Filter | Window | Limit | Sort)
 
 
 def _exactly(x: Expr, type: str) -> Expr:

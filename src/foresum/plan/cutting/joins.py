@@ -7,7 +7,7 @@ from functools import reduce
 
 from foresum.plan.cutting.exchanges import Exchange, Exchanges, Wanted
 from foresum.plan.cutting.placed import Placed, Slot, whole
-from foresum.plan.cutting.sizes import WIDE
+from foresum.plan.cutting.sizes import WIDE, Rows
 from foresum.plan.expressions import Call, Expr, columns_in, constant, not_null
 from foresum.plan.fallible import may_fail
 from foresum.plan.tree import (
@@ -119,19 +119,20 @@ def _hashed(
 ) -> Placed:
     """`at` has the places of the pairs to hash, unless a side is hashed well enough already."""
     sizes = exchanges.sizes
-    rows = [sizes.rows(each).likely for each in join.inputs]
-    rare = int(rows[1] <= rows[0])
+    rare, is_rare = _rarer(*map(sizes.rows, join.inputs))
     ready = [_ready(sides[side], pairs, side) for side in (0, 1)]
     for places in (ready[rare], ready[1 - rare]):
         if places and (ready[0] == ready[1] or sizes.values(pairs[i].left for i in places) >= WIDE):
             at = places
     chosen = [pairs[i] for i in at]
+    if is_rare and ready[1 - rare] != at and _is_thinned(sides[rare]) and join.kind != "FULL":
+        ready[rare] = None  # It is sent again to be measured, which may spare the other's move.
     sides = [
         sides[side] if ready[side] == at else _sent(exchanges, join, sides[side], side, chosen)
         for side in (0, 1)
     ]
     is_strict = all(pair.operator == "=" for pair in chosen)
-    if is_strict and rows[rare] < _RARE * rows[1 - rare] and join.kind not in _KEPT[1 - rare]:
+    if is_strict and is_rare and join.kind not in _KEPT[1 - rare]:
         _filter_by_keys(exchanges, sides[1 - rare], sides[rare])
     slots: list[Slot] = [{} for _ in at]
     for side in (0, 1):
@@ -142,6 +143,30 @@ def _hashed(
     joined = join.over(sides[0].rel, sides[1].rel)
     placed = Placed((joined,), True, tuple(slots), None if kept[1:] else sides[kept[0]].origin)
     return placed.through({column: column for column in joined.columns})
+
+
+def _rarer(left: Rows, right: Rows) -> tuple[int, bool]:
+    """The side that is taken to have fewer rows, and whether it may have far fewer.
+
+    Where the guesses are close, the smaller table is the cheaper one to measure first.
+    """
+    if min(left.likely, right.likely) < _RARE * max(left.likely, right.likely):
+        return int(right.likely <= left.likely), True
+    return int(right.most <= left.most), min(left.most, right.most) < _RARE * max(
+        left.most, right.most
+    )
+
+
+def _is_thinned(side: Placed) -> bool:
+    """Whether it keeps only some groups of the rows that it has received, as under HAVING."""
+
+    def is_test(rel: Rel) -> bool:
+        if isinstance(rel, Filter):
+            return any(x.name != "IS NOT NULL" for x in rel.conditions)
+        return isinstance(rel, Join) and rel.kind == "INNER" and not _hashable(rel)
+
+    tests = filter(is_test, side.branches[0].walk())
+    return any(isinstance(rel, Aggregate) and rel.keys for test in tests for rel in test.walk())
 
 
 def _sent(exchanges: Exchanges, join: Join, rows: Placed, side: int, pairs: list[Pair]) -> Placed:

@@ -67,11 +67,17 @@ class Sizes:
             most = self._count(rel, [each.most for each in below])
             likely = self._count(rel, [each.likely for each in below])
             if isinstance(rel, Filter):
-                likely *= math.prod(_KEPT.get(x.name, 0.5) for x in rel.conditions)
+                likely *= math.prod(map(self._kept_by, rel.conditions))
             if isinstance(rel, Join) and rel.kind in ("INNER", "SEMI"):
                 likely = most * math.prod(each.likely / max(each.most, 1) for each in below)
+                likely /= 1 + any(pair.operator not in EQUALITIES for pair in rel.pairs)
             self._rows[rel] = Rows(most, likely)
         return self._rows[rel]
+
+    def _kept_by(self, x: Expr) -> float:
+        """An equality keeps more than the usual share, if its column has few values."""
+        share = (len(x.args) - 1) / self._values_of(x.args[0]) if x.name in ("=", "IN") else 0
+        return max(_KEPT.get(x.name, 0.5), min(share, 0.5))
 
     def _count(self, rel: Rel, below: list[float]) -> float:
         match rel:

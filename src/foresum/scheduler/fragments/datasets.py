@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain
+from math import inf
 from operator import itemgetter
 
 import numpy as np
@@ -26,6 +27,8 @@ class Dataset:
         self.sizes = np.zeros(route.count, np.int64)
         """The bytes of each partition."""
         self.rows = self.size = 0
+        self.repeated = 0.0
+        """The bytes of the parts that have all the rows again. Infinite if an output lacks one."""
         self.hottest: dict[int, HotKey] = {}
         """By partition, its largest key that is known."""
         self.is_closed = False
@@ -53,6 +56,7 @@ class Dataset:
         offsets = np.frombuffer(measured.offsets, np.int64)
         self.sizes += offsets[1:] - offsets[:-1]
         self.rows, self.size = self.rows + measured.rows, self.size + output.size()
+        self.repeated += measured.repeated or (inf if measured.rows else 0)
         for key in measured.hot:
             assert isinstance(self.route, ByHash)
             self._hot[key.position] += key.size
@@ -72,6 +76,13 @@ class Read:
     end: int = -1
     """By default, each output's last."""
     is_broadcast: bool = False
+    is_repeated: bool = False
+    """Whether to read part `end`, which repeats all the others."""
+
+    @property
+    def parts(self) -> tuple[int, int]:
+        end = self.relation.datasets[0].route.count if self.end < 0 else self.end
+        return (end, end + 1) if self.is_repeated else (self.first, end)
 
 
 class Relation:
@@ -83,6 +94,8 @@ class Relation:
         """Those that have any rows."""
         self.rows = sum(dataset.rows for dataset in datasets)
         self.size = sum(dataset.size for dataset in datasets)
+        self._is_repeated = (repeated := sum(dataset.repeated for dataset in datasets)) < inf
+        self.whole_size = int(repeated) if self._is_repeated else self.size
         self._bundles: dict[tuple[int, int], Bundle] = {}
 
     @classmethod
@@ -116,7 +129,8 @@ class Relation:
         return sum(int(dataset.sizes[first:end].sum()) for dataset in self.datasets)
 
     def whole(self, *, is_broadcast: bool = False) -> Read:
-        return Read(self, self.bundle(), self.size, is_broadcast=is_broadcast)
+        """All its rows. They are read from one part, if each output repeats them there."""
+        return Read(self, self.bundle(), self.whole_size, 0, -1, is_broadcast, self._is_repeated)
 
     def partitions(self, first: int, end: int) -> Read:
         return Read(self, self.bundle(), self.size_of(first, end), first, end)

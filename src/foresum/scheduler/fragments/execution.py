@@ -1,7 +1,8 @@
 """Runs a graph of fragments, and decides each one's shape once its inputs have been measured.
 
-A fragment's width follows the bytes that it reads, and never the pool. So the same job has the same
-splits under any owner, and a new owner takes over the outputs that the workers still hold.
+A fragment's width follows the bytes that it reads, and the size that the pool had when the job
+began. So the job has the same splits under any owner, and a new owner takes over the outputs that
+the workers still hold.
 
 The large side of a join waits until the other side has been measured. If that is small, it is
 broadcast, and the join runs inside the large side's own tasks, whose rows then never move.
@@ -41,7 +42,8 @@ from foresum.scheduler.fragments.shuffling import (
     measured,
     samples_for,
 )
-from foresum.scheduler.fragments.stage import Outputs, Program, Stage
+from foresum.scheduler.fragments.sizing import Sizing
+from foresum.scheduler.fragments.stage import SERVED_BYTES, Outputs, Program, Stage
 from foresum.scheduler.fragments.stepping import MOVE, WAIT, Planning, Stepper
 from foresum.scheduler.pool import Machine
 
@@ -51,6 +53,10 @@ INLINE_BYTES = 1 << 20
 """An answer that one task makes is sent in its outcome, up to this size."""
 FILTER_BITS, LEAST_FILTER_BITS, MOST_FILTER_BYTES = 16, 6, 16 << 20
 """A Bloom filter's bits for each key, the fewest with which it is of use, and its largest size."""
+FRAME_ROWS = 16
+"""Frames with fewer rows than this are mostly headers."""
+TAIL_GRAINS = 4
+"""An input of up to so many times `grain_bytes` is not worth a further exchange."""
 FILTERED_BYTES = 64
 """A filter is built only if so many bytes would pass it for each of its keys."""
 
@@ -65,6 +71,11 @@ class Pipeline:
     sides: Sequence[Relation] = ()
     splittable: frozenset[str] = frozenset()
     key: str = ""
+
+    @property
+    def shared(self) -> int:
+        """The bytes that every task reads."""
+        return sum(read.size for read in self.program.wholes)
 
 
 class FragmentExecution:
@@ -83,27 +94,21 @@ class FragmentExecution:
     ) -> None:
         """`scans` are by fragment, and `lookups` has each small table's blob id, by its name.
 
-        Nothing over `lookup_bytes` is broadcast by choice. `finish` is called once, with no
+        Whatever is within `lookup_bytes` may be broadcast. `finish` is called once, with no
         headline rows. A job that `is_resumed` first asks the workers what they hold of it.
         """
         self._dispatcher, self._graph, self._scans = dispatcher, graph, scans
         self._lookups, self._lookup_bytes, self._finish = lookups, lookup_bytes, finish
         self._tuning = dispatcher.tuning.exchange
         self._to_answer = ToAnswer(0, files, tuple(c.name for c in graph.columns if files))
-        self._forecast = Forecast(graph, scans, self._tuning)
         self._outputs = Outputs()
         self._inheritance = Inheritance(dispatcher, self._outputs) if is_resumed else None
         self._copies = Copies(dispatcher, self._outputs.lineage)
         self._stages: list[Stage] = []
         self._datasets: dict[int, Dataset] = {}
         """The output of each fragment that has begun."""
-        fused = self._forecast.large_sides.values()
-        waiting = {each.fragments[0] for each in fused}
         self._stepper, self._next_roll_call = Stepper(), 0.0
-        for fragment in graph.fragments:
-            if fragment.id not in waiting:
-                self._stepper.spawn(self._run(fragment))
-        self._stepper.spawn(self._conclude())
+        self._stepper.spawn(self._begin())
         self.skew: list[str] = []
         """In words, each key that could not be split."""
 
@@ -158,6 +163,18 @@ class FragmentExecution:
     def _relays(self, fragment: Fragment) -> Relays:
         return Relays(fragment.id, self._tuning, self._new_stage)
 
+    def _begin(self) -> Planning[None]:
+        while not self._dispatcher.machines:
+            yield WAIT
+        self._outputs.workers = self._outputs.workers or len(self._dispatcher.machines)
+        self._sizing = Sizing(self._tuning, self._outputs.workers)
+        self._forecast = forecast = Forecast(self._graph, self._scans, self._sizing)
+        waiting = {read.fragments[0] for read in (forecast.large_sides | forecast.tails).values()}
+        for fragment in self._graph.fragments:
+            if fragment.id not in waiting:
+                self._stepper.spawn(self._run(fragment))
+        self._stepper.spawn(self._conclude())
+
     def _conclude(self) -> Planning[None]:
         last = self._graph.fragments[-1]
         (dataset,) = yield from self._measured([last.id])
@@ -193,6 +210,8 @@ class FragmentExecution:
     def _pipeline(self, fragment: Fragment) -> Planning[Pipeline]:
         """Waits until the fragment can run, or until it is known to run in its input's tasks."""
         large, wholes, sides = self._forecast.large_sides.get(fragment.id), [], []
+        if not large and (fused := (yield from self._in_one_task(fragment))):
+            return fused
         for read in fragment.inputs:
             if read.is_whole:
                 wholes.append((yield from self._relation(fragment, read, *self._cap(fragment))))
@@ -202,22 +221,36 @@ class FragmentExecution:
         if large:
             producer = self._graph.fragments[large.fragments[0]]
             below = yield from self._pipeline(producer)
-            # Each task builds the small side's table, at about the cost of moving as many bytes.
-            worth = min(self._lookup_bytes, self._tuning.task_size(below.size))
-            if sum(side.size for side in sides) <= worth:
-                inner = {large.relation: below.program}
-                program = yield from self._program(fragment, [*wholes, *sides], below.size, inner)
+            small, has_filter = sum(side.whole_size for side in sides), bool(producer.output.filter)
+            if self._sizing.broadcasts(small, below.shared, below.size, has_filter=has_filter):
+                tasks = self._tasks(below, small)
+                reads = yield from self._wholes(fragment, [*wholes, *sides], tasks)
+                program = self._program(fragment, reads, {large.relation: below.program})
                 return replace(below, program=program)
             yield from self._launch(producer, below)
             sides.append((yield from self._relation(fragment, large)))
         scan = self._scans[fragment.id] if fragment.scan else None
         size = self._forecast.sizes[fragment.id] if scan else sum(side.size for side in sides)
-        program = yield from self._program(fragment, wholes, size, {})
+        reads = yield from self._wholes(fragment, wholes, self._sizing.tasks(size))
+        program = self._program(fragment, reads, {})
         hashed = [read for read in fragment.inputs if not read.is_whole]
         splittable = frozenset(_name(fragment, read.relation) for read in hashed if read.may_split)
         labels = (self._graph.fragments[read.fragments[0]].output.labels for read in hashed)
         key = ", ".join(next(filter(None, labels), ["its keys"]))
         return Pipeline(program, size, scan, sides, splittable, key)
+
+    def _in_one_task(self, fragment: Fragment) -> Planning[Pipeline | None]:
+        """Fuses the fragment with the one before, if that reads little. Otherwise begins that."""
+        if (tail := self._forecast.tails.get(fragment.id)) is None:
+            return None
+        below = yield from self._pipeline(producer := self._graph.fragments[tail.fragments[0]])
+        most = min(TAIL_GRAINS * self._tuning.grain_bytes, self._cap(fragment)[0])
+        if below.scan or sum(side.whole_size for side in below.sides) + below.shared > most:
+            yield from self._launch(producer, below)
+            return None
+        sides = yield from self._wholes(producer, below.sides, 1)
+        first = replace(below.program, wholes=(*below.program.wholes, *sides))
+        return Pipeline(self._program(fragment, [], {tail.relation: first}), 0)
 
     def _cap(self, fragment: Fragment) -> tuple[int, str]:
         """The most bytes that each whole input may have, and the words of the refusal."""
@@ -227,15 +260,32 @@ class FragmentExecution:
         why = f"{fragment.last_resort or 'the query'} must bring over {in_mb(most)} of rows {where}"
         return most, f"{why}, which is the limit. Filter or aggregate the rows first"
 
-    def _program(
-        self, fragment: Fragment, wholes: list[Relation], size: float, inner: dict[str, Program]
-    ) -> Planning[Program]:
-        """The tasks share out `size` bytes. `inner` has the inputs that they compute themselves."""
-        tasks, relays, reads = size / self._tuning.task_size(size), self._relays(fragment), []
+    def _tasks(self, pipeline: Pipeline, more_shared: int = 0) -> int:
+        shared = pipeline.shared + more_shared
+        return self._sizing.tasks(pipeline.size, shared, is_scan=bool(pipeline.scan))
+
+    def _wholes(
+        self, fragment: Fragment, wholes: Sequence[Relation], tasks: int
+    ) -> Planning[list[Read]]:
+        """How each of so many tasks reads all of each relation.
+
+        A few tasks read it from its makers. For many, a relay first merges it into one output,
+        which each worker then copies once and serves.
+        """
+        relays, most, reads = self._relays(fragment), self._tuning.most_sources, []
         for whole in wholes:
-            is_shared = tasks > 1 and tasks * len(whole.outputs) > self._tuning.most_sources / 8
-            merged = yield from relays.merged(whole, 1 if is_shared else self._tuning.most_sources)
-            reads.append(merged.whole(is_broadcast=tasks > 1 and len(merged.outputs) == 1))
+            served = tasks * max((output.size() for output in whole.outputs), default=0)
+            is_shared = tasks > 1 and (
+                tasks * len(whole.outputs) > 4 * most
+                or served > SERVED_BYTES
+                or (tasks / self._sizing.workers - 1) * whole.size > 8 * self._tuning.grain_bytes
+            )
+            merged = yield from relays.merged(whole, 1 if is_shared else most)
+            reads.append(merged.whole(is_broadcast=is_shared))
+        return reads
+
+    def _program(self, fragment: Fragment, reads: list[Read], inner: dict[str, Program]) -> Program:
+        """`reads` are its whole inputs, and `inner` has those that its tasks compute themselves."""
         named: list[Input | TableRead] = [*fragment.inputs, *fragment.lookups]
         lookups = {_name(fragment, r.relation): self._lookups[r.table] for r in fragment.lookups}
         scan = None
@@ -256,16 +306,16 @@ class FragmentExecution:
 
     def _launch(self, fragment: Fragment, pipeline: Pipeline) -> Planning[None]:
         """Ends once the fragment has all its splits."""
-        program, target = pipeline.program, self._tuning.task_size(pipeline.size)
-        if (keys := fragment.output.filter) and pipeline.size > 2 * target:
-            bloom = yield from self._filter(fragment, keys, pipeline.size)
+        program, tasks = pipeline.program, self._tasks(pipeline)
+        target = max(pipeline.size / tasks, self._tuning.grain_bytes / 2)
+        if (keys := fragment.output.filter) and tasks > 2:
+            bloom = yield from self._filter(fragment, keys, pipeline.size, tasks)
             if bloom:  # most rows are about to be dropped, so to group them first would be waste
                 sql = program.passing_sql or program.sql
                 program = replace(program, sql=sql, test=(keys.keys, bloom), passing_sql=None)
         stage = self._new_stage(program)
         rows = pipeline.scan.rows if pipeline.scan else sum(side.rows for side in pipeline.sides)
         stage.rows_per_byte = rows / max(1, pipeline.size)
-        tasks = pipeline.size / target
         into = self._datasets[fragment.id] = Dataset(self._route(fragment, tasks))
         if pipeline.scan:
             assert program.scan
@@ -278,7 +328,7 @@ class FragmentExecution:
             consumer = Consumer(
                 stage,
                 into,
-                target,
+                min(target, self._tuning.task_bytes),
                 pipeline.splittable,
                 pipeline.key,
                 self._relays(fragment),
@@ -297,15 +347,22 @@ class FragmentExecution:
         if fragment is self._graph.fragments[-1]:
             return self._to_answer
         if output.kind == "hash":
-            return ByHash(output.keys, self._forecast.partitions[fragment.id], output.spreads_nulls)
+            count = self._forecast.partitions[fragment.id]
+            few = self._tuning.task_bytes / (8 * len(fragment.columns)) / tasks
+            whole_rows = (
+                int(2 * few) if fragment.id in self._forecast.read_whole else FRAME_ROWS * count
+            )
+            return ByHash(output.keys, count, output.spreads_nulls, whole_rows=whole_rows)
         if output.kind == "range":
             return ByRange(output.keys[0], (), samples_for(tasks))
         return Together()
 
-    def _filter(self, fragment: Fragment, keys: KeyFilter, size: float) -> Planning[Read | None]:
+    def _filter(
+        self, fragment: Fragment, keys: KeyFilter, size: float, tasks: int
+    ) -> Planning[Read | None]:
         """A Bloom filter of the rare side's keys, if they are few enough to make one pay."""
         rare = yield from self._relation(fragment, Input("rare_side", keys.fragments, True))
-        room = 8 * min(self._lookup_bytes, MOST_FILTER_BYTES)
+        room = 8 * MOST_FILTER_BYTES
         if rare.rows * FILTERED_BYTES > size or rare.rows * LEAST_FILTER_BITS > room:
             return None
         if rare.size > 4 * self._tuning.task_bytes:
@@ -317,7 +374,9 @@ class FragmentExecution:
         stage.add_split(into, (), rare.size, [rare.whole()])
         into.is_closed = True
         yield from measured(into)
-        return (yield from Relation.of("filter", (), [into])).whole(is_broadcast=True)
+        bloom = yield from Relation.of("filter", (), [into])
+        (read,) = yield from self._wholes(fragment, [bloom], tasks)
+        return read
 
     def _name_skew(self, words: str) -> None:
         self.skew.append(words)

@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from foresum.model.fragments import FragmentGraph, Input
 from foresum.model.table import Chunk, Layout
-from foresum.model.tuning import ExchangeTuning
 from foresum.scheduler.fragments.shuffling import partitions_for, runs_of
+from foresum.scheduler.fragments.sizing import Sizing
 
 EXPANSION = 2
 """Rows are taken to have so many bytes in memory for each that is stored."""
@@ -43,16 +43,24 @@ class TableScan(NamedTuple):
 
 class Forecast:
     def __init__(
-        self, graph: FragmentGraph, scans: Mapping[int, TableScan], tuning: ExchangeTuning
+        self, graph: FragmentGraph, scans: Mapping[int, TableScan], sizing: Sizing
     ) -> None:
         self.sizes: dict[int, int] = {}
         """By fragment, the bytes that its tasks share out, if no earlier one drops or adds rows."""
         self.large_sides: dict[int, Input] = {}
         """By fragment, the input that may be left where it is, if the others prove small."""
+        self.tails: dict[int, Input] = {}
+        """By fragment, its only input, if that is made of another's rows and adds none. Where those
+        prove few, one task runs both fragments."""
+        self.read_whole = set[int]()
+        """The fragments whose output a task may read whole, should it prove small."""
         readers = Counter[int]()
         for fragment in graph.fragments:
             readers.update(id for read in fragment.inputs for id in read.fragments)
-            readers.update(fragment.output.filter.fragments if fragment.output.filter else ())
+            readers.update(
+                rare := fragment.output.filter.fragments if fragment.output.filter else ()
+            )
+            self.read_whole.update(rare)
         alike = {fragment.id: {fragment.id} for fragment in graph.fragments}
         for fragment in graph.fragments:
             hashed = [read for read in fragment.inputs if not read.is_whole]
@@ -61,14 +69,24 @@ class Forecast:
             if fragment.scan:
                 scan, columns = scans[fragment.id], [c.name for c in fragment.scan.columns]
                 self.sizes[fragment.id] = sum(scan.sizes(columns, scan.chunks))
+            for read in fragment.inputs:  # a whole read takes the same parts of each output
+                together = set[int]().union(*(alike[id] for id in read.fragments))
+                alike |= dict.fromkeys(together, together)
             together = set[int]().union(*(alike[id] for id in ids))
             alike |= dict.fromkeys(together, together)
             free = [r for r in hashed if r.may_split and [readers[i] for i in r.fragments] == [1]]
             if free:
                 self.large_sides[fragment.id] = max(free, key=lambda r: self.sizes[r.fragments[0]])
+            for read in fragment.inputs:
+                if read.is_whole or self.large_sides.get(fragment.id, read) is not read:
+                    self.read_whole.update(read.fragments)
+            if len(fragment.inputs) == 1 and not fragment.scan:
+                first, *more = (graph.fragments[id] for id in fragment.inputs[0].fragments)
+                if first.adds_no_rows and not (more or first.scan) and readers[first.id] == 1:
+                    self.tails[fragment.id] = fragment.inputs[0]
         totals = {id: sum(self.sizes[other] for other in ids) for id, ids in alike.items()}
         self.partitions = {
-            id: partitions_for(size / tuning.task_size(size), tuning) for id, size in totals.items()
+            id: partitions_for(sizing.tasks(size), sizing.tuning) for id, size in totals.items()
         }
         """By fragment. Outputs that some fragment reads together have equally many. Too few cost
         only time, as a partition that proves too large is cut again."""

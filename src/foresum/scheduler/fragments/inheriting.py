@@ -43,7 +43,7 @@ class Inheritance(TaskSet):
                 self._began = min(self._began, now)
         self.schedule(now)
         self.dispatcher.is_behind |= bool(self.waiting - self.stranded)
-        return self.is_done or now >= self._began + PATIENCE
+        return (self.is_done and self._outputs.workers > 0) or now >= self._began + PATIENCE
 
     def runnable(self, splits: AbstractBitMap) -> Iterable[int]:
         return islice(splits, MOST_AT_ONCE)

@@ -235,13 +235,15 @@ class Shuffle:
 def runs_of(sizes: Sequence[int], limit: float) -> Iterator[tuple[int, int, int]]:
     """Neighbours whose sizes add up to about `limit`: the first, the end, and their size.
 
-    An item that is over the limit by itself is alone. Empty items at the start of a run are left
-    out, but there is always a run.
+    A run that falls short or goes over is made up for by the next, so there are about as many runs
+    as limits in the total. An item that is over the limit by itself is alone. Empty items at the
+    start of a run are left out, but there is always a run.
     """
-    first = total = 0
+    first, total, owed = 0, 0, 0.0
     for place, size in enumerate(sizes):
-        if total and (total + size / 2 > limit or size > limit):
+        if total and (total + size / 2 > limit + owed or max(size, sizes[first]) > limit):
             yield first, place, total
+            owed = 0 if max(size, sizes[first]) > limit else owed + limit - total
             total = 0
         first, total = first if total else place, total + size
     if total or not any(sizes):

@@ -18,7 +18,6 @@ from foresum.model.exchange import (
     Source,
     TaskOutput,
 )
-from foresum.model.pieces import MOST_PARTS
 from foresum.model.table import Chunk, Column
 from foresum.model.tasks import Failed, Outcome, Produced, Reduced
 from foresum.scheduler.dispatch import Dispatcher
@@ -67,6 +66,8 @@ class Outputs:
     unmade: dict[str, tuple["Stage", "Split"]] = field(default_factory=dict)
     """By id, the splits that have never been done."""
     answers: dict[Output, Reduced] = field(default_factory=dict)
+    workers: int = 0
+    """The size of pool for which the splits are made. Each id has it, for the job's next owner."""
     chunks_read: int = 0
     effort: int = 0
     """What the current step has spent of `MOST_EFFORT`."""
@@ -74,6 +75,7 @@ class Outputs:
     """The predicted seconds of the splits that have never been done."""
 
     def inherit(self, found: TaskOutput, worker: str) -> None:
+        self.workers = self.workers or int(found.id.removeprefix(OUTPUT_PREFIX).partition("-")[0])
         first, holders = self.inherited.setdefault(id := _plain(found.id), (found, []))
         if (first.id, first.digest) == (found.id, found.digest):
             holders.append(worker)
@@ -132,7 +134,7 @@ class Stage(TaskSet):
         skew: str = "",
     ) -> None:
         """`size` is the bytes of its own reads or chunks."""
-        id = OUTPUT_PREFIX + digest_of(
+        id = f"{OUTPUT_PREFIX}{self._outputs.workers}-" + digest_of(
             self._digest,
             into.route,
             order,
@@ -205,7 +207,7 @@ class Stage(TaskSet):
     def runnable(self, splits: AbstractBitMap) -> Iterator[int]:
         """Only a duplicate is never put off."""
         is_first, outputs = splits <= self.waiting, self._outputs
-        room = self._room_for_broadcasts() if is_first else inf
+        room = min(self._room_for_broadcasts(), self._room_for_trials()) if is_first else inf
         for number in splits - self.blocked:
             if room <= 0:
                 return
@@ -225,6 +227,12 @@ class Stage(TaskSet):
             for output in self._broadcasts
         )
         return min(fan_outs, default=inf) - len(self.attempts) + len(self._distrusted)
+
+    def _room_for_trials(self) -> float:
+        """Until a partial aggregation is seen to pay, no worker has a second task queued."""
+        if self.done or not self.program.passing_sql:
+            return inf
+        return len(self.dispatcher.machines) - len(self.attempts) + len(self._distrusted)
 
     def task(self, splits: list[int], machine: Machine) -> RunFragment:
         (number,), program, asked = splits, self.program, dict[Output, str]()
@@ -250,10 +258,10 @@ class Stage(TaskSet):
             return found
 
         def message(read: Read) -> ExchangeRead:
-            of, end = read.relation, MOST_PARTS if read.end < 0 else read.end
-            rows = of.rows * read.size // max(1, of.size)
+            of = read.relation
+            rows = of.rows if read.is_repeated else of.rows * read.size // max(1, of.size)
             return ExchangeRead(
-                of.name, of.columns, sources(read), rows, read.first, end, read.is_broadcast
+                of.name, of.columns, sources(read), rows, *read.parts, read.is_broadcast
             )
 
         return RunFragment(
@@ -262,9 +270,9 @@ class Stage(TaskSet):
             program.columns,
             split.into.route,
             replace(program.scan, chunks=list(split.chunks)) if program.scan else None,
-            [message(read) for read in (*split.reads, *program.wholes)],
+            [message(read) for read in (*split.reads, *self._shared)],
             dict(program.lookups),
-            KeyTest(program.test[0], *sources(program.test[1])) if program.test else None,
+            KeyTest(program.test[0], program.test[1].relation.name) if program.test else None,
             split.cpu,
         )
 

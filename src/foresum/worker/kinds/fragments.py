@@ -47,7 +47,9 @@ class FragmentKind(_Producing[RunFragment]):
         buffer = min(int(context.memory_mb * BUFFER_SHARE) << 20, MOST_BUFFER)
         reading = scan and context.reading(scan.layout, scan.chunks, scan.columns)
         with reading or nullcontext(context.source) as source:
-            space = exchange.Workspace(pieces, inputs.parts, inputs.lookups, source, buffer)
+            space = exchange.Workspace(
+                pieces, inputs.parts, inputs.lookups, source, buffer, inputs.at_hand
+            )
             made = exchange.run_fragment(engine, task, space)
         return made if isinstance(made, tuple) else [made]
 

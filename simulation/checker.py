@@ -12,9 +12,9 @@ from pyroaring import BitMap
 
 from foresum.coordinator.jobs import rules
 from foresum.ledger import Record, Update
+from foresum.model.cells import CellReport
 from foresum.model.codec import decode
 from foresum.model.control import Conclude, Publish
-from foresum.model.groups import GroupReport
 from foresum.model.job import Job, Progress
 from foresum.model.snapshot import Manifest
 from foresum.model.tasks import Failed, Gathered, Holding, Released, Report, Scanned
@@ -76,15 +76,15 @@ class Checker:
             _inspect_tasks(job.dispatcher, job.inputs.key)
             if isinstance(job, AggregateJob):
                 _inspect_stage(job.output, job.inputs.key)
-        for machine in (*planner.pool.machines.values(), *planner.pool.groups.values()):
+        for machine in (*planner.pool.machines.values(), *planner.pool.cells.values()):
             require(machine.tasks == tasks.pop(machine, 0), "{} has a wrong task count", machine)
         require(not tasks, "tasks are awaited from workers that have left")
 
-    def reported(self, planner: Planner, report: Report | GroupReport) -> None:
+    def reported(self, planner: Planner, report: Report | CellReport) -> None:
         for outcome in report.outcomes:
             found = planner.jobs.get(outcome.job)
             job = found if isinstance(found, AggregateJob) else None
-            if isinstance(report, GroupReport):
+            if isinstance(report, CellReport):
                 is_handed = isinstance(outcome, Released) and outcome.late is not None
                 self._world.note(
                     f"a group {'handed back' if is_handed else 'sent'} {type(outcome).__name__}"

@@ -198,11 +198,11 @@ def cut_group(cluster: Cluster, seconds: float) -> None:
 def _group(cluster: Cluster) -> list[str]:
     """The members of one that has work, if any has. The first is its scheduler."""
     pools = [cluster.world.nodes[name].planner.pool for name in cluster.planners]
-    groups = [group for pool in pools for group in pool.groups.values()]
+    groups = [group for pool in pools for group in pool.cells.values() if group.riders]
     if not groups:
         return [_worker(cluster).name]
     group = cluster.world.random.choice([group for group in groups if group.tasks] or groups)
-    return [group.scheduler, *sorted(group.members - {group.scheduler})]
+    return [group.relay, *sorted({rider.name for rider in group.riders} - {group.relay})]
 
 
 def _worker(cluster: Cluster) -> Worker:

@@ -12,12 +12,13 @@ from functools import partial
 from typing import Any
 
 from foresum.estimate import Estimate, Ranking
+from foresum.model.cells import CellReport
 from foresum.model.codec import ChunkSet
-from foresum.model.groups import GroupReport
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.tasks import Measured, Report, Scanned
 from foresum.planner import Planner
+from foresum.wire.tunnel import Parcel
 from simulation.checker import Checker
 from simulation.counting import Counting, Guesser
 from simulation.network import Network
@@ -67,7 +68,7 @@ class Lenient(Checker):
     def inspect(self, planner: Planner) -> None:
         pass
 
-    def reported(self, planner: Planner, report: Report | GroupReport) -> None:
+    def reported(self, planner: Planner, report: Report | CellReport) -> None:
         pass
 
 
@@ -88,13 +89,13 @@ class MeteredPlanner(PlannerNode):
 
     def sent(self, message: object) -> None:
         super().sent(message)
-        if message is not None:
+        if message is not None and not isinstance(message, Parcel):  # its content has been priced
             order = getattr(message, "order", message)
             self.messages[type(getattr(order, "task", order)).__name__] += 1
             self._links += self._prices.send
 
     def heard(self, message: object) -> None:
-        if isinstance(message, Report | GroupReport):
+        if isinstance(message, Report | CellReport):
             self._is_beat, self._has_outcomes = not message.outcomes, bool(message.outcomes)
             tables = sum(isinstance(outcome, Scanned | Measured) for outcome in message.outcomes)
             self._links += self._prices.heartbeat + self._prices.outcome * tables

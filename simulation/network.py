@@ -20,6 +20,7 @@ import msgspec
 import pyarrow as pa
 
 from foresum.model import codec
+from foresum.model.machine import Hello
 from foresum.wire.flow import DEAD_AFTER
 from simulation.world import Node, World, this_node
 
@@ -209,7 +210,9 @@ def encode(message: object) -> bytes:
 
 def decode(ticket: memoryview, _: object) -> object:
     node: Process = this_node()
-    message, sender = node.network.messages.pop(TICKET.unpack_from(ticket)[0])
+    message, sender = node.network.messages[number := TICKET.unpack_from(ticket)[0]]
+    if not isinstance(message, Hello):  # a tunnel may greet a planner and then its successor
+        del node.network.messages[number]
     if node.world.trace is not None and message is not None:
         node.world.log(sender, ">", node.name, repr(message))
     node.heard(message)

@@ -16,7 +16,7 @@ from typing import Any
 from foresum.coordinator.jobs import ownership
 from foresum.coordinator.planners import process, supervisor
 from foresum.pieces import retrying
-from foresum.wire import link
+from foresum.wire import link, tunnel
 from foresum.worker import node, pieces
 from simulation import checker, network, planners, workers
 from simulation.patching import patched
@@ -58,14 +58,11 @@ def installed() -> Iterator[None]:
         patched(asyncio, as_completed=_as_completed),
         patched(logging.getLogger("foresum"), handlers=[Complaints()], propagate=False),
         patched(link, accept=network.accept, encode=network.encode, decode=network.decode),
+        patched(tunnel, encode=network.encode, decode=network.decode),
         patched(ownership, decode=lambda manifest, _: manifest),
         patched(supervisor, child=planners.child, state_of=_nothing),
         patched(process, publish=planners.publish, warm=_nothing),
         patched(process, gc=SimpleNamespace(freeze=_nothing)),
-        patched(
-            process,
-            **{"uuid4": lambda: SimpleNamespace(hex="")} if hasattr(process, "uuid4") else {},
-        ),
         patched(node, files=no_calls, building=no_calls, PackStore=_nothing),
         patched(node, Memory=lambda *_: SimpleNamespace(run=asyncio.Event().wait)),
         patched(node, Runner=workers.Runner),

@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, cast
 
+from foresum.coordinator.cells import CellMap
 from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.detector import BEAT, FailureDetector
 from foresum.coordinator.jobs.ownership import Ownership
@@ -175,6 +176,7 @@ class Coordinator(Process):
     def _boot(self) -> None:
         config, me, way = self._config, self._me, cast(Any, Way(self, self._quorum))
         self._workers, self._planners = Workers(), Planners(config, me, Path())
+        self._cells = CellMap(self._workers, config, me)
         self._store = store = JobStore(Mirror(way))
         self._detector = FailureDetector(config, me, way, store.mirror, self._workers)
         manifests = self._manifests = cast(Any, Manifests(self._quorum, store))
@@ -192,7 +194,7 @@ class Coordinator(Process):
             control.Bill: lambda _, bill: self._ownership.bill(bill),
         }
         await listen(self._me.address, handlers, None)
-        for part in (self._planners, self._workers, self._store.mirror):
+        for part in (self._planners, self._workers, self._cells, self._store.mirror):
             self.create_task(part.run())
         await self._store.mirror.reach(0)
         self.create_task(self._detector.run(lambda: bool(self._planners.answering)))
@@ -201,7 +203,7 @@ class Coordinator(Process):
 
     def _greet(self, link: Link, hello: Hello) -> control.Planners:
         self._workers.join(link, hello)
-        return control.Planners(list(map(self._me.planner_address, range(self._config.planners))))
+        return self._cells.welcome()
 
     async def _publish(self, _: Link, order: control.Publish) -> None:
         self._manifests.orders[id(order.manifest.answer)] = order

@@ -10,10 +10,10 @@ from msgspec import json
 
 from foresum.coordinator.planners import sending
 from foresum.coordinator.planners.process import PlannerProcess
+from foresum.model.cells import CellReport
 from foresum.model.config import Config, Member
 from foresum.model.control import Conclude, Publish
 from foresum.model.errors import Fenced
-from foresum.model.groups import GroupReport
 from foresum.model.job import Job
 from foresum.model.tasks import Report
 from foresum.planner import Source
@@ -71,7 +71,7 @@ class PlannerNode(Process):
             self.world.check(self.checker.proposed, message)
 
     def heard(self, message: object) -> None:
-        if isinstance(message, Report | GroupReport) and message.outcomes:
+        if isinstance(message, Report | CellReport) and message.outcomes:
             self.world.check(self.checker.reported, self.planner, message)
 
     def take(self, act: Act, details: Details) -> None:

@@ -110,6 +110,9 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
         )
         for at, user, sql in jobs:
             cluster.submit(Request(sql), user, WARM_UP + at)
+        world.run(WARM_UP)
+        joining = max(world.nodes[name].spent.pop("heartbeats") for name in cluster.planners)
+        yield f"meeting the pool took a planner {joining:.2f} s"
         while cluster.unfinished() and world.now < seconds:
             world.run(int(world.now) + 1)
             if world.now % PROGRESS_EVERY == 0:
@@ -146,13 +149,13 @@ def _costs(planners: list[MeteredPlanner], jobs: int, seconds: float) -> Iterato
         f"its worst {span} s {worst:.0%}"
     )
     spent = {what: sum(p.spent[what] for p in planners) for what in planners[0].spent}
-    beats = spent.pop("heartbeats") / len(planners) / seconds
+    beats = spent.pop("heartbeats") / len(planners) / (seconds - WARM_UP)
     each = ", ".join(f"{what} {1000 * cost / jobs:.0f} ms" for what, cost in spent.items())
-    yield f"heartbeats take {beats:.0%} of a core; each job takes: {each}"
+    yield f"heartbeats take {beats:.1%} of a core; each job takes: {each}"
     steps = 1000 * np.array([step for planner in planners for step in planner.steps])
     yield f"longest step: {steps.max():.1f} ms; over 10 ms: {sum(steps > 10)} of {len(steps):,}"
     messages = sum((planner.messages for planner in planners), Counter[str]())
-    del messages["Roster"], messages["Attach"]
+    del messages["Attach"]
     yield f"{messages.total() / jobs:,.0f} messages for each job: " + ", ".join(
         f"{kind} {count / jobs:,.0f}" for kind, count in messages.most_common()
     )

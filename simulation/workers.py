@@ -45,7 +45,6 @@ from foresum.worker.work import (
     Store,
     Work,
 )
-from simulation.counting import Counting
 from simulation.network import Network, Process
 from simulation.workload import Workload
 from simulation.world import this_node
@@ -80,7 +79,7 @@ class Worker(Process):
     @property
     def is_idle(self) -> bool:
         """Whether it keeps nothing for any job."""
-        is_leading = not all(each.is_idle for each in self.process._appointments.values())
+        is_leading = not self.process._relay.is_idle
         return self.process._core.is_idle and not (self.held or is_leading)
 
     def fill(self) -> None:
@@ -283,7 +282,7 @@ class Runner:
         return made
 
     def _count_shards(self, work: Work, task: ShardRead) -> ShardRuns:
-        machine, load = self._node.machine, cast(Counting, self._load)
+        machine, load = self._node.machine, cast(Any, self._load)
         shards = [shard for shard in task.shards if shard not in machine.lost_shards]
         if len(shards) < len(task.shards):
             self._node.world.note("a shard was lacking")

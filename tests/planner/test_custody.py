@@ -1,4 +1,4 @@
-"""Large state on a simulated pool that loses owners, links, schedulers and workers."""
+"""Large state on a simulated pool that loses owners, links, relays and workers."""
 
 from collections import Counter
 
@@ -86,19 +86,19 @@ def test_a_link_that_closes_loses_no_run(start):
     play.until(lambda: len(play.stage.accumulator.counted) >= CHUNKS // 2)
     runs = play.stage.accumulator.held
     own = {id for id, run in runs.items() if run.worker == "w3"}
-    play.owner.later(0.0, play.owner.process._links["w3"].close)
+    play.owner.later(0.0, play.owner.process._hub.lines["w3"].close)
     play.until(lambda: own.isdisjoint(runs))
     play.until(lambda: play.work[Reduce])
     assert own and own <= runs.keys()
     play.finish()
 
 
-def test_a_lost_scheduler_takes_only_its_own_runs_with_it(start):
+def test_a_lost_relay_takes_only_its_own_runs_with_it(start):
     play = start(group=6)
     play.until(lambda: len(play.stage.accumulator.counted) == CHUNKS)
-    runs, scheduler = play.stage.accumulator.held, play.owner.planner.pool.groups[0].scheduler
-    others = {id for id, run in runs.items() if run.worker != scheduler}
-    play.world.nodes[scheduler].kill()
+    runs, relay = play.stage.accumulator.held, play.owner.planner.pool.machines["w0"].cell.relay
+    others = {id for id, run in runs.items() if run.worker != relay}
+    play.world.nodes[relay].kill()
     play.until(lambda: play.job.progress.state == "exact")
     assert others <= runs.keys()
     play.cluster.settle(2)

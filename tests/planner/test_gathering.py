@@ -43,7 +43,7 @@ def play(monkeypatch):
         with load.installed():
             machines = [Machine(f"w{n:03}", CLASSES["standard"]) for n in range(workers)]
             cluster = Cluster(World(1, NO_MERGES), load, machines)
-            history = cluster.submit(Request("q"), after=0.1)
+            history = cluster.submit(Request("q"), after=0.1 if workers < 128 else 0.5)
             cluster.settle(120)
         last = history.snapshots[history.progress.version]
         assert last.exact

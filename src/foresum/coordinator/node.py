@@ -24,6 +24,7 @@ from foresum.coordinator.backup import Backups
 from foresum.coordinator.catalog.entries import TABLES, Entries
 from foresum.coordinator.catalog.health import Censuses
 from foresum.coordinator.catalog.service import Catalog
+from foresum.coordinator.cells import CellMap
 from foresum.coordinator.expiry import keep_expiring
 from foresum.coordinator.folder import claim
 from foresum.coordinator.gateways import Gateways, listening
@@ -110,6 +111,7 @@ class Coordinator:
         manifests = Manifests(self.store, self.blobs)
         self.retention = Retention(config.limits, self.store, self.blobs)
         self.workers = Workers()
+        self._cells = CellMap(self.workers, config, self.member)
         self._names = Names(self.store, self.workers)
         self._backups = Backups(self.store, self.blobs, self.retention)
         self._spreading = Spreading(self.blobs, self.workers)
@@ -214,6 +216,7 @@ class Coordinator:
                 parts.create_task(self._gateways.run(listeners, handlers))
                 parts.create_task(self.planners.run())
                 parts.create_task(self.workers.run())
+                parts.create_task(self._cells.run())
                 parts.create_task(asyncio.to_thread(table_names, "FROM t"))  # to warm it
                 if self._etcd:
                     parts.create_task(self._etcd.run(is_orderly=True))
@@ -340,8 +343,7 @@ class Coordinator:
         if link.closed.done():
             raise Unavailable(f"{hello.name} has hung up")
         self.workers.join(link, hello)
-        numbers = range(self.config.planners)
-        return control.Planners([self.member.planner_address(number) for number in numbers])
+        return self._cells.welcome()
 
 
 def serve_coordinator(config: Config, name: str, folder: Path) -> None:

@@ -41,6 +41,9 @@ class JobLeases:
             self._users.pop(lease, None)
         self.tidy(lease)
 
+    def has_jobs(self, origin: int) -> bool:
+        return any(at == origin for users in self._users.values() for at, _ in users)
+
     def disconnect(self, origin: int) -> None:
         jobs = (job for users in self._users.values() for at, job in users if at == origin)
         for job in sorted(jobs):

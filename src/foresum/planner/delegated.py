@@ -1,9 +1,9 @@
 """A scan or a read that a scheduler carries out for its planner.
 
 Each of the task's chunks or packs ends in exactly one message to the planner: in a merged result,
-or handed back. The group settles what it can, which is a member that is late, silent or lost while
+or handed back. The cell settles what it can, which is a member that is late, silent or lost while
 another can stand in. All else is handed back, and the planner then deals with single workers: a
-chunk whose other copy is in another group, or one that cannot be read.
+chunk whose other copy is in another cell, or one that cannot be read.
 """
 
 from collections.abc import Callable
@@ -15,8 +15,8 @@ from typing import cast
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
+from foresum.model.cells import CellOutcome, Delegation
 from foresum.model.codec import ChunkSet
-from foresum.model.groups import Delegation, GroupOutcome
 from foresum.model.snapshot import Run
 from foresum.model.table import Chunk
 from foresum.model.tasks import (
@@ -44,7 +44,7 @@ class Site:
 
     dispatcher: Dispatcher
     clock: Callable[[], float]
-    report: Callable[[Callable[..., GroupOutcome]], None]
+    report: Callable[[Callable[..., CellOutcome]], None]
     """Takes an outcome that lacks only its job."""
     is_large: bool = False
     """Whether the job's runs have proved too large to merge here."""
@@ -142,7 +142,7 @@ class DelegatedScan(Scans):
         self._hand_back(BitMap(placement.stranded))
 
     def _help_beyond(self, chunks: AbstractBitMap, idle: dict[str, Machine]) -> float:
-        """The speed of these chunks' idle holders in other groups, if those are like this one."""
+        """The speed of these chunks' idle holders in other cells, if those are like this one."""
         members = self._site.dispatcher.machines
         others = {name for c in chunks for name in self._chunks[c].holders if name not in members}
         return len(others) * sum(machine.speed for machine in idle.values()) / max(1, len(members))
@@ -230,7 +230,7 @@ class DelegatedRead:
             report(partial(kind, sent, held, ids, number=self._number))
         self.is_over = not (self._awaited or self._pending)
         if self.is_over and self._unreported:
-            why = f"{self._unreported} of its parts could not be read in the group"
+            why = f"{self._unreported} of its parts could not be read in the cell"
             report(partial(Failed, "missing", why, number=self._number))
         elif not (self.is_over or results):
             report(partial(kind, None, None, [], number=self._number))

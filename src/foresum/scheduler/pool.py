@@ -16,7 +16,7 @@ from typing import Literal
 from cachetools import LRUCache
 from pyroaring import BitMap
 
-from foresum.model.groups import KNOWN_TABLES, MemberLoad
+from foresum.model.cells import KNOWN_TABLES, MemberLoad
 from foresum.model.machine import Hello
 from foresum.model.tasks import Report
 from foresum.model.tuning import PlannerTuning
@@ -35,7 +35,7 @@ SURVEY_GAP_EACH = 3e-5
 class Machine:
     hello: Hello
     expected: float
-    """When its next report is overdue."""
+    """When its next report is overdue. That is never, while a relay vouches for it."""
     excused: float = 0.0
     """How much of that time it was lent, for being one of many that were quiet."""
     speed_ratio: float = 1.0
@@ -55,8 +55,13 @@ class Machine:
     late_until: dict[str, float] = field(default_factory=dict)
     """By user, until when it counts as late with their work."""
     heard: float = 0.0
-    group: "Group | None" = None
-    """Through which it can be given work, if a scheduler vouches for it."""
+    is_relayed: bool = False
+    cell: "Cell | None" = None
+    """Its work can be delegated to this cell."""
+
+    @property
+    def group(self) -> "Cell | None":
+        return self.cell
 
     @property
     def name(self) -> str:
@@ -71,7 +76,7 @@ class Machine:
 
     def take_task(self, now: float, silence: float) -> None:
         """Only a report earns more time: giving up on one task and sending another does not."""
-        if not (self.tasks or self.owes_report):
+        if not (self.tasks or self.owes_report) and self.expected < inf:
             self.expected = now + silence
         self.tasks, self.owes_report = self.tasks + 1, True
 
@@ -112,17 +117,27 @@ class Machine:
 
 
 @dataclass(slots=True, eq=False)
-class Group(Machine):
-    """Some workers under one scheduler, as one large machine. Its queues are their average."""
+class Cell(Machine):
+    """The workers of one relay, as one large machine. Its queues are their average."""
 
-    number: int = 0
-    scheduler: str = ""
+    relay: str = ""
+    riders: set[Machine] = field(default_factory=set)
+    """These workers' tunnels go through the relay. A standby has none."""
     members: set[str] = field(default_factory=set)
-    """All that it has ever had."""
-    answering: set[Machine] = field(default_factory=set)
-    revision: int = 0
+    """All that have been riders."""
     known: LRUCache[str, BitMap] = field(default_factory=lambda: LRUCache(KNOWN_TABLES))
-    """By table version, the chunks that the scheduler has been sent."""
+    """By table version, the chunks that the relay has been sent."""
+
+    @property
+    def scheduler(self) -> str:
+        return self.relay
+
+    @property
+    def number(self) -> str:
+        return self.relay
+
+
+Group = Cell
 
 
 def usual_users(machines: dict[str, Machine]) -> float:
@@ -164,7 +179,9 @@ class Pool:
         """When the first worker joined. The others that were up then do so a moment later."""
         self._losses = deque[float](maxlen=LOSSES_KEPT)
         """When workers have lately left. Those that leave together count once."""
-        self.groups: dict[int, Group] = {}
+        self.cells: dict[str, Cell] = {}
+        """By relay."""
+        self.groups = self.cells
         self.chores: deque[Steps[None]] = deque()
         """What jobs that have ended have yet to tell the workers."""
         self.recruits = Recruits()
@@ -177,7 +194,7 @@ class Pool:
 
     @property
     def stretch(self) -> float:
-        """Every planner hears every worker, so in a large pool they report less often."""
+        """A job may have tasks on every worker, so in a large pool they report less often."""
         return min(
             max(len(self.machines) / self._tuning.quick_pool, self._least_stretch),
             self._tuning.most_stretch,
@@ -217,7 +234,8 @@ class Pool:
     def hear(self, name: str, report: Report, now: float) -> None:
         machine = self.machines[name]
         silence = self._tuning.silence if machine.tasks else self._tuning.idle_silence
-        machine.expected = now + silence * self.stretch
+        if machine.expected < inf:
+            machine.expected = now + silence * self.stretch
         machine.owes_report, machine.excused, machine.heard = False, 0.0, now
         machine.take_load(report, now)
         machine.draining = report.draining
@@ -228,7 +246,7 @@ class Pool:
 
     def forgive(self, seconds: float) -> None:
         """The planner itself was not listening for this long."""
-        for machine in (*self.machines.values(), *self.groups.values()):
+        for machine in (*self.machines.values(), *self.cells.values()):
             machine.expected += seconds
         self._usable_until = -inf
 
@@ -237,24 +255,22 @@ class Pool:
         silence = self._tuning.idle_silence * self.stretch
         if machine := self.machines.get(name):
             machine.expected = max(machine.expected, machine.heard + silence)
-        for group in self.groups.values():
-            if group.scheduler == name and machine:
-                group.expected = max(group.expected, machine.heard + self._tuning.idle_silence)
 
-    def doubt(self, machine: Machine, now: float) -> None:
-        """Count it as silent until its next report."""
-        machine.expected = min(machine.expected, now - self._tuning.step)
-        self._usable = {name: m for name, m in self._usable.items() if m is not machine}
+    def expect(self, machine: Machine, until: float) -> None:
+        """On a relay's word, count on a worker until then. Later silence has no excuse."""
+        machine.is_relayed = True
+        if until != machine.expected:
+            machine.expected, machine.excused, self._usable_until = until, 0.0, -inf
 
     def has(self, machine: Machine) -> bool:
-        if isinstance(machine, Group):
-            return machine.number in self.groups
+        if isinstance(machine, Cell):
+            return self.cells.get(machine.relay) is machine
         return self.machines.get(machine.name) is machine
 
     def lost(self, now: float) -> list[str]:
         """Those whose links should be closed."""
         then = now - self._tuning.give_up
-        return [n for n, m in self.machines.items() if m.is_silent(then + m.excused)]
+        return [n for n, m in self.machines.items() if then + m.excused > m.expected]
 
     def idle(self, queue: Queue, now: float) -> list[Machine]:
         """In a large pool, one whose queue has only just run dry may be missed."""
@@ -286,7 +302,7 @@ class Pool:
     def _excuse_correlated_silence(self, now: float) -> None:
         """To duplicate the work of all that a full network keeps quiet would only fill it more."""
         soon = now + self.silence / 2
-        quiet = [machine for machine in self._usable.values() if machine.is_silent(soon)]
+        quiet = [m for m in self._usable.values() if not m.is_relayed and m.is_silent(soon)]
         many = self._tuning.correlated_share * len(self.machines)
         if len(quiet) > max(self._tuning.correlated_least, many):
             for machine in quiet:

@@ -1,14 +1,14 @@
-"""A worker's links: to every coordinator, to every planner, and on demand to peers.
+"""A worker's links: to every coordinator, to its planners, and on demand to peers.
 
-The first two kinds are dialled again for ever. Each coordinator names its own planners.
+The first two kinds are dialled again for ever. `uplinks` has those to the planners.
 """
 
 import asyncio
 import random
-from collections import Counter
-from collections.abc import Awaitable, Callable
+from contextlib import closing
 from functools import partial
-from typing import Any, TypeVar
+from typing import TypeVar
+from weakref import WeakSet
 
 from cachetools import TTLCache
 from msgspec.structs import replace
@@ -17,10 +17,10 @@ from foresum.model.config import Config
 from foresum.model.control import Planners
 from foresum.model.errors import Refused, Unavailable
 from foresum.model.machine import Hello
-from foresum.model.tasks import Scanned
 from foresum.wire import Handlers, Link, Ping, dial, keep
-from foresum.wire.flow import ROOM, WORKER_WINDOW, this_flow
+from foresum.wire.flow import WORKER_WINDOW, this_flow
 from foresum.wire.tls import node_context
+from foresum.worker.uplinks import Follower, Uplinks
 
 T = TypeVar("T")
 
@@ -32,68 +32,6 @@ PEER_DIAL = 15.0
 PEER_IDLE, KEPT_IDLE, KEPT_PEERS = 3.0, 120.0, 128
 """A handshake costs more than most fetches, so this many idle links are kept for longer. Links
 between all pairs of a large pool would be too many."""
-BUSY_BEAT, IDLE_BEAT = 0.25, 1.0
-
-
-class Reporter:
-    """Sends one planner its outcomes, a loop turn's worth in a frame, and its heartbeats.
-
-    While the planner gives no credit, outcomes are held and only heartbeats go.
-    """
-
-    def __init__(
-        self, link: Link, build: Callable[[list[Any]], object], is_busy: Callable[[], bool]
-    ) -> None:
-        self._link, self._build, self._is_busy = link, build, is_busy
-        self._loop = asyncio.get_running_loop()
-        self._outcomes: list[object] = []
-        self._waiting, self._leaving = Counter[str](), Counter[str]()
-        """By job, the bytes of the runs in those outcomes, and in the last report."""
-        self._pause, self.busy_beat = 0.0, BUSY_BEAT
-        self._timer = self._loop.call_soon(self._flush)
-
-    def add(self, outcome: object) -> None:
-        self._outcomes.append(outcome)
-        if isinstance(outcome, Scanned) and outcome.run:
-            self._waiting[outcome.job] += outcome.run.state.nbytes
-        if self._link.is_clear:
-            self.hasten(0.0)
-        elif len(self._outcomes) == 1:
-            self._link.when_clear(self._resume)
-
-    def is_behind(self, job: str) -> bool:
-        """Whether more of the job's runs are unsent than the planner takes at once."""
-        return self._waiting[job] + (0 if self._link.is_clear else self._leaving[job]) > ROOM
-
-    def hasten(self, pause: float) -> None:
-        """See that the next report is at most so far away."""
-        if pause < self._pause:
-            self._timer.cancel()
-            self._pause, self._timer = pause, self._loop.call_later(pause, self._flush)
-
-    def close(self) -> None:
-        """Report no more, though the link stays open."""
-        self._timer.cancel()
-        self._pause = -1.0
-
-    def _resume(self) -> None:
-        if self._outcomes:
-            self.hasten(0.0)
-
-    def _flush(self) -> None:
-        link = self._link
-        if link.closed.done():
-            return
-        if link.is_clear:
-            outcomes, self._outcomes = self._outcomes, []
-            self._leaving, self._waiting = self._waiting, Counter()
-            link.send(self._build(outcomes))
-        else:
-            if self._outcomes:
-                link.when_clear(self._resume)
-            link.beat(self._build([]))
-        self._pause = self.busy_beat if self._is_busy() or not link.is_clear else IDLE_BEAT
-        self._timer = self._loop.call_later(self._pause, self._flush)
 
 
 class Links:
@@ -108,43 +46,40 @@ class Links:
         """The peers asked for since their links were last looked at."""
 
     async def run(
-        self,
-        hello: Hello,
-        for_coordinators: Handlers,
-        for_planners: Handlers,
-        serve_planner: Callable[[Link], Awaitable[None]],
+        self, hello: Hello, for_coordinators: Handlers, orders: Handlers, follower: Follower
     ) -> Refused:
         """Returns only if a coordinator refuses this worker."""
-        planners: set[str] = set()
-        refusals: asyncio.Queue[Refused] = asyncio.Queue()
-        keeping: list[asyncio.Task[None]] = []
+        tuning, refusals = self._config.tuning.groups, asyncio.Queue[Refused]()
+        uplinks = Uplinks(replace(hello, tenancy=None), orders, follower, tuning, self._tls)
+        told = WeakSet[Link]()
 
-        async def greet_planner(link: Link) -> None:
-            link.send(replace(hello, tenancy=None))
-            await serve_planner(link)
+        def learn(link: Link, news: Planners) -> None:
+            told.add(link)
+            uplinks.learn(news)
 
-        async def greet_coordinator(group: asyncio.TaskGroup, link: Link) -> None:
+        async def greet(link: Link) -> None:
             try:
                 reply = await link.call(hello, Planners, HELLO_TIMEOUT)
             except Refused as refusal:
                 refusals.put_nowait(refusal)
                 return
-            for address in sorted(set(reply.addresses) - planners):
-                planners.add(address)
-                kept = keep(address, for_planners, self._tls, greet_planner)
-                keeping.append(group.create_task(kept))
+            if link not in told:  # or a later map has overtaken this one
+                uplinks.learn(reply)
             self._coordinators.append(link)
             await asyncio.shield(link.closed)
             self._coordinators.remove(link)
+            uplinks.lose_coordinator(reply)
 
-        async with asyncio.TaskGroup() as group:
-            for member in self._config.coordinators:
-                greet = partial(greet_coordinator, group)
-                kept = keep(member.address, for_coordinators, self._tls, greet)
-                keeping.append(group.create_task(kept))
-            refusal = await refusals.get()
-            for task in keeping:
-                task.cancel()
+        handlers = {**for_coordinators, Planners: learn}
+        kept = [
+            keep(each.address, handlers, self._tls, greet) for each in self._config.coordinators
+        ]
+        with closing(uplinks):
+            async with asyncio.TaskGroup() as group:
+                keeping = list(map(group.create_task, kept))
+                refusal = await refusals.get()
+                for task in keeping:
+                    task.cancel()
         return refusal
 
     async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:

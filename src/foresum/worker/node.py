@@ -29,7 +29,6 @@ from foresum.model.config import Config
 from foresum.model.control import Drain
 from foresum.model.costs import QUERY_CPU, machine_seconds
 from foresum.model.custody import CustodyOrder
-from foresum.model.groups import Delegation, Lead, Roster
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.pieces import job_lease
 from foresum.model.table import BYTE_SECONDS
@@ -42,20 +41,22 @@ from foresum.system import Background
 from foresum.tables.replicas import LEASE
 from foresum.wire import Handlers, Link, listen
 from foresum.wire.tls import node_context, require_tls
+from foresum.wire.tunnel import Line, Tunnel
 from foresum.worker import building, files, inventory, replicas
 from foresum.worker.core import Core
 from foresum.worker.custody import Custody
 from foresum.worker.folder import claim
 from foresum.worker.kinds import Context
-from foresum.worker.links import BUSY_BEAT, Links, Reporter
+from foresum.worker.links import Links
 from foresum.worker.lookups import WorkerLookups
 from foresum.worker.memory import Memory
 from foresum.worker.pieces import WorkerPieces
 from foresum.worker.queue import Demand
 from foresum.worker.recount import recount
 from foresum.worker.reduces import KeptReduces
+from foresum.worker.relay import Relay
+from foresum.worker.reporting import BUSY_BEAT, Reporter
 from foresum.worker.running import Runner, start_executors
-from foresum.worker.scheduling import Appointment
 from foresum.worker.transfers import Transfers
 from foresum.worker.work import (
     TABLE_WORK,
@@ -144,8 +145,8 @@ class Worker:
         finished = partial(self._tell, self._core.finished)
         self._runner = Runner(self, executors, self._memory, self._is_behind, finished)
         self._reporters: dict[int, Reporter] = {}
-        self._appointments: dict[Link, Appointment] = {}
-        """The groups that it schedules, by their planners' links."""
+        tls = node_context(config.certificates, server=False)
+        self._relay = Relay(name, config.tuning, tls, self._stop_if_drained)
         self._chores: dict[Chore, asyncio.Future[Result]] = {}
         self._building = asyncio.Lock()
         """Builds have one chore begun at a time, or paused ones would take jobs' executors."""
@@ -170,30 +171,23 @@ class Worker:
             Recount: lambda _, order: recount(self, order),
         }
         tls = node_context(self._config.certificates, server=True)
-        orders: Handlers = dict.fromkeys(get_args(Order), self._receive)
-        from_peers: Handlers = {
-            **calls,
-            **orders,
-            Lead: self._follow,
-        }
-        server = await listen(address, from_peers, tls)
+        server = await listen(address, {**calls, **self._relay.handlers}, tls)
         bound, port = server.sockets[0].getsockname()[:2]
         host = socket.getfqdn() if ipaddress.ip_address(bound).is_unspecified else host
         hello = Hello(self.name, f"{host}:{port}", self._machine, tenancy)
-        orders = {**orders, **self.pieces.handlers, Roster: self._enrol, Delegation: self._schedule}
+        orders: Handlers = {**dict.fromkeys(get_args(Order), self._receive), **self.pieces.handlers}
         orders = {**orders, **dict.fromkeys(get_args(CustodyOrder), self._take_custody)}
         try:
             self._executors.fill()
             async with asyncio.TaskGroup() as group:
                 memory = group.create_task(self._memory.run())
-                links = group.create_task(self._links.run(hello, calls, orders, self._serve))
+                links = group.create_task(self._links.run(hello, calls, orders, self))
                 links.add_done_callback(lambda _: self.stop())
                 await self._stopped.wait()
                 links.cancel()
                 memory.cancel()
         finally:
-            for appointment in self._appointments.values():
-                appointment.end()
+            self._relay.close()
             server.close()
             self._executors.close()
         if not links.cancelled():
@@ -203,6 +197,7 @@ class Worker:
         if self._draining:
             self.stop()
         self._draining = True
+        self._relay.drain()
         for reporter in self._reporters.values():
             reporter.hasten(0.0)
         self._loop.call_later(DRAIN_SECONDS, self.stop)
@@ -269,45 +264,36 @@ class Worker:
     async def ask_coordinator(self, message: object, reply: type[T], patience: float) -> T:
         return await self._links.ask_coordinator(message, reply, patience)
 
-    async def _serve(self, planner: Link) -> None:
-        self._follow(planner)
-        await asyncio.shield(planner.closed)
+    def has_jobs_from(self, line: Line) -> bool:
+        return self.pieces.leases.has_jobs(id(line))
 
-    def _follow(self, link: Link, _: Lead | None = None) -> None:
-        """Take orders from a planner or a scheduler, until its link closes."""
+    def follow(self, line: Line, is_retiring: Callable[[], bool] | None = None) -> None:
+        """As `Follower` says. A relay always gets heartbeats, as it vouches for this worker."""
 
         def part(_: object) -> None:
             del self._reporters[origin]
-            if appointment := self._appointments.pop(link, None):
-                appointment.end()
             self.pieces.leases.disconnect(origin)
-            # The callback keeps the link, so that no other takes its id meanwhile.
-            self._reduces.disconnect(origin, lambda: self._tell(self._core.disconnect, id(link)))
+            # The callback keeps the line, so that no other takes its id meanwhile.
+            self._reduces.disconnect(origin, lambda: self._tell(self._core.disconnect, id(line)))
 
         def is_busy() -> bool:
-            return self._core.has_work(origin) or self._custody.has_work(origin)
+            return (
+                bool(is_retiring) or self._core.has_work(origin) or self._custody.has_work(origin)
+            )
 
-        origin = id(link)
-        self._reporters[origin] = Reporter(link, partial(self._build_report, origin), is_busy)
-        link.closed.add_done_callback(part)
+        def report(outcomes: list[Any]) -> Report | None:
+            core, is_draining = self._core, self._draining or bool(is_retiring and is_retiring())
+            spent = core.read_meter(origin)
+            if isinstance(line, Tunnel) and not (outcomes or spent or is_draining):
+                return None
+            load = *core.backlogs(), is_draining, core.urgent_backlog(), core.users()
+            return Report(outcomes, *load, spent)
 
-    def _enrol(self, planner: Link, roster: Roster) -> None:
-        held = self._appointments.pop(planner, None)
-        if held and (held.group != roster.group or not roster.members):
-            held.end()
-            held = None
-        if roster.members:
-            tls = node_context(self._config.certificates, server=False)
-            held = held or Appointment(planner, roster.group, self._config.tuning, tls)
-            self._appointments[planner] = held
-            held.enrol(roster)
+        origin, stretch = id(line), self._config.tuning.groups.stretch if is_retiring else 1.0
+        self._reporters[origin] = Reporter(line, report, is_busy, BUSY_BEAT * stretch)
+        line.closed.add_done_callback(part)
 
-    def _schedule(self, planner: Link, delegation: Delegation) -> None:
-        self._appointments[planner].receive(delegation)
-        if self._draining:
-            self._tell(self._core.tick)
-
-    def _receive(self, planner: Link, order: Order) -> None:
+    def _receive(self, planner: Line, order: Order) -> None:
         origin, leases = id(planner), self.pieces.leases
         self._reduces.receive(origin, order)
         reporter = self._reporters[origin]
@@ -320,7 +306,7 @@ class Worker:
             leases.take_over(origin, order.job)
         reporter.hasten(reporter.busy_beat)
 
-    def _take_custody(self, planner: Link, order: CustodyOrder) -> None:
+    def _take_custody(self, planner: Line, order: CustodyOrder) -> None:
         reporter = self._reporters[id(planner)]
         self._custody.receive(id(planner), order, reporter.add)
         reporter.hasten(reporter.busy_beat)
@@ -328,11 +314,6 @@ class Worker:
     def _is_behind(self, job: Job) -> bool:
         reporter = self._reporters.get(job.origin)
         return reporter is not None and reporter.is_behind(job.name)
-
-    def _build_report(self, origin: int, outcomes: list[Any]) -> Report:
-        core = self._core
-        load = *core.backlogs(), self._draining, core.urgent_backlog(), core.users()
-        return Report(outcomes, *load, core.read_meter(origin))
 
     def _tell(self, event: Callable[..., list[Instruction]], *details: object) -> None:
         now = time.monotonic()
@@ -348,7 +329,7 @@ class Worker:
 
     def _stop_if_drained(self) -> None:
         is_due = self._draining and not self._is_leaving
-        is_idle = is_due and all(each.is_idle for each in self._appointments.values())
+        is_idle = is_due and self._relay.is_idle
         if is_idle and self._core.is_idle and not self.pieces.server.has_jobs():
             self._is_leaving = True
             self._errands.start(self._leave())

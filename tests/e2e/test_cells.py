@@ -1,4 +1,4 @@
-"""A real pool that is cut into groups, and whose results go through merge trees."""
+"""A real pool that is cut into cells, and whose results go through merge trees."""
 
 import os
 import signal
@@ -27,16 +27,16 @@ def cluster(ad_log):
         with foresum.connect(cluster.url) as db:
             db.add_table("cold", ad_log, samples=False)
             db.add_table("built", ad_log, seed=1).wait()
-        scheduler_in(cluster)
+        relay_in(cluster)
         yield cluster
 
 
-def scheduler_in(cluster):
-    """Of a group, once there are some."""
+def relay_in(cluster):
+    """Of a cell, once there are some."""
 
     def look():
         job = db.submit(QUERIES[0].format("cold"), reuse=False)
-        return (job.result() and notes.extend(through_groups(job))) or notes
+        return (job.result() and notes.extend(through_cells(job))) or notes
 
     notes = []
     with foresum.connect(cluster.url) as db:
@@ -44,34 +44,34 @@ def scheduler_in(cluster):
     return next(node for node in cluster.nodes if node.name == notes[0].split()[-1])
 
 
-def through_groups(job):
-    return [event.text for event in job.log() if "groups" in event.text]
+def through_cells(job):
+    return [event.text for event in job.log() if "cells" in event.text]
 
 
 @pytest.mark.parametrize("table", ["cold", "built"])
 @pytest.mark.parametrize("sql", QUERIES)
-def test_every_snapshot_through_groups_can_be_verified(cluster, true_answer, table, sql):
+def test_every_snapshot_through_cells_can_be_verified(cluster, true_answer, table, sql):
     with foresum.connect(cluster.url) as db:
         job = db.submit(sql.format(table), reuse=False)
         versions = [snapshot.version for snapshot in job.snapshots()]
         assert is_same(sql.format("events"), job.result(), true_answer(sql.format("events")))
         assert [job.verify(version) for version in versions] == [[]] * len(versions)
-        assert table == "built" or through_groups(job)
+        assert table == "built" or through_cells(job)
         assert not any("lost" in event.text for event in job.log())
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
-def test_a_job_is_exact_though_its_scheduler_stops_or_dies(cluster, true_answer, fault):
+def test_a_job_is_exact_though_its_relay_stops_or_dies(cluster, true_answer, fault):
     sql = QUERIES[0]
     with foresum.connect(cluster.url) as db:
-        node = scheduler_in(cluster)
+        node = relay_in(cluster)
         os.kill(pid := node.pids[0], signal.SIGSTOP)
         try:
             job = db.submit(sql.format("cold"), reuse=False)
-            eventually(lambda: through_groups(job))
+            eventually(lambda: through_cells(job))
             if fault == signal.SIGKILL:
                 node.kill()
             assert is_same(sql.format("events"), job.result(30), true_answer(sql.format("events")))
         finally:
             node.start() if fault == signal.SIGKILL else os.kill(pid, signal.SIGCONT)
-        assert any(f"lost the group of {node.name}" in event.text for event in job.log())
+        assert any(f"lost the cell of {node.name}" in event.text for event in job.log())

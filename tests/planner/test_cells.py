@@ -1,18 +1,21 @@
-"""Groups and merge trees on a simulated pool: what reaches the planner, and what faults cost."""
+"""Cells and merge trees on a simulated pool: what reaches the planner, and what faults cost."""
 
 from collections import Counter
 from itertools import cycle
 
 import pytest
 
-from foresum.model.groups import GroupReport
+from foresum.coordinator.cells import relays_of
+from foresum.model.cells import CellReport
 from foresum.model.job import Request
-from foresum.model.machine import CLASSES
+from foresum.model.machine import CLASSES, Hello
+from foresum.model.placement import host_of
 from foresum.model.synopsis import Synopsis
 from foresum.model.tasks import Report
 from foresum.model.tuning import GroupTuning, Tuning
-from foresum.planner.scheduler import GroupJob
+from foresum.planner.scheduler import CellJob
 from foresum.synopses.samples.holders import spread
+from foresum.wire import Link
 from simulation import faults
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
@@ -39,7 +42,8 @@ class Listening(PlannerNode):
 
     def heard(self, message):
         super().heard(message)
-        for outcome in message.outcomes if isinstance(message, Report | GroupReport) else ():
+        self.taken["beats"] += isinstance(message, Report | CellReport)
+        for outcome in message.outcomes if isinstance(message, Report | CellReport) else ():
             made = (getattr(outcome, name, None) for name in ("run", "moments", "table"))
             self.taken["outcomes"] += 1
             self.taken["rows"] += sum(len(getattr(m, "state", m)) for m in filter(None, made))
@@ -51,6 +55,13 @@ class Watched(Cluster):
     @property
     def node(self):
         return self.world.nodes["c0.p0"]
+
+    @property
+    def cells(self):
+        return [cell for cell in self.node.planner.pool.cells.values() if cell.riders]
+
+    def events(self, job):
+        return [event.text for event in self.node.planner.story(job.job.id).events]
 
     def finish(self, sql, **ask):
         job = self.submit(Request(sql, **ask))
@@ -76,14 +87,14 @@ def pool(request):
     return start
 
 
-def test_a_small_pool_has_no_groups(pool):
+def test_a_small_pool_has_no_cells(pool):
     cluster = pool(workers=31)
     assert cluster.finish("scan").exact
-    assert not cluster.node.told["Roster"] and not cluster.node.told["Delegation"]
+    assert not cluster.node.planner.pool.cells and not cluster.node.told["Delegation"]
 
 
 @pytest.mark.parametrize("copies", [0, 2])
-def test_a_scan_through_groups_takes_far_fewer_messages_and_little_longer(pool, copies):
+def test_a_scan_through_cells_takes_far_fewer_messages_and_little_longer(pool, copies):
     def cost(size):
         cluster = pool(workers=64, copies=copies, size=size)
         last, node = cluster.finish("scan"), cluster.node
@@ -112,7 +123,7 @@ def test_a_job_with_a_budget_is_granted_to_single_workers(pool):
 
 @pytest.mark.parametrize("copies", [0, 2])
 @pytest.mark.parametrize("fault", faults.GROUP_FAULTS)
-def test_under_load_a_fault_in_a_group_holds_up_no_answer_for_three_seconds(pool, fault, copies):
+def test_under_load_a_fault_in_a_cell_holds_up_no_answer_for_three_seconds(pool, fault, copies):
     cluster, users = pool(copies=copies), cycle("abcdefgh")
     jobs = [cluster.submit(Request("sample"), next(users), 0.5 * n) for n in range(6)]
     cluster.world.run(cluster.world.now + 1.1)
@@ -122,48 +133,100 @@ def test_under_load_a_fault_in_a_group_holds_up_no_answer_for_three_seconds(pool
     assert max(min(s.elapsed for s in job.snapshots.values()) for job in jobs) < 3
 
 
-def test_a_paused_scheduler_is_replaced_by_another_member(pool):
+def test_only_relays_have_links_to_a_planner_and_only_they_beat(pool):
+    cluster = pool(workers=64)
+    cluster.world.run(cluster.world.now + 5)
+    before = cluster.node.taken["beats"]
+    cluster.world.run(cluster.world.now + 10)
+    assert len(cluster.node.planner.pool.usable(cluster.world.now)) == 64
+    assert len(cluster.cells) == 8 and len(cluster.node.ends) == 1 + 2 * 8
+    assert cluster.node.taken["beats"] - before == 8 * 20
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_lost_relay_takes_no_task_of_its_members_with_it(pool, fault):
     cluster = pool()
-    old = next(iter(cluster.node.planner.pool.groups.values()))
-    cluster.world.nodes[old.scheduler].pause(60)
+    old, job = cluster.cells[0], cluster.submit(Request("scan", deadline=100))
+    members = {machine for machine in old.riders if machine.name != old.relay}
+    cluster.world.run(cluster.world.now + 0.5)
+    assert all(machine.tasks for machine in members)
+    relay = cluster.world.nodes[old.relay]
+    relay.pause(60) if fault == "pause" else relay.kill()
+    cluster.world.run(cluster.world.now + 1.1)
+    [new] = {machine.cell for machine in members}
+    assert new.riders == members and new.relay != old.relay
+    cluster.world.run(cluster.world.now + 6)
+    assert job.snapshots[job.progress.version].exact
+    troubles = [text for text in cluster.events(job) if "lost" in text or "silent" in text]
+    assert troubles and all(old.relay in text for text in troubles)
+
+
+def test_work_that_is_delegated_to_a_paused_relay_is_soon_granted_anew(pool):
+    cluster = pool()
+    cluster.world.nodes[(old := cluster.cells[0]).relay].pause(60)
     job = cluster.submit(Request("scan"))
     cluster.world.run(cluster.world.now + 2.5)
-    [new] = [g for g in cluster.node.planner.pool.groups.values() if g.members & old.members]
-    assert new.scheduler in old.members - {old.scheduler} and len(new.answering) == 7
+    assert not cluster.node.planner.pool.has(old)
     cluster.world.run(cluster.world.now + 6)
     assert job.snapshots[job.progress.version].exact
 
 
-def test_when_all_schedulers_fall_silent_only_a_few_are_replaced(pool):
+def test_when_all_relays_fall_silent_only_a_few_are_given_up(pool):
     cluster = pool(workers=64)
-    groups = cluster.node.planner.pool.groups
-    before = set(groups)
-    for group in groups.values():
-        cluster.world.nodes[group.scheduler].pause(6)
+    before = set(cluster.cells)
+    cluster.world.cuts |= {(name, "c0.p0") for name in cluster.machines}
     cluster.world.run(cluster.world.now + 5)
-    assert len(before) == 8 and len(before - groups.keys()) == 2
+    assert len(before) == 8 and len(before - set(cluster.cells)) == 2
 
 
-def test_a_scheduler_that_drains_finishes_its_work_and_has_a_successor(pool):
+def test_a_relay_that_drains_finishes_its_work_and_has_a_successor(pool):
     cluster = pool()
-    groups = cluster.node.planner.pool.groups
     job = cluster.submit(Request("scan"))
     cluster.world.run(cluster.world.now + 0.5)
-    old = next(iter(groups.values()))
-    node = cluster.world.nodes[old.scheduler]
+    node = cluster.world.nodes[(old := cluster.cells[0]).relay]
     node.later(0.0, node.process.drain)
     cluster.settle(60)
     assert job.snapshots[job.progress.version].exact
-    assert not any("lost" in e.text for e in cluster.node.planner.story(job.job.id).events)
-    assert any(g.members & old.members and not g.draining for g in groups.values())
+    assert not any("lost" in text for text in cluster.events(job))
+    assert any(cell.members & old.members and not cell.draining for cell in cluster.cells)
+
+
+def test_a_worker_that_reaches_no_relay_dials_the_planner(pool):
+    cluster = pool()
+    hub, relays = cluster.node.process._hub, cluster.node.planner.pool.cells
+    name = min(cluster.machines.keys() - relays.keys())
+    cluster.world.cuts |= {(name, relay) for relay in relays}
+    cluster.world.run(cluster.world.now + 8)
+    assert isinstance(hub.lines[name], Link)
+    cluster.world.cuts.clear()
+    cluster.world.run(cluster.world.now + 3)
+    assert not isinstance(hub.lines[name], Link) and cluster.finish("scan").exact
+
+
+def test_a_pool_that_has_shrunk_gives_up_its_cells(pool):
+    cluster = pool()
+    for name in list(cluster.machines)[10:]:
+        cluster.world.nodes[name].kill()
+    assert cluster.finish("scan").exact
+    cluster.world.run(cluster.world.now + 8)
+    assert not cluster.node.planner.pool.cells and len(cluster.node.ends) == 1 + 10
+
+
+def test_one_more_cell_changes_few_workers_relays_and_relays_lie_on_two_hosts():
+    kinds = cycle([CLASSES["fast"], *[CLASSES["cheap"]] * 4])
+    hellos = [Hello(f"w{n}", f"host{n // 8}:{n}", next(kinds)) for n in range(993)]
+    before, after = relays_of(hellos[:-1], 32), relays_of(hellos[::-1], 32)
+    assert sum(before[name] != after[name] for name in before) < 200
+    fast = {hello.address for hello in hellos if hello.machine.name == "fast"}
+    assert all(a in fast and host_of(a) != host_of(b) for a, b in after.values())
 
 
 def test_a_bug_in_a_scheduler_costs_time_and_not_the_job(pool, monkeypatch):
     def fail_once(job, now):
-        monkeypatch.setattr(GroupJob, "step", step)
+        monkeypatch.setattr(CellJob, "step", step)
         raise KeyError
 
-    cluster, step, logged = pool(), GroupJob.step, []
-    monkeypatch.setattr(GroupJob, "step", fail_once)
-    monkeypatch.setattr("foresum.worker.scheduling.log.exception", logged.append)
+    cluster, step, logged = pool(), CellJob.step, []
+    monkeypatch.setattr(CellJob, "step", fail_once)
+    monkeypatch.setattr("foresum.worker.relay.log.exception", logged.append)
     assert cluster.finish("scan").exact and logged

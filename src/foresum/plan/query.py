@@ -17,7 +17,11 @@ from foresum.sql.mistake import pointing_into, unsupported
 
 
 def plan_query(
-    request: Request, tables: Mapping[str, TableFacts], now: float, small_bytes: int = SMALL_BYTES
+    request: Request,
+    tables: Mapping[str, TableFacts],
+    now: float,
+    small_bytes: int = SMALL_BYTES,
+    is_unloaded: bool = False,
 ) -> FragmentGraph:
     """The graph of a query whose views are spelled out, and which was submitted at Unix time `now`.
 
@@ -27,7 +31,7 @@ def plan_query(
     binder = Binder(tables, request.time_zone, now)
     tree = binder.bind(request.sql, request.params)
     with pointing_into(request.sql):
-        graph = cut(tree, request.time_zone, small_bytes)
+        graph = cut(tree, request.time_zone, small_bytes, is_unloaded)
         for fragment in graph.fragments:
             _check_binds(binder, graph, fragment)
     return graph

@@ -71,7 +71,7 @@ def prepare_graph(
     by_name = {each.table.name: each for each in tables}
     facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
     facts |= {name: _facts(job, each) for name, each in by_name.items()}
-    graph = plan_query(job.request, facts, job.submitted)
+    graph = plan_query(job.request, facts, job.submitted, is_unloaded=bool(job.unloads))
     check_targets(job.request, [column.name for column in graph.columns])
     if job.unloads:
         job.unloads.require_fit(graph.columns)

@@ -47,9 +47,11 @@ SMALL_BYTES = 2 << 20
 _HASHED_AS_THEY_ARE = (INTEGERS - {"HUGEINT", "UHUGEINT"}) | {"BOOLEAN", "VARCHAR", "BLOB"}
 
 
-def cut(tree: Tree, time_zone: str = "UTC", small_bytes: int = SMALL_BYTES) -> FragmentGraph:
+def cut(
+    tree: Tree, time_zone: str = "UTC", small_bytes: int = SMALL_BYTES, is_unloaded: bool = False
+) -> FragmentGraph:
     """A relation that is sure to be within `small_bytes` is broadcast or gathered, not hashed."""
-    tree = break_ties(with_strict_keys(tree))
+    tree = break_ties(with_strict_keys(tree), is_unloaded)
     tree = trim(make_exact(with_totals_joined(tree))).rewritten(with_few_filters)
     exchanges = Exchanges(Sizes(tree, small_bytes), tree.fresh)
     answer = Placer(tree, exchanges).place(tree.root).rel

@@ -34,14 +34,18 @@ from foresum.sql.mistake import unsupported
 Ordered = tuple[Rel, Order]
 
 
-def break_ties(tree: Tree) -> Tree:
-    """The tree must have been trimmed. Its root becomes a projection of a `Sort`."""
+def break_ties(tree: Tree, is_unloaded: bool = False) -> Tree:
+    """The tree must have been trimmed. Its root becomes a projection of a `Sort`.
+
+    An answer that `is_unloaded` to files is sorted only if its query says so.
+    """
     ties = _Ties(tree)
     for number, rel in tree.ctes.items():
         ties.ctes[number] = ties.ordered(rel)
     rel, order = ties.ordered(tree.root)
-    answer = Sort([rel], total(order.keys, tree.root.columns))
-    root = Project([answer], {column: column for column in tree.root.columns})
+    if order.kind == "stated" or not is_unloaded:
+        rel = Sort([rel], total(order.keys, tree.root.columns))
+    root = Project([rel], {column: column for column in tree.root.columns})
     return replace(tree, root=root, ctes={number: rel for number, (rel, _) in ties.ctes.items()})
 
 

@@ -73,6 +73,20 @@ def tables(source: Source, conditions: Iterable[Formula]) -> Iterator[pa.Table]:
         yield pa.concat_tables(parts) if parts else decoder.blank
 
 
+def marked(
+    source: Source, conditions: Iterable[Formula], key: Column | None
+) -> Iterator[pa.RecordBatch]:
+    """Gives the same rows as `tables`, with texts as dictionaries, and `_spread` after the rest."""
+    decoder = _Decoder(source, conditions, key, is_for_writing=True)
+    for number, selection in enumerate(source.selections):
+        for place in selection.segments:
+            yield from decoder.rows_of(number, place).to_batches()
+
+
+def marked_schema(source: Source) -> pa.Schema:
+    return _Decoder(source, (), is_for_writing=True).blank.schema
+
+
 class _Decoder:
     def __init__(
         self,

@@ -12,7 +12,7 @@ moves through the states of `lifecycle`, and drives one small part for each kind
     custody    held runs, when owners, links and workers are lost
     allotment  the machines that the budget pays for; and `status`, the job's message
 
-In a large pool, `groups` appoints a `scheduler` on one worker of every few tens. That runs `scans`,
+In a large pool, the relay of each cell of workers has a `scheduler`. That runs `scans`,
 `reads` and `merging` over its members, for the tasks that are `delegated` to it.
 
 Every part that has workers do something is a `scheduler.TaskSet`. Executors are reached through

@@ -7,16 +7,16 @@ the analyst served least. A ready job that has waited long counts as one that is
 
 import logging
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from math import inf
 
 from cachetools import LRUCache, TTLCache
 
+from foresum.model.cells import CellReport
 from foresum.model.config import Limits
 from foresum.model.control import Loss, Story
 from foresum.model.errors import ChunkError, Error, NotFound
-from foresum.model.groups import GroupReport
 from foresum.model.machine import Hello
 from foresum.model.tasks import Brief, Report
 from foresum.model.tuning import Tuning
@@ -24,7 +24,6 @@ from foresum.planner.affinity import Affinity
 from foresum.planner.billing import Account, payer_of
 from foresum.planner.computations import Prepared, Quick
 from foresum.planner.context import Shared
-from foresum.planner.groups import Groups
 from foresum.planner.inputs import Inputs
 from foresum.planner.job import AggregateJob, HostedJob, RunningJob
 from foresum.planner.outlet import Computation, Outlet
@@ -45,10 +44,8 @@ class Planner:
         clock: Callable[[], float],
         tuning: Tuning,
         limits: Limits,
-        name: str = "",
     ) -> None:
         self.pool, self._tuning = Pool(tuning.planner), tuning.planner
-        self._groups = Groups(self.pool, outlet, tuning.groups, name)
         self.jobs: dict[str, RunningJob] = {}
         """By id and epoch."""
         self.passed: TTLCache[str, float] = TTLCache(inf, PASSED_SECONDS, clock)
@@ -119,7 +116,6 @@ class Planner:
     def join(self, hello: Hello) -> None:
         self.leave(hello.name)
         self.pool.join(hello, self._shared.clock())
-        self._groups.join(self._shared.clock())
         for job in filter(_is_working, self.jobs.values()):
             job.join(hello.name)
 
@@ -127,17 +123,11 @@ class Planner:
         """The link to a worker has closed, and with it all its tasks are gone."""
         if machine := self.pool.leave(name):
             self.pool.note_loss(self._shared.clock())
-            self._lose([machine, *self._groups.leave(name)])
+            self.lose(machine)
 
     def hear(self, name: str, report: Report) -> None:
-        self._hand_out(self.pool.machines[name], report)
+        self.hand_out(self.pool.machines[name], report)
         self.pool.hear(name, report, self._shared.clock())
-
-    def hear_group(self, report: GroupReport) -> None:
-        if group := self.pool.groups.get(report.group):
-            self._groups.take_loads(report, self._shared.clock())
-            self._hand_out(group, report)
-            self._groups.take_beat(group, self._shared.clock())
 
     def story(self, job_id: str) -> Story:
         for job in self.jobs.values():
@@ -151,7 +141,6 @@ class Planner:
         """Do a little of what is due. Returns the time of the next step."""
         clock = self._shared.clock
         began = clock()
-        self._lose(self._groups.review(began))
         self.pool.usable(began)  # before any job judges a machine to be silent
         self.pool.do_chore()
         due = [job for job in self.jobs.values() if job.wake <= began]
@@ -173,15 +162,15 @@ class Planner:
             self._closing.pop(key)[1].settle()
         chores = 0.0 if self.pool.chores else inf
         closings = (due for due, _ in self._closing.values())
-        return min([self._groups.due, chores, *closings, *(job.wake for job in self.jobs.values())])
+        return min([chores, *closings, *(job.wake for job in self.jobs.values())])
 
-    def _lose(self, machines: Sequence[Machine]) -> None:
-        for machine in machines:
-            for job in filter(_is_working, self.jobs.values()):
-                with self._turn(job):
-                    job.lose(machine)
+    def lose(self, machine: Machine) -> None:
+        """Tell the jobs of a worker or a cell that has left the pool."""
+        for job in filter(_is_working, self.jobs.values()):
+            with self._turn(job):
+                job.lose(machine)
 
-    def _hand_out(self, machine: Machine, report: Report | GroupReport) -> None:
+    def hand_out(self, machine: Machine, report: Report | CellReport) -> None:
         for key, cost in report.spent.items():
             if job := self.jobs.get(key):
                 job.charge(cost)
@@ -191,6 +180,11 @@ class Planner:
             if (job := self.jobs.get(outcome.job)) and _is_working(job):
                 with self._turn(job):
                     job.hear(machine, outcome)
+
+    def _lose(self, machines: list[Machine]) -> None:
+        self.lose(*machines)
+
+    _hand_out = hand_out
 
     def _priority(self, job: RunningJob, now: float) -> tuple[bool, float, float]:
         can_wait = job.publisher.is_ready and now - job.stepped <= self._tuning.demotion

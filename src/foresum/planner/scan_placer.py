@@ -23,7 +23,7 @@ from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pacing import Steps, at_once
 from foresum.scheduler.placement import Placement, assigning, without
-from foresum.scheduler.pool import Group, Machine
+from foresum.scheduler.pool import Cell, Machine
 
 MEASURED = 4
 """The reports after which a job's pace is taken as known."""
@@ -152,10 +152,10 @@ class ScanPlacer(TaskSet):
     def _learn(self, attempt: Attempt, chunks: BitMap, outcome: Outcome, now: float) -> None:
         machine, seconds = attempt.machine, outcome.seconds
         if seconds > 0:
-            is_group = isinstance(machine, Group)
-            slowdown = seconds * (1.0 if is_group else machine.speed) / self.work(chunks)
+            is_cell = isinstance(machine, Cell)
+            slowdown = seconds * (1.0 if is_cell else machine.speed) / self.work(chunks)
             self._paces += 1
-            if self._paces > MEASURED and not is_group:
+            if self._paces > MEASURED and not is_cell:
                 machine.observe(machine.speed_ratio / slowdown)
                 slowdown = min(slowdown, 2.0)  # or a straggler would excuse the next one
             self.pace *= 1 + (slowdown - 1) / min(self._paces, 8)

@@ -6,7 +6,7 @@ trusted grants never overlap. The chunks of a grant that has lost that trust are
 a run of its own. If the original then reports an overlapping run, the accumulator refuses it, and
 the duplicates still cover the rest.
 
-Grants for many workers at once go through their groups, each as one grant. What a group hands back
+Grants for many workers at once go through their cells, each as one grant. What a cell hands back
 is granted to single workers from then on.
 """
 
@@ -26,7 +26,7 @@ from foresum.planner.scan_placer import ScanPlacer
 from foresum.scheduler import Attempt
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pacing import Steps, at_once
-from foresum.scheduler.pool import Group
+from foresum.scheduler.pool import Cell
 
 GRANT_EFFORT = 8
 """To send a grant takes as long as to place so many chunks."""
@@ -52,7 +52,7 @@ class Reporting:
     inline_rows: int
     kept_rows: int = 0
     is_direct: bool = False
-    """Whether it must not go through a group."""
+    """Whether it must not go through a cell."""
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -123,7 +123,7 @@ class Scans(ScanPlacer):
         rest, bundles = dispatcher.bundle({n: s for n, s in assignments.items() if n not in direct})
         singles = ((None, {name: ids}) for name, ids in (direct | rest).items())
         effort = 0
-        for group, planned in chain[tuple[Group | None, dict[str, list[int]]]](
+        for cell, planned in chain[tuple[Cell | None, dict[str, list[int]]]](
             singles, bundles.items()
         ):
             if effort >= self._tuning.placed_chunks:
@@ -134,13 +134,13 @@ class Scans(ScanPlacer):
             if not (shares := {name: ids for name, ids in waiting if ids}):
                 continue
             effort += GRANT_EFFORT + sum(map(len, shares.values()))
-            if group is None:
+            if cell is None:
                 self._send_grant(*shares.popitem(), reporting, clock())
-            elif dispatcher.pool.has(group):
-                self._delegate(group, shares, reporting, clock())
+            elif dispatcher.pool.has(cell):
+                self._delegate(cell, shares, reporting, clock())
         if bundles:
-            first, count = next(iter(bundles)).scheduler, len(bundles)
-            self.dispatcher.note(f"granted through {count} groups, the first scheduled by {first}")
+            first, count = next(iter(bundles)).relay, len(bundles)
+            self.dispatcher.note(f"granted through {count} cells, the first relayed by {first}")
 
     def _send_grant(self, name: str, share: list[int], reporting: Reporting, now: float) -> None:
         self._leave_home(chunk for chunk in share if self.home(chunk) != name)
@@ -150,7 +150,7 @@ class Scans(ScanPlacer):
         self._open_grant(number, reporting, BitMap(share), sum(map(self.cost, share)), now)
 
     def _delegate(
-        self, group: Group, shares: dict[str, list[int]], reporting: Reporting, now: float
+        self, cell: Cell, shares: dict[str, list[int]], reporting: Reporting, now: float
     ) -> None:
         dispatcher, left = self.dispatcher, BitMap(chain.from_iterable(shares.values()))
         work, queue = self.work(left), dispatcher.queue(reporting.lane)
@@ -159,13 +159,13 @@ class Scans(ScanPlacer):
                 self._leave_home(chunk for chunk in share if self.home(chunk) != name)
             member = dispatcher.machines[name]
             member.book(queue, work * len(share) / len(left) / member.speed, now)
-        known = group.known[dispatcher.table] = group.known.get(dispatcher.table, BitMap())
+        known = cell.known[dispatcher.table] = cell.known.get(dispatcher.table, BitMap())
         chunks, rows = [self._chunks[c] for c in left - known], reporting.inline_rows * len(shares)
         known |= left
         blocks = {c: b for c in left if (b := self._chunks[c].block)} if self._has_blocks else {}
         task = Scan(chunks, reporting.report_every, rows, reporting.kept_rows)
         number = dispatcher.delegate(
-            group, reporting.lane, task, shares, now, pace=self.pace, blocks=blocks
+            cell, reporting.lane, task, shares, now, pace=self.pace, blocks=blocks
         )
         self._open_grant(number, reporting, left, work, now)
 
@@ -268,14 +268,14 @@ class Scans(ScanPlacer):
         return not attempt.left & self.wanted <= self.done
 
     def _silent(self, now: float) -> list[Attempt]:
-        """A silent group is given another scheduler."""
-        return [each for each in super()._silent(now) if not isinstance(each.machine, Group)]
+        """A silent cell's relay loses its link, and the cell its work."""
+        return [each for each in super()._silent(now) if not isinstance(each.machine, Cell)]
 
     def _due(self, attempt: Attempt) -> float:
-        """A grant that may not have begun is stolen from, and is never late. Nor is a group."""
+        """A grant that may not have begun is stolen from, and is never late. Nor is a cell."""
         grant = self.grants[attempt.number]
         can_be_late = grant.is_begun or grant.reporting.lane == "early"
-        return grant.due if can_be_late and not isinstance(grant.machine, Group) else inf
+        return grant.due if can_be_late and not isinstance(grant.machine, Cell) else inf
 
     def _fail(self, worker: str, splits: BitMap, outcome: Failed, now: float) -> None:
         """A whole grant fails for no fault of its chunks, so its worker rests from them all."""
@@ -293,13 +293,13 @@ class Scans(ScanPlacer):
 
     def _take_back(self, grant: Grant, outcome: Released, now: float) -> None:
         chunks, machine = outcome.chunks, grant.machine
-        if outcome.late is not None:  # a group has handed them back unasked
+        if outcome.late is not None:  # a cell has handed them back unasked
             self._handed_back |= chunks
             for member in filter(None, map(self.dispatcher.machines.get, outcome.late)):
                 self._lags[member] = now + self._tuning.failure_rest
             return
         self._stolen.update(chunks if grant.is_stolen else ())
-        if isinstance(machine, Group):
+        if isinstance(machine, Cell):
             grant.is_begun = not chunks
         else:
             self._note_lag(grant, now)

@@ -179,7 +179,7 @@ class RunningStage:
             return False
         machines = self.dispatcher.machines.values()
         price = SALVAGE_SECONDS * sum(machine.hello.machine.price for machine in machines) / 3600
-        return not self._shared.pool.groups or self._owner.budget.spent >= price
+        return not self._shared.pool.cells or self._owner.budget.spent >= price
 
     @property
     def counted(self) -> ChunkSet:

@@ -6,8 +6,8 @@ begun and is overdue is duplicated as `speculation` allows.
 On a busy pool no machine runs dry, and a job that is not ready would wait for the longest queue.
 So its last grants are *rescued* by machines that have done their own part of it.
 
-A group's scheduler runs this same code over its members, so here a group is never late: work is
-only stolen from it, by groups that have none.
+A cell's scheduler runs this same code over its members, so here a cell is never late: work is
+only stolen from it, by cells that have none.
 """
 
 import heapq
@@ -19,7 +19,7 @@ from pyroaring import AbstractBitMap
 
 from foresum.model.tasks import Lane
 from foresum.planner.scans import Scans
-from foresum.scheduler.pool import NEARLY_IDLE, Group, Machine
+from foresum.scheduler.pool import NEARLY_IDLE, Cell, Machine
 from foresum.scheduler.tasks import SHORTLIST
 
 Help = Callable[[AbstractBitMap, dict[str, Machine]], float]
@@ -27,7 +27,7 @@ Help = Callable[[AbstractBitMap, dict[str, Machine]], float]
 
 class Stragglers:
     def __init__(self, scans: Scans, help_beyond: Help = lambda *_: 0.0) -> None:
-        """In a group, `help_beyond` is the speed that other groups may lend to some chunks, given
+        """In a cell, `help_beyond` is the speed that other cells may lend to some chunks, given
         who is idle."""
         self._scans, self._grants, self._help_beyond = scans, scans.grants, help_beyond
         self._dispatcher, self._speculation = scans.dispatcher, scans.dispatcher.speculation
@@ -39,14 +39,14 @@ class Stragglers:
         To a job that is not ready, a machine that has only ready jobs' work is idle.
         """
         pool, queue = self._dispatcher.pool, self._dispatcher.queue("sweep")
-        grouped = (
-            [n for n, g in self._grants.items() if isinstance(g.machine, Group)]
-            if pool.groups
+        delegated = (
+            [n for n, g in self._grants.items() if isinstance(g.machine, Cell)]
+            if pool.cells
             else []
         )
-        if grouped and helpers and not self._scans.is_local:
-            self._steal_from_groups(grouped, now)
-        free = pool.idle(queue, now) if helpers and len(grouped) < len(self._grants) else []
+        if delegated and helpers and not self._scans.is_local:
+            self._steal_from_cells(delegated, now)
+        free = pool.idle(queue, now) if helpers and len(delegated) < len(self._grants) else []
         idle = {m.name: m for m in free if helpers.get(m.name) is m}
         late: dict[Lane, list[int]] = defaultdict(list)
         for attempt in self._scans.late(now):
@@ -66,11 +66,11 @@ class Stragglers:
         scans, grants, slack = self._scans, self._grants, self._speculation.slack
         quiet = [n for n, g in grants.items() if now > max(g.heard + slack, g.weighed_again)]
         quiet = [n for n in quiet if grants[n].is_trusted and not grants[n].asked]
-        quiet = [number for number in quiet if not isinstance(grants[number].machine, Group)]
+        quiet = [number for number in quiet if not isinstance(grants[number].machine, Cell)]
         if not quiet:
             return
         busy = {grant.machine for grant in grants.values()}
-        spare = {n: m for n, m in helpers.items() if m not in busy and m.group not in busy}
+        spare = {n: m for n, m in helpers.items() if m not in busy and m.cell not in busy}
         for number in heapq.nsmallest(SHORTLIST, quiet, key=lambda n: grants[n].heard):
             if not (spare and self._duplicates.has_room(now)):
                 return
@@ -95,9 +95,7 @@ class Stragglers:
         sweeps = [
             n for n, g in self._grants.items() if g.is_trusted and g.reporting.lane == "sweep"
         ]
-        sweeps = [
-            number for number in sweeps if not isinstance(self._grants[number].machine, Group)
-        ]
+        sweeps = [number for number in sweeps if not isinstance(self._grants[number].machine, Cell)]
         queue = self._dispatcher.queue("sweep")
         latest = sorted(sweeps, key=lambda number: -self._grants[number].machine.wait(queue, now))
         if not latest:
@@ -114,22 +112,22 @@ class Stragglers:
             for machine in idle.values():
                 machine.book(queue, 2 * NEARLY_IDLE, now)
 
-    def _steal_from_groups(self, numbers: list[int], now: float) -> None:
-        """For idle groups that have done their part. A scheduler evens out a short wait sooner."""
-        queue, groups = self._dispatcher.queue("sweep"), self._dispatcher.pool.groups.values()
+    def _steal_from_cells(self, numbers: list[int], now: float) -> None:
+        """For idle cells that have done their part. A scheduler evens out a short wait sooner."""
+        queue, cells = self._dispatcher.queue("sweep"), self._dispatcher.pool.cells.values()
         slack, grants = self._speculation.slack, self._grants
-        spare = set(groups).difference(grants[number].machine for number in numbers)
-        idle = [g for g in groups if g in spare and g.wait(queue, now) <= NEARLY_IDLE]
+        spare = set(cells).difference(grants[number].machine for number in numbers)
+        idle = [g for g in cells if g in spare and g.riders and g.wait(queue, now) <= NEARLY_IDLE]
         late = [
             n
             for n in (numbers if idle else ())
             if grants[n].machine.wait(queue, now) > slack or now > grants[n].due
         ]
         if late:
-            help_ = sum(group.speed for group in idle) / len(late)
+            help_ = sum(cell.speed for cell in idle) / len(late)
             if sum(self._steal(number, {}, help_, now) for number in late):
-                for group in idle:
-                    group.book(queue, slack, now)
+                for cell in idle:
+                    cell.book(queue, slack, now)
 
     def _steal(self, number: int, idle: dict[str, Machine], help_: float, now: float) -> bool:
         grant = self._grants[number]

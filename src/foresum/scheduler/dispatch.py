@@ -6,8 +6,8 @@ from itertools import count
 from operator import attrgetter
 from typing import Protocol, TypeVar, cast
 
+from foresum.model.cells import Delegation
 from foresum.model.custody import CustodyOrder
-from foresum.model.groups import Delegation, Roster
 from foresum.model.table import BlockPath
 from foresum.model.tasks import (
     Assign,
@@ -24,11 +24,11 @@ from foresum.model.tasks import (
 from foresum.model.tuning import Tuning
 from foresum.scheduler.blame import Blame
 from foresum.scheduler.pacing import Steps, step_on
-from foresum.scheduler.pool import Group, Machine, Pool, Queue
+from foresum.scheduler.pool import Cell, Machine, Pool, Queue
 from foresum.scheduler.speculation import Speculation
 
 T = TypeVar("T")
-WorkerOrder = Order | CustodyOrder | Roster | Delegation
+WorkerOrder = Order | CustodyOrder | Delegation
 
 
 class WorkerOutlet(Protocol):
@@ -70,7 +70,7 @@ class Dispatcher:
         self.speculation = Speculation(tuning.planner, self.user)
         self.table, self._numbers = table, count()
         self.addresses: dict[str, str] = {}
-        """Of peers that are not in the pool: those in other groups."""
+        """Of peers that are not in the pool: those in other cells."""
         self._briefed: set[Machine] = set()
         self._keepers: set[Machine] = set()
         """These keep the job's pieces for this planner, though they may have no brief."""
@@ -111,7 +111,7 @@ class Dispatcher:
 
     def lose(self, machine: Machine, now: float) -> None:
         self.blame.lose(machine.name, now)
-        if isinstance(machine, Group) and machine in self._briefed:  # the members' runs outlive it
+        if isinstance(machine, Cell) and machine in self._briefed:  # the members' runs outlive it
             for member in self._linked(filter(None, map(self.machines.get, machine.members))):
                 self._keepers.add(member)
                 self._tell(member, Urgency(self._key, self.is_urgent, self.need))
@@ -123,20 +123,20 @@ class Dispatcher:
         for owner in dict.fromkeys(self.owners.values()):
             owner.check(now)
 
-    def bundle(self, shares: dict[str, T]) -> tuple[dict[str, T], dict[Group, dict[str, T]]]:
-        """Of some workers' shares of a task: those to send straight to them, and those by group.
+    def bundle(self, shares: dict[str, T]) -> tuple[dict[str, T], dict[Cell, dict[str, T]]]:
+        """Of some workers' shares of a task: those to send straight to them, and those by cell.
 
-        A group's scheduler knows of no bars.
+        A cell's scheduler knows of no bars.
         """
-        if len(shares) <= self.tuning.groups.size or not self.pool.groups or self.bars:
+        if len(shares) <= self.tuning.groups.size or not self.pool.cells or self.bars:
             return shares, {}
-        bundles: dict[Group | None, dict[str, T]] = defaultdict(dict)
+        bundles: dict[Cell | None, dict[str, T]] = defaultdict(dict)
         for name, share in shares.items():
-            bundles[self.machines[name].group][name] = share
+            bundles[self.machines[name].cell][name] = share
         direct = bundles.pop(None, {})
-        for group in [group for group, bundle in bundles.items() if len(bundle) == 1]:
-            direct |= bundles.pop(group)
-        return direct, cast(dict[Group, dict[str, T]], bundles)
+        for cell in [cell for cell, bundle in bundles.items() if len(bundle) == 1]:
+            direct |= bundles.pop(cell)
+        return direct, cast(dict[Cell, dict[str, T]], bundles)
 
     def enlist(self, machine: Machine) -> int:
         """Await a new task from a machine, and return its number."""
@@ -166,7 +166,7 @@ class Dispatcher:
 
     def delegate(
         self,
-        group: Group,
+        cell: Cell,
         lane: Lane,
         task: Task,
         shares: dict[str, list[int]],
@@ -176,10 +176,10 @@ class Dispatcher:
         blocks: dict[int, BlockPath] | None = None,
     ) -> int:
         """The arguments are as in a `Delegation`."""
-        order = self._assign(group, lane, task, peers)
-        delegation = Delegation(group.number, order, shares, self.table, pace, blocks or {})
-        self._outlet.to_worker(group.scheduler, delegation)
-        group.take_task(now, self.tuning.groups.silence)
+        order = self._assign(cell, lane, task, peers)
+        delegation = Delegation(cell.relay, order, shares, self.table, pace, blocks or {})
+        self._outlet.to_worker(cell.relay, delegation)
+        cell.take_task(now, self.tuning.groups.silence)
         return order.number
 
     def recall(self, number: int, chunks: int) -> None:
@@ -229,8 +229,8 @@ class Dispatcher:
                 yield
 
     def _tell(self, machine: Machine, order: Order) -> None:
-        if isinstance(machine, Group):
-            self._outlet.to_worker(machine.scheduler, Delegation(machine.number, order))
+        if isinstance(machine, Cell):
+            self._outlet.to_worker(machine.relay, Delegation(machine.relay, order))
         else:
             self._outlet.to_worker(machine.name, order)
 

@@ -39,7 +39,8 @@ class Policy:
     lane: Lane = "sweep"
     """Tasks of the early lane are short, go ahead of scans, and are tried again at once."""
     tries: float = inf
-    """If finite, the work is optional: a split is given up once so many workers have tried it."""
+    """If finite, the work is optional: a split is given up once so many workers have tried it.
+    Those that have since left or fallen silent do not count, as many may go together."""
     is_batched: bool = False
     """Whether the splits that are placed on a worker at once travel as one task."""
     depth: float = inf
@@ -296,7 +297,7 @@ class TaskSet(ABC):
         free, stranded, avoided = [], [], set[str]()
         for split in splits:
             tried = self._passed_over(split)
-            if len(tried) >= self.policy.tries:
+            if tried and len(self.dispatcher.usable(now).keys() & tried) >= self.policy.tries:
                 stranded.append(split)
             elif names := [n for n in self.preferred(split) if n in sound and n not in tried]:
                 choosy[split] = names

@@ -51,7 +51,8 @@ def features_of(value: object) -> Iterator[str]:
                 yield f"{field.feature}={content}"
             elif content != field.default:
                 yield field.feature
-                yield from features_of(content)
+                if type(content) is not str:
+                    yield from features_of(content)
     elif isinstance(value, tuple | list | dict):
         for item in value.values() if isinstance(value, dict) else value:
             yield from features_of(item)

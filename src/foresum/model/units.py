@@ -5,13 +5,21 @@ one `ChunkSet` can hold both, and runs are kept disjoint, held and merged in one
 shard's unit covers is fixed for a stage, and is part of its lineage.
 """
 
+from array import array
 from collections.abc import Iterable
 
+import numpy as np
+import numpy.typing as npt
 from pyroaring import AbstractBitMap
 
 from foresum.model.codec import ChunkSet
 
 FIRST_SHARD = (1 << 32) - (1 << 16)
+
+
+def chunk_set(ids: npt.NDArray[np.uint32]) -> ChunkSet:
+    """It makes no Python object for each id."""
+    return ChunkSet(array("I", ids.tobytes()))
 
 
 def units_of(shards: Iterable[int]) -> ChunkSet:

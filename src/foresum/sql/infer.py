@@ -8,7 +8,7 @@ Whatever is not understood narrows nothing, and has an open span.
 
 import re
 from collections.abc import Callable, Iterator, Mapping
-from functools import cache, reduce
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -53,6 +53,10 @@ class Facts(NamedTuple):
 
     def only(self, possible: Flags) -> "Facts":
         return self._replace(weight=np.where(possible, self.weight, np.inf))
+
+
+_ANY_CHUNK = Facts(np.ones(1), {})
+"""A constant is worked out once under these, and numpy repeats it for every chunk."""
 
 
 def simplify(value: Expr) -> Expr:
@@ -108,7 +112,6 @@ class Inference:
         self._summaries, self._outcomes, self._lookup_ranges = summaries, outcomes, lookup_ranges
         self._scales = recipe.scales if recipe else {}
         self._boosts = recipe.boosts if recipe else {}
-        self._summary = cache(summaries.span)
         self._steps = 0
         self.all_rows = Facts(np.where(summaries.rows == 0, np.inf, 1.0), {})
 
@@ -188,6 +191,9 @@ class Inference:
             path, x = [x.text, *path], x.args[0]
         return self._summaries.field_span(x.text, path) if x.is_column() else None
 
+    def _summary(self, name: str) -> Span:
+        return self._summaries.kept(("span", name), lambda: self._summaries.span(name))
+
     def _is_spent(self) -> bool:
         self._steps += 1
         return self._steps > MOST_STEPS
@@ -246,7 +252,11 @@ class Inference:
     def _compare(self, x: Expr, symbol: str, y: Expr, facts: Facts) -> Facts:
         if x.kind == "cast" and x.text == "BOOLEAN" and symbol == "=" and y in (TRUE, _FALSE):
             return self.assume(x.args[0], y == TRUE, facts)
-        a, b = span.loosen(self.value(x, facts)), span.loosen(self.value(y, facts))
+        is_plain = x.is_column() and y.kind == "literal"
+        if is_plain and y.string is not None and not self._summaries.is_number(x.text):
+            return self._boost(x, [y], self._have(x, facts))  # only a probe can tell more
+        a = span.loosen(self.value(x, facts))
+        b = span.loosen(self.value(y, _ANY_CHUNK if is_plain else facts))
         facts = facts._replace(weight=np.maximum(a.weight, b.weight))
         for side, own, other, way in ((x, a, b, symbol), (y, b, a, MIRRORS[symbol])):
             low = other.low if way in ("=", ">", ">=") else np.full_like(own.low, -np.inf)

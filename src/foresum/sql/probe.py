@@ -22,6 +22,7 @@ from foresum.sql.ends import are_alike, is_comparable, rises
 from foresum.sql.expression import BETWEEN, Expr, column
 from foresum.sql.span import Flags
 from foresum.sql.summary import Summaries
+from foresum.sql.value_index import index_of
 
 OPPOSITES = {"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">"}
 MIRRORS = {"=": "=", "<>": "<>", "<": ">", ">": "<", "<=": ">=", ">=": "<="}
@@ -42,8 +43,10 @@ def probe(
 
     Without `ends`, only lists of values are used, so that a row is also known not to fail.
     """
-    prober = _Prober(summaries, time_zone, ends)
-    asked = {test: sql for test in tests if (sql := prober.sql(*test))}
+    asked, reads = dict[Test, str](), dict[Test, set[str]]()
+    for test in tests:
+        if sql := (prober := _Prober(summaries, time_zone, ends)).sql(*test):
+            asked[test], reads[test] = sql, prober.read
     if not asked:
         return {}
     engine.use_time_zone(time_zone)
@@ -51,7 +54,15 @@ def probe(
 
     def ask(places: list[int]) -> list[Flags | None]:
         new = {order[place]: asked[order[place]] for place in places}
-        found = _run(engine, summaries.table.select(sorted(prober.read)), new)
+        found, plain = dict[Test, Flags](), dict(new)
+        for name in {next(condition.columns()) for condition, _ in new}:
+            if index := index_of(summaries, name):
+                own = {test: plain.pop(test) for test in new if name in test[0].columns()}
+                tried = _run(engine, index.stand_ins, own)
+                found |= {test: index.by_chunk(passes) for test, passes in tried.items()}
+        if plain:
+            read = sorted({name for test in plain for name in reads[test]})
+            found |= _run(engine, summaries.table.select(read), plain)
         return [found.get(test) for test in new]
 
     answers = engine.recall([f"{sql} of {summaries.serial}" for sql in asked.values()], ask)

@@ -1,7 +1,10 @@
 """A table's summaries as arrays, in which whatever is not known is taken at its worst."""
 
 import weakref
+from collections.abc import Callable, Hashable
+from functools import cached_property
 from itertools import count
+from typing import Any, TypeVar, cast
 
 import numpy as np
 import pyarrow as pa
@@ -10,19 +13,23 @@ import pyarrow.compute as pc
 from foresum.model.synopsis import field_summary
 from foresum.model.table import Layout
 from foresum.model.types import FLOATS, INTEGERS, is_moment, is_numeric
-from foresum.sql.span import Floats, Span, between, loosen
+from foresum.sql.span import Flags, Floats, Span, between, loosen
 
 _EXACT = 2.0**53
 """Doubles hold every whole number below this."""
 _serials: dict[int, int] = {}
 """By the `id` of each table that is alive."""
 _next_serial = count()
+_kept: dict[int, dict[Hashable, Any]] = {}
+"""By serial."""
+T = TypeVar("T")
 
 
 def serial_of(table: pa.Table) -> int:
     """Stands for this very table in a question that an engine may recall."""
     if id(table) not in _serials:
-        _serials[id(table)] = next(_next_serial)
+        _serials[id(table)] = serial = next(_next_serial)
+        weakref.finalize(table, _kept.pop, serial, None)
         weakref.finalize(table, _serials.pop, id(table))
     return _serials[id(table)]
 
@@ -34,7 +41,23 @@ class Summaries:
         self.types = {column.name: column.type for column in layout.columns}
         self._numbers = {column.name: i for i, column in enumerate(layout.columns)}
         self._present = set(table.column_names)
-        self.rows = self._floats("rows")
+
+    @cached_property
+    def rows(self) -> Floats:
+        return self._floats("rows")
+
+    def kept(self, key: tuple[str, str] | tuple[str, str, int], make: Callable[[], T]) -> T:
+        """Makes something once for as long as the table lives, so it must never be changed.
+
+        The key says what it is, and then of which column. It must not refer to the table itself.
+        """
+        kept, typed = (
+            _kept.setdefault(self.serial, {}),
+            (key, self._numbers[key[1]], self.types[key[1]]),
+        )
+        if typed not in kept:
+            kept[typed] = make()
+        return cast(T, kept[typed])
 
     def name(self, statistic: str, column: str) -> str | None:
         """Where `table` has that statistic of the column, if it has."""
@@ -84,7 +107,10 @@ class Summaries:
 
     def has_nulls(self, column: str) -> bool:
         """Whether any chunk may have one."""
-        return bool((self._floats(self.name("nulls", column)) != 0).any())
+        return bool(self.may_have_nulls(column).any())
+
+    def may_have_nulls(self, column: str) -> Flags:
+        return np.asarray(self._floats(self.name("nulls", column)) != 0)
 
     def _seconds(self, name: str | None) -> Floats:
         if name not in self._present or not pa.types.is_temporal(self.table[name].type):

@@ -33,8 +33,8 @@ def unread_columns(drafter: Drafter, query: Node) -> dict[int, Names]:
             visit(arm, Names())
         if "from_table" in node:
             reader = _as_select(node) if node["from_table"].get("groups") else node
-            below = unread_below(reader, names if reader is node else Names())
             inner = {id(leaf["subquery"]["node"]): leaf for leaf in _subqueries(reader)}
+            below = unread_below(reader, names if reader is node else Names()) if inner else Names()
             for each in outermost(node["from_table"], lambda part: "cte_map" in part):
                 visit(each, _within(inner[id(each)], below) if id(each) in inner else Names())
 

@@ -19,6 +19,7 @@ from foresum.model.rollup import Demand
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import BlockPath, Chunk, Table
 from foresum.model.tasks import RollupRead
+from foresum.model.units import chunk_set
 from foresum.sql import prune
 from foresum.synopses.bids import Bid, Inquiry
 from foresum.synopses.excerpts.needs import Excerpt, needs_of
@@ -53,7 +54,7 @@ def pruned_by_summaries(
 ) -> ChunkSet:
     summaries = synopsis.summaries if synopsis else table.summaries
     is_pruned = prune(engine, plan, table.layout, summaries, table.summaries)
-    return ChunkSet(table.ids[is_pruned].tolist())
+    return chunk_set(table.ids[is_pruned])
 
 
 def access_paths(

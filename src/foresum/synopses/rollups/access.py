@@ -14,14 +14,15 @@ from foresum.model.rollup import UNITS, WHOLE, Demand, Derivation, Rollup
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import RollupRead
+from foresum.model.units import chunk_set
 from foresum.sql.summary import Summaries
 from foresum.synopses.bids import Bid, Inquiry, Offer
-from foresum.synopses.rollups.buckets import Integers, stretches
+from foresum.synopses.rollups.buckets import Integers, Numbers, stretches
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.rollups.needs import Needs, needs_of
 from foresum.synopses.rollups.spans import cover, merged_part
 
-Stretches = dict[str, dict[int, Integers]]
+Stretches = dict[str, dict[int, Numbers]]
 """By ranged column, as `stretches` gives them."""
 
 
@@ -42,7 +43,7 @@ def bid(inquiry: Inquiry) -> Bid:
     for rollup, packs in smallest_first(synopsis):
         if left and (derivations := needs.derivations(plan, rollup)) is not None:
             numbers = _numbers(found, rollup.bucketed, rollup.width, len(table.ids))
-            chunks = left & ChunkSet(table.ids[at[numbers[at] >= 0]].tolist())
+            chunks = left & chunk_set(table.ids[numbers >= 0])
             chunks &= ChunkSet().union(*(pack.chunks for pack in packs))
             cost = ROLLUP_ROW_CPU * sum(pack.rows for pack in packs) / len(table.chunks)
             take = partial(_read, inquiry, rollup, packs, derivations, numbers)

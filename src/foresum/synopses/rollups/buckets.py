@@ -20,10 +20,12 @@ from foresum.model.rollup import UNITS, WHOLE
 from foresum.model.table import Column
 from foresum.sql import Expr
 from foresum.sql.ends import DAY, ZONE_STEP, Grains, only_column, thresholds
+from foresum.sql.span import Flags
 from foresum.sql.summary import Summaries
 from foresum.synopses.rollups.layout import is_time
 
 Integers = npt.NDArray[np.int64]
+Numbers = npt.NDArray[np.int32]
 
 HOUR, MOST_HOURS = 3600, 20_000
 """A table that spans more is cut into days, if its terms allow that."""
@@ -59,7 +61,7 @@ def terms_of(engine: Engine, trees: list[Expr], column: Column, zone: str) -> li
 
 def stretches(
     engine: Engine, known: Summaries, name: str, terms: list[Term], zone: str
-) -> dict[int, Integers]:
+) -> dict[int, Numbers]:
     """By width and chunk, a number if all the terms are constant within each such bucket, or -1.
 
     Chunks that have the same number suit those buckets together, as well as apart.
@@ -69,46 +71,67 @@ def stretches(
     return dict(zip(WIDTHS, found, strict=True))
 
 
+class _Grid(NamedTuple):
+    """The points at which the terms are evaluated. It is the same for all jobs."""
+
+    points: pa.Table
+    chunks: Integers
+    first: Integers
+    last: Integers
+    """These three are the places of the chunks that it covers, and of the points at their ends."""
+    edges: dict[int, Flags]
+    """By width, whether a bucket begins just between each point and the next."""
+
+
 def _stretches(
     engine: Engine, known: Summaries, name: str, terms: list[Term], zone: str
-) -> Integers:
-    numbers = np.full((len(WIDTHS), len(known.table)), -1, np.int64)
+) -> Numbers:
+    numbers = np.full((len(WIDTHS), len(known.table)), -1, np.int32)
+    grain = math.gcd(ZONE_STEP if zone != "UTC" else 0, *(term.grain for term in terms))
+    if (grid := known.kept(("grid", name, grain), lambda: _grid(known, name, grain))) is None:
+        return numbers
+    selected = ", ".join(f"{sql} AS x{i}" for i, sql in enumerate({term.sql for term in terms}))
+    rows = f"SELECT CAST(value AS {known.types[name]}) AS {quote(name)} FROM _points"
+    try:
+        found = engine.query(f"SELECT {selected} FROM ({rows}) AS t", _points=grid.points)
+        changes = [pc.not_equal(x[1:], x[:-1]).fill_null(True).to_numpy() for x in found.columns]
+    except (QueryError, pa.ArrowException):  # such as a term that fails outside its CASE
+        return numbers
+    changed = np.flatnonzero(np.logical_or.reduce(changes))
+    for row, width in zip(numbers, WIDTHS, strict=True):
+        flaws = changed[~grid.edges[width][changed]] if width in grid.edges else changed
+        lengths = np.diff(flaws, prepend=-1, append=len(grid.points) - 1)
+        count = np.repeat(np.arange(len(lengths), dtype=np.int32), lengths)
+        first = count.take(grid.first)
+        row[grid.chunks] = np.where(first == count.take(grid.last), first, -1)
+    nullable = known.kept(("span", name), lambda: known.span(name)).nullable
+    numbers[-1, nullable] = -1  # null is a bucket of its own
+    return numbers
+
+
+def _grid(known: Summaries, name: str, grain: int) -> _Grid | None:
     least, most = known.name("min", name), known.name("max", name)
     if not (least and most):
-        return numbers
+        return None
     kind = known.table[least].type
     low, high = (
         known.table[end].cast(pa.int64()).fill_null(2**62).to_numpy() for end in (least, most)
     )
     at = np.flatnonzero((low > -(2**62)) & (high < 2**62))
     if not len(at):
-        return numbers
+        return None
     ticks, edges = TICKS[kind.unit] if pa.types.is_timestamp(kind) else 0, np.zeros(0, np.int64)
     if ticks:
         is_long = high[at].max() // ticks - low[at].min() // ticks > MOST_HOURS * HOUR
-        usual = ZONE_STEP if zone != "UTC" else DAY if is_long else HOUR
-        step = ticks * math.gcd(usual, *(term.grain for term in terms))
+        step = ticks * math.gcd(DAY if is_long else HOUR, grain)
         middle = int(np.median(high[at] // step))
         at = at[np.maximum(middle - low[at] // step, high[at] // step - middle) < MOST_STEPS // 2]
         if not len(at):
-            return numbers
+            return None
         edges = np.arange(low[at].min() // step + 1, high[at].max() // step + 1) * step
-    points = np.unique(np.concatenate([low[at], high[at], edges, edges - 1]))
-    values = pa.table({"value": pa.array(points).cast(kind)})
-    selected = ", ".join(f"{sql} AS x{i}" for i, sql in enumerate({term.sql for term in terms}))
-    rows = f"SELECT CAST(value AS {known.types[name]}) AS {quote(name)} FROM _points"
-    try:
-        found = engine.query(f"SELECT {selected} FROM ({rows}) AS t", _points=values)
-        changes = [pc.not_equal(x[1:], x[:-1]).fill_null(True).to_numpy() for x in found.columns]
-    except (QueryError, pa.ArrowException):  # such as a term that fails outside its CASE
-        return numbers
-    has_changed = np.logical_or.reduce(changes)
-    first, last = np.searchsorted(points, low[at]), np.searchsorted(points, high[at])
-    for row, width in zip(numbers, WIDTHS, strict=True):
-        flaws = has_changed
-        if ticks and width != WHOLE:
-            flaws = flaws & ~((np.diff(points) == 1) & (points[1:] % (width * ticks) == 0))
-        count = np.concatenate([[0], np.cumsum(flaws)])
-        row[at] = np.where(count[first] == count[last], count[first], -1)
-    numbers[-1, known.span(name).nullable] = -1  # null is a bucket of its own
-    return numbers
+    points = np.sort(np.concatenate([low[at], high[at], edges, edges - 1]))
+    points = points[np.append(True, points[1:] != points[:-1])]
+    is_next = np.diff(points) == 1
+    begins = {width: is_next & (points[1:] % (width * ticks) == 0) for width in UNITS if ticks}
+    ends = np.searchsorted(points, low[at]), np.searchsorted(points, high[at])
+    return _Grid(pa.table({"value": pa.array(points).cast(kind)}), at, *ends, begins)

@@ -1,0 +1,52 @@
+"""An index of a large table's listed values prunes just what the lists themselves would."""
+
+import random
+
+import pyarrow as pa
+import pytest
+
+from foresum.model.job import Request
+from foresum.model.table import Column, Layout
+from foresum.sql import compile_query, prune, value_index
+from foresum.sql.summary import Summaries
+
+LAYOUT = Layout("parquet", (Column("id", "INTEGER"), Column("word", "VARCHAR")))
+
+
+def summaries(has_counts_of_nulls):
+    chance, columns = random.Random(1), {"rows": [9] * 600}
+    for number, (pool, kind) in enumerate([(range(-5, 20), pa.int32()), ("abcdefgh", pa.string())]):
+        lists = [sorted(chance.sample(pool, chance.randint(0, 3))) for _ in range(600)]
+        listed = [own if chance.random() < 0.8 else None for own in lists]
+        columns[f"values{number}"] = pa.array(listed, pa.list_(kind))
+        for end in (min, max):
+            ends = [end(own, default=None) for own in lists]
+            columns[f"{end.__name__}{number}"] = pa.array(ends, kind)
+        if has_counts_of_nulls:
+            columns[f"nulls{number}"] = [chance.choice([0, 0, 2, None]) if x else 9 for x in lists]
+    return pa.table(columns).slice(3)
+
+
+@pytest.mark.parametrize("has_counts_of_nulls", [True, False])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "id = 7",
+        "id IN (-5, 19) AND word <> 'a'",
+        "id % 2 = 0",
+        "coalesce(id, 3) = 3 AND word < 'c'",
+        "word = 'b' OR id > 17",
+        "NOT (upper(word) > 'C')",
+    ],
+)
+def test_it_prunes_the_same_chunks(engine, monkeypatch, condition, has_counts_of_nulls):
+    request = Request(f"SELECT count(*) FROM t WHERE {condition}")
+    plan, indexed = (
+        compile_query(engine, request, "t", LAYOUT, {}, 0),
+        summaries(has_counts_of_nulls),
+    )
+    assert all(value_index.index_of(Summaries(LAYOUT, indexed), name) for name in ("id", "word"))
+    found = prune(engine, plan, LAYOUT, indexed)
+    monkeypatch.setattr(value_index, "LEAST_CHUNKS", 10**9)
+    assert found.tolist() == prune(engine, plan, LAYOUT, summaries(has_counts_of_nulls)).tolist()
+    assert 0 < found.sum() < len(found)

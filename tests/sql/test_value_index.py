@@ -5,6 +5,7 @@ import random
 import pyarrow as pa
 import pytest
 
+from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
 from foresum.sql import compile_query, prune, value_index
@@ -39,7 +40,8 @@ def summaries(has_counts_of_nulls):
         "NOT (upper(word) > 'C')",
     ],
 )
-def test_it_prunes_the_same_chunks(engine, monkeypatch, condition, has_counts_of_nulls):
+def test_it_prunes_the_same_chunks(monkeypatch, condition, has_counts_of_nulls):
+    engine = Engine(256)
     request = Request(f"SELECT count(*) FROM t WHERE {condition}")
     plan, indexed = (
         compile_query(engine, request, "t", LAYOUT, {}, 0),

@@ -33,7 +33,7 @@ from foresum.synopses.shards.access import ShardPath
 NO_PATH = ShardPath(ChunkSet(), ShardRead("", (), ChunkSet()), 0.0, 0.0)
 HEDGE_SLACK = 0.02
 """A read is late after twice the time of its peers, and so many seconds more."""
-TASK_ROWS = 64_000_000
+TASK_ROWS = 500_000_000
 """A worker's shards are cut into tasks of about so many rows, so that none holds it for long."""
 
 
@@ -162,7 +162,7 @@ class ShardReads(TaskSet):
             is_apart=splits[0] in self._apart,
             digest=self.catalog.sharding if splits[0] in self._asked else None,
             inline_rows=self._inline_rows,
-            files=[source.table.by_id[id] for s in splits for id in ids[s :: self.total]],
+            files=[source.table.by_id[id] for s in splits if ids for id in ids[s :: self.total]],
             size=count * read.size,
             rows=count * read.rows,
         )
@@ -243,10 +243,10 @@ class ShardReads(TaskSet):
 
     def _tasks_of(self, shards: list[int]) -> Iterable[list[int]]:
         """The shards of one task are all to be reported in the same way."""
-        alike: dict[tuple[bool, bool], list[int]] = {}
-        for shard in shards if self._asked else ():
-            alike.setdefault((shard in self._asked, shard in self._apart), []).append(shard)
-        for own in alike.values() or [shards]:
+        asked = sorted(self._asked.keys() & shards) if self._asked else []
+        apart = [shard for shard in asked if shard in self._apart]
+        rest = [shard for shard in shards if shard not in self._asked] if asked else shards
+        for own in apart, [shard for shard in asked if shard not in self._apart], rest:
             count = min(len(own), 1 + len(own) * self.path.read.rows // TASK_ROWS)
             yield from (own[first::count] for first in range(count))
 

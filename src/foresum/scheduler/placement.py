@@ -12,6 +12,7 @@ from foresum.scheduler.pacing import Steps, at_once
 from foresum.scheduler.pool import Machine
 
 T = TypeVar("T")
+PLACED_AGAIN = 4
 
 
 @dataclass
@@ -131,25 +132,35 @@ class Taker(NamedTuple):
 def balance(choices: Mapping[T, tuple[str, ...]], takers: Mapping[str, Taker]) -> Placement[T]:
     """Give each of many items of one size to one of its `choices`, so as to level finish times.
 
-    A first pass chooses blind to the later items, so a second pass chooses for each again.
+    An item is placed blind to the later ones, so the last few of each taker are placed again.
     """
     steps = {name: taker.each * taker.weight for name, taker in takers.items()}
-    tolls = {name: taker.toll * taker.weight for name, taker in takers.items()}
     ends = {name: (t.start + t.each + t.toll) * t.weight for name, t in takers.items()}
-    owners: dict[T, str] = {}
-    for _ in range(2):
-        for item, names in choices.items():
-            if item in owners:
-                ends[owners[item]] -= steps[owners[item]]
+    result = Placement[T]()
+    shares = result.assignments
+
+    def place(items: Iterable[tuple[T, tuple[str, ...]]]) -> None:
+        for item, names in items:
             if len(names) == 2:
-                name = names[0] if ends[names[0]] <= ends[names[1]] else names[1]
+                name, other = names
+                name = name if ends[name] <= ends[other] else other
             elif not (name := min(names, key=ends.__getitem__, default="")):
+                result.stranded.append(item)
                 continue
-            owners[item] = name
-            ends[name] += steps[name] - tolls.pop(name, 0.0)
-    result = Placement(stranded=[item for item in choices if item not in owners])
-    for item, name in owners.items():
-        result.assignments[name].append(item)
-    for name, own in result.assignments.items():
-        result.finish[name] = takers[name].start + len(own) * takers[name].each
+            if name not in shares:
+                ends[name] -= takers[name].toll * takers[name].weight
+            ends[name] += steps[name]
+            shares[name].append(item)
+
+    place(choices.items())
+    for name in sorted(shares, key=lambda name: steps[name] - ends[name]):
+        shares[name], last = shares[name][:-PLACED_AGAIN], shares[name][-PLACED_AGAIN:]
+        for item in last:
+            ends[name] -= steps[name]
+            place([(item, choices[item])])
+    for name, own in list(shares.items()):
+        if own:
+            result.finish[name] = takers[name].start + len(own) * takers[name].each
+        else:
+            del shares[name]
     return result

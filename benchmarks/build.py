@@ -36,6 +36,11 @@ def bytes_in(cluster, folder):
     return total
 
 
+def whole_kinds(db):
+    parts = db.system("synopses")
+    return {part["kind"] for part in parts if part["progress"] == 1}
+
+
 def ask(db, sql, began, is_built):
     answers = []
     while not is_built.is_set() or not answers:
@@ -61,7 +66,7 @@ def main():
         before, began = spent(cluster), time.perf_counter()
         db.add_table("t", str(options.data.resolve()), seed=1, **extra)
         added, first, staged = time.perf_counter() - began, None, 0
-        is_built = threading.Event()
+        is_built, stored = threading.Event(), {}
         asking = threading.Thread(target=ask, args=(db, options.ask, began, is_built))
         if options.ask:
             asking.start()
@@ -69,13 +74,18 @@ def main():
             with suppress(OSError):
                 staged = max(staged, bytes_in(cluster, "staging"))
                 first = first or (bytes_in(cluster, "packs") and time.perf_counter() - began)
-            time.sleep(0.25)
+            for kind in whole_kinds(db) - stored.keys():
+                stored[kind] = time.perf_counter() - began, spent(cluster)[0] - before[0]
+            time.sleep(0.5)
         seconds = time.perf_counter() - began
         is_built.set()
         if options.ask:
             asking.join()
         time.sleep(2)
         cpu, read = (after - then for after, then in zip(spent(cluster), before, strict=True))
+        rows = db.table("t").info.rows
+        for kind, (at, used) in (stored | {"everything": (seconds, cpu)}).items():
+            print(f"{kind}: stored at {at:.1f} s, after {used / rows * 1e9:.0f} ns of CPU a row")
         print(
             f"{len(sizes)} chunks: added in {added:.1f} s, first pack at {first or seconds:.1f} s, "
             f"built in {seconds:.1f} s; CPU {cpu / sum(sizes) * 64e6:.3f} s for 64 MB; "

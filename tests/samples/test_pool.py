@@ -99,7 +99,9 @@ class Pool:
         """With stocks that are up to date, and until its effects are over."""
         for worker in self.workers.live.values():
             worker.stock = await worker.link.call(calls.TakeStock(), calls.Stock)
-        missing = await holding.sweep_packs(self.workers, lambda: asyncio.sleep(0, packs))
+        missing = await holding.sweep_packs(
+            self.workers, lambda: asyncio.sleep(0, holding.Holdings(packs))
+        )
         for worker in self.workers.live.values():
             worker.stock = None
             await worker.link.call(calls.Hold([], {}, "waiting"), type(None))

@@ -6,12 +6,13 @@ catalog lists shards and spans, never segments: their ids follow from the two.
 
 from collections.abc import Iterable, Sequence
 from functools import cached_property
+from itertools import product
 from math import inf
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
-from msgspec import Struct
+from msgspec import Struct, field
 
 from foresum.model.codec import ChunkSet
 from foresum.model.table import Column
@@ -62,6 +63,15 @@ class Span(Struct, frozen=True):
     """The bytes of one copy of all its segments."""
     peaks: pa.Table | None = None
     """Finer bounds on what one key adds, as `synopses.shards.peaks` makes and reads them."""
+
+
+class Design(Struct, frozen=True):
+    """The columns and the order that a table's spans should have."""
+
+    columns: tuple[Column, ...] = ()
+    order: dict[str, float] = {}
+    row_bytes: float = 0.0
+    """A stored row takes about so many bytes."""
 
 
 class Extent(Struct, frozen=True, array_like=True):
@@ -118,6 +128,9 @@ class Shards(Struct, frozen=True, dict=True):
     A holder may since have died or lost its disk."""
     facts: pa.Table
     """The table has a row for each shard, over all spans. Read it by `fact` or `by_shard`."""
+    design: Design = Design()
+    refused: ChunkSet = field(default_factory=ChunkSet)
+    """These chunks have a value that no segment can hold."""
 
     @cached_property
     def chunks(self) -> ChunkSet:
@@ -158,3 +171,9 @@ class Shards(Struct, frozen=True, dict=True):
             for name in names:
                 held.setdefault(name, []).append(shard)
         return held
+
+    @cached_property
+    def segments(self) -> dict[str, tuple[str, int]]:
+        """By the id of each segment, its span's name and its shard."""
+        pairs = product((span.name for span in self.spans), range(self.sharding.count))
+        return {self.sharding.segment_id(*pair): pair for pair in pairs}

@@ -14,7 +14,7 @@ from msgspec import Struct, field, json
 
 from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import Extremes, KeySample, Use
-from foresum.model.layout import PREFIX, Footprint, TreeLayout
+from foresum.model.layout import PREFIX, TreeLayout
 from foresum.model.rollup import Demand, Rollup
 from foresum.model.shards import Shards
 from foresum.model.table import Chunk, Layout
@@ -110,6 +110,12 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
     """The generation that jobs read. It has at least one span."""
     next_shards: Shards | None = None
     """A generation that is being built. It replaces the other once it has as many chunks."""
+    unsharded_at: int = 0
+    """The table's bytes when it was last found that no shards would fit their budget."""
+
+    @property
+    def generations(self) -> list[Shards]:
+        return [each for each in (self.shards, self.next_shards) if each]
 
     def packs_of(self, part: str) -> list[Pack]:
         """All jobs share the list: never change it."""
@@ -152,19 +158,6 @@ class Choice(Struct, frozen=True):
     """The present ones, with their bytes."""
     uses: list[Use] = []
     tuning: RollupTuning = RollupTuning()
-
-
-class Lesson(Struct, frozen=True):
-    """What a table's layout is learned from, beside a `Choice`."""
-
-    sample: list[Pack]
-    rate: float
-    recipe: Recipe
-    footprints: list[Footprint]
-    """The oldest first."""
-    present: TreeLayout | None
-    room: float
-    """In bytes."""
 
 
 def field_summary(end: str, column: int, path: Sequence[str]) -> str:

@@ -344,16 +344,14 @@ class ExchangeTuning(Section, frozen=True):
 
 
 class RollupTuning(Section, frozen=True):
-    total_budget: float = 0.5
-    """The most that all of a table's synopses may take, as a share of its bytes. The layout has
-    what the others leave."""
-    least_shard_rows: int = 2_000_000
-    """A smaller table gets no shards, as it is scanned about as soon as they could be read."""
+    total_budget: float = 1.0
+    """The most that all of a table's synopses may take, as a share of its bytes. Two copies of its
+    shards have what the others leave."""
     shard_rows: int = 6_000_000
     least_shards: int = 32
     """A table is dealt into the fewest shards, from this many up, that have no more rows each."""
     least_layout_rows: int = 2_000_000
-    """A smaller table is scanned about as soon as its layout could be read."""
+    """A smaller table gets no shards, as it is scanned about as soon as they could be read."""
     least_block_rows: int = 20_000
     """A smaller chunk gets no block, as making and keeping one would cost more than it spares."""
     cell_rows: int = 700

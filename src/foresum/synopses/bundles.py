@@ -11,6 +11,7 @@ between the two ways. A bundle that fails for any reason is done again chunk by 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import closing, suppress
+from copy import copy
 from hashlib import blake2b
 from pathlib import Path
 
@@ -54,6 +55,17 @@ class Bundler:
 
     def __bool__(self) -> bool:
         return bool(self._shares)
+
+    def __contains__(self, chunk: Chunk) -> bool:
+        return chunk.id in self._shares
+
+    def with_runs(self, table: Table, most_rows: int) -> "Bundler":
+        """Gives one that also cuts larger chunks into runs, of up to so many rows."""
+        other, shares = copy(self), table.summaries["rows"].to_numpy() / most_rows
+        fits = (shares > 0) & (shares <= 1 / 4)
+        own = zip(table.ids[fits].tolist(), shares[fits].clip(1 / 32).tolist(), strict=True)
+        other._shares = dict(own) | self._shares
+        return other
 
     def bulk(self, chunk: Chunk) -> int:
         """What reading it is taken to cost, in bytes."""

@@ -3,13 +3,14 @@
 New chunks get their files' own summaries, and packs that have lost all their chunks go. If the
 columns have changed, each part is kept as far as it is still true:
 
-| A column is | Views and layouts that use it | Row samples | Its summaries |
+| A column is | Views that use it | Row samples | Its summaries |
 | --- | --- | --- | --- |
 | new, and so null in the old chunks | | are kept | are known |
 | wider | go | are kept | keep their totals |
 | gone, or changed in another way | go | go | are made again |
 
-A sample's pack keeps the columns and types of its time, and is converted as it is read.
+Shards lose only that column. A sample's pack keeps the columns and types of its time, and is
+converted as it is read.
 """
 
 import re
@@ -19,15 +20,16 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.model.shards import Shards
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Column, Table
 from foresum.scan.pieces import is_given_as_text
 from foresum.synopses.kinds import columns_of
-from foresum.synopses.layout import writing
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.rollups.spans import merged_part
 from foresum.synopses.samples.draw import SAMPLES
 from foresum.synopses.samples.summary import has_mass
+from foresum.synopses.shards.segments import can_store
 from foresum.tables.schema import widest
 from foresum.tables.summaries import rows_at
 
@@ -43,7 +45,30 @@ def carry_over(synopsis: Synopsis, before: Table, after: Table) -> Synopsis:
     rows, packs = [old.summaries, after.summaries.slice(len(kept))], old.packs
     if len(kept) < len(before.chunks):
         packs = [pack for pack in packs if pack.chunks.intersect(after.everything)]
-    return replace(old, summaries=pa.concat_tables(rows, promote_options="permissive"), packs=packs)
+    summaries = pa.concat_tables(rows, promote_options="permissive")
+    shards, next_shards = (each and _fitted(each, after) for each in (old.shards, old.next_shards))
+    shards, next_shards = (shards, next_shards) if shards else (next_shards, None)
+    return replace(old, summaries=summaries, packs=packs, shards=shards, next_shards=next_shards)
+
+
+def _fitted(shards: Shards, table: Table) -> Shards | None:
+    """Spans stop naming a column that has changed until they are dealt again. A key ends them."""
+
+    def same(columns: tuple[Column, ...]) -> tuple[Column, ...]:
+        return tuple(filter(present.__contains__, columns))
+
+    present, key = set(table.layout.columns), shards.sharding.key
+    spans = tuple(
+        replace(span, columns=same(span.columns))
+        for span in shards.spans
+        if span.chunks.intersect(table.everything) and same(span.columns)
+    )
+    designed = {column.name for column in shards.design.columns}
+    columns = (c for c in table.layout.columns if c.name in designed and can_store(c.type))
+    design = replace(shards.design, columns=tuple(columns))
+    if not (spans and design.columns) or (key and key not in present):
+        return None
+    return replace(shards, spans=spans, design=design, refused=shards.refused & table.everything)
 
 
 def _with_new_columns(synopsis: Synopsis, before: Table, after: Table) -> Synopsis:
@@ -54,10 +79,10 @@ def _with_new_columns(synopsis: Synopsis, before: Table, after: Table) -> Synops
         for column in before.layout.columns
     )
     views = {n: v for n, v in synopsis.views.items() if columns_of(before.layout, [v]) <= same}
-    layouts = [tree for tree in synopsis.layouts if writing.columns_of(tree) <= same]
-    parts = {*views, *map(merged_part, views), *(tree.name for tree in layouts)}
+    parts = {*views, *map(merged_part, views)}
     parts.update(SAMPLES if has_only_grown else ())
-    is_whole = (len(views), len(layouts)) == (len(synopsis.views), len(synopsis.layouts))
+    is_whole = len(views) == len(synopsis.views)
+    is_whole &= all(c.name in same for each in synopsis.generations for c in each.design.columns)
     forebears = *synopsis.forebears[-MOST_FOREBEARS:], demand_key(before.name, before.layout)
     footers = after.summaries.slice(0, len(synopsis.summaries))
     if has_only_grown:
@@ -72,7 +97,6 @@ def _with_new_columns(synopsis: Synopsis, before: Table, after: Table) -> Synops
         views=views,
         ranged=synopsis.ranged and {n: span for n, span in synopsis.ranged.items() if n in same},
         chosen_at=synopsis.chosen_at if is_whole else 0,
-        layouts=layouts,
         forebears=forebears if has_only_grown else (),
     )
 

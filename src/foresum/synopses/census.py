@@ -36,7 +36,15 @@ def census(synopsis: Synopsis) -> dict[str, Part]:
     )
     for pack in synopsis.packs:
         by_kind[kind_of(synopsis, pack)].append(pack)
-    return {"summaries": Part(0, summaries.nbytes, len(read))} | {
+    parts = {"summaries": Part(0, summaries.nbytes, len(read))} | {
         kind: Part(len(packs), sum(pack.size for pack in packs), len(chunks_of(packs) & read))
         for kind, packs in by_kind.items()
     }
+    if synopsis.shards:
+        spans = [(each, span) for each in synopsis.generations for span in each.spans]
+        segments, size = (
+            sum(each.sharding.count for each, _ in spans),
+            sum(s.size for _, s in spans),
+        )
+        parts["shards"] = Part(segments, size, len(synopsis.shards.chunks & read))
+    return parts

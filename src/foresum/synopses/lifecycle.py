@@ -8,17 +8,20 @@ only in what is found to be there already, so each costs only what is missing.
 3. Pack the views.
 4. Draw the samples from the candidates, by weights that come from all the summaries.
 5. Merge the rollups of neighbouring chunks.
-6. Meanwhile, make the blocks of the layout, which is learned from the samples.
+6. Meanwhile, bring the shards up to date. They are chosen from the samples.
 
-Each part is published as soon as it exists. A long build does steps 2 and 3 in *waves*, newest
-chunks first, and until its last wave it publishes thin samples of what it has read.
+Each part is published as soon as it exists. A long first build leaves the views until the samples
+are stored, as they take most of a reading's time. A very long one does steps 2 and 3 in *waves*,
+newest chunks first, and until its last wave it publishes thin samples of what it has read.
 """
 
 import logging
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from functools import cache, partial
+from collections.abc import Callable, Iterator
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from functools import partial
 from hashlib import blake2b
+from operator import is_
+from threading import Lock
 
 import numpy as np
 import pyarrow as pa
@@ -33,7 +36,6 @@ from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import EDITION, Table
 from foresum.model.tuning import RollupTuning
 from foresum.synopses.kinds import KINDS
-from foresum.synopses.layout.laying import lay_out
 from foresum.synopses.rollups.layout import ranged_columns
 from foresum.synopses.rollups.merging import merged_packs
 from foresum.synopses.rollups.spans import merged_part
@@ -44,6 +46,7 @@ from foresum.synopses.samples.draw import SAMPLES
 from foresum.synopses.samples.executor import BuildExecutor, Harvest, Sizes
 from foresum.synopses.samples.summary import complete
 from foresum.synopses.samples.update import LEEWAY, compact
+from foresum.synopses.shards.building.upkeep import ShardExecutor, keep_shards
 from foresum.tables.summaries import rows_at
 
 log = logging.getLogger(__name__)
@@ -52,6 +55,8 @@ MOST_GROWTH = 4
 """Views are chosen again once the table has grown so many times, as its budget has."""
 EARLY_SHARE = 1 / 16
 """A build that adds less to what has been read is published only when it is done."""
+LAG_SECONDS = 1.0
+"""Finished views or shards are published alone if the others take so much longer."""
 LEAST_PILOT, MOST_PILOT, PILOT_SHARE = 4, 32, 1 / 64
 PILOT_BYTES, MOST_PILOT_SHARE = 32 << 20, 1 / 16
 """A pilot of small chunks has more of them, or it would miss the rare values that weigh most."""
@@ -68,11 +73,16 @@ class Wanted(Struct, frozen=True):
 
 
 def build(
-    executor: BuildExecutor, table: Table, wanted: Wanted, sizes: Sizes, previous: Synopsis | None
+    executor: BuildExecutor,
+    shards: ShardExecutor,
+    table: Table,
+    wanted: Wanted,
+    sizes: Sizes,
+    previous: Synopsis | None,
 ) -> Synopsis:
     """`previous` must have been carried over to this version of the table."""
     old = trusted(previous or Synopsis(table.summaries), table)
-    return _Build(executor, table, wanted, sizes, old).run()
+    return _Build(executor, table, wanted, sizes, old).run(shards)
 
 
 def trusted(synopsis: Synopsis, table: Table) -> Synopsis:
@@ -96,6 +106,10 @@ class _Build:
         self._executor, self._table, self._wanted, self._sizes = executor, table, wanted, sizes
         self._now = old
         """What jobs could use so far. It has the old views until the new ones can replace them."""
+        self._sharded = old
+        """Only its shards count. They are kept apart, as another thread builds them."""
+        self._publishing = Lock()
+        self._published: tuple[object, ...] = (None,)
         self._known: pa.Table | None = None
         """The summaries of the chunks that have been read."""
         self._read = ChunkSet()
@@ -107,7 +121,7 @@ class _Build:
         self._is_growing = False
         """Whether it has enough to show early. A repair has not, nor has a small append."""
 
-    def run(self) -> Synopsis:
+    def run(self, shards: ShardExecutor) -> Synopsis:
         old, table, seed = self._now, self._table, self._wanted.seed
         unread, size = table.everything - self._read, _size(table, table.everything)
         guess = old.recipe if old.recipe and samples.lasts(old.recipe, seed) else None
@@ -115,48 +129,66 @@ class _Build:
         is_review = self._wanted.review or size > MOST_GROWTH * old.chosen_at
         if unread and (is_first or is_review):
             self._pilot(unread)
+        is_long = self._executor.is_long([table.by_id[chunk] for chunk in unread])
+        defers_views = is_review and is_first and is_long and not old.views
         if is_review:
+            is_wanted = self._wanted.rollups
+            self._ranged = ranged_columns(table.layout, self._now.summaries) if is_wanted else None
+        if is_review and not defers_views:
             self._choose_views(size)
         if unread and is_first and self._known is not None:
             guess = samples.guess(self._executor, table, self._known, seed, self._sizes)
-        waves = self._waves(readings := self._readings(unread, guess))
-        for number, wave in enumerate(waves, 1):
-            self._read_wave({chunk: readings[chunk] for chunk in wave})
-            if number < len(waves) and is_first and self._known is not None:
-                self._take(samples.build_provisional(*self._sampling(self._known)))
-                self._publish()
-        self._compact_views()
-        self._is_growing |= self._now.views != old.views  # so that no later fault loses them
-        self._publish()
+        self._read_all(self._readings(unread, guess), shows_samples=is_first)
         if self._known is not None:
             had = self._now.recipe, [pack for pack in self._now.packs if pack.part in SAMPLES]
             self._take(samples.build(*self._sampling(self._known), had))
         else:
             self._take((None, []))
         self._publish()
-        return self._merge_and_lay_out(self._choice(size), is_review)
 
-    def _merge_and_lay_out(self, choice: Choice, is_review: bool) -> Synopsis:
-        """Side by side, as merging is a chain of short steps that leaves most workers idle."""
-        footprints = [demand.footprint for demand in self._wanted.demands if demand.footprint]
-        with ThreadPoolExecutor(1) as thread:
-            merging = thread.submit(self._merged_rollups) if self._executor.is_parallel else None
-            merged = cache(merging.result if merging else self._merged_rollups)
+        def finish_views() -> None:
+            if defers_views:
+                self._choose_views(size)
+                self._read_all(self._readings(ChunkSet(), None), shows_samples=False)
+            packs = [pack for pack in self._now.packs if not pack.spans] + self._merged_rollups()
+            self._now = replace(self._now, packs=packs)
 
-            def with_merged(synopsis: Synopsis) -> Synopsis:
-                return replace(
-                    synopsis, packs=[p for p in synopsis.packs if not p.spans] + merged()
-                )
+        shard = partial(self._shard, shards, self._now, self._choice(size), is_review)
+        self._side_by_side(finish_views, shard)
+        return self._whole()
 
-            def publish(synopsis: Synopsis) -> None:
-                is_done = merging is None or merging.done()
-                self._executor.publish(with_merged(synopsis) if is_done else synopsis, at_once=True)
+    def _read_all(self, readings: dict[int, Reading], shows_samples: bool) -> None:
+        for number, wave in enumerate(waves := self._waves(readings), 1):
+            self._read_wave({chunk: readings[chunk] for chunk in wave})
+            if number < len(waves) and shows_samples and self._known is not None:
+                self._take(samples.build_provisional(*self._sampling(self._known)))
+                self._publish()
+        self._compact_views()
+        self._is_growing |= self._now.views != self._old_views  # so that no later fault loses them
+        self._publish()
 
-            now = self._now if merging else with_merged(self._now)
-            laid = lay_out(
-                self._executor, self._table, now, choice, footprints, is_review, publish, merged
-            )
-            return with_merged(laid)
+    def _side_by_side(self, *chains: Callable[[], None]) -> None:
+        """Each chain has steps that end with idle workers, which the other then uses."""
+        if not self._executor.is_parallel:
+            for chain in chains:
+                chain()
+            return
+        with ThreadPoolExecutor(len(chains)) as threads:
+            wait(running := list(map(threads.submit, chains)), return_when=FIRST_COMPLETED)
+            if wait(running, LAG_SECONDS).not_done:
+                self._publish()
+        for each in running:
+            each.result()
+
+    def _shard(
+        self, executor: ShardExecutor, now: Synopsis, choice: Choice, is_review: bool
+    ) -> None:
+        def publish(sharded: Synopsis) -> None:
+            self._sharded = sharded
+            self._publish(at_once=True)
+
+        jobs = [demand.footprint for demand in self._wanted.demands if demand.footprint]
+        self._sharded = keep_shards(executor, self._table, now, choice, jobs, is_review, publish)
 
     def _keep(self, summaries: pa.Table) -> None:
         self._now, ids = replace(self._now, summaries=summaries), summaries["id"]
@@ -298,7 +330,7 @@ class _Build:
             self._views, self._packs, size * (LEEWAY if is_settled else 1), tuning
         )
         kept = {*SAMPLES, *map(merged_part, views)}
-        packs = [pack for pack in self._now.packs if pack.part in kept or pack.is_block]
+        packs = [pack for pack in self._now.packs if pack.part in kept]
         packs += [p for p in self._packs if p.part in views and p.layer < views[p.part].layers]
         self._now = replace(
             self._now, packs=packs, views=views, ranged=self._ranged, chosen_at=self._chosen_at
@@ -311,9 +343,16 @@ class _Build:
         others = [pack for pack in self._now.packs if pack.part not in SAMPLES]
         self._now = replace(self._now, recipe=drawn[0], packs=drawn[1] + others)
 
-    def _publish(self) -> None:
-        if self._is_growing:
-            self._executor.publish(self._now)
+    def _whole(self) -> Synopsis:
+        names = "shards", "next_shards", "unsharded_at"
+        return replace(self._now, **{name: getattr(self._sharded, name) for name in names})
+
+    def _publish(self, at_once: bool = False) -> None:
+        with self._publishing:
+            parts = self._now, self._sharded.shards, self._sharded.next_shards
+            is_due = (at_once or self._is_growing) and not all(map(is_, parts, self._published))
+            if is_due and self._executor.publish(self._whole(), at_once):
+                self._published = parts
 
 
 def _fitted(summaries: pa.Table, table: Table) -> pa.Table:

@@ -9,22 +9,18 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from foresum.engine import Engine
-from foresum.model.codec import ChunkSet
-from foresum.model.layout import TreeLayout
-from foresum.model.synopsis import Choice, Lesson, Pack, Recipe, Synopsis, View
+from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table
 from foresum.scan.source import ChunkSource
 from foresum.synopses import kinds
-from foresum.synopses.layout.choosing import learn
-from foresum.synopses.layout.writing import write_block
 from foresum.synopses.lifecycle import Wanted, build
 from foresum.synopses.reading import Kept, draw_chunk, read_chunk
 from foresum.synopses.samples.calls import Reading
 from foresum.synopses.samples.draw import Trial, between, profile, try_out
 from foresum.synopses.samples.executor import DEFAULT_SIZES, Harvest, Sizes, spread_few
 from foresum.synopses.samples.layers import rates_of
-from foresum.synopses.samples.packfile import conformed
 from foresum.synopses.samples.store import PackStore
+from foresum.synopses.shards.building.local import LocalShards
 
 
 def build_here(
@@ -39,11 +35,13 @@ def build_here(
 ) -> Synopsis:
     """A `previous` synopsis of the table, even under another seed, saves summarising it again.
 
-    There are rollups only if they are `wanted`.
+    There are rollups and shards only if they are `wanted`.
     """
     with TemporaryDirectory() as folder:
         executor = _Alone(engine, source, table, store, Path(folder))
-        synopsis = build(executor, table, wanted or Wanted(seed, rollups=False), sizes, previous)
+        shards = LocalShards(engine, source, table, store, Path(folder))
+        wanted = wanted or Wanted(seed, rollups=False)
+        synopsis = build(executor, shards, table, wanted, sizes, previous)
     for unused in executor.written - {pack.id for pack in synopsis.packs}:
         store.remove(unused)
     return synopsis
@@ -66,8 +64,12 @@ class _Alone:
     def first_wave(self, chunks: list[Chunk]) -> int:
         return len(chunks)
 
-    def publish(self, synopsis: Synopsis, at_once: bool = False) -> None:
+    def publish(self, synopsis: Synopsis, at_once: bool = False) -> bool:
         """No job runs meanwhile."""
+        return False
+
+    def is_long(self, chunks: list[Chunk]) -> bool:
+        return False
 
     def read(self, readings: Mapping[int, Reading]) -> Harvest:
         harvest = Harvest()
@@ -117,21 +119,6 @@ class _Alone:
             return self._write(order, *kinds.merged_pack(engine, self._layout, view, order, stored))
 
         return [write(*order) for order in orders]
-
-    def learn(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> list[TreeLayout]:
-        stored = (self._store.fetch_bytes(pack.id) for pack in lesson.sample)
-        packs = [conformed(self._reading[0], self._layout, data) for data in stored]
-        return learn(*self._reading[:2], replace(choice, chunks=spread_few(chunks)), lesson, packs)
-
-    def write_blocks(self, chunks: list[Chunk], tree: TreeLayout) -> list[Pack]:
-        packs = []
-        for chunk in chunks:
-            id = tree.block_id(chunk.id)
-            if made := write_block(*self._reading, chunk, tree, self._store.path(id)):
-                self._store.register(id)
-                packs.append(Pack(id, tree.name, 0, ChunkSet([chunk.id]), *made, ("here",)))
-        self.written |= {pack.id for pack in packs}
-        return packs
 
     def find(self, packs: list[Pack]) -> list[Pack]:
         return [pack for pack in packs if self._store.has(pack.id)]

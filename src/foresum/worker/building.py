@@ -1,21 +1,18 @@
 """A worker's part in building synopses.
 
 It reads and draws chunks in executors, serves the staged rows to the peers that pack them,
-and writes packs of its own. Rows and packs pass only between workers. All that a build has here
-goes when it ends or its link closes, but for the packs that it has said to keep.
+and writes packs of its own. Rows and packs pass only between workers.
 """
 
 import asyncio
 import random
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import ChunkError, Crashed, DiskFull, NotFound, Unavailable
-from foresum.model.layout import TreeLayout
+from foresum.model.errors import ChunkError, Crashed
 from foresum.model.pieces import (
     SYNOPSES,
     Fetch,
@@ -31,16 +28,15 @@ from foresum.model.table import Layout
 from foresum.pieces.fetching import FETCHED_BYTES, Caller, Wanted
 from foresum.scan.source import ChunkSource
 from foresum.synopses import bundles, kinds
-from foresum.synopses.layout import writing
-from foresum.synopses.layout.choosing import learn
 from foresum.synopses.reading import DRAWN, Kept, draw_chunk, read_chunk, stored_bytes
 from foresum.synopses.samples import calls
 from foresum.synopses.samples.draw import Trial, profile, profiles, try_out
-from foresum.synopses.samples.packfile import conformed
 from foresum.synopses.samples.staging import Staging, unpack
 from foresum.wire import Handlers, Link
+from foresum.worker.builds import Builds, storing
 from foresum.worker.host import WorkerHost
 from foresum.worker.packs import Holder, download, keep
+from foresum.worker.sharding import ShardBuilder
 
 T = TypeVar("T")
 Made = tuple[int, memoryview]
@@ -55,23 +51,22 @@ ROWS_TRIES, ROWS_PATIENCE = 8, 40.0
 def handlers(host: WorkerHost) -> Handlers:
     """Call it once for a worker."""
     holder = Holder(host)
-    builder = _Builder(host, holder)
+    builder = _Builder(host, holder, builds := Builds(host, holder))
     return {
         **holder.handlers,
+        **ShardBuilder(host, builds).handlers,
         calls.ReadChunk: builder.read_chunk,
         calls.ReadBundle: builder.read_bundle,
         calls.DrawBundle: builder.draw_bundle,
         calls.TryOut: builder.try_out,
         calls.Draw: builder.draw,
         calls.ChooseViews: builder.choose_views,
-        calls.LearnLayout: builder.learn_layout,
-        calls.WriteBlock: builder.write_block,
         calls.WritePack: builder.write_pack,
         calls.MergePacks: builder.merge_packs,
         calls.Adopt: builder.adopt,
         calls.Hold: builder.hold,
-        calls.Keep: builder.keep,
-        calls.EndBuild: builder.end_build,
+        calls.Keep: builds.keep,
+        calls.EndBuild: builds.end,
     }
 
 
@@ -79,7 +74,7 @@ def _read(
     engine: Engine, source: ChunkSource, staging: Staging, call: calls.ReadChunk
 ) -> calls.Findings:
     build, chunk = call.build, call.chunk
-    with _storing(staging, build, "rollups"):
+    with storing(staging, build, "rollups"):
         path = staging.candidates(build, chunk.id)
         found, views = read_chunk(
             engine, source, call.layout, chunk, call.reading, path, call.ahead
@@ -99,7 +94,7 @@ def _try_out(
 def _draw(
     engine: Engine, source: ChunkSource, staging: Staging, call: calls.Draw, kept_at: Path | None
 ) -> list[float]:
-    with _storing(staging, call.build, "samples"):
+    with storing(staging, call.build, "samples"):
         drawn = draw_chunk(engine, source, call.layout, call.chunk, call.recipe, kept_at)
         staging.put(call.build, call.chunk.id, drawn, call.recipe)
         if not call.recipe.is_provisional:
@@ -111,7 +106,7 @@ def _read_bundle(
     engine: Engine, source: ChunkSource, staging: Staging, call: calls.ReadBundle
 ) -> calls.BundleFindings:
     build, file = call.build, bundles.name_of(call.chunks)
-    with _storing(staging, build, "rollups"):
+    with storing(staging, build, "rollups"):
         path = staging.candidates(build, file)
         found, views = bundles.read(engine, source, call.layout, call.chunks, call.reading, path)
         for name, layers in views.items():
@@ -127,34 +122,10 @@ def _draw_bundle(
     covering: dict[int | str, ChunkSet],
 ) -> list[list[float]]:
     kept_at = {staging.candidates(call.build, file): ids for file, ids in covering.items()}
-    with _storing(staging, call.build, "samples"):
+    with storing(staging, call.build, "samples"):
         drawn = bundles.draw(engine, source, call.layout, call.chunks, call.recipe, kept_at)
         staging.put(call.build, bundles.name_of(call.chunks), drawn, call.recipe)
     return profiles(drawn, call.recipe, call.chunks)
-
-
-def _learn(
-    engine: Engine, source: ChunkSource, call: calls.LearnLayout, stored: list[memoryview]
-) -> list[TreeLayout]:
-    packs = [conformed(engine, call.choice.layout, data) for data in stored]
-    return learn(engine, source, call.choice, call.lesson, packs)
-
-
-def _write_block(
-    engine: Engine, source: ChunkSource, staging: Staging, call: calls.WriteBlock, path: Path
-) -> tuple[int, int] | None:
-    with _storing(staging, call.build, "a block"):
-        return writing.write_block(engine, source, call.layout, call.chunk, call.tree, path)
-
-
-@contextmanager
-def _storing(staging: Staging, build: str, what: str) -> Iterator[None]:
-    if not staging.has_begun(build):
-        raise Unavailable("the build has ended")
-    try:
-        yield
-    except OSError as error:
-        raise Unavailable(f"a worker cannot store {what}: {error}") from error
 
 
 def _encode(_: Engine, layout: Layout, view: View | None, parts: list[memoryview]) -> Made:
@@ -169,13 +140,9 @@ def _merge(engine: Engine, call: calls.MergePacks, stored: list[memoryview]) -> 
 
 
 class _Builder:
-    def __init__(self, host: WorkerHost, holder: Holder) -> None:
-        self._host, self._holder = host, holder
-        self._staging = Staging(host.folder / "staging")
-        self._builds: dict[str, set[str]] = {}
-        """For each build under way, the packs that it has put on this disk and not said to keep."""
-        self._kept: dict[str, Kept] = {}
-        self._begun_on: dict[Link, set[str]] = {}
+    def __init__(self, host: WorkerHost, holder: Holder, builds: Builds) -> None:
+        self._host, self._holder, self._builds, self._staging = host, holder, builds, builds.staging
+        self._join, self._kept = builds.join, builds.kept
         host.pieces.server.readers[StagedRows] = self._read_staged
 
     async def read_chunk(self, link: Link, call: calls.ReadChunk) -> calls.Findings:
@@ -230,27 +197,10 @@ class _Builder:
         host, size = self._host, sum(chunk.size for chunk in call.choice.chunks)
         return await host.background(kinds.choose, host.source, call.choice, call.kind, reads=size)
 
-    async def learn_layout(self, _: Link, call: calls.LearnLayout) -> list[TreeLayout]:
-        host, size = self._host, sum(chunk.size for chunk in call.choice.chunks)
-        try:
-            packs = [memoryview(await download(host, p, call.peers)) for p in call.lesson.sample]
-        except NotFound as error:
-            raise Unavailable(str(error)) from error
-        return await host.background(_learn, host.source, call, packs, reads=size)
-
-    async def write_block(self, link: Link, call: calls.WriteBlock) -> calls.Written | None:
-        id, columns = call.tree.block_id(call.chunk.id), writing.columns_of(call.tree)
-        size = self._host.source.stored_bytes(call.layout, call.chunk, columns)
-        with self._adding(call.build, self._join(link, call.build), id) as path:
-            made = await self._run(_write_block, call, path, reads=size)
-            if made:
-                self._host.packs.register(id)
-        return made and calls.Written(*made)
-
     async def _run(
         self,
         function: Callable[..., T],
-        call: calls.ReadChunk | calls.TryOut | calls.Draw | calls.WriteBlock,
+        call: calls.ReadChunk | calls.TryOut | calls.Draw,
         *args: object,
         reads: int,
     ) -> T:
@@ -271,7 +221,7 @@ class _Builder:
         caller = Caller(
             {address: address for address in call.sources},
             FetchStaged,
-            is_waiting=lambda: self._builds.get(call.build) is written,
+            is_waiting=lambda: self._builds.is_running(call.build, written),
             tries=ROWS_TRIES,
             patience=ROWS_TIMEOUT,
             retry_for=ROWS_PATIENCE,
@@ -309,7 +259,7 @@ class _Builder:
         return await self._write(call.build, written, call.order.id, _merge, call, parts)
 
     async def adopt(self, link: Link, call: calls.Adopt) -> None:
-        with self._adding(call.build, self._join(link, call.build), call.id):
+        with self._builds.adding(call.build, self._join(link, call.build), call.id):
             await keep(self._host, Replicate(SYNOPSES, call.id, call.holders))
 
     async def hold(self, link: Link, call: calls.Hold) -> None:
@@ -317,13 +267,6 @@ class _Builder:
             self._join(link, call.build, has_staging=False)
             self._holder.guard(call.build, (pack.id for pack in call.packs))
         await self._holder.hold(call)
-
-    def keep(self, _: Link, call: calls.Keep) -> None:
-        self._builds.get(call.build, set()).difference_update(call.ids)
-
-    async def end_build(self, link: Link, call: calls.EndBuild) -> None:
-        self._begun_on.get(link, set()).discard(call.build)
-        await self._end(call.build)
 
     async def _write(
         self, build: str, written: set[str], pack_id: str, make: Callable[..., Made], *args: object
@@ -335,46 +278,5 @@ class _Builder:
     async def _save(
         self, build: str, written: set[str], pack_id: str, data: bytes | memoryview
     ) -> None:
-        with self._adding(build, written, pack_id), self._disk():
+        with self._builds.adding(build, written, pack_id), self._builds.disk():
             await asyncio.to_thread(self._host.packs.save, pack_id, data)
-
-    @contextmanager
-    def _adding(self, build: str, written: set[str], pack_id: str) -> Iterator[Path]:
-        """Around the writing of a pack. One that was there before is not the build's to remove."""
-        is_new = not (path := self._host.packs.path(pack_id)).exists()
-        if self._builds.get(build) is written:
-            self._holder.guard(build, [pack_id])
-        yield path
-        if is_new:
-            written.add(pack_id)
-        if self._builds.get(build) is not written:
-            self._discard(written)
-            raise Unavailable("the build has ended")
-
-    @contextmanager
-    def _disk(self) -> Iterator[None]:
-        try:
-            yield
-        except OSError as error:
-            raise DiskFull(f"{self._host.name} cannot store samples: {error}") from error
-
-    def _join(self, link: Link, build: str, has_staging: bool = True) -> set[str]:
-        if link not in self._begun_on:
-            self._begun_on[link] = set()
-            link.closed.add_done_callback(lambda _: list(map(self._end, self._begun_on.pop(link))))
-        self._begun_on[link].add(build)
-        if has_staging and build not in self._kept:
-            with self._disk():
-                self._staging.begin(build)
-            self._kept[build] = Kept()
-        return self._builds.setdefault(build, set())
-
-    def _end(self, build: str) -> asyncio.Future[None]:
-        self._discard(self._builds.pop(build, set()))
-        self._holder.release(build)
-        self._kept.pop(build, None)
-        return asyncio.get_running_loop().run_in_executor(None, self._staging.end(build))
-
-    def _discard(self, packs: set[str]) -> None:
-        while packs:
-            self._host.packs.remove(packs.pop())

@@ -23,7 +23,7 @@ from foresum.coordinator.catalog.assigning import (
 )
 from foresum.coordinator.catalog.holding import ask_all
 from foresum.coordinator.workers import Worker, Workers
-from foresum.model.errors import Unavailable
+from foresum.model.errors import DiskFull, Error, Unavailable
 from foresum.model.synopsis import Choice
 from foresum.model.table import Chunk
 from foresum.scheduler.bars import Bars
@@ -149,6 +149,19 @@ class Crew:
         length: int = 1,
     ) -> None:
         """`collect` is called once for each chunk that can be read. A worker takes `length`."""
+        for chunk, error in await self.try_each(chunks, ask, reply, collect, length):
+            log.warning("%s is left without samples: %s", chunk.path, error)
+            self._troubles.unread[chunk.id] = str(error)
+
+    async def try_each(
+        self,
+        chunks: list[Chunk],
+        ask: Ask,
+        reply: type[T],
+        collect: Callable[[Chunk, Worker, T], None],
+        length: int = 1,
+    ) -> list[tuple[Chunk, Error]]:
+        """As `for_each`, but it gives the chunks that cannot be read, each with the reason."""
         done: set[int] = set()
 
         async def run(some: list[Chunk], worker: Worker) -> None:
@@ -164,12 +177,12 @@ class Crew:
             chunks = [chunk for chunk in chunks if chunk.id not in done]
         errands = [self._reading(partial(run, [c]), [c]) for c in chunks]
         await self.assign(errands)
-        for chunk, error in zip(chunks, (each.error for each in errands), strict=True):
+        failed = [(c, each.error) for c, each in zip(chunks, errands, strict=True) if each.error]
+        for chunk, error in failed:
             if isinstance(error, Unavailable) and not chunk.holders:
-                raise Unavailable(f"cannot read {chunk.path}: {error}")
-            if error:
-                log.warning("%s is left without samples: %s", chunk.path, error)
-                self._troubles.unread[chunk.id] = str(error)
+                kind = DiskFull if isinstance(error, DiskFull) else Unavailable
+                raise kind(f"cannot read {chunk.path}: {error}")
+        return failed
 
     def _reading(self, run: Callable[[Worker], Awaitable[None]], chunks: list[Chunk]) -> Errand:
         first, seconds = chunks[0], CHUNK_SECONDS + sum(c.size for c in chunks) / BUILD_BYTES_S

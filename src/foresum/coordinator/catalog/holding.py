@@ -7,13 +7,14 @@ that differ.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from foresum.coordinator.workers import Worker, Workers
 from foresum.model.errors import Error
-from foresum.model.synopsis import Pack
+from foresum.model.shards import Shards
+from foresum.model.synopsis import Pack, Synopsis
 from foresum.synopses.samples import calls, holders
 from foresum.system import Background
 
@@ -25,6 +26,38 @@ STOCKS_A_SECOND = 200
 _asking = Background()
 
 
+class Holdings(NamedTuple):
+    """What the workers should hold for some synopses."""
+
+    packs: list[Pack]
+    generations: Sequence[Shards] = ()
+
+    @staticmethod
+    def of(parts: "Collection[Synopsis | Holdings]") -> "Holdings":
+        generations = [shards for part in parts for shards in part.generations]
+        return Holdings([pack for part in parts for pack in part.packs], generations)
+
+    def segments(self) -> set[str]:
+        return set[str]().union(*(shards.segments for shards in self.generations))
+
+    def lost(self, stocks: Mapping[str, calls.Stock]) -> set[str]:
+        """Gives the packs that are not on their first holder's disk, and segments on no disk."""
+        segments = self.segments().difference(*(stock.on_disk for stock in stocks.values()))
+        return unstored(stocks, self.packs) | segments
+
+    async def find_lost(self, workers: Workers) -> set[str]:
+        """As `lost`, but it first asks the holders of whatever seems to be."""
+        seeming = self.lost(stocks := await stocks_for(workers, self.packs))
+        names = {
+            name
+            for shards in self.generations
+            for id in seeming & shards.segments.keys()
+            for name in shards.holders[shards.segments[id][1]]
+        }
+        stocks |= await ask_all(workers, dict.fromkeys(names, calls.TakeStock()), calls.Stock)
+        return self.lost(stocks) if names else seeming
+
+
 async def follow_stock(workers: Workers, worker: Worker) -> None:
     """Keep `worker.stock` current, until its link closes."""
     with suppress(Error):
@@ -34,30 +67,35 @@ async def follow_stock(workers: Workers, worker: Worker) -> None:
             await asyncio.sleep(len(workers.live) / STOCKS_A_SECOND)
 
 
-async def sweep_packs(workers: Workers, wanted: Callable[[], Awaitable[list[Pack]]]) -> set[str]:
-    """Remove the packs that are not `wanted`, and have holders fetch and decode those they lack.
+async def sweep_packs(workers: Workers, wanted: Callable[[], Awaitable[Holdings]]) -> set[str]:
+    """Remove what is not `wanted`, and have holders fetch and decode the packs that they lack.
 
-    Returns the ids of the packs that are not on their first holder's disk. The stocks are from
-    before `wanted` is called, so a pack whose synopsis is committed in between is safe.
+    Returns the ids of what is lost. The stocks are from before `wanted` is called, so a pack whose
+    synopsis is committed in between is safe.
     """
     stocks = known_stocks(workers)
-    packs = await wanted()
-    removals, cold = await asyncio.to_thread(mismatches, stocks, packs)
+    holdings = await wanted()
+    removals, cold = await asyncio.to_thread(mismatches, stocks, holdings)
     await asyncio.gather(ask_all(workers, removals, type(None)), warm(workers, cold))
-    return unstored(stocks, packs)
+    return await asyncio.to_thread(holdings.lost, stocks)
 
 
 def mismatches(
-    stocks: Mapping[str, calls.Stock], packs: list[Pack]
+    stocks: Mapping[str, calls.Stock], wanted: Holdings
 ) -> tuple[dict[str, calls.Remove], list[tuple[str, Pack]]]:
-    """A copy on another disk is spared while the disk that should have the pack does not."""
+    """A copy on another disk is spared while the disk that should have the pack does not.
+
+    A wanted segment is spared on every disk, as repair drops its surplus copies.
+    """
+    packs, segments = wanted.packs, wanted.segments()
     scarce = unstored(stocks, packs)
     ids, saved = {pack.id for pack in packs}, defaultdict(set)
     for pack in packs:
         saved[pack.holders[0]].add(pack.id)
     removals = {}
     for name, stock in stocks.items():
-        if unwanted := ((stock.met - ids) | (stock.on_disk - saved[name] - scarce)) - stock.fresh:
+        strays = stock.on_disk - saved[name] - scarce - segments
+        if unwanted := ((stock.met - ids) | strays) - stock.fresh:
             removals[name] = calls.Remove(unwanted, stock.version)
     cold = [
         (name, pack)

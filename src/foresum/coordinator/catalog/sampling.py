@@ -13,7 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from math import inf
 from time import monotonic
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -24,14 +24,14 @@ from foresum.coordinator.catalog.assigning import (
     speeds,
 )
 from foresum.coordinator.catalog.crew import BUILD_BYTES_S, Crew, Troubles
-from foresum.coordinator.catalog.holding import peers_of, stocks_for, unstored
+from foresum.coordinator.catalog.holding import Holdings, peers_of
 from foresum.coordinator.catalog.publishing import Commit, Publication
+from foresum.coordinator.catalog.sharding import PoolShards
 from foresum.coordinator.workers import Worker, Workers
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
-from foresum.model.layout import TreeLayout
 from foresum.model.pieces import StagedRows
-from foresum.model.synopsis import Choice, Lesson, Pack, Recipe, Synopsis, View
+from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk, Table
 from foresum.synopses.bundles import Bundler
 from foresum.synopses.kinds import KINDS
@@ -47,7 +47,9 @@ T = TypeVar("T")
 ROUNDS = 8
 QUIET_SECONDS = 1.0
 """A build publishes nothing for so long, as a short one is soon done."""
-WAVE_SECONDS, WAVE_CHUNKS = 10.0, 4
+LONG_SECONDS = 3.0
+"""A first build that reads for longer stores its samples before it begins on the views."""
+WAVE_SECONDS, WAVE_CHUNKS = 20.0, 4
 """A first wave takes about so long, and gives each worker so many."""
 PACK_SECONDS, MERGED_ROW_SECONDS = 0.5, 1e-6
 """What a full core is first expected to need for one."""
@@ -78,13 +80,13 @@ async def build_synopsis(
     """
     if not workers.live:
         raise Unavailable("no worker is connected")
-    await _await_holders(workers, published := previous.packs if previous else [])
+    await _await_holders(workers, published := Holdings.of([previous] if previous else []))
     crew = Crew(workers, troubles or Troubles(), lineage)
-    executor = _Pool(crew, publication := Publication(crew, published), table, commit)
+    executor = _Pool(crew, publication := Publication(crew, published.packs), table, commit)
     try:
         synopsis = await executor.build(wanted, sizes, previous)
         for _ in range(ROUNDS):  # a worker may have died with the packs that it wrote
-            if not unstored(await stocks_for(workers, synopsis.packs), synopsis.packs):
+            if not await Holdings.of([synopsis]).find_lost(workers):
                 break
             synopsis = await executor.build(replace(wanted, review=False), sizes, synopsis)
         return await publication.hand_over(synopsis, conclude, is_final=True)
@@ -93,9 +95,11 @@ async def build_synopsis(
         await crew.disband()
 
 
-async def _await_holders(workers: Workers, packs: list[Pack]) -> None:
+async def _await_holders(workers: Workers, held: Holdings) -> None:
     """Absent workers get a moment to come back, as after a restart, before they are replaced."""
-    names, began = {pack.holders[0] for pack in packs}, monotonic()
+    names, began = {pack.holders[0] for pack in held.packs}, monotonic()
+    for shards in held.generations:
+        names.update(*filter(workers.live.keys().isdisjoint, shards.holders))
 
     def may_return(name: str) -> bool:
         return monotonic() < min(workers.left.get(name, inf), began) + NO_WORKER_SECONDS
@@ -115,7 +119,6 @@ class _Pool:
         self._crew, self._workers, self._id = crew, crew.workers, crew.build
         self._publication, self._table, self._commit = publication, table, commit
         self._began = monotonic()
-        self._published: Synopsis | None = None
         self._loop = asyncio.get_running_loop()
         self._thread = ThreadPoolExecutor(1)  # its own, lest long builds fill the shared ones
         self._ended: Future[Any] = Future()
@@ -123,9 +126,10 @@ class _Pool:
         self._stage_again: Callable[[list[Chunk]], Awaitable[object]]
         """Stages some chunks' rows for the packs that come next."""
         self._staged: dict[int, Worker] = {}
+        self._shards = PoolShards(crew, table, self._wait)
 
     async def build(self, wanted: Wanted, sizes: Sizes, previous: Synopsis | None) -> Synopsis:
-        steps = partial(build, self, self._table, wanted, sizes, previous)
+        steps = partial(build, self, self._shards, self._table, wanted, sizes, previous)
         return await self._loop.run_in_executor(self._thread, steps)
 
     def stop(self) -> None:
@@ -133,17 +137,26 @@ class _Pool:
         self._thread.shutdown(wait=False)
 
     def first_wave(self, chunks: list[Chunk]) -> int:
-        machines = [worker.hello.machine for worker in list(self._workers.live.values())]
-        pace = sum(min(m.cpu * BUILD_BYTES_S, (m.read_mb_s or inf) * 1e6) for m in machines)
-        share = WAVE_SECONDS * pace / sum(map(self._bundler.bulk, chunks))
-        least = max(1, WAVE_CHUNKS * len(machines), int(share * len(chunks)))
+        share = WAVE_SECONDS / self._seconds(chunks)
+        least = max(1, WAVE_CHUNKS * len(self._workers.live), int(share * len(chunks)))
         return least if self._commit else len(chunks)
 
-    def publish(self, synopsis: Synopsis, at_once: bool = False) -> None:
-        is_due = at_once or monotonic() >= self._began + QUIET_SECONDS
-        if self._commit and is_due and synopsis is not self._published:
-            self._published = synopsis
-            self._wait(self._publication.hand_over(synopsis, self._commit, is_final=False))
+    def is_long(self, chunks: list[Chunk]) -> bool:
+        """Objects are never read twice for this, as fetching them is most of their time."""
+        is_local = bool(chunks and self._commit) and not s3.is_url(chunks[0].path)
+        return is_local and not self._bundler and self._seconds(chunks) > LONG_SECONDS
+
+    def _seconds(self, chunks: list[Chunk]) -> float:
+        """Gives about how long the pool takes to read these."""
+        machines = [worker.hello.machine for worker in list(self._workers.live.values())]
+        pace = sum(min(m.cpu * BUILD_BYTES_S, (m.read_mb_s or inf) * 1e6) for m in machines)
+        return sum(map(self._bundler.bulk, chunks)) / pace if pace else inf
+
+    def publish(self, synopsis: Synopsis, at_once: bool = False) -> bool:
+        if not (self._commit and (at_once or monotonic() >= self._began + QUIET_SECONDS)):
+            return False
+        self._wait(self._publication.hand_over(synopsis, self._commit, is_final=False))
+        return True
 
     def read(self, readings: Mapping[int, calls.Reading]) -> Harvest:
         def stage(chunks: list[Chunk]) -> Coroutine[Any, Any, object]:
@@ -226,27 +239,6 @@ class _Pool:
                 [view for view, _ in choice.views if type(view) is kind] if own is None else own
             )
         return views
-
-    def learn(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> list[TreeLayout]:
-        def ask(own: Choice) -> calls.LearnLayout:
-            return calls.LearnLayout(own, lesson, peers_of(self._workers, lesson.sample))
-
-        (learned,) = self._wait(self._crew.choose(chunks, choice, [ask], list[TreeLayout]))
-        return ([lesson.present] if lesson.present else []) if learned is None else learned
-
-    def write_blocks(self, chunks: list[Chunk], tree: TreeLayout) -> list[Pack]:
-        written: dict[str, Pack] = {}
-
-        def ask(chunk: Chunk, _: object) -> calls.WriteBlock:
-            return calls.WriteBlock(self._id, self._table.layout, chunk, tree)
-
-        def collect(chunk: Chunk, worker: Worker, reply: calls.Written | None) -> None:
-            if reply:
-                order = Pack(tree.block_id(chunk.id), tree.name, 0, ChunkSet([chunk.id]), 0, 0, ())
-                self._record(written, order, worker, reply)
-
-        self._wait(self._crew.for_each(chunks, ask, cast(Any, calls.Written | None), collect))
-        return list(written.values())
 
     def pack(self, orders: list[Pack], source: Recipe | Mapping[str, View]) -> list[Pack]:
         return self._wait(self._pack(orders, source))

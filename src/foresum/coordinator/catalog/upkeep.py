@@ -18,7 +18,7 @@ builder's own. They are two keys so that a beat cannot fence the builder's own c
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable, Iterator, Set
+from collections.abc import Awaitable, Callable, Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from functools import partial
 from math import inf
@@ -32,11 +32,10 @@ from foresum.coordinator.catalog.assigning import NO_WORKER_SECONDS
 from foresum.coordinator.catalog.crew import Troubles
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.catalog.holding import (
+    Holdings,
     follow_stock,
     known_stocks,
-    stocks_for,
     sweep_packs,
-    unstored,
 )
 from foresum.coordinator.catalog.sampling import build_synopsis
 from foresum.coordinator.catalog.traffic import Traffic, settled_until
@@ -44,6 +43,7 @@ from foresum.coordinator.workers import Workers
 from foresum.model.entry import Entry
 from foresum.model.errors import ChunkError, Error, Fenced, TableError, Unavailable
 from foresum.model.purge import PURGE_CLEARED
+from foresum.model.shards import Shards
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.model.table import Table
 from foresum.synopses.lifecycle import Wanted
@@ -138,7 +138,7 @@ class _Watch:
 
 
 class _Contents(NamedTuple):
-    packs: list[Pack]
+    holdings: Holdings
     is_whole: bool
 
 
@@ -166,6 +166,22 @@ def _with_moves(made: Synopsis, base: list[Pack], stored: Synopsis | None) -> Sy
         return replace(pack, holders=moved[pack.id]) if is_moved else pack
 
     return replace(made, packs=list(map(placed, made.packs))) if moved else made
+
+
+def _with_shard_moves(made: Synopsis, base: Sequence[Shards], stored: Synopsis | None) -> Synopsis:
+    """As `_with_moves`. A shard that the build has given new holders keeps those."""
+    later = stored.generations if stored else []
+    was, now = ({shards.sharding: shards.holders for shards in each} for each in (base, later))
+
+    def placed(shards: Shards | None) -> Shards | None:
+        if shards is None or shards.sharding not in was.keys() & now.keys():
+            return shards
+        triples = zip(shards.holders, was[shards.sharding], now[shards.sharding], strict=True)
+        return replace(
+            shards, holders=tuple(new if own == old else own for own, old, new in triples)
+        )
+
+    return replace(made, shards=placed(made.shards), next_shards=placed(made.next_shards))
 
 
 @contextmanager
@@ -220,8 +236,8 @@ class Upkeep:
 
     async def _is_stored(self, entry: Entry) -> bool:
         """Whether the workers have all its packs. If not, its repair is due at once."""
-        packs = (await self._contents(entry.synopsis)).packs if entry.synopsis else []
-        if lost := unstored(await stocks_for(self._workers, packs), packs):
+        held = (await self._contents(entry.synopsis)).holdings if entry.synopsis else Holdings([])
+        if lost := await held.find_lost(self._workers):
             self._watches.setdefault(entry.lineage, _Watch()).lack.note(lost, since=-inf)
         return not lost
 
@@ -234,7 +250,7 @@ class Upkeep:
         entries: list[Entry] = []
         contents: dict[str, _Contents] = {}
 
-        async def wanted() -> list[Pack]:
+        async def wanted() -> Holdings:
             nonlocal entries, contents
             entries = await self._entries.all()  # first: a job pins only what a table has named
             for entry in entries:
@@ -242,7 +258,7 @@ class Upkeep:
                     await self._entries.synopsis_of(entry)
             blobs = {entry.synopsis for entry in entries if entry.synopsis} | await pinned()
             contents = {blob: contents.get(blob) or await self._contents(blob) for blob in blobs}
-            return [pack for held in contents.values() for pack in held.packs]
+            return Holdings.of([each.holdings for each in contents.values()])
 
         following, follow = Background(), partial(follow_stock, self._workers)
         self._workers.on_join.append(lambda worker: following.start(follow(worker)))
@@ -254,13 +270,13 @@ class Upkeep:
                 missing = await sweep_packs(self._workers, wanted)
                 for entry in entries:
                     if entry.synopsis and (watch := self._watches.get(entry.lineage)):
-                        packs, is_whole = contents[entry.synopsis]
-                        lost = unstored(known_stocks(self._workers), packs) & missing
+                        holdings, is_whole = contents[entry.synopsis]
+                        lost = missing and holdings.lost(known_stocks(self._workers)) & missing
                         watch.lack.note(lost if is_whole else lost | {UNREAD})
 
     async def _load_contents(self, blob: str) -> _Contents:
         synopsis = await self._entries.load(blob, Synopsis)
-        return _Contents(synopsis.packs, not _unsampled(synopsis))
+        return _Contents(Holdings.of([synopsis]), not _unsampled(synopsis))
 
     async def _claim_and_build(self, entry: Entry, watch: _Watch) -> None:
         key, beat = CLAIMS + entry.lineage, BEATS + entry.lineage
@@ -307,7 +323,7 @@ class Upkeep:
         is_due, tuning = self._traffic.is_due(entry), self._traffic.tuning
         wanted = Wanted(entry.seed, entry.rollups, demands, is_due, tuning)
         built = replace(entry, reviewed=newest) if wanted.review else entry
-        base = previous.packs if previous else []
+        base = Holdings.of([previous] if previous else [])
 
         async def commit(synopsis: Synopsis, is_final: bool = False) -> None:
             nonlocal base
@@ -315,7 +331,7 @@ class Upkeep:
             if is_final and wanted.review and demands and entry.built:
                 done = replace(built, settled_until=settled_until(time.monotonic() - began))
             await self._commit(done, table, fence, synopsis, base, is_final, troubles, cleared)
-            base, watch.failing_since = synopsis.packs, None
+            base, watch.failing_since = Holdings.of([synopsis]), None
 
         conclude = partial(commit, is_final=True)
         await build_synopsis(
@@ -377,7 +393,7 @@ class Upkeep:
         table: Table,
         fence: dict[str, int],
         made: Synopsis,
-        base: list[Pack],
+        base: Holdings,
         is_final: bool,
         troubles: Troubles,
         cleared: int,
@@ -388,7 +404,9 @@ class Upkeep:
             if entry is None or not entry.chunks or entry.lineage != built.lineage:
                 break
             newer = await self._entries.load(entry.table, Table)
-            synopsis = _with_moves(made, base, await self._entries.synopsis_of(entry))
+            stored = await self._entries.synopsis_of(entry)
+            synopsis = _with_moves(made, base.packs, stored)
+            synopsis = _with_shard_moves(synopsis, base.generations, stored)
             problem = _why_unsampled(table, synopsis, troubles, newer) if is_final else None
             if is_current := entry.table == built.table:
                 blob = await self._entries.store_synopsis(synopsis, table, entry.synopsis)

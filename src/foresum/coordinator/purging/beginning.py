@@ -3,7 +3,6 @@
 import asyncio
 import secrets
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Set
 from contextlib import suppress
 from dataclasses import dataclass
@@ -33,7 +32,7 @@ from foresum.model.lexing import statements
 from foresum.model.purge import PURGE_BEGUN, Purge, Removed, history_key, origin_key, purge_key
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.synopses.census import kind_of
+from foresum.synopses.census import census
 from foresum.tables import ambiguity
 
 
@@ -183,9 +182,12 @@ class Beginning:
                 synopsis = await self.entries.load(old.synopsis, Synopsis)
         if synopsis is None:
             return Removed(versions=len(versions))
-        kinds = Counter(kind_of(synopsis, pack) for pack in synopsis.packs)
-        size = sum(pack.size for pack in synopsis.packs)
-        return Removed(versions=len(versions), packs=dict(kinds), pack_bytes=size)
+        parts = {kind: part for kind, part in census(synopsis).items() if part.packs}
+        kinds, size = (
+            {k: part.packs for k, part in parts.items()},
+            sum(p.size for p in parts.values()),
+        )
+        return Removed(versions=len(versions), packs=kinds, pack_bytes=size)
 
 
 def _names_in(job: Job) -> Iterable[str]:

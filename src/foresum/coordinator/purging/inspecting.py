@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 
 from foresum.coordinator.catalog.entries import Entries
-from foresum.coordinator.catalog.holding import ask_all, mismatches
+from foresum.coordinator.catalog.holding import Holdings, ask_all, mismatches
 from foresum.coordinator.catalog.surveying import in_brief
 from foresum.coordinator.jobs.store import JobStore
 from foresum.coordinator.repair.strays import remove_strays, take_stock
@@ -76,8 +76,7 @@ class Inspector:
         blobs = {entry.synopsis for entry in await self.entries.all()}
         blobs |= {pin.synopsis for job, _ in self.store.running.values() for pin in job.pins}
         synopses = [await self.entries.load(blob, Synopsis) for blob in blobs if blob]
-        packs = [pack for synopsis in synopses for pack in synopsis.packs]
-        removals, _ = await asyncio.to_thread(mismatches, stocks, packs)
+        removals, _ = await asyncio.to_thread(mismatches, stocks, Holdings.of(synopses))
         return {name: removals[name].ids if name in removals else set() for name in stocks}
 
 

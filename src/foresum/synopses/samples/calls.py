@@ -3,9 +3,8 @@
 import pyarrow as pa
 from msgspec import Struct
 
-from foresum.model.layout import TreeLayout
 from foresum.model.pieces import StagedRows
-from foresum.model.synopsis import Choice, Lesson, Pack, Recipe, View
+from foresum.model.synopsis import Choice, Pack, Recipe, View
 from foresum.model.table import Chunk, Layout
 
 
@@ -84,23 +83,6 @@ class ChooseViews(Struct, frozen=True):
 
     choice: Choice
     kind: int
-
-
-class LearnLayout(Struct, frozen=True):
-    """Reply: a list of `TreeLayout`."""
-
-    choice: Choice
-    lesson: Lesson
-    peers: dict[str, str]
-
-
-class WriteBlock(Struct, frozen=True):
-    """Keep a chunk's block of a layout on disk. Reply: `Written`, or None if it can have none."""
-
-    build: str
-    layout: Layout
-    chunk: Chunk
-    tree: TreeLayout
 
 
 class WritePack(Struct, frozen=True):

@@ -6,8 +6,7 @@ from typing import Protocol
 import pyarrow as pa
 from msgspec import Struct
 
-from foresum.model.layout import TreeLayout
-from foresum.model.synopsis import Choice, Lesson, Pack, Recipe, Synopsis, View
+from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import Chunk
 from foresum.synopses.samples.calls import Findings, Reading
 from foresum.synopses.samples.draw import Trial
@@ -68,7 +67,7 @@ class BuildExecutor(Protocol):
     """
 
     is_parallel: bool
-    """Whether two threads may merge, and learn or write blocks, at once."""
+    """Whether two threads may build views and shards at once."""
 
     def first_wave(self, chunks: list[Chunk]) -> int:
         """How many of these are worth reading before what there is gets published."""
@@ -76,8 +75,14 @@ class BuildExecutor(Protocol):
     def read(self, readings: Mapping[int, Reading]) -> Harvest:
         """Read each chunk once. Its candidates and its views' rows stay where it was read."""
 
-    def publish(self, synopsis: Synopsis, at_once: bool = False) -> None:
-        """Let jobs use it, while the build goes on. A young build waits, unless it is `at_once`."""
+    def is_long(self, chunks: list[Chunk]) -> bool:
+        """Says whether these take so long that samples are worth a reading of their own."""
+
+    def publish(self, synopsis: Synopsis, at_once: bool = False) -> bool:
+        """Lets jobs use it while the build goes on, and says whether it did.
+
+        A young build does not, unless it is asked to `at_once`.
+        """
 
     def trial(self, chunks: list[Chunk], recipe: Recipe) -> dict[int, Trial]: ...
 
@@ -92,12 +97,6 @@ class BuildExecutor(Protocol):
 
     def merge(self, orders: list[tuple[Pack, list[Pack]]], views: Mapping[str, View]) -> list[Pack]:
         """Write each pack from the packs beside it."""
-
-    def learn(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> list[TreeLayout]:
-        """The layout to have, if any. It is tried on one of these."""
-
-    def write_blocks(self, chunks: list[Chunk], tree: TreeLayout) -> list[Pack]:
-        """Each stays where its chunk was read."""
 
     def find(self, packs: list[Pack]) -> list[Pack]:
         """The packs that still exist, each now on its first holder's disk."""

@@ -1,0 +1,129 @@
+"""What a build asks of a worker about shards. Each class names its reply."""
+
+from msgspec import Struct
+
+from foresum.model.layout import Footprint
+from foresum.model.pieces import Parts
+from foresum.model.shards import Design, Facts, Sharding, Span
+from foresum.model.synopsis import Choice, Pack
+from foresum.model.table import Chunk, Column, Layout
+
+
+class Chosen(Struct, frozen=True):
+    sharding: Sharding
+    design: Design
+
+
+class Lesson(Struct, frozen=True):
+    """What a table's shards are chosen from, beside a `Choice`."""
+
+    sample: list[Pack]
+    rate: float
+    """The sample keeps a row of weight 1 with this probability."""
+    footprints: list[Footprint]
+    """The oldest job's comes first."""
+    present: Chosen | None
+    room: float
+    """One copy of the shards may take so many bytes."""
+
+
+class Choose(Struct, frozen=True):
+    """Reply: a list of one `Chosen`, or of none if no shards are worth their room."""
+
+    build: str
+    choice: Choice
+    lesson: Lesson
+    peers: dict[str, str]
+
+
+class Deal(Struct, frozen=True):
+    """Read these chunks, and keep their rows as parcels under the build's lease.
+
+    Reply: `Parcels`.
+    """
+
+    build: str
+    layout: Layout
+    chunks: list[Chunk]
+    is_bundle: bool
+    sharding: Sharding
+    columns: tuple[Column, ...]
+    shards: bytes
+    """The shard of each part, as uint16. The rows of any other shard are left out."""
+
+
+class Parcels(Struct, frozen=True):
+    sizes: dict[str, int] = {}
+    """The bytes of each parcel, by its id."""
+    rows: int = 0
+    is_refused: bool = False
+    """Whether a value cannot be stored. If so, nothing was dealt."""
+
+
+class Sources(Struct, frozen=True):
+    """Some parts of some parcels."""
+
+    parts: Parts
+    parcels: dict[str, list[str]]
+    """The ids that each worker has, by its address."""
+    size: int
+    """The parts take about so many bytes in all."""
+
+
+class Relay(Struct, frozen=True):
+    """Keep these parts of each parcel as a parcel, whose id then has this ending.
+
+    Reply: whether they could all be had.
+    """
+
+    build: str
+    sources: Sources
+    ending: str
+
+
+class Write(Struct, frozen=True):
+    """Keep these shards' segments of a span on disk. Reply: `Written`."""
+
+    build: str
+    sharding: Sharding
+    span: Span
+    shards: list[int]
+    sources: Sources
+    """Its parts are in the order of the shards."""
+
+
+class Merge(Struct, frozen=True):
+    """As `Write`, from the same shards' segments of other spans."""
+
+    build: str
+    sharding: Sharding
+    span: Span
+    shards: dict[int, dict[str, str]]
+    """Each shard has the addresses of its holders, by their names."""
+    parts: list[Span]
+
+
+class Written(Struct, frozen=True):
+    facts: dict[int, Facts] = {}
+    failed: list[str] = []
+    """These addresses did not give their parcels, and so nothing was written."""
+
+
+class Copy(Struct, frozen=True):
+    """Keep these segments on disk, each from one of the workers beside it.
+
+    Reply: the ids of those that are then there.
+    """
+
+    build: str
+    segments: dict[str, dict[str, str]]
+    size: int
+
+
+class Tally(Struct, frozen=True):
+    """Add up the facts of these shards' segments.
+
+    Reply: `Written`, without the shards that this worker lacks a segment of.
+    """
+
+    segments: dict[int, list[str]]

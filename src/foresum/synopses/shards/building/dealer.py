@@ -1,0 +1,94 @@
+"""Reading chunks into parcels. The memory that it takes does not grow with a chunk's size."""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+
+import numpy as np
+
+from foresum.engine import Engine
+from foresum.model.table import Chunk
+from foresum.native import Codes
+from foresum.scan.decode import Texts, Unsupported, Vector
+from foresum.scan.decode.vector import constant, own_codes
+from foresum.scan.pieces import Bundle, Piece, read_bundle, read_pieces
+from foresum.scan.source import ChunkSource
+from foresum.synopses.shards.building import records
+from foresum.synopses.shards.building.calls import Deal, Parcels
+from foresum.synopses.shards.dealing import deal_piece
+
+PARCEL_ROWS, PARCEL_CELLS, PARCEL_TEXT_BYTES = 1_200_000, 20_000_000, 32 << 20
+"""A parcel ends once it has so many rows, values or bytes of text."""
+
+Put = Callable[[bytes, Iterable[records.Part]], tuple[str, int]]
+"""Stores a parcel's label and parts, and gives its id and size."""
+
+
+def deal(engine: Engine, source: ChunkSource, call: Deal, put: Put) -> Parcels:
+    """Carries out that call. It raises as `read_pieces` does."""
+    dealer = _Dealer(call, put)
+    try:
+        if call.is_bundle:
+            dealer.add(read_bundle(engine, source, call.layout, call.chunks, dealer.columns))
+        for place, chunk in enumerate(() if call.is_bundle else call.chunks):
+            with source.reading([chunk], call.chunks[place + 1 :]) as own:
+                begin = partial(dealer.continued, chunk)
+                (dealer,) = read_pieces(engine, own, call.layout, chunk, begin)
+        return dealer.flush()
+    except Unsupported:
+        return Parcels(is_refused=True)
+
+
+class _Dealer:
+    def __init__(self, call: Deal, put: Put) -> None:
+        self._call, self._put, self._chunk = call, put, call.chunks[0]
+        self.columns = [column.name for column in call.columns]
+        shards = np.frombuffer(call.shards, np.uint16)
+        self._parts = len(shards)
+        self._slots = np.full(call.sharding.count, self._parts, np.uint32)
+        self._slots[shards] = np.arange(self._parts)
+        self._most_rows = min(PARCEL_ROWS, PARCEL_CELLS // (len(self.columns) + 2))
+        self._done = Parcels()
+        self._begin_parcel()
+
+    def _begin_parcel(self) -> None:
+        self._texts = [Texts() for _ in self.columns]
+        self._pieces: tuple[tuple[Codes, list[Vector]], ...] = ()
+
+    def continued(self, chunk: Chunk) -> "list[_Dealer]":
+        """Gives a reader for the next chunk. This one stays as it is, as a read may begin again."""
+        dealer = _Dealer(self._call, self._put)
+        dealer._chunk, dealer._done, dealer._pieces = chunk, self._done, self._pieces
+        dealer._texts = self._texts if self._pieces else dealer._texts
+        return [dealer]
+
+    def add(self, piece: Piece) -> None:
+        if not piece.count:
+            return
+        shards, is_spread = deal_piece(self._call.sharding, self._chunk, piece)
+        vectors = [piece.batch(t).column(n) for n, t in zip(self.columns, self._texts, strict=True)]
+        vectors += [self._owners(piece), _by_row(is_spread)]
+        self._pieces += ((self._slots.take(shards), vectors),)
+        rows = sum(len(slots) for slots, _ in self._pieces)
+        text = rows * sum(texts.size / len(texts) for texts in self._texts if len(texts) > 256)
+        if rows >= self._most_rows or text >= PARCEL_TEXT_BYTES:
+            self.flush()
+
+    def _owners(self, piece: Piece) -> Vector:
+        if isinstance(piece, Bundle):
+            return _by_row(np.repeat(piece.ids, piece.counts))
+        return constant(self._chunk.id, piece.count)
+
+    def flush(self) -> Parcels:
+        """Stores the rows that wait, and gives all the parcels so far."""
+        if self._pieces:
+            kinds = enumerate(column.type for column in self._call.columns)
+            texts = {place: self._texts[place] for place, kind in kinds if kind == "VARCHAR"}
+            id, size = self._put(*records.pack(self._pieces, texts, self._parts))
+            rows = sum(int(np.count_nonzero(slots < self._parts)) for slots, _ in self._pieces)
+            self._done = Parcels(self._done.sizes | {id: size}, self._done.rows + rows)
+            self._begin_parcel()
+        return self._done
+
+
+def _by_row(values: np.ndarray) -> Vector:
+    return Vector(own_codes(len(values)), np.concatenate([[0], values], dtype=np.int64), False)

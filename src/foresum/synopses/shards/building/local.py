@@ -1,0 +1,95 @@
+"""Building shards in this process, with all their segments in one store."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from foresum.model.codec import ChunkSet
+from foresum.model.shards import Facts, Shards, Span
+from foresum.model.synopsis import Choice
+from foresum.model.table import Chunk, Table
+from foresum.scan.source import ChunkSource
+from foresum.synopses.samples.executor import spread_few
+from foresum.synopses.samples.store import PackStore
+from foresum.synopses.shards.building import choosing, dealer, records, writer
+from foresum.synopses.shards.building.calls import Chosen, Deal, Lesson
+from foresum.synopses.shards.building.upkeep import Stored
+
+
+class LocalShards:
+    """A `ShardExecutor` that keeps a span's parcels in memory."""
+
+    def __init__(
+        self, engine: Engine, source: ChunkSource, table: Table, store: PackStore, scratch: Path
+    ) -> None:
+        self._engine, self._source, self._table = engine, source, table
+        self._store, self._scratch = store, scratch
+
+    def choose(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> Chosen | None:
+        packs = [self._store.fetch_bytes(pack.id) for pack in lesson.sample]
+        choice, path = replace(choice, chunks=spread_few(chunks)), self._scratch / "trial"
+        return choosing.choose(self._engine, self._source, choice, lesson, packs, path)
+
+    def lost(self, shards: Shards) -> set[tuple[str, int]]:
+        return {shards.segments[id] for id in shards.segments.keys() - self._store.on_disk()}
+
+    def deal(self, shards: Shards, span: Span, only: list[int] | None = None) -> Stored:
+        wanted = only or list(range(shards.sharding.count))
+        parts, refused = defaultdict[int, list[tuple[records.Form, memoryview]]](list), ChunkSet()
+        for id in span.chunks:
+            if (parcels := self._deal_chunk(shards, span, wanted, id)) is None:
+                refused |= ChunkSet([id])
+            for form, buffers in parcels or ():
+                for slot, own in buffers.items():
+                    parts[wanted[slot]].append((form, memoryview(b"".join(own))))
+        span = replace(span, chunks=ChunkSet() if only and refused else span.chunks - refused)
+        facts = {}
+        for shard in wanted if span.chunks else ():
+            rows = writer.from_parts(self._engine, span.columns, parts.pop(shard, []))
+            facts[shard] = self._write(shards, span, shard, rows)
+        return Stored(span.chunks, refused, facts, (("here",),) * shards.sharding.count)
+
+    def _deal_chunk(
+        self, shards: Shards, span: Span, wanted: list[int], id: int
+    ) -> list[tuple[records.Form, dict[int, list[memoryview]]]] | None:
+        def put(label: bytes, parts: Iterable[records.Part]) -> tuple[str, int]:
+            parcels.append((records.Form(label), buffers := dict[int, list[memoryview]]()))
+            for slot, data in parts:
+                buffers.setdefault(slot, []).append(data)
+            return str(len(parcels) - 1), 0
+
+        parcels: list[tuple[records.Form, dict[int, list[memoryview]]]] = []
+        table, slots = self._table, np.array(wanted, np.uint16).tobytes()
+        call = Deal(
+            "", table.layout, [table.by_id[id]], False, shards.sharding, span.columns, slots
+        )
+        made = dealer.deal(self._engine, self._source, call, put)
+        return None if made.is_refused else [parcels[int(number)] for number in made.sizes]
+
+    def merge(self, shards: Shards, span: Span, parts: Sequence[Span]) -> dict[int, Facts] | None:
+        facts = {}
+        for shard in range(shards.sharding.count):
+            paths = [(part, self._path(shards, part, shard)) for part in parts]
+            rows = writer.from_segments(self._engine, span, paths)
+            facts[shard] = self._write(shards, span, shard, rows)
+        return facts
+
+    def tally(self, shards: Shards) -> dict[int, Facts]:
+        return {
+            shard: facts
+            for shard in range(shards.sharding.count)
+            if (facts := writer.tally([self._path(shards, span, shard) for span in shards.spans]))
+        }
+
+    def _path(self, shards: Shards, span: Span, shard: int) -> Path:
+        return self._store.path(shards.sharding.segment_id(span.name, shard))
+
+    def _write(self, shards: Shards, span: Span, shard: int, rows: pa.Table) -> Facts:
+        facts = writer.write(path := self._path(shards, span, shard), shards.sharding, span, rows)
+        self._store.register(path.stem)
+        return facts

@@ -1,0 +1,68 @@
+"""Which chunks are dealt together, and which spans are merged.
+
+A span is as large as the memory for writing one of its segments allows. New files make small spans,
+and a few of like size are merged into one, so each row is written a logarithmic number of times.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from uuid import uuid4
+
+import numpy as np
+
+from foresum.model.codec import ChunkSet
+from foresum.model.shards import Design, Shards, Span
+from foresum.synopses.samples.layers import cut
+
+SEGMENT_ROWS, SEGMENT_CELLS, SEGMENT_BYTES = 1_600_000, 28_000_000, 64 << 20
+"""A segment has at most about so many rows, values and stored bytes."""
+FAN_IN, MOST_RATIO = 4, 2
+"""So many spans are merged at once, if none has this many times the rows of those after it."""
+LEAST_LIVE = 2 / 3
+"""A span is written again once a smaller share of its rows is still in the table."""
+
+Rows = Mapping[int, int]
+"""The rows of each chunk that is in the table and has been read."""
+
+
+def new_name() -> str:
+    return uuid4().hex[-12:]
+
+
+def planned(design: Design, chunks: ChunkSet, rows: Rows) -> Span:
+    return Span(new_name(), chunks, design.columns, design.order, sum(rows[id] for id in chunks))
+
+
+def most_rows(shards: Shards) -> float:
+    """Gives the rows of a full span."""
+    design = shards.design
+    by_width = SEGMENT_CELLS / (len(design.columns) + 2), SEGMENT_BYTES / max(design.row_bytes, 1)
+    return min(SEGMENT_ROWS, *by_width) * shards.sharding.count
+
+
+def to_deal(shards: Shards, rows: Rows) -> list[ChunkSet]:
+    """Cuts the chunks that no span has into spans, the newest first."""
+    ids = list(ChunkSet(rows) - shards.chunks - shards.refused)
+    runs = cut(np.array([rows[id] for id in ids], np.float64), most_rows(shards)) if ids else []
+    return [ChunkSet(ids[run]) for run in reversed(runs) if any(map(rows.get, ids[run]))]
+
+
+def to_merge(shards: Shards, rows: Rows) -> Iterator[Sequence[Span]]:
+    """Gives the runs of spans that should each be written as one, the newest first.
+
+    A run may be one span that has lost many rows, or that differs from the design.
+    """
+    design, most = shards.design, most_rows(shards)
+    spans = [span for span in shards.spans if set(design.columns) <= set(span.columns)]
+    spans.sort(key=lambda span: -span.chunks.max())
+    live = [sum(rows.get(id, 0) for id in span.chunks) for span in spans]
+    start = 0
+    while start < len(spans):
+        end, total, first = start + 1, live[start], spans[start]
+        while end < len(spans) and live[end] <= min(MOST_RATIO * total, most - total):
+            end, total = end + 1, total + live[end]
+        if end - start < FAN_IN:
+            end = start + 1
+        is_stale = (first.columns, first.order) != (design.columns, design.order)
+        if end > start + 1 or is_stale or live[start] < LEAST_LIVE * first.rows:
+            yield spans[start:end]
+        start = end

@@ -1,0 +1,218 @@
+"""The last part of a build, which brings a table's shards up to date.
+
+1. Choose a generation and a design, if the table has none or a review is due.
+2. Deal again the segments that have no copy left, and only those.
+3. Deal the chunks that no span has, the newest first.
+4. Deal again each span that lacks a column of the design.
+5. Merge small spans. Write again, on their holders, those that are mostly masked or badly sorted.
+
+Each span is published as soon as it is stored. So jobs are served throughout, the disks hold one
+span's parcels at most, and a build that is cut off loses only the span that it was at.
+"""
+
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NamedTuple, Protocol
+
+from msgspec.structs import replace
+
+from foresum.model.codec import ChunkSet
+from foresum.model.errors import DiskFull
+from foresum.model.layout import Footprint
+from foresum.model.placement import COPIES
+from foresum.model.shards import Facts, Shards, Span, tabulate
+from foresum.model.synopsis import Choice, Pack, Synopsis
+from foresum.model.table import Chunk, Table
+from foresum.synopses.samples.draw import SAMPLES
+from foresum.synopses.shards.building import spans
+from foresum.synopses.shards.building.calls import Chosen, Lesson
+
+SAMPLE_ROWS = 250_000
+"""Shards are chosen from as many layers of the ranking sample as it takes to have about so many."""
+MERGED_SHARE, VIEWS_SHARE = 0.5, 0.04
+"""Merged rollups are guessed to add the first share to the views' bytes. Views that may yet be
+built are guessed to take the second share of the table's."""
+log = logging.getLogger(__name__)
+
+
+class Stored(NamedTuple):
+    """What came of dealing a span."""
+
+    chunks: ChunkSet
+    """These were dealt. If there are none, no segment was written."""
+    refused: ChunkSet
+    facts: dict[int, Facts]
+    holders: tuple[tuple[str, ...], ...]
+    """These are for all shards. One that had no usable holder has been given new ones."""
+
+
+class ShardExecutor(Protocol):
+    """Does the work on shards. Its methods raise `DiskFull` if a shard's holders have no room."""
+
+    def choose(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> Chosen | None:
+        """Makes the choice on a few of these chunks."""
+
+    def lost(self, shards: Shards) -> set[tuple[str, int]]:
+        """Gives the span's name and the shard of each segment that no worker has."""
+
+    def deal(self, shards: Shards, span: Span, only: list[int] | None = None) -> Stored:
+        """Writes a span's segments from those of its chunks that can be read.
+
+        With `only`, it writes just those shards' segments, and none unless all chunks can be read.
+        """
+
+    def merge(self, shards: Shards, span: Span, parts: Sequence[Span]) -> dict[int, Facts] | None:
+        """Writes a span's segments from those of the parts. None means that one was lost."""
+
+    def tally(self, shards: Shards) -> dict[int, Facts]:
+        """Gives the facts of the shards whose holders can tell them."""
+
+
+def keep_shards(
+    executor: ShardExecutor,
+    table: Table,
+    now: Synopsis,
+    choice: Choice,
+    footprints: list[Footprint],
+    is_review: bool,
+    publish: Callable[[Synopsis], object],
+) -> Synopsis:
+    """`now` has its samples, but its views may be unfinished."""
+    tuning = choice.tuning
+    sampled = sum(pack.size for pack in now.packs if pack.part in SAMPLES)
+    views = (1 + MERGED_SHARE) * sum(pack.size for pack in now.packs if pack.part in now.views)
+    taken = sampled + max(views, min(tuning.budget, VIEWS_SHARE) * choice.size)
+    room = (tuning.total_budget * choice.size - taken) / COPIES
+    if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_layout_rows, 1):
+        return replace(now, shards=None, next_shards=None)
+    keeper, shards = (
+        _Keeper(executor, table.everything, now, publish),
+        now.next_shards or now.shards,
+    )
+    if is_review or (shards is None and choice.size > 2 * now.unsharded_at):
+        publish(now)
+        present = Chosen(shards.sharding, shards.design) if shards else None
+        lesson = Lesson(*_sample(now), footprints, present, room)
+        chosen = executor.choose([table.by_id[id] for id in keeper.rows], choice, lesson)
+        if chosen is None:
+            return replace(now, shards=None, next_shards=None, unsharded_at=choice.size)
+        if shards is None or shards.sharding != chosen.sharding:
+            shards = Shards(chosen.sharding, (), (), tabulate([Facts()] * chosen.sharding.count))
+        shards = replace(shards, design=chosen.design)
+    return keeper.run(shards) if shards else now
+
+
+def _sample(now: Synopsis) -> tuple[list[Pack], float]:
+    """Gives some packs, and the rate at which they hold the rows."""
+    packs, rate = list[Pack](), 0.0
+    for layer, rate in enumerate(now.recipe.rates["rank"] if now.recipe else ()):  # noqa: B007
+        packs += [pack for pack in now.packs_of("rank") if pack.layer == layer]
+        if 2 * sum(pack.rows for pack in packs) >= SAMPLE_ROWS:
+            break
+    return packs, rate
+
+
+class _Keeper:
+    def __init__(
+        self,
+        executor: ShardExecutor,
+        everything: ChunkSet,
+        now: Synopsis,
+        publish: Callable[[Synopsis], object],
+    ) -> None:
+        self._executor, self._now, self._publish = executor, now, publish
+        ids, rows = (now.summaries[name].to_pylist() for name in ("id", "rows"))
+        self.rows = {id: count for id, count in zip(ids, rows, strict=True) if id is not None}
+        self._everything = everything
+        self._shards: Shards
+        self._published = now
+
+    def run(self, shards: Shards) -> Synopsis:
+        self._take(shards)
+        try:
+            self._restore()
+            for chunks in spans.to_deal(self._shards, self.rows):
+                self._add(chunks)
+            for span in reversed(self._shards.spans):
+                if not set(shards.design.columns) <= set(span.columns):
+                    self._add(self._live([span]), instead_of=span)
+            for parts in spans.to_merge(self._shards, self.rows):
+                self._merge(parts)
+        except DiskFull as error:
+            log.warning("some chunks are left without shards: %s", error)
+        self._tally()
+        return self._now
+
+    def _restore(self) -> None:
+        """A span that cannot be made whole is given up, and its chunks are then in none."""
+        lost, hurt = self._executor.lost(self._shards), defaultdict[str, list[int]](list)
+        for name, shard in sorted(lost):
+            hurt[name].append(shard)
+        for span in [span for span in reversed(self._shards.spans) if span.name in hurt]:
+            self._show()
+            with suppress(DiskFull):
+                live = replace(span, chunks=self._live([span]))
+                if (stored := self._executor.deal(self._shards, live, hurt[span.name])).chunks:
+                    self._take(replace(self._shards, holders=stored.holders))
+                    continue
+            self._exchange([span], None, {})
+
+    def _add(self, chunks: ChunkSet, instead_of: Span | None = None) -> None:
+        self._show()
+        span = spans.planned(self._shards.design, chunks, self.rows)
+        stored = self._executor.deal(self._shards, span)
+        refused = self._shards.refused | stored.refused
+        self._take(replace(self._shards, holders=stored.holders, refused=refused))
+        if stored.chunks:
+            old = [instead_of] if instead_of else []
+            self._exchange(old, replace(span, chunks=stored.chunks), stored.facts)
+
+    def _merge(self, parts: Sequence[Span]) -> None:
+        self._show()
+        span = spans.planned(self._shards.design, self._live(parts), self.rows)
+        if facts := self._executor.merge(self._shards, span, parts):
+            self._exchange(parts, span, facts)
+
+    def _exchange(self, old: Sequence[Span], new: Span | None, facts: dict[int, Facts]) -> None:
+        """The old spans' facts stay in the bounds until the next tally."""
+        shards = self._shards
+        kept = [span for span in shards.spans if all(span.name != each.name for each in old)]
+        if new:
+            total = sum(facts.values(), Facts())
+            kept.append(replace(new, rows=total.rows, size=total.size))
+            added = [own + facts[shard] for shard, own in enumerate(shards.by_shard())]
+            shards = replace(shards, facts=tabulate(added))
+        self._take(replace(shards, spans=tuple(sorted(kept, key=lambda span: span.chunks.max()))))
+
+    def _tally(self) -> None:
+        """Makes the facts exact again, if they still count a span that has gone."""
+        shards = self._shards
+        if sum(shards.facts["rows"].to_pylist()) > sum(span.rows for span in shards.spans) > 0:
+            found = self._executor.tally(shards)
+            facts = [found.get(shard, own) for shard, own in enumerate(shards.by_shard())]
+            self._take(replace(shards, facts=tabulate(facts)))
+
+    def _live(self, parts: Sequence[Span]) -> ChunkSet:
+        return self._everything & ChunkSet().union(*(span.chunks for span in parts))
+
+    def _take(self, shards: Shards) -> None:
+        self._shards, served = shards, self._now.shards
+        own = shards if shards.spans else None
+        is_next = served and served.sharding != shards.sharding
+        lacking = self._live(served.spans) - shards.chunks if served and is_next else ChunkSet()
+        if any(map(self.rows.get, lacking - shards.refused)):
+            self._now = replace(self._now, next_shards=own)
+        else:
+            self._now = replace(self._now, shards=own, next_shards=None)
+
+    def _show(self) -> None:
+        """Publishes the spans so far, before a long step. The build's end publishes the last."""
+        if _spans_of(self._now) != _spans_of(self._published):
+            self._publish(self._now)
+            self._published = self._now
+
+
+def _spans_of(synopsis: Synopsis) -> list[object]:
+    return [(each.holders, [span.name for span in each.spans]) for each in synopsis.generations]

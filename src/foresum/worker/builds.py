@@ -1,0 +1,93 @@
+"""The builds that are under way on a worker.
+
+All that a build has here goes when it ends or its link closes, but for the packs and segments that
+it has said to keep.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from foresum.model.errors import DiskFull, Unavailable
+from foresum.synopses.reading import Kept
+from foresum.synopses.samples import calls
+from foresum.synopses.samples.staging import Staging
+from foresum.wire import Link
+from foresum.worker.host import WorkerHost
+from foresum.worker.packs import Holder
+
+
+@contextmanager
+def storing(staging: Staging, build: str, what: str) -> Iterator[None]:
+    """Surrounds an executor's writing for a build."""
+    if not staging.has_begun(build):
+        raise Unavailable("the build has ended")
+    try:
+        yield
+    except OSError as error:
+        kind = Unavailable if isinstance(error, FileNotFoundError) else DiskFull
+        raise kind(f"a worker cannot store {what}: {error}") from error
+
+
+class Builds:
+    def __init__(self, host: WorkerHost, holder: Holder) -> None:
+        self._host, self._holder = host, holder
+        self.staging = Staging(host.folder / "staging")
+        self.kept: dict[str, Kept] = {}
+        self._written: dict[str, set[str]] = {}
+        """For each build under way, the packs that it has put on this disk and not said to keep."""
+        self._begun_on: dict[Link, set[str]] = {}
+
+    def join(self, link: Link, build: str, has_staging: bool = True) -> set[str]:
+        """Begins the build here if need be. Gives the set that stands for this run of it."""
+        if link not in self._begun_on:
+            self._begun_on[link] = set()
+            link.closed.add_done_callback(lambda _: list(map(self._end, self._begun_on.pop(link))))
+        self._begun_on[link].add(build)
+        if has_staging and build not in self.kept:
+            with self.disk():
+                self.staging.begin(build)
+            self.kept[build] = Kept()
+        return self._written.setdefault(build, set())
+
+    def is_running(self, build: str, written: set[str]) -> bool:
+        return self._written.get(build) is written
+
+    @contextmanager
+    def adding(self, build: str, written: set[str], *ids: str) -> Iterator[None]:
+        """Surrounds the writing of packs. The build will not remove one that was there before."""
+        new = [id for id in ids if not self._host.packs.path(id).exists()]
+        if self.is_running(build, written):
+            self._holder.guard(build, ids)
+        try:
+            yield
+        finally:
+            written.update(id for id in new if self._host.packs.path(id).exists())
+            if not self.is_running(build, written):
+                self._discard(written)
+        if not self.is_running(build, written):
+            raise Unavailable("the build has ended")
+
+    @contextmanager
+    def disk(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            raise DiskFull(f"{self._host.name} cannot store samples: {error}") from error
+
+    def keep(self, _: Link, call: calls.Keep) -> None:
+        self._written.get(call.build, set()).difference_update(call.ids)
+
+    async def end(self, link: Link, call: calls.EndBuild) -> None:
+        self._begun_on.get(link, set()).discard(call.build)
+        await self._end(call.build)
+
+    def _end(self, build: str) -> asyncio.Future[None]:
+        self._discard(self._written.pop(build, set()))
+        self._holder.release(build)
+        self.kept.pop(build, None)
+        return asyncio.get_running_loop().run_in_executor(None, self.staging.end(build))
+
+    def _discard(self, packs: set[str]) -> None:
+        while packs:
+            self._host.packs.remove(packs.pop())

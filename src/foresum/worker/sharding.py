@@ -1,0 +1,247 @@
+"""A worker's part in building shards: dealing chunks, relaying parcels and writing segments.
+
+Each step is a chore of about a second, so jobs take their turns in between. Fetched parts go to a
+file, and only one segment's rows are in memory at a time.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
+from dataclasses import replace
+from functools import lru_cache
+from pathlib import Path
+from uuid import uuid4
+
+import numpy as np
+
+from foresum.engine import Engine
+from foresum.model.errors import ChunkError, Crashed, NotFound, Unavailable
+from foresum.model.pieces import (
+    SYNOPSES,
+    FetchBackground,
+    Lease,
+    Parts,
+    PiecesMissing,
+    Replicate,
+)
+from foresum.model.shards import Facts
+from foresum.pieces import LeasedPieces, LocalPiece
+from foresum.pieces.fetching import Caller, Wanted
+from foresum.pieces.sinks import Spool
+from foresum.scan.source import ChunkSource
+from foresum.synopses.samples.staging import Staging
+from foresum.synopses.shards.building import calls, choosing, dealer, records, writer
+from foresum.synopses.shards.segments import Damaged
+from foresum.wire import Handlers, Link
+from foresum.worker.builds import Builds, storing
+from foresum.worker.host import WorkerHost
+from foresum.worker.packs import download, keep
+
+CHORE_BYTES = 64 << 20
+"""One chore writes the segments of about so many bytes of parcels."""
+FETCH_TRIES, SILENT_SECONDS, FETCH_PATIENCE = 8, 15.0, 40.0
+"""A worker that gives no parcels must deal its chunks again, so it is waited for."""
+_form_of = lru_cache(maxsize=8192)(records.Form)
+
+
+class _Parcels(LeasedPieces):
+    """A build's pieces. Writing one never brings back the folder of a build that has ended."""
+
+    def create(self) -> Path:
+        self._with_room(0, (path := self.folder / uuid4().hex).touch)
+        return path
+
+
+def _choose(
+    engine: Engine, source: ChunkSource, call: calls.Choose, packs: list[memoryview], path: Path
+) -> list[calls.Chosen]:
+    chosen = choosing.choose(engine, source, call.choice, call.lesson, packs, path)
+    return [chosen] if chosen else []
+
+
+def _deal(
+    engine: Engine, source: ChunkSource, parcels: _Parcels, call: calls.Deal
+) -> calls.Parcels:
+    def put(label: bytes, parts: Iterable[records.Part]) -> tuple[str, int]:
+        with parcels.draft() as draft:
+            draft.extend(parts)
+            return draft.commit(uuid4().hex[-12:], label).id, draft.size
+
+    return dealer.deal(engine, source, call, put)
+
+
+def _relay(_: Engine, parcels: _Parcels, fetched: list[LocalPiece], ending: str) -> None:
+    for each in fetched:
+        with parcels.draft() as draft:
+            draft.extend(each.stretches())
+            draft.commit(each.piece.id + ending, each.piece.label)
+
+
+def _write(
+    engine: Engine,
+    staging: Staging,
+    call: calls.Write,
+    labels: list[bytes],
+    shards: dict[Path, LocalPiece],
+) -> list[Facts]:
+    facts = []
+    for path, own in shards.items():
+        parts = [(_form_of(labels[number % len(labels)]), data) for number, data in own.parts()]
+        rows = writer.from_parts(engine, call.span.columns, parts)
+        with storing(staging, call.build, "shards"):
+            facts.append(writer.write(path, call.sharding, call.span, rows))
+    return facts
+
+
+def _merge(
+    engine: Engine, staging: Staging, call: calls.Merge, parts: list[Path], path: Path
+) -> Facts:
+    rows = writer.from_segments(engine, call.span, list(zip(call.parts, parts, strict=True)))
+    with storing(staging, call.build, "shards"):
+        return writer.write(path, call.sharding, call.span, rows)
+
+
+def _interleaved(fetched: list[LocalPiece], first: int) -> LocalPiece:
+    """Gives parcels that lie in one file as one piece: each one's first part, and so on."""
+    extents = np.concatenate([each.extents for each in fetched])
+    places = np.repeat(np.arange(len(fetched)), [len(each.extents) for each in fetched])
+    extents["part"] = (extents["part"] - first) * len(fetched) + places
+    return replace(fetched[0], extents=extents[np.argsort(extents["part"], kind="stable")])
+
+
+class ShardBuilder:
+    def __init__(self, host: WorkerHost, builds: Builds) -> None:
+        self._host, self._builds, self._store = host, builds, host.packs
+        self.handlers: Handlers = {
+            calls.Choose: self._choose,
+            calls.Deal: self._deal,
+            calls.Relay: self._relay,
+            calls.Write: self._write,
+            calls.Merge: self._merge,
+            calls.Copy: self._copy,
+            calls.Tally: lambda _, call: asyncio.to_thread(self._tally, call),
+        }
+
+    async def _choose(self, link: Link, call: calls.Choose) -> list[calls.Chosen]:
+        self._builds.join(link, call.build)
+        host, path = self._host, self._parcels(call.build).create()
+        try:
+            packs = [memoryview(await download(host, p, call.peers)) for p in call.lesson.sample]
+        except NotFound as error:
+            raise Unavailable(str(error)) from error
+        size = sum(map(len, packs)) or sum(chunk.size for chunk in call.choice.chunks)
+        return await host.background(_choose, host.source, call, packs, path, reads=size)
+
+    async def _deal(self, link: Link, call: calls.Deal) -> calls.Parcels:
+        self._builds.join(link, call.build)
+        host, names = self._host, [column.name for column in call.columns]
+        size = sum(host.source.stored_bytes(call.layout, chunk, names) for chunk in call.chunks)
+        writer.require_spare(host.folder, size)
+        parcels, first = self._parcels(call.build), call.chunks[0]
+        try:
+            return await host.background(_deal, host.source, parcels, call, reads=size)
+        except Crashed as error:
+            raise ChunkError(f"cannot read {first.path}: {error}", first.id) from error
+
+    async def _relay(self, link: Link, call: calls.Relay) -> bool:
+        written, parcels = self._builds.join(link, call.build), self._parcels(call.build)
+        async with self._fetched(call.build, written, call.sources) as (fetched, failed):
+            if not failed:
+                await self._host.background(_relay, parcels, fetched, call.ending)
+        return not failed
+
+    async def _write(self, link: Link, call: calls.Write) -> calls.Written:
+        written, facts = self._builds.join(link, call.build), list[Facts]()
+        ids = [call.sharding.segment_id(call.span.name, shard) for shard in call.shards]
+        async with self._fetched(call.build, written, call.sources) as (fetched, failed):
+            if failed:
+                return calls.Written(failed=failed)
+            parts, count = _interleaved(fetched, call.sources.parts.first), len(fetched)
+            labels, staging = [each.piece.label for each in fetched], self._builds.staging
+            step = max(1, CHORE_BYTES * len(ids) // (parts.size + 1))
+            for start in range(0, len(ids), step):
+                some = {
+                    self._store.path(id): parts.select(Parts(slot * count, (slot + 1) * count))
+                    for slot, id in enumerate(ids[start : start + step], start)
+                }
+                with self._builds.adding(call.build, written, *(path.stem for path in some)):
+                    facts += await self._host.background(_write, staging, call, labels, some)
+                    for path in some:
+                        self._store.register(path.stem)
+        return calls.Written(dict(zip(call.shards, facts, strict=True)))
+
+    @asynccontextmanager
+    async def _fetched(
+        self, build: str, written: set[str], sources: calls.Sources
+    ) -> AsyncIterator[tuple[list[LocalPiece], list[str]]]:
+        """Gives the parts of each parcel, or else the addresses that did not give theirs."""
+        writer.require_spare(self._host.folder, 2 * sources.size)
+        homes = {id: address for address, ids in sources.parcels.items() for id in ids}
+        caller = Caller(
+            {address: address for address in sources.parcels},
+            FetchBackground,
+            is_waiting=lambda: self._builds.is_running(build, written),
+            tries=FETCH_TRIES,
+            patience=SILENT_SECONDS,
+            retry_for=FETCH_PATIENCE,
+        )
+        wanted = [Wanted(id, [at], 2 * sources.size // len(homes)) for id, at in homes.items()]
+        spool, fetcher = Spool(self._parcels(build), caller), self._host.pieces.fetcher
+        try:
+            await fetcher.fetch(caller, Lease("build", build), wanted, sources.parts, spool.take)
+        except PiecesMissing as missing:
+            yield [], sorted({homes[id] for id in missing.ids})
+        else:
+            found = await spool.finish()
+            yield [found[id] for id in homes], []
+        finally:
+            spool.path.unlink(missing_ok=True)
+
+    async def _merge(self, link: Link, call: calls.Merge) -> calls.Written:
+        """Leaves out a shard that has lost a segment."""
+        written, facts = self._builds.join(link, call.build), {}
+        for shard, holders in call.shards.items():
+            for _ in range(2):  # a damaged copy is replaced by another holder's
+                with suppress(NotFound):
+                    facts[shard] = await self._merge_one(call, written, shard, holders)
+                    break
+        return calls.Written(facts)
+
+    async def _merge_one(
+        self, call: calls.Merge, written: set[str], shard: int, holders: dict[str, str]
+    ) -> Facts:
+        id, *old = (call.sharding.segment_id(span.name, shard) for span in (call.span, *call.parts))
+        await self._obtain(call.build, written, dict.fromkeys(old, holders))
+        path, *parts = map(self._store.path, (id, *old))
+        writer.require_spare(
+            self._host.folder, size := sum(p.size for p in call.parts) >> call.sharding.bits
+        )
+        with self._builds.adding(call.build, written, id):
+            staging = self._builds.staging
+            try:
+                facts = await self._host.background(_merge, staging, call, parts, path, reads=size)
+            except Damaged as error:
+                self._store.remove(error.path.stem)
+                raise NotFound(str(error)) from error
+            self._store.register(id)
+        return facts
+
+    async def _copy(self, link: Link, call: calls.Copy) -> list[str]:
+        written = self._builds.join(link, call.build, has_staging=False)
+        writer.require_spare(self._host.folder, call.size)
+        for id, holders in call.segments.items():
+            with suppress(NotFound, Unavailable):
+                await self._obtain(call.build, written, {id: holders})
+        return [id for id in call.segments if self._store.path(id).exists()]
+
+    async def _obtain(self, build: str, written: set[str], ids: dict[str, dict[str, str]]) -> None:
+        for id, holders in ids.items():
+            with self._builds.adding(build, written, id):
+                await keep(self._host, Replicate(SYNOPSES, id, holders))
+
+    def _tally(self, call: calls.Tally) -> calls.Written:
+        paths = {shard: list(map(self._store.path, ids)) for shard, ids in call.segments.items()}
+        return calls.Written({n: facts for n, own in paths.items() if (facts := writer.tally(own))})
+
+    def _parcels(self, build: str) -> _Parcels:
+        return _Parcels(self._host.pieces.store.root("build"), build, evicts=False)

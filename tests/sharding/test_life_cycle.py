@@ -1,0 +1,150 @@
+"""What a table's shards are, and how they follow its files, its columns and its traffic."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from foresum.synopses.census import census
+from foresum.synopses.shards import dealing
+from foresum.synopses.shards.building import dealer, spans
+from tests.sharding.rig import ROWS, VISITS, Rig, job
+
+
+@pytest.fixture
+def rig(tmp_path):
+    return Rig(tmp_path, 3)
+
+
+@pytest.fixture
+def dealt(monkeypatch):
+    """The calls that have read a file for shards."""
+    calls, deal = [], dealer.deal
+    monkeypatch.setattr(dealer, "deal", lambda *args: calls.append(args[2]) or deal(*args))
+    return calls
+
+
+def names(columns):
+    return {column.name for column in columns}
+
+
+def test_the_hash_is_fixed_and_ignores_the_width_of_integers():
+    assert dealing.hashes(pa.array([-7, 0])).tolist() == [
+        17078761530627714749,
+        10846365408199312823,
+    ]
+    assert dealing.hashes(pa.array(["ünï", ""])).tolist() == [
+        12871212201130036485,
+        10846365408199312823,
+    ]
+    for kind in pa.int8(), pa.uint16(), pa.int32(), pa.uint64():
+        assert dealing.hashes(pa.array([7], kind)) == dealing.hashes(pa.array([7]))
+
+
+def test_a_new_table_is_dealt_by_the_id_that_repeats_and_its_bot_is_spread(rig, monkeypatch):
+    monkeypatch.setattr(spans, "SEGMENT_ROWS", 2 * ROWS // 8)
+    shards = rig.update()
+    assert shards.sharding.key.name == "user_id" and len(shards.spans) == 2
+    assert shards.chunks == rig.table.everything
+    assert dealing.is_heavy(shards.sharding, dealing.hashes(pa.array([-1])))
+    assert shards.fact("rows").sum() == 3 * ROWS and shards.fact("key_rows").max() < 30
+    assert census(rig.synopsis)["shards"] == (16, sum(span.size for span in shards.spans), 3)
+
+
+@pytest.mark.parametrize(
+    ("columns", "key"),
+    [
+        ("n, hash(n) >> 1 AS order_id, n % 700 AS amount", None),
+        ("n, 'visitor ' || hash(n) % 900 AS who, hash(n) AS too_wide", "who"),
+    ],
+)
+def test_other_tables_get_a_text_key_or_none(tmp_path, columns, key):
+    shards = Rig(tmp_path, 2, columns).update()
+    assert (shards.sharding.key and shards.sharding.key.name) == key
+    assert np.ptp(shards.fact("rows")) < 0.5 * shards.fact("rows").mean()
+
+
+def test_there_are_none_without_rollups_or_room_or_rows(rig):
+    assert rig.build().shards is None
+    assert rig.update(least_layout_rows=10**6) is None
+    assert rig.update(total_budget=0) is None
+
+
+def test_new_files_are_dealt_alone_and_their_spans_merge_without_reading_files(rig, dealt):
+    first = rig.update().spans[0]
+    for number in range(3, 7):
+        rig.write(100 * number, VISITS, ROWS // 10)
+        shards = rig.update()
+    assert [len(span.chunks) for span in shards.spans] == [3, 4] and shards.spans[0] == first
+    assert len(dealt) == 7 and shards.fact("rows").sum() == 3.4 * ROWS
+
+
+def test_removed_files_are_dropped_once_they_are_a_third_of_a_span(rig, dealt):
+    rig.update()
+    (rig.data / "000.parquet").unlink()
+    (rig.data / "001.parquet").unlink()
+    assert len(rig.refresh().shards.chunks) == 3
+    shards = rig.update()
+    assert shards.chunks == rig.table.everything and shards.fact("rows").sum() == ROWS
+    assert len(dealt) == 3
+
+
+def test_a_lost_segment_is_dealt_again_alone(rig, dealt):
+    before = rig.update()
+    rig.store.remove(before.segment_ids(5)[0])
+    dealt.clear()
+    assert rig.update() == before
+    assert {call.shards for call in dealt} == {np.uint16(5).tobytes()}
+
+
+def test_a_chunk_with_a_value_that_cannot_be_stored_is_tried_only_once(tmp_path, dealt):
+    rig = Rig(tmp_path, 2, "n, n::UBIGINT AS big")
+    rig.update()
+    rig.write(2, "n, hash(n) AS big", ROWS)
+    rig.update()
+    shards = rig.update()
+    assert (len(shards.chunks), len(shards.refused), len(dealt)) == (2, 1, 3)
+
+
+def test_a_retyped_column_is_not_served_until_it_is_stored_again(rig):
+    before = rig.update()
+    rig.write(3, VISITS.replace("INTEGER AS shop_id", "BIGINT AS shop_id"), ROWS)
+    assert not rig.refresh().shards.serving(["shop_id"]) and rig.synopsis.shards.serving(["price"])
+    after = rig.update()
+    assert after.sharding == before.sharding and after.serving(["shop_id"]) == list(after.spans)
+
+
+def test_a_retyped_key_ends_the_generation(rig):
+    rig.update()
+    rig.write(3, VISITS.replace("END AS user_id", "END / 2 AS user_id"), ROWS)
+    assert rig.refresh().shards is None
+    assert rig.update().chunks == rig.table.everything
+
+
+def test_a_table_that_outgrows_its_shards_gets_more(rig):
+    before = rig.update()
+    assert rig.update([], shard_rows=ROWS // 8).sharding == before.sharding
+    assert rig.update([], shard_rows=ROWS // 16).sharding.count == 64
+    assert rig.synopsis.next_shards is None
+
+
+def test_new_traffic_sorts_segments_again_but_reads_no_file(rig, dealt):
+    before, by_shop = rig.update(), [job("price", filters=["shop_id"])] * 60
+    after = rig.update(by_shop)
+    assert after.sharding == before.sharding and after.spans[0].order["shop_id"] > 0.8
+    assert rig.update([*by_shop, job("price", filters=["colour"])]) == after
+    assert len(dealt) == 3
+
+
+def test_the_key_changes_only_for_an_id_that_is_counted_far_more(rig):
+    before, pages = rig.update(), [job("page", counts="page")] * 30
+    assert rig.update(pages + [job("user_id", counts="user_id")] * 15).sharding == before.sharding
+    assert rig.update(pages).sharding.key.name == "page"
+
+
+def test_a_tight_budget_keeps_the_columns_that_jobs_use(rig):
+    whole = rig.update()
+    size, taken = rig.table.sizes.sum(), sum(pack.size for pack in rig.synopsis.packs)
+    budget = (taken + 1.4 * whole.spans[0].size) / size
+    lean = rig.update([job("score", "ts")] * 40, total_budget=budget)
+    assert {"user_id", "score", "ts"} <= names(lean.design.columns) < names(whole.design.columns)
+    assert taken + 2 * lean.spans[0].size <= 1.15 * budget * size

@@ -1,0 +1,154 @@
+"""Shards are built on a pool of workers, over real links, while workers fail."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.coordinator.catalog import assigning, dealing, holding, sampling, upkeep
+from foresum.model.errors import DiskFull
+from foresum.model.pieces import FetchBackground
+from foresum.synopses.samples.calls import Stock, TakeStock
+from foresum.synopses.shards.building import calls, spans, writer
+from tests.samples import test_pool
+from tests.samples.lab import SMALL
+from tests.sharding.rig import ROWS, VISITS, Rig, job, wanted
+
+
+class Pool(test_pool.Pool):
+    async def update(self, jobs=None, commit=None, **tuning):
+        rig, old = self.lab, self.lab.refresh()
+        rig.synopsis = await sampling.build_synopsis(
+            self.workers, rig.table, wanted(jobs, **tuning), old, SMALL, commit
+        )
+        if shards := rig.synopsis.shards:
+            rig.assert_dealt(shards, lambda shard, id: self.copies(shards.holders[shard], id))
+        assert not [file for file in self.files() if "/packs/" not in file]
+        return shards
+
+    def copies(self, names, id):
+        paths = [host.packs.path(id) for host in self.up() if host.name in names]
+        return [path for path in paths if path.exists()]
+
+
+@pytest.fixture
+async def pool(tmp_path, monkeypatch):
+    for module in (assigning, sampling):
+        monkeypatch.setattr(module, "NO_WORKER_SECONDS", 0.3)
+    monkeypatch.setattr("foresum.worker.sharding.FETCH_TRIES", 1)
+    monkeypatch.setattr("foresum.worker.sharding.SILENT_SECONDS", 3.0)
+    monkeypatch.setattr(dealing, "PARCEL_ROWS", ROWS)
+    pool = Pool(Rig(tmp_path, 4), tmp_path / "pool")
+    for name in "abcd":
+        await pool.start(name)
+    yield pool
+    for host in pool.hosts.values():
+        await host.die()
+
+
+async def test_each_segment_is_written_once_and_fetched_by_its_other_holder(pool):
+    shards = await pool.update()
+    for id, (_, shard) in shards.segments.items():
+        first, second = pool.copies("abcd", id)
+        assert [first, second] == pool.copies(shards.holders[shard], id)
+        assert first.read_bytes() == second.read_bytes()
+    assert pool.served(calls.Copy) and shards.chunks == pool.lab.table.everything
+
+
+@pytest.mark.parametrize(
+    "step", [calls.Deal, calls.Relay, FetchBackground, calls.Write, calls.Copy]
+)
+async def test_a_worker_may_die_at_any_step(pool, monkeypatch, step):
+    async def die_if_first(host):
+        if len(pool.up()) == 4:
+            await host.die()
+
+    monkeypatch.setattr(dealing, "MOST_DIRECT", 1)
+    for host in pool.hosts.values():
+        host.before[step] = lambda host=host: die_if_first(host)
+    assert (await pool.update()).chunks == pool.lab.table.everything
+    assert len(pool.up()) == 3
+
+
+async def test_writers_in_a_large_pool_ask_only_relays(pool, monkeypatch):
+    monkeypatch.setattr(dealing, "MOST_DIRECT", 1)
+    await pool.update()
+    for call in pool.served(calls.Write):
+        assert len(call.sources.parcels) <= 2
+        assert all("-" in id for ids in call.sources.parcels.values() for id in ids)
+
+
+async def test_only_the_shards_that_lost_both_copies_are_dealt_again(pool):
+    before = await pool.update()
+    for name in (dead := set(before.holders[0])):
+        await pool.hosts[name].die()
+    for host in pool.hosts.values():
+        host.served.clear()
+    after = await pool.update()
+    lost = {shard for shard, names in enumerate(before.holders) if set(names) == dead}
+    assert {shard for call in pool.served(calls.Write) for shard in call.shards} == lost
+    assert after.spans == before.spans
+
+
+async def test_a_build_that_is_cut_off_has_published_the_newest_span_and_is_resumed(
+    pool, monkeypatch
+):
+    async def commit(synopsis):
+        pool.lab.synopsis = synopsis
+        if synopsis.shards:
+            raise ConnectionError
+
+    monkeypatch.setattr(spans, "SEGMENT_ROWS", 2 * ROWS // 8)
+    with pytest.raises(ConnectionError):
+        await pool.update(commit=commit)
+    (newest,) = pool.lab.synopsis.shards.spans
+    assert newest.chunks.max() == pool.lab.table.everything.max()
+    assert (await pool.update()).spans[1] == newest
+
+
+async def test_jobs_keep_the_old_generation_until_the_new_one_is_whole(pool, monkeypatch):
+    before, seen = await pool.update(), []
+    monkeypatch.setattr(spans, "SEGMENT_ROWS", 2 * ROWS // 8)
+    pages = [job("page", counts="page")] * 30
+    after = await pool.update(pages, lambda synopsis: asyncio.sleep(0, seen.append(synopsis)))
+    halfway = next(synopsis for synopsis in seen if synopsis.next_shards)
+    assert halfway.shards == before and halfway.next_shards.sharding == after.sharding
+    assert all(synopsis.shards.chunks == before.chunks for synopsis in seen)
+
+
+async def test_a_merge_gets_round_a_damaged_copy_and_the_sweep_takes_the_old_segments(pool):
+    before = await pool.update()
+    for id, (_, shard) in before.segments.items():
+        pool.copies(before.holders[shard], id)[shard % 2].write_bytes(b"torn")
+    after = await pool.update([job("price", filters=["shop_id"])] * 60)
+    stocks = {n: await w.link.call(TakeStock(), Stock) for n, w in pool.workers.live.items()}
+    removals, _ = holding.mismatches(stocks, holding.Holdings.of([pool.lab.synopsis]))
+    removed = set().union(*(each.ids for each in removals.values()))
+    assert removed >= before.segments.keys() and removed.isdisjoint(after.segments)
+
+
+@pytest.mark.parametrize("full", ["abc", "abcd"])
+async def test_full_disks_cost_only_shards(pool, monkeypatch, full):
+    def require_spare(folder, size):
+        if folder.name in full:
+            raise DiskFull("no room")
+
+    monkeypatch.setattr(writer, "require_spare", require_spare)
+    assert bool(await pool.update()) == (full != "abcd")
+    assert pool.lab.synopsis.recipe
+
+
+async def test_many_small_files_are_dealt_in_bundles(pool):
+    for number in range(70):
+        pool.lab.write(1000 + number, VISITS, 20)
+    assert (await pool.update()).chunks == pool.lab.table.everything
+    assert any(call.is_bundle for call in pool.served(calls.Deal))
+
+
+def test_a_commit_keeps_the_holders_that_a_repair_has_changed(tmp_path):
+    def held_by(*holders):
+        return replace(rig.synopsis, shards=replace(rig.synopsis.shards, holders=holders))
+
+    (rig := Rig(tmp_path, 1)).update()
+    made, base, stored = held_by("ab", "xy"), held_by("ab", "cd"), held_by("ae", "cf")
+    assert upkeep._with_shard_moves(made, base.generations, stored).shards.holders == ("ae", "xy")

@@ -3,7 +3,7 @@
 Any task will do that has `packs` and may be split by them. The work is optional: each item is
 settled exactly once, with an outcome that holds it or, if no worker could read it, with none.
 
-The tasks for many workers go through their groups. A group may report its task bit by bit, and is
+The tasks for many workers go through their cells. A cell may report its task bit by bit, and is
 late only once it has sent a part. What is left is then dealt with here.
 """
 
@@ -29,7 +29,7 @@ from foresum.model.tasks import (
 )
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.pool import Group, Machine
+from foresum.scheduler.pool import Cell, Machine
 
 PackTask = Read | RollupRead | Probe
 T = TypeVar("T", bound=PackTask)
@@ -50,7 +50,7 @@ class Reads(TaskSet):
         self._row_cpu = costs.ROLLUP_ROW_CPU if is_rollup else costs.SAMPLE_ROW_CPU
         self._preferred: dict[int, Collection[str]] = {}
         self._members: dict[str, dict[int, str]] = {}
-        """By group and split, the member that was given it."""
+        """By cell and split, the member that was given it."""
         self.add(range(len(self._items)))
 
     def start(self, now: float) -> None:
@@ -67,8 +67,8 @@ class Reads(TaskSet):
             self._task = replace(self._task, inline_rows=rows)
         dispatcher.pool.duplicates.earn(placement.count, now)
         placement.assignments, bundles = dispatcher.bundle(placement.assignments)
-        for group, shares in bundles.items():
-            self._delegate(group, shares, placement.finish, now)
+        for cell, shares in bundles.items():
+            self._delegate(cell, shares, placement.finish, now)
         self._launch(placement, now)
         self.schedule(now)
 
@@ -109,27 +109,27 @@ class Reads(TaskSet):
 
     def hear(self, outcome: Outcome, now: float) -> None:
         attempt = self.attempts[outcome.number]
-        attempt.due = min(attempt.due, now)  # a group sends a part only if the rest is late
+        attempt.due = min(attempt.due, now)  # a cell sends a part only if the rest is late
         super().hear(outcome, now)
 
     def _part(self, splits: Iterable[int]) -> PackTask:
         return part_of(self._task, [self._items[split] for split in sorted(splits)])
 
     def _delegate(
-        self, group: Group, shares: dict[str, list[int]], finish: dict[str, float], now: float
+        self, cell: Cell, shares: dict[str, list[int]], finish: dict[str, float], now: float
     ) -> None:
         splits = sorted(chain.from_iterable(shares.values()))
         rows = min(self._task.inline_rows * len(shares), ALL_ROWS)
         task, places = replace(self._part(splits), inline_rows=rows), dict(zip(splits, count()))
-        self._members[group.name] = {s: name for name, share in shares.items() for s in share}
+        self._members[cell.name] = {s: name for name, share in shares.items() for s in share}
         placed = {name: [places[split] for split in share] for name, share in shares.items()}
         for name in shares:
             self.dispatcher.machines[name].book_read(finish[name], now)
-        number = self.dispatcher.delegate(group, "early", task, placed, now, self._peers(splits))
-        self._open(Attempt(number, group, BitMap(splits), now, 0.0, inf))
+        number = self.dispatcher.delegate(cell, "early", task, placed, now, self._peers(splits))
+        self._open(Attempt(number, cell, BitMap(splits), now, 0.0, inf))
 
     def _reported(self, attempt: Attempt, outcome: Outcome) -> BitMap:
-        if not (isinstance(attempt.machine, Group) and isinstance(outcome, Measured | RolledUp)):
+        if not (isinstance(attempt.machine, Cell) and isinstance(outcome, Measured | RolledUp)):
             return BitMap(attempt.left)
         ids = set(outcome.items or ())
         return BitMap(split for split in attempt.left if self._items[split].id in ids)

@@ -18,6 +18,7 @@ from faults.backups import Backups
 from faults.beside import PATIENCE, beside
 from faults.check import check
 from faults.cluster import TABLES, Cluster, wait_until
+from faults.copies import Copier
 from faults.inject import Scene
 from faults.lakes import LAKES, Editor
 from faults.load import Load
@@ -121,6 +122,7 @@ def watch(
 @click.option("--statements", is_flag=True, help="Make and drop tables and views, and cancel jobs.")
 @click.option("--purges", is_flag=True, help="Keep planting a value in a table, and purging it.")
 @click.option("--lakes", is_flag=True, help="Delete and update rows of lakes, and rename columns.")
+@click.option("--copies", is_flag=True, help="Keep writing results by COPY TO.")
 @click.option("--restores", default=0, help="Keep taking backups, and restore so many in the end.")
 @jobs_option
 @seed_option
@@ -139,6 +141,7 @@ def run(
     statements: bool,
     purges: bool,
     lakes: bool,
+    copies: bool,
     restores: int,
     jobs: int,
     seed: int,
@@ -159,7 +162,7 @@ def run(
         coordinators,
         [CLASSES[number % len(CLASSES)] for number in range(workers)],
         sandboxed=sandboxed,
-        settings=f"planners = {1 + seed % 2}\naudit.batch = 100\n"
+        settings=f"planners = {1 + seed % 2}\naudit.batch = 100\noutputs = ['{out}/copies']\n"
         f"{HELD * held}{LAYOUT * layout}{EXCHANGE * joins}",
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
     )
@@ -181,6 +184,8 @@ def run(
         clients |= {"the taker of backups": backups.keep_taking} if restores else {}
         for mode in LAKES if lakes else ():
             clients[f"the editor of {mode}"] = Editor(cluster, record, mode, seed).keep_editing
+        copier = Copier(cluster.access, record, data, TABLES, out / "copies", seed)
+        clients |= {"the copier": copier.keep_copying} if copies else {}
         queries = chosen_queries(others, joins)
         asking = other_clients(cluster.access, record, data, TABLES, seed, queries)
         with asking if queries else contextlib.nullcontext(), load.running(jobs):
@@ -188,6 +193,7 @@ def run(
                 wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
                 play(scene, record, kinds, seed, faults)
             _read_back(definers)
+        copier.check_leavings()
         for _ in backups.restore_each(scene):
             _read_back([*definers, load])
     _judge(out, data)

@@ -19,10 +19,11 @@ import pyarrow as pa
 from msgspec.structs import replace
 from scipy.stats import binom
 
-from foresum.bench import calibration_shards
+from foresum.bench import calibration_shards, calibration_slices
 from foresum.bench.calibration_cases import SUITES
 from foresum.bench.calibration_job import Rehearsal
 from foresum.bench.calibration_shards import DealtTable
+from foresum.bench.calibration_slices import SlicedRehearsal
 from foresum.bench.calibration_suite import Case
 from foresum.engine import Engine, literal
 from foresum.model.job import Request
@@ -37,7 +38,8 @@ from foresum.synopses.samples.summary import complete
 from foresum.system import spawning
 from foresum.tables import survey_here
 
-MODES = ("warm", "half warm", "cold", "slid", *calibration_shards.MODES)
+WAVE_MODES = (*calibration_shards.MODES, calibration_slices.MODE)
+MODES = ("warm", "half warm", "cold", "slid", *WAVE_MODES)
 ERROR, CONFIDENCE = 0.1, 0.95
 STEP = 0.15
 """The share of the unscanned chunks that finish between two looks."""
@@ -75,17 +77,20 @@ class Bench:
         files = f"read_parquet({literal(str(folder / '*.parquet'))}, filename = '_file')"
         self._engine.execute(f"CREATE VIEW events AS FROM {files}")
         self.cases = [case for case in self._suite.cases if not names or case.name in names]
-        self.jobs = {case.name: self._rehearsal(case) for case in self.cases}
+        self.dealt = cache(self._deal)
+        jobs = {case.name: self._rehearsal(case) for case in self.cases}
+        self.jobs = {name: job for name, job in jobs.items() if isinstance(job, Rehearsal)}
+        self.sliced = {name: job for name, job in jobs.items() if isinstance(job, SlicedRehearsal)}
+        self._outputs = {name: job.plan.outputs for name, job in jobs.items()}
         self._truths = {case.name: self._truth(case) for case in self.cases}
         self._answers = {case.name: set(self._truth(case, case.cut)) for case in self.cases}
         self._slowness = {case.name: self._times(case) for case in self.cases}
         self._summarised: dict[str, Synopsis] = {}
-        self.dealt = cache(self._deal)
 
     def trials(self, seed: int, modes: Iterable[str] = MODES) -> Iterator[Trial]:
         for mode in modes:
             cases = [case for case in self.cases if mode in case.modes]
-            if mode in calibration_shards.MODES:
+            if mode in WAVE_MODES:
                 yield from (self._trial_of_waves(case, mode, seed) for case in cases)
                 continue
             synopsis = self.synopsis(mode, seed) if cases else None
@@ -105,10 +110,12 @@ class Bench:
 
     def _trial_of_waves(self, case: Case, mode: str, seed: int) -> Trial:
         first = ready = None
-        for estimate, share in self.dealt(mode).waves(self.jobs[case.name], seed):
-            if estimate.answer.headline:
-                score = self.score(case, estimate.answer, 0)._replace(scanned=share)
-                first, ready = first or score, score if estimate.answer.ready else None
+        sliced = self.sliced.get(case.name)
+        waves = sliced.waves(seed) if sliced else self.dealt(mode).waves(self.jobs[case.name], seed)
+        for answer, share in waves:
+            if answer.headline:
+                score = self.score(case, answer, 0)._replace(scanned=share)
+                first, ready = first or score, score if answer.ready else None
         return Trial(case.name, mode, first, ready)
 
     def _deal(self, mode: str) -> DealtTable:
@@ -144,7 +151,7 @@ class Bench:
         )
 
     def score(self, case: Case, answer: Answer, scanned: int) -> Score:
-        outputs, cells = self.jobs[case.name].plan.outputs, []
+        outputs, cells = self._outputs[case.name], []
         numbers = list(range(len(answer.cells))) if case.every_row else answer.headline
         for number, row in zip(numbers, answer.cells.take(numbers).to_pylist(), strict=True):
             key = tuple(row[f"v{i}"] for i, output in enumerate(outputs) if not output.is_measure)
@@ -160,17 +167,19 @@ class Bench:
         covered = holds.all() if case.simultaneous else holds.mean()
         return Score(float(covered), float(width), float(error), scanned / len(self.table.chunks))
 
-    def _rehearsal(self, case: Case) -> Rehearsal:
+    def _rehearsal(self, case: Case) -> Rehearsal | SlicedRehearsal:
         sql = f"{case.sql} {case.cut}"
         request = Request(
             sql, ERROR, CONFIDENCE, headline=case.headline, simultaneous=case.simultaneous
         )
         lookups = {name: rows for name, rows in self._suite.lookups.items() if name in sql}
+        if calibration_slices.MODE in case.modes:
+            return SlicedRehearsal(self._engine, self.table, self.dealt("shards"), request, lookups)
         return Rehearsal(self._engine, self._source, self._store, self.table, request, lookups)
 
     def _truth(self, case: Case, cut: str = "") -> dict[tuple[Any, ...], dict[int, Any]]:
         """By a row's keys, its measures by output number."""
-        is_measure = [output.is_measure for output in self.jobs[case.name].plan.outputs]
+        is_measure = [output.is_measure for output in self._outputs[case.name]]
         answer = self._engine.query(f"{case.sql} {cut}", **self._suite.lookups)
         truths = {}
         for row in zip(*(column.to_pylist() for column in answer.columns), strict=True):

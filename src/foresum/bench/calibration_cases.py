@@ -11,6 +11,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 
 from foresum.bench.calibration_ids import IDS, LAID_IDS
+from foresum.bench.calibration_journeys import JOURNEYS
 from foresum.bench.calibration_shops import SHOPS
 from foresum.bench.calibration_suite import Case, Suite
 from foresum.bench.calibration_users import USERS_SUITE
@@ -207,6 +208,7 @@ SUITES = {
     "traps": _TRAPS,
     "dealt": _TRAPS._replace(cases=_DEALT, key="visitor"),
     "users": USERS_SUITE,
+    "journeys": JOURNEYS,
     "ids": IDS,
     "bands": LAID_IDS,
     "shops": SHOPS,

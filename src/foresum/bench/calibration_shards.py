@@ -11,15 +11,15 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from foresum import fold
 from foresum.bench.calibration_job import Rehearsal
-from foresum.estimate import Estimate
 from foresum.estimate.shards import ShardEstimator, digest, significant
 from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
 from foresum.model.codec import ChunkSet
 from foresum.model.shards import SPREAD, Extent, Facts, Sharding, Shards, Span, tabulate
-from foresum.model.snapshot import Run
+from foresum.model.snapshot import Answer, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.units import units_of
@@ -37,7 +37,7 @@ class DealtTable:
     """A table's shards, in memory. Its heavy keys are chosen from the first half of its files."""
 
     def __init__(self, table: Table, synopsis: Synopsis, key: str, mode: str) -> None:
-        self._synopsis, is_new = synopsis, mode == "new shards"
+        is_new = mode == "new shards"
         chunks = table.chunks[: len(table.chunks) - is_new]
         files = [pq.read_table(chunk.path) for chunk in chunks]
         ids = np.repeat([chunk.id for chunk in chunks], list(map(len, files))).astype(np.uint32)
@@ -52,17 +52,18 @@ class DealtTable:
         places = np.concatenate([np.arange(len(file), dtype=np.uint64) for file in files])
         dealt = dealing.deal(sharding, keys, ids, places)
         rows = rows.append_column(SPREAD, [dealt.is_spread])
-        self._shards = [rows.filter(dealt.shards == shard) for shard in range(sharding.count)]
-        each = [peaks.of(shard, key if sharding.key else None) for shard in self._shards]
+        self.shards = [rows.filter(dealt.shards == shard) for shard in range(sharding.count)]
+        each = [peaks.of(shard, key if sharding.key else None) for shard in self.shards]
         whole = None if is_new else peaks.widest(each)
         span = Span("s", ChunkSet(np.unique(ids).tolist()), table.layout.columns, peaks=whole)
-        self._catalog = Shards(sharding, (span,), (), tabulate([*map(_facts, self._shards, each)]))
+        self._catalog = Shards(sharding, (span,), (), tabulate([*map(_facts, self.shards, each)]))
+        self.synopsis = replace(synopsis, shards=self._catalog)
         self._run = cache(self._scan)
 
-    def waves(self, job: Rehearsal, seed: int) -> Iterator[tuple[Estimate, float]]:
+    def waves(self, job: Rehearsal, seed: int) -> Iterator[tuple[Answer, float]]:
         """Gives each wave's estimate, and the share of the shards that it rests on."""
         catalog, count = self._catalog, self._catalog.sharding.count
-        asked = job.engine, job.plan, job.request, job.table, self._synopsis, job.lookups
+        asked = job.engine, job.plan, job.request, job.table, self.synopsis, job.lookups
         estimator = ShardEstimator(*asked, catalog, catalog.chunks)
         exact = job.run(job.table.everything - catalog.chunks)
         first = significant(job.plan, catalog)
@@ -73,7 +74,7 @@ class DealtTable:
             digests += [self._digest(job, batch.tolist()) for batch in batches]
             estimate, forecast = estimator.estimate(exact, digests, first)
             done, more = done + more, forecast.shards
-            yield estimate, (done + len(first)) / count
+            yield estimate.answer, (done + len(first)) / count
 
     def _digest(self, job: Rehearsal, shards: list[int]) -> Run:
         run = fold.merge(job.engine, job.plan, [self._run(job, shard) for shard in shards])
@@ -81,7 +82,7 @@ class DealtTable:
 
     def _scan(self, job: Rehearsal, shard: int) -> Run:
         raw = job.engine.query(
-            raw_sql(job.plan, "_shard"), _shard=self._shards[shard], **job.lookups
+            raw_sql(job.plan, "_shard"), _shard=self.shards[shard], **job.lookups
         )
         return fold.run_of(job.engine, job.plan, units_of([shard]), raw)
 

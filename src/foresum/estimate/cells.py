@@ -25,7 +25,8 @@ class Cells:
         """Each of `parts` has the depth at which it was read. There is at least one."""
         self.table = pa.concat_tables(moments for _, moments in parts).combine_chunks()
         self.depth = np.repeat([depth for depth, _ in parts], [len(rows) for _, rows in parts])
-        ids = self.table["_chunk"].to_numpy()
+        has_chunks = "_chunk" in self.table.column_names
+        ids = self.table["_chunk"].to_numpy() if has_chunks else np.full(len(self.table), COLLAPSED)
         self.is_collapsed = ids == COLLAPSED
         self.chunk = np.searchsorted(table.ids, ids).clip(max=len(table.ids) - 1)
         """Its place in the table."""

@@ -1,7 +1,7 @@
 """On a worker: a run over some shards, cut down to what an estimate needs.
 
 A digest is laid out as the moments of `estimate.measure`, with the run's own totals in `sure{t}`.
-A distinct count of the key has only its light ids there, and its heavy ones in `heavy{t}`. However
+A distinct count of the key also says how many of its ids are heavy, in `heavy{t}`. However
 large the run, its digest has only the largest groups. One more row, marked `is_cut`, then has the
 greatest magnitude of each total that was left out.
 """
@@ -15,7 +15,7 @@ from foresum import fold
 from foresum.engine import Engine
 from foresum.estimate.cells import find_rows
 from foresum.estimate.gamma import Floats, Places
-from foresum.estimate.measure import COLLAPSED, key_names
+from foresum.estimate.measure import key_names
 from foresum.estimate.quantiles import Bins
 from foresum.estimate.tally import floats, term_total
 from foresum.estimate.terms import COUNT, SUM, terms_of
@@ -53,20 +53,17 @@ def as_totals(plan: Plan, sharding: Sharding) -> Plan:
 @np.errstate(all="ignore")
 def digest(engine: Engine, plan: Plan, run: Run, sharding: Sharding) -> pa.Table:
     estimated, groups = as_totals(plan, sharding), _plain(fold.groups(engine, plan, run))
-    terms, keys = terms_of(estimated), groups.select(key_names(plan))
-    totals = {f"sure{t}": term_total(estimated, groups, t)[:-1] for t in range(len(terms.totals))}
+    terms, keys, whole = (
+        terms_of(estimated),
+        groups.select(key_names(plan)),
+        totals_digest(estimated, groups),
+    )
     for t, i in {terms.of[i][COUNT]: i for i in key_counts(plan, sharding)}.items():
-        totals[f"heavy{t}"] = _heavy_ids(engine, plan, run, sharding, i, keys)
-        totals[f"sure{t}"] -= totals[f"heavy{t}"]
-    columns = dict(zip(keys.column_names, keys.columns, strict=True)) | totals
-    for t, (term, owner) in enumerate(zip(terms.totals, terms.owners, strict=True)):
-        if term.power == SUM:
-            has_count = f"n{owner}" in groups.column_names
-            hits = groups[f"n{owner}"] if has_count else groups[f"a{owner}"].is_valid()
-            columns[f"hits{t}"] = hits.cast(pa.float64())
-    parts = [pa.table(columns | {f"seen{i}": groups[f"a{i}"] for i in terms.extremes})]
-
-    sizes = np.nan_to_num(np.abs(list(totals.values())), nan=np.inf, posinf=np.inf)
+        whole = whole.append_column(f"heavy{t}", [_heavy_ids(engine, plan, run, sharding, i, keys)])
+    parts, totals = [whole], total_names(whole)
+    sizes = np.nan_to_num(
+        np.abs([whole[name].to_numpy() for name in totals]), nan=np.inf, posinf=np.inf
+    )
     size = np.nan_to_num(sizes / sizes.max(axis=1, initial=0, keepdims=True)).max(axis=0)
     if len(groups) > MOST_GROUPS:  # groups that tie are cut together, so their order has no say
         is_kept = size > np.partition(size, -MOST_GROUPS - 1)[-MOST_GROUPS - 1]
@@ -74,8 +71,22 @@ def digest(engine: Engine, plan: Plan, run: Run, sharding: Sharding) -> pa.Table
         parts = [parts[0].filter(is_kept), pa.table(cuts | {"is_cut": [True]})]
         groups, size = groups.filter(is_kept), size[is_kept]
     parts += [_bins(engine, plan, run, i, groups, size) for i in terms.quantiles]
-    table = pa.concat_tables(parts, promote_options="default").combine_chunks()
-    return table.append_column("_chunk", [np.full(len(table), COLLAPSED, np.int8)])
+    return pa.concat_tables(parts, promote_options="default").combine_chunks()
+
+
+def totals_digest(plan: Plan, groups: pa.Table) -> pa.Table:
+    """Gives the digest of all these `fold.groups`, but for heavy ids and bins."""
+    terms, columns = terms_of(plan), {name: groups[name] for name in key_names(plan)}
+    for t, (term, i) in enumerate(zip(terms.totals, terms.owners, strict=True)):
+        columns[f"sure{t}"] = term_total(plan, groups, t)[:-1]
+        if term.power == SUM:
+            hits = groups[f"n{i}"] if f"n{i}" in groups.column_names else groups[f"a{i}"].is_valid()
+            columns[f"hits{t}"] = hits.cast(pa.float64())
+    return pa.table(columns | {f"seen{i}": groups[f"a{i}"] for i in terms.extremes})
+
+
+def total_names(digest: pa.Table) -> list[str]:
+    return [name for name in digest.column_names if name.startswith(("sure", "heavy"))]
 
 
 def _plain(table: pa.Table) -> pa.Table:

@@ -110,7 +110,7 @@ class ShardEstimator(Question):
 
     @np.errstate(all="ignore")
     def estimate(
-        self, exact: Run, digests: list[Run], first: ChunkSet
+        self, exact: Run, digests: list[Run], first: ChunkSet, unread_keys: int = 0
     ) -> tuple[Estimate, Forecast]:
         """`exact` must cover every chunk that is neither pruned nor read from shards.
 
@@ -120,9 +120,9 @@ class ShardEstimator(Question):
         batches = [shards_in(each.chunks) for each in digests]
         frame, unread = np.ones((2, self._catalog.sharding.count), np.bool_)
         frame[list(first)], unread[ChunkSet().union(*batches).to_array()] = False, False
-        sizes = np.array([len(batch) * frame[batch.min()] for batch in batches], np.float64)
+        sizes = np.array([len(batch - first) for batch in batches], np.float64)
         heavy = len(self._catalog.sharding.heavy) // 4
-        sample = Sample([each.state for each in digests], sizes, frame, heavy)
+        sample = Sample([each.state for each in digests], sizes, frame, heavy, unread_keys)
         scanned = self._exact_part(exact)
         tally = ShardTally(self, scanned, sample, self._key_reach, self._live)
         tally.contests = {

@@ -16,24 +16,30 @@ from foresum.sql.expression import column
 SWOLLEN = 2
 """A shard is swollen if its largest key is so many times the usual shard's."""
 MOST_FIRST = 16
-"""No more than so many shards are counted first, nor more than one in 8."""
+"""No more than so many swollen shards are counted first, nor more than one in 8."""
+MOST_EXTREMES = 4
 
 
-@np.errstate(all="ignore")
 def significant(plan: Plan, catalog: Shards) -> ChunkSet:
     """Gives the swollen shards, and those that hold an extreme of the whole table."""
     summed = " ".join(term.argument for term in terms_of(plan).totals if term.power != COUNT)
     facts = [catalog.fact("peak", name) for name in plan.columns if column("t", name).sql in summed]
-    excess = np.zeros(count := catalog.sharding.count)
-    for peaks in (catalog.fact("key_rows"), *facts):
-        if peaks is not None:
-            excess = np.fmax(excess, peaks / max(np.sort(peaks)[count // 2], 1e-200))
-    for i in range(0 if plan.keys or plan.filter else len(plan.aggregates)):
-        if (scores := best_scores(plan, i, catalog)) is not None:
-            excess[scores.argmax()] = np.inf
-    swollen = np.flatnonzero(excess > SWOLLEN)
-    swollen = swollen[np.argsort(-excess[swollen], kind="stable")]
-    return ChunkSet(swollen[: min(MOST_FIRST, count // 8)].tolist())
+    known = [peaks for peaks in (catalog.fact("key_rows"), *facts) if peaks is not None]
+    extremes = range(0 if plan.keys or plan.filter else len(plan.aggregates))
+    scores = (best_scores(plan, i, catalog) for i in extremes)
+    holders = [int(each.argmax()) for each in scores if each is not None][:MOST_EXTREMES]
+    return swollen(known, catalog.sharding.count) | ChunkSet(holders)
+
+
+@np.errstate(all="ignore")
+def swollen(facts: list[Floats], count: int) -> ChunkSet:
+    """Each of `facts` gives the largest key of each of `count` shards, by some measure."""
+    excess = np.zeros(count)
+    for peaks in facts:
+        excess = np.fmax(excess, peaks / max(np.sort(peaks)[count // 2], 1e-200))
+    found = np.flatnonzero(excess > SWOLLEN)
+    found = found[np.argsort(-excess[found], kind="stable")]
+    return ChunkSet(found[: min(MOST_FIRST, count // 8)].tolist())
 
 
 def best_scores(plan: Plan, i: int, catalog: Shards) -> Floats | None:

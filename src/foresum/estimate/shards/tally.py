@@ -21,6 +21,7 @@ from foresum.estimate.measure import key_names
 from foresum.estimate.quantiles import Bins, Distribution
 from foresum.estimate.question import Question
 from foresum.estimate.reach import Room
+from foresum.estimate.shards.digests import total_names
 from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.tally import Scanned, Tally, floats
 from foresum.estimate.terms import COUNT
@@ -43,6 +44,8 @@ class Sample(NamedTuple):
     frame: Flags
     """By shard, whether the sample stands for it."""
     heavy_ids: int
+    unread_keys: int
+    """So many keys are in no shard. All the terms must then be counts."""
 
 
 class ShardTally(Tally):
@@ -69,17 +72,22 @@ class ShardTally(Tally):
         self._hidden, self._slacks = np.zeros((len(terms.totals), self.size)), dict[int, Floats]()
         self._totals, residuals, sizes = [], [], self._sizes[self._batch]
         for t in range(len(terms.totals)):
-            own = np.where(sizes > 0, cells.moments[f"sure{t}"][at], 0)
+            has_ids = f"heavy{t}" in cells.table.column_names
+            heavy = floats(cells.table[f"heavy{t}"], 0)[at] if has_ids else np.zeros(1)
+            light = cells.moments[f"sure{t}"][at] - heavy
+            own = np.where(sizes > 0, light, 0)
             self._totals.append(self._by_group(own) * self._scale)
-            swollen = self._by_group(np.where(sizes > 0, 0, cells.moments[f"sure{t}"][at]))
+            swollen = self._by_group(np.where(sizes > 0, 0, light))
             self.known[t], self._hidden[t] = (
                 self.subtotals[t] + swollen,
                 self._cut(cuts, f"sure{t}"),
             )
             expected = sizes * self._totals[t][self._group] / self._frame
             residuals.append((own - expected) / np.sqrt(np.maximum(sizes, 1)))
-            if f"heavy{t}" in cells.table.column_names:
-                heavy = floats(cells.table[f"heavy{t}"], 0)[at]
+            if sample.unread_keys:
+                self._slacks[t] = sample.unread_keys * self._reach[t, 0] / 2
+                self.known[t] += self._slacks[t]
+            if has_ids:
                 self._add_ids(t, heavy, self._cut(cuts, f"heavy{t}"), sample.heavy_ids)
         absent = self._sizes.sum() - self._by_group(sizes)
         self._spreads = {}
@@ -210,5 +218,5 @@ def _without_cut(digest: pa.Table) -> tuple[pa.Table, dict[str, float]]:
     if "is_cut" not in digest.column_names:
         return digest, {}
     is_cut, digest = digest["is_cut"].is_valid(), digest.drop_columns("is_cut")
-    totals = [name for name in digest.column_names if name.startswith(("sure", "heavy"))]
+    totals = total_names(digest)
     return digest.filter(pc.invert(is_cut)), digest.select(totals).filter(is_cut).to_pylist()[0]

@@ -1,0 +1,47 @@
+"""Funnels, retention and sessions, over the table whose users were built to fool a sample."""
+
+from foresum.bench.calibration_slices import MODE
+from foresum.bench.calibration_suite import Case
+from foresum.bench.calibration_users import USERS_SUITE
+
+_FIRST = "SELECT user_id, min(ts) AS ts FROM events GROUP BY 1"
+_WON = "SELECT user_id, min(e.ts) AS ts FROM events e JOIN saw USING (user_id)"
+_STEPS = (
+    f"WITH saw AS ({_FIRST}), won AS ({_WON} WHERE won AND e.ts > saw.ts GROUP BY 1), "
+    "bought AS (SELECT DISTINCT user_id FROM events e JOIN won USING (user_id) "
+    "WHERE value > 0 AND e.ts > won.ts) "
+)
+_GAPS = "(SELECT *, ts - lag(ts) OVER (PARTITION BY user_id ORDER BY ts) AS gap FROM events)"
+_SESSIONS = "count_if(gap IS NULL OR gap > INTERVAL 30 MINUTE)"
+_USERS = "(SELECT user_id, count(*) AS n, sum(value) AS spent FROM events GROUP BY 1)"
+_TEAMS = "(SELECT DISTINCT team, user_id FROM events WHERE team < 4)"
+_QUERIES = {
+    "funnel": _STEPS + "SELECT (SELECT count(*) FROM saw), (SELECT count(*) FROM won), "
+    "(SELECT count(*) FROM bought)",
+    "funnel's rate, by outer joins": _STEPS + "SELECT count(b.user_id) / count(w.user_id) "
+    "FROM saw s LEFT JOIN won w ON w.user_id = s.user_id "
+    "LEFT JOIN bought b ON b.user_id = w.user_id",
+    "retention": f"SELECT e.ts::DATE - c.ts::DATE AS age, count(DISTINCT user_id) "
+    f"FROM events e JOIN ({_FIRST}) c USING (user_id) GROUP BY 1",
+    "overlap": f"SELECT a.team, b.team, count(*) FROM {_TEAMS} a JOIN {_TEAMS} b "
+    "ON a.user_id = b.user_id AND a.team < b.team GROUP BY ALL",
+    "users who never won": "SELECT count(*) FROM (SELECT user_id FROM events "
+    "EXCEPT SELECT user_id FROM events WHERE won)",
+    "histogram of frequency": f"SELECT least(n, 4), count(*) FROM {_USERS} GROUP BY 1",
+    "busy users, many of them heavy": f"SELECT count(*) FROM {_USERS} WHERE n > 100",
+    "rows by frequency": f"SELECT n > 20, sum(n) FROM {_USERS} GROUP BY 1",
+    "mean rows of a user": f"SELECT avg(n) FROM {_USERS}",
+    "spend of returning users": f"SELECT sum(spent) FROM {_USERS} WHERE n > 1",
+    "sessions of each day": f"SELECT ts::DATE, {_SESSIONS} FROM {_GAPS} GROUP BY 1",
+    "rows for each session": f"SELECT count(*) / {_SESSIONS} FROM {_GAPS}",
+    "rows past a daily cap": "SELECT count(*), sum(price) FROM (FROM events QUALIFY "
+    "row_number() OVER (PARTITION BY user_id, ts::DATE ORDER BY ts) > 3)",
+    "rows of buyers": "SELECT kind, count(*) FROM events "
+    "WHERE user_id IN (SELECT user_id FROM events WHERE value > 0) GROUP BY 1",
+    "sales after a win": "SELECT count(*) FROM (FROM events WHERE value > 0) s "
+    "ASOF JOIN (FROM events WHERE won) w ON w.user_id = s.user_id AND s.ts > w.ts",
+    "a key with millions of matches": "SELECT count(*) FROM (FROM events WHERE team = 1) a "
+    "JOIN (FROM events WHERE team = 2) b USING (user_id)",
+}
+
+JOURNEYS = USERS_SUITE._replace(cases=[Case(*each, modes=(MODE,)) for each in _QUERIES.items()])

@@ -1,0 +1,82 @@
+"""One job of joins or windows, played in this process over slices of its keys.
+
+It uses the product's own rules, waves and estimator. DuckDB runs each slice as one query.
+"""
+
+from collections.abc import Callable
+from typing import Any, cast
+
+import pyarrow as pa
+
+from foresum.bench.calibration_shards import DealtTable
+from foresum.engine import Engine
+from foresum.model.job import Request
+from foresum.model.snapshot import Answer
+from foresum.model.table import Table
+from foresum.plan import Binder, TableFacts, lookup_facts, tree_sql
+from foresum.planner.slices import Slice, SlicedExecution
+from foresum.planner.slicing import plan_slices
+from foresum.scheduler import Execution, Host
+from foresum.synopses.shards.slices import rows_in
+
+MODE = "slices"
+
+
+class SlicedRehearsal:
+    def __init__(
+        self,
+        engine: Engine,
+        table: Table,
+        dealt: DealtTable,
+        request: Request,
+        lookups: dict[str, pa.Table],
+    ) -> None:
+        self._engine, self._dealt, self._request, self._lookups = engine, dealt, request, lookups
+        facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
+        facts["events"] = TableFacts(table.layout.columns, 10**6, is_large=True)
+        tree = Binder(facts).bind(request.sql)
+        self.slices = plan_slices(tree, {"events": (table, dealt.synopsis)}, "UTC")
+        self.plan = self.slices.outer.plan
+        self._heavy: pa.Table | None = None
+
+    def waves(self, seed: int) -> list[tuple[Answer, float]]:
+        """Gives each answer that is published, and the share of the ranges that it rests on."""
+        host, published = _Host(self._engine), list[tuple[Answer, float]]()
+
+        def run(wanted: Slice, then: Callable[[Answer], None]) -> Execution:
+            host.due.append(lambda: then(Answer(self._totals(wanted), [], True)))
+            return cast(Execution, None)
+
+        def publish(answer: Answer, slices: list[Slice]) -> None:
+            published.append((answer, sum(len(x.ranges) for x in slices) / 2**self.slices.bits))
+
+        SlicedExecution(cast(Host, host), self.slices, self._request, seed, run, publish, _nothing)
+        while host.due:
+            host.due.pop(0)()
+        return published
+
+    def _totals(self, wanted: Slice) -> pa.Table:
+        if wanted.has_heavy and self._heavy is not None:
+            return self._heavy
+        own = self.slices.slice_of("events", wanted.ranges, wanted.has_heavy)
+        shards = range(1 << own.bits) if own.has_heavy else own.shards(own.bits)
+        rows = rows_in(own, pa.concat_tables(self._dealt.shards[shard] for shard in shards))
+        sql = f"WITH events AS (FROM _slice) FROM ({tree_sql(self.slices.totals)})"
+        totals = self._engine.query(sql, _slice=rows, **self._lookups)
+        self._heavy = totals if wanted.has_heavy else self._heavy
+        return totals
+
+
+class _Host:
+    def __init__(self, engine: Engine) -> None:
+        self._engine, self.dispatcher, self.due = engine, self, list[Callable[[], None]]()
+
+    def note(self, text: str) -> None:
+        """The job's log is not kept."""
+
+    def call(self, _: str, function: Any, args: tuple[object, ...], then: Any) -> None:
+        self.due.append(lambda: then(function(self._engine, *args)))
+
+
+def _nothing() -> Execution:
+    return cast(Execution, None)

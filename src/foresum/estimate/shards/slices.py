@@ -1,0 +1,76 @@
+"""Estimates a query of joins and windows from its totals over some ranges of its key's hash.
+
+The rows below the query's outer aggregation are taken as a table that is dealt by that key, with a
+shard for each batch of each range. The estimator of shards then serves as it is.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from foresum.engine import Engine
+from foresum.estimate.shards.digests import totals_digest
+from foresum.estimate.shards.estimator import ShardEstimator
+from foresum.fold import empty
+from foresum.model.codec import ChunkSet
+from foresum.model.job import Request
+from foresum.model.shards import Extent, Facts, Sharding, Shards, Span, tabulate
+from foresum.model.snapshot import Answer, Run
+from foresum.model.table import Chunk, Column, Layout, Table
+from foresum.model.units import units_of
+from foresum.plan.slicing import BATCH_BITS, Outer
+
+BATCHES = 1 << BATCH_BITS
+
+
+class Totals(NamedTuple):
+    """What the rewritten query gave for the light keys in some ranges."""
+
+    ranges: ChunkSet
+    rows: pa.Table
+    has_heavy: bool = False
+    """Whether it also covers the null and heavy keys. Its ranges are then no sample."""
+
+
+def estimate_slices(
+    engine: Engine, outer: Outer, request: Request, bits: int, slices: list[Totals], unread: int
+) -> tuple[Answer, int]:
+    """Gives the answer, and how many more of the `2**bits` ranges would make it ready, or 0.
+
+    So many keys are `unread`, in any range.
+    """
+    table, catalog = _stand_ins(outer, bits)
+    digests, first = [], ChunkSet()
+    for ranges, rows, has_heavy in slices:
+        named = rows.rename_columns(outer.names)
+        first |= ChunkSet(_shards(ranges, range(BATCHES)) if has_heavy else ())
+        for batch in range(BATCHES):
+            groups = named.filter(pc.equal(named["_batch"], batch))
+            digests.append(
+                Run(units_of(_shards(ranges, [batch])), totals_digest(outer.plan, groups))
+            )
+    asked = engine, outer.plan, request, table, None
+    estimator = ShardEstimator(*asked, {}, catalog, table.everything)
+    estimate, forecast = estimator.estimate(empty(engine, outer.plan), digests, first, unread)
+    return estimate.answer, -(-forecast.shards // BATCHES)
+
+
+def _shards(ranges: ChunkSet, batches: Iterable[int]) -> list[int]:
+    return [number * BATCHES + batch for batch in batches for number in ranges]
+
+
+def _stand_ins(outer: Outer, bits: int) -> tuple[Table, Shards]:
+    columns = tuple(Column(n, "DOUBLE" if n[0] == "x" else "BOOLEAN") for n in outer.amounts)
+    summaries: dict[str, object] = {"rows": pa.nulls(1, pa.int64())}
+    for i, (name, (low, high, _)) in enumerate(outer.amounts.items()):
+        if name[0] == "x":
+            summaries |= {f"min{i}": [float(low)], f"max{i}": [float(high)], f"nan{i}": [False]}
+    table = Table("", Layout("parquet", columns), [Chunk(0, "", "", 1)], pa.table(summaries))
+    extents = {name: Extent(*amount) for name, amount in outer.amounts.items()}
+    sharding = Sharding("", None, bits + BATCH_BITS)
+    facts = tabulate([Facts(0, int(outer.key_rows), extents)])
+    facts = facts.take(np.zeros(sharding.count, np.int32))
+    return table, Shards(sharding, (Span("", table.everything, columns),), (), facts)

@@ -1,0 +1,13 @@
+"""Rules that let a query of joins and windows be estimated from a slice of its keys.
+
+If every join, window and inner aggregation of a query has one key in common, then each key adds to
+the outer aggregation on its own. A range of the key's hash is then a sample. `locality` finds that
+key and the most that one key can add, with the help of `amounts`. `totals` rewrites the query to
+give totals by batch of keys, and describes the outer aggregation as a `Plan` for the estimator.
+"""
+
+from foresum.plan.slicing.amounts import Amount
+from foresum.plan.slicing.locality import KeyFacts, NoSlice
+from foresum.plan.slicing.totals import BATCH_BITS, Outer, slice_tree
+
+__all__ = ["BATCH_BITS", "Amount", "KeyFacts", "NoSlice", "Outer", "slice_tree"]

@@ -1,0 +1,230 @@
+"""Whether an operator's rows for a key follow from that key's rows alone, and how many they are."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, replace
+from math import inf
+from typing import NamedTuple
+
+from foresum.model.types import INTEGERS
+from foresum.plan.expressions import Expr, cast, function
+from foresum.plan.slicing.amounts import (
+    Amount,
+    amount_of,
+    amount_of_call,
+    branches,
+    either,
+    is_null,
+)
+from foresum.plan.tree import (
+    EQUALITIES,
+    NULL_SAFE,
+    Aggregate,
+    Filter,
+    Join,
+    Project,
+    Rel,
+    Scan,
+    SetOperation,
+    Shared,
+    Sort,
+    Tree,
+    Window,
+    adding,
+)
+
+
+class NoSlice(Exception):
+    """The query has no early answer. The message says why, as a clause."""
+
+
+class KeyFacts(NamedTuple):
+    """What is known of the light keys of one large table."""
+
+    column: str
+    rows: float = inf
+    """The most that one key has."""
+    amounts: Mapping[str, Amount] = {}
+
+
+@dataclass(frozen=True)
+class Local:
+    """A relation each of whose rows comes from one key."""
+
+    rel: Rel
+    """It has the columns that the query gave it, and `key`."""
+    key: Expr
+    aliases: frozenset[Expr]
+    """These columns equal the key in every row. `key` is one of them."""
+    rows: float
+    """The most that one key has."""
+    amounts: Mapping[Expr, Amount]
+    grain: frozenset[Expr] | None = None
+    """No two rows of one key agree in all these columns."""
+    masked: frozenset[Expr] = frozenset()
+    """These columns are the key or else null, as that of an outer join's padded side is."""
+
+    def is_key(self, x: Expr) -> bool:
+        is_widened = x.form.startswith("CAST({}") and {x.type, x.args[0].type} <= INTEGERS
+        return x in self.aliases or (is_widened and self.is_key(x.args[0]))
+
+    def is_key_or_null(self, x: Expr) -> bool:
+        if x.name == "CASE":
+            return all(is_null(each) or self.is_key_or_null(each) for each in branches(x.args))
+        return x in self.masked or self.is_key(x)
+
+    def amount(self, x: Expr) -> Amount:
+        return amount_of(x, self.amounts, self.rows)
+
+    def rows_by(self, columns: Iterable[Expr]) -> float:
+        """Gives the most rows of one key that agree in these columns."""
+        return 1.0 if self.grain is not None and self.grain <= {*columns} else self.rows
+
+
+class Localizer:
+    def __init__(self, tree: Tree, facts: Mapping[str, KeyFacts]) -> None:
+        """`facts` has each large table, with the column that is tried as its key."""
+        self._tree, self._facts = tree, facts
+        self.ctes: dict[int, Local] = {}
+
+    def is_large(self, rel: Rel) -> bool:
+        return any(
+            self.is_large(self._tree.ctes[each.cte])
+            if isinstance(each, Shared)
+            else isinstance(each, Scan) and each.table in self._facts
+            for each in rel.walk()
+        )
+
+    def of(self, rel: Rel) -> Local:
+        """Raises `NoSlice` unless the relation is local."""
+        match rel:
+            case Scan() if rel.table in self._facts:
+                return self._scan(rel)
+            case Shared():
+                if rel.cte not in self.ctes:
+                    self.ctes[rel.cte] = self.of(self._tree.ctes[rel.cte])
+                local = self.projected(self.ctes[rel.cte], rel.names)
+                names = rel.names | {local.key: self.ctes[rel.cte].key}
+                return replace(local, rel=replace(rel, names=names))
+            case Project():
+                return self.projected(self.of(rel.inputs[0]), rel.items)
+            case Filter() | Sort():
+                below = self.of(rel.inputs[0])
+                return replace(below, rel=rel.over(below.rel))
+            case Window():
+                return _window(rel, self.of(rel.inputs[0]))
+            case Aggregate(sets=None):
+                return _aggregate(rel, self.of(rel.inputs[0]))
+            case Join():
+                return self._join(rel)
+            case SetOperation():
+                return self._set_operation(rel, [self.of(each) for each in rel.inputs])
+        raise NoSlice("a step of the query needs the rows of all keys together")
+
+    def projected(self, below: Local, items: dict[Expr, Expr]) -> Local:
+        key = self._tree.fresh(below.key.type)
+        items, names = items | {key: below.key}, {x: column for column, x in items.items()}
+        aliases = frozenset(column for column, x in items.items() if below.is_key(x))
+        amounts = {column: below.amount(x) for column, x in items.items()}
+        grain = None
+        if below.grain is not None and below.grain <= names.keys():
+            grain = frozenset(names[x] for x in below.grain)
+        masked = frozenset(column for column, x in items.items() if below.is_key_or_null(x))
+        return Local(Project([below.rel], items), key, aliases, below.rows, amounts, grain, masked)
+
+    def _scan(self, scan: Scan) -> Local:
+        facts = self._facts[scan.table]
+        keys = [column for column, name in scan.names.items() if name == facts.column]
+        if not keys:
+            raise NoSlice(f"the query does not go by {scan.table}.{facts.column}")
+        amounts = {c: facts.amounts.get(name, Amount()) for c, name in scan.names.items()}
+        return Local(scan, keys[0], frozenset(keys), facts.rows, amounts)
+
+    def _join(self, join: Join) -> Local:
+        if not all(map(self.is_large, join.inputs)):
+            return self._lookup(join)
+        left, right = map(self.of, join.inputs)
+        equal = [pair for pair in join.pairs if pair.operator in EQUALITIES]
+        # The mark of an IN is null wherever the other side has a null, of whichever key.
+        ways = (NULL_SAFE,) if join.mark else EQUALITIES
+        tests = {"=": Local.is_key_or_null, NULL_SAFE: Local.is_key}
+        on = [
+            a for a, way, b in equal if way in ways and tests[way](left, a) and tests[way](right, b)
+        ]
+        if not on:
+            raise NoSlice("a join is not on the key of the table's shards")
+        matches = 1.0 if _matches_once(join) else right.rows_by(pair.right for pair in equal)
+        copies = left.rows_by(pair.left for pair in equal)
+        amounts = {c: x.repeated(matches) for c, x in left.amounts.items()}
+        amounts |= {c: x.repeated(copies) for c, x in right.amounts.items()}
+        rel: Rel = join.over(left.rel, right.rel)
+        masked = left.aliases | left.masked | right.aliases | right.masked
+        if join.kind in ("RIGHT", "FULL"):
+            kind = on[0].type
+            key, both = self._tree.fresh(kind), function("COALESCE", kind, left.key, right.key)
+            pairs = (function("COALESCE", kind, a, b) for a in left.aliases for b in right.aliases)
+            aliases = frozenset([key, *pairs, *(right.aliases if join.kind == "RIGHT" else ())])
+            rows = left.rows * matches + right.rows
+            rows = (
+                1.0 if len(join.pairs) == 1 == left.rows == right.rows and not join.rest else rows
+            )
+            return Local(adding(rel, {key: both}), key, aliases, rows, amounts, None, masked)
+        grain = left.grain
+        if matches > 1:
+            grain = None if grain is None or right.grain is None else grain | right.grain
+        aliases = left.aliases | right.aliases if join.kind == "INNER" else left.aliases
+        rows = min(left.rows * matches, right.rows * copies if join.kind == "INNER" else inf)
+        return Local(rel, left.key, aliases, rows, amounts, grain, masked)
+
+    def _lookup(self, join: Join) -> Local:
+        """Every slice has the whole of the small side, whose own rows must not be kept."""
+        side = int(not self.is_large(join.inputs[0]))
+        allowed = join.kind in ("INNER", "RIGHT") and not join.is_asof
+        if not (allowed if side else join.kind not in ("RIGHT", "FULL")):
+            raise NoSlice("a join keeps the rows of a small table")
+        large, inputs = self.of(join.inputs[side]), list(join.inputs)
+        inputs[side] = large.rel
+        if _matches_once(join):
+            return replace(large, rel=join.over(*inputs))
+        amounts = {column: x.repeated(inf) for column, x in large.amounts.items()}
+        return Local(join.over(*inputs), large.key, large.aliases, inf, amounts)
+
+    def _set_operation(self, rel: SetOperation, inputs: list[Local]) -> Local:
+        places = dict(zip(rel.outputs, zip(*rel.arms, strict=True), strict=True))
+        keys = [c for c, xs in places.items() if all(map(Local.is_key, inputs, xs))]
+        amounts = {c: either(map(Local.amount, inputs, xs)) for c, xs in places.items()}
+        rel = rel.over(*(each.rel for each in inputs))
+        if rel.operator == "UNION ALL":
+            kinds = {each.key.type for each in inputs}
+            key = self._tree.fresh(kinds.pop() if len(kinds) == 1 else "HUGEINT")
+            arms = [[*arm, cast(x.key, key.type)] for arm, x in zip(rel.arms, inputs, strict=True)]
+            rel, rows = (
+                replace(rel, outputs=[*rel.outputs, key], arms=arms),
+                sum(x.rows for x in inputs),
+            )
+            return Local(rel, key, frozenset([key, *keys]), rows, amounts)
+        if not keys:
+            raise NoSlice(f"an {rel.operator} does not compare the key of the table's shards")
+        grain = None if rel.operator.endswith("ALL") else frozenset(rel.outputs) - {*keys}
+        rows = 1.0 if grain == frozenset() else inputs[0].rows
+        return Local(rel, keys[0], frozenset(keys), rows, amounts, grain)
+
+
+def _matches_once(join: Join) -> bool:
+    return join.is_asof or join.kind in ("SEMI", "ANTI", "MARK", "SINGLE")
+
+
+def _window(window: Window, below: Local) -> Local:
+    if not any(map(below.is_key, window.partition)):
+        raise NoSlice("a window is not partitioned by the key of the table's shards")
+    own = {c: amount_of_call(call, below.amounts, below.rows) for c, call in window.calls.items()}
+    return replace(below, rel=window.over(below.rel), amounts={**below.amounts, **own})
+
+
+def _aggregate(rel: Aggregate, below: Local) -> Local:
+    if not (keys := list(filter(below.is_key, rel.keys))):
+        raise NoSlice("an inner aggregation is not by the key of the table's shards")
+    amounts = {c: amount_of_call(call, below.amounts, below.rows) for c, call in rel.calls.items()}
+    amounts |= {column: below.amount(column) for column in rel.keys}
+    grain = frozenset(rel.keys) - {*keys}
+    rows = below.rows if grain else 1.0
+    return Local(rel.over(below.rel), keys[0], frozenset(keys), rows, amounts, grain)

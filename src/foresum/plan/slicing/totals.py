@@ -1,0 +1,212 @@
+"""Cuts a query at its outer aggregation, and rewrites all below that to give totals by batch."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+from math import inf, isnan
+from typing import NamedTuple
+
+from foresum.model import plan as model
+from foresum.model.table import Column
+from foresum.model.types import is_numeric
+from foresum.plan.expressions import (
+    Call,
+    Expr,
+    SortKey,
+    both,
+    cast,
+    constant,
+    not_null,
+    only_if,
+)
+from foresum.plan.slicing.amounts import Amount
+from foresum.plan.slicing.locality import KeyFacts, Local, Localizer, NoSlice
+from foresum.plan.tree import Aggregate, Filter, Join, Limit, Project, Rel, SetOperation, Sort, Tree
+
+BATCH_BITS = 4
+"""A slice's keys are cut into `2**BATCH_BITS` batches, by another hash."""
+MOST_CELLS = 60_000
+"""The totals have no more rows × columns, so that they come in one message."""
+_ONE = constant("CAST(1 AS DOUBLE)", "DOUBLE")
+
+
+class Outer(NamedTuple):
+    """The query's outer aggregation, and all that is above it."""
+
+    names: list[str]
+    """The totals have these columns."""
+    most_rows: int
+    """If the totals have so many rows, some may be missing."""
+    plan: model.Plan
+    """It is over a table that does not exist. Its aggregate i is of the column `x{i}`, in the rows
+    where the column `f{i}` is true."""
+    amounts: dict[str, Amount]
+    """By column of that table, for the rows of one key in one group."""
+    key_rows: float
+    """The most that one key adds to one group's `_rows`."""
+    counts_keys: bool
+    """Whether every aggregate is a count to which a key adds at most 1, however many its rows."""
+
+
+class _Measure(NamedTuple):
+    function: model.Function
+    type: str
+    value: Expr
+    """It is null in the rows that do not count."""
+    is_distinct: bool
+    amount: Amount
+    rows: float
+
+
+class _Arm(NamedTuple):
+    """One of the query's outer aggregations. There are several only if none has keys."""
+
+    rows: Local
+    keys: list[Expr]
+    measures: dict[int, _Measure]
+
+
+def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tuple[Tree, Outer]:
+    """The new tree gives `_batch` and the columns that `fold.groups` would, for any slice of keys.
+
+    Raises `NoSlice` unless the query goes by these keys, and what one can add is bounded.
+    """
+    blind = _Reader(Localizer(tree, {name: KeyFacts(x.column) for name, x in facts.items()}))
+    blind.values(tree.root)
+    counts_keys = all(
+        (x.function, x.rows) == ("count", 1) for arm in blind.arms for x in arm.measures.values()
+    )
+    reader = _Reader(localizer := Localizer(tree, facts))
+    values, arms = reader.values(tree.root), reader.arms
+    measures = [measure for arm in arms for measure in arm.measures.values()]
+    if not measures:
+        raise NoSlice("the query lists values, and aggregates nothing")
+    is_distinct = counts_keys and any(measure.is_distinct for measure in measures)
+    key_rows = 1.0 if is_distinct else sum(arm.rows.rows_by(arm.keys) for arm in arms)
+    amounts = {f"x{i}": measure.amount for i, measure in enumerate(measures)}
+    amounts |= {f"f{i}": Amount(0, 1, measure.rows) for i, measure in enumerate(measures)}
+    if key_rows > 2**60 or any(x.mass == inf or isnan(sum(x)) for x in amounts.values()):
+        raise NoSlice("the most that one key can add is not known")
+    outputs = [
+        model.Output(name, cast(values[x], kind).sql, reader.is_measure(values[x]))
+        for x, (name, kind) in zip(
+            tree.root.columns, ((c.name, c.type) for c in tree.columns), strict=True
+        )
+    ]
+    plan = model.Plan(
+        "",
+        tuple(amounts),
+        None,
+        tuple(model.Key("NULL", key.type) for key in arms[0].keys),
+        tuple(
+            model.Aggregate(each.function, f't."x{i}"', "DOUBLE", each.type, f't."f{i}"')
+            for i, each in enumerate(measures)
+        ),
+        tuple(outputs),
+        " AND ".join(x.sql for x in reader.having) or None,
+        tuple(model.Order(x.sql, "DESC" in way, "FIRST" in way) for x, way in reader.order),
+        *((reader.cut.count, reader.cut.offset) if reader.cut else (None, 0)),
+        time_zone=time_zone,
+    )
+    ctes = tree.ctes | {number: local.rel for number, local in localizer.ctes.items()}
+    totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
+    return totals, Outer([c.name for c in totals.columns], most, plan, amounts, key_rows, counts_keys)
+
+
+class _Reader:
+    """Reads what lies above the outer aggregation, as expressions over `k{i}` and `a{i}`."""
+
+    def __init__(self, localizer: Localizer) -> None:
+        self._localizer = localizer
+        self.arms: list[_Arm] = []
+        self.having: list[Expr] = []
+        self.order: tuple[SortKey, ...] = ()
+        self.cut: Limit | None = None
+
+    def is_measure(self, x: Expr) -> bool:
+        return any(part.name == "aggregate" for part in x.walk())
+
+    def values(self, rel: Rel) -> dict[Expr, Expr]:
+        if isinstance(rel, Aggregate) and not rel.sets and not rel.groupings:
+            return self._aggregate(rel)
+        if not isinstance(rel, Project | Filter | Sort | Limit) and not _is_product(rel):
+            raise NoSlice("the query does not end in one aggregation")
+        below = {column: x for each in rel.inputs for column, x in self.values(each).items()}
+        if isinstance(rel, Project):
+            return {column: x.given(below) for column, x in rel.items.items()}
+        if self.cut or (isinstance(rel, Join) and any(arm.keys for arm in self.arms)):
+            raise NoSlice("the query does not end in one aggregation")
+        if isinstance(rel, Filter):
+            self.having += [x.given(below) for x in rel.conditions]
+        if isinstance(rel, Sort | Limit) and rel.order:
+            self.order = tuple(SortKey(x.given(below), way) for x, way in rel.order)
+        if isinstance(rel, Limit):
+            if not self.order:
+                raise NoSlice("a LIMIT has no ORDER BY")
+            self.cut = rel
+        return below
+
+    def _aggregate(self, rel: Aggregate) -> dict[Expr, Expr]:
+        rows, first = self._localizer.of(rel.inputs[0]), sum(len(a.measures) for a in self.arms)
+        measures = {
+            i: _measure(call, rows, rel.keys) for i, call in enumerate(rel.calls.values(), first)
+        }
+        self.arms.append(_Arm(rows, rel.keys, measures))
+        values = {key: Expr(f"k{i}", key.type) for i, key in enumerate(rel.keys)}
+        return values | {
+            c: Expr(f"a{i}", c.type, name="aggregate") for i, c in enumerate(rel.calls, first)
+        }
+
+
+def _is_product(rel: Rel) -> bool:
+    return isinstance(rel, Join) and rel.kind == "INNER" and not (rel.pairs or rel.rest)
+
+
+def _measure(call: Call, local: Local, keys: list[Expr]) -> _Measure:
+    rows, only = local.rows_by(keys), call.filter
+    match call.name, call.is_distinct, call.args:
+        case "count", True, (x,) if local.is_key_or_null(x):
+            return _Measure("count", call.type, only_if(only, x), True, Amount(1, 1, 1), 1)
+        case "sum" | "avg", False, (x,) if is_numeric(x.type):
+            value, amount = only_if(only, cast(x, "DOUBLE")), local.amount(x).in_rows(rows)
+            return _Measure(
+                "sum" if call.name == "sum" else "avg", call.type, value, False, amount, rows
+            )
+        case "count", False, (x,):
+            only = both(only, not_null(x))
+        case "count_if", False, (x,):
+            only = both(only, x)
+        case name, _, _ if name != "count_star":
+            raise NoSlice(f"a slice of keys cannot bound {'a distinct ' * call.is_distinct}{name}")
+    return _Measure("count", call.type, only_if(only, _ONE), False, Amount(1, 1, rows), rows)
+
+
+def _totals(tree: Tree, arms: list[_Arm], counts_keys: bool) -> tuple[Tree, int]:
+    fresh, measures = tree.fresh, {i: x for arm in arms for i, x in arm.measures.items()}
+    kind = arms[0].rows.key.type if len({arm.rows.key.type for arm in arms}) == 1 else "HUGEINT"
+    blanks = {i: cast(constant("NULL", ""), x.value.type) for i, x in measures.items()}
+    values = [
+        [cast(rows.key, kind), *keys, *(own[i].value if i in own else blanks[i] for i in measures)]
+        for rows, keys, own in arms
+    ]
+    columns, inputs = [fresh(x.type) for x in values[0]], [arm.rows.rel for arm in arms]
+    rel: Rel = Project(inputs, dict(zip(columns, values[0], strict=True)))
+    if arms[1:]:
+        rel = SetOperation(inputs, "UNION ALL", columns, values)
+    key, keys, batch = columns[0], columns[1 : -len(measures)], fresh("UTINYINT")
+    number = Expr(f"CAST(hash({{}}) >> {64 - BATCH_BITS} AS UTINYINT)", batch.type, (key,), "hash")
+    rel = Project([rel], {batch: number} | {column: column for column in columns})
+
+    same = dict(zip(values[0][::-1], columns[::-1], strict=True))  # so equal calls are made once
+    arguments = (columns if arms[1:] else [same[x] for x in values[0]])[-len(measures) :]
+    every = Call("count", (key,), "BIGINT", is_distinct=True)
+    calls = {"_rows": every if counts_keys else Call("count_star", (), "BIGINT")}
+    for (i, measure), x in zip(measures.items(), arguments, strict=True):
+        calls[f"a{i}"] = count = Call("count", (x,), "BIGINT", is_distinct=measure.is_distinct)
+        if measure.function != "count":
+            calls |= {f"a{i}": Call(measure.function, (x,), "DOUBLE"), f"n{i}": count}
+    named = {"_batch": batch} | {f"k{i}": column for i, column in enumerate(keys)}
+    named |= {name: fresh(call.type) for name, call in calls.items()}
+    rel = Aggregate([rel], [batch, *keys], {named[name]: call for name, call in calls.items()})
+    most = MOST_CELLS // len(named)
+    root = Project([Limit([rel], most)], {fresh(x.type): x for x in named.values()})
+    return replace(tree, root=root, columns=[Column(n, x.type) for n, x in named.items()]), most

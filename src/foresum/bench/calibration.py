@@ -91,7 +91,7 @@ class Bench:
         for mode in modes:
             cases = [case for case in self.cases if mode in case.modes]
             if mode in WAVE_MODES:
-                yield from (self._trial_of_waves(case, mode, seed) for case in cases)
+                yield from (self.trial_of_waves(case, mode, seed) for case in cases)
                 continue
             synopsis = self.synopsis(mode, seed) if cases else None
             for case in cases:
@@ -108,7 +108,7 @@ class Bench:
                 break
         return Trial(case.name, mode, first, ready, job.blocks_read > 0)
 
-    def _trial_of_waves(self, case: Case, mode: str, seed: int) -> Trial:
+    def trial_of_waves(self, case: Case, mode: str, seed: int) -> Trial:
         first = ready = None
         sliced = self.sliced.get(case.name)
         waves = sliced.waves(seed) if sliced else self.dealt(mode).waves(self.jobs[case.name], seed)

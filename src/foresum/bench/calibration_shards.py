@@ -6,6 +6,8 @@ which shards are asked. A dealing that is unlucky for some query is so for every
 
 from collections.abc import Iterator
 from functools import cache
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 import pyarrow as pa
@@ -18,18 +20,17 @@ from foresum.bench.calibration_job import Rehearsal
 from foresum.estimate.shards import ShardEstimator, digest, significant
 from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
 from foresum.model.codec import ChunkSet
-from foresum.model.shards import SPREAD, Extent, Facts, Sharding, Shards, Span, tabulate
+from foresum.model.shards import SPREAD, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Answer, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.units import units_of
 from foresum.scan.pieces import Entries
 from foresum.scan.query import raw_sql
-from foresum.synopses.samples.weights import as_floats
-from foresum.synopses.shards import dealing, peaks
+from foresum.synopses.shards import dealing, peaks, segments
 
 MODES = "shards", "new shards", "keyless shards"
-"""New shards have no peaks yet, and lack the table's last file."""
+"""New shards have no peaks, and lack the table's last file."""
 BITS, HEAVY_KEYS = 7, 100
 
 
@@ -53,10 +54,14 @@ class DealtTable:
         dealt = dealing.deal(sharding, keys, ids, places)
         rows = rows.append_column(SPREAD, [dealt.is_spread])
         self.shards = [rows.filter(dealt.shards == shard) for shard in range(sharding.count)]
-        each = [peaks.of(shard, key if sharding.key else None) for shard in self.shards]
-        whole = None if is_new else peaks.widest(each)
-        span = Span("s", ChunkSet(np.unique(ids).tolist()), table.layout.columns, peaks=whole)
-        self._catalog = Shards(sharding, (span,), (), tabulate([*map(_facts, self.shards, each)]))
+        stored = ChunkSet(np.unique(ids).tolist()), table.layout.columns
+        with TemporaryDirectory(prefix="foresum-calibration-") as folder:
+            path, own = Path(folder, "segment"), key if sharding.key else None
+            facts = [segments.write(path, shard, *stored, own, {}) for shard in self.shards]
+        known = [each.peaks for each in facts if each.peaks is not None]
+        whole = peaks.widest(known) if known and not is_new else None
+        span = Span("s", *stored, peaks=whole)
+        self._catalog = Shards(sharding, (span,), (), tabulate(facts))
         self.synopsis = replace(synopsis, shards=self._catalog)
         self._run = cache(self._scan)
 
@@ -85,12 +90,3 @@ class DealtTable:
             raw_sql(job.plan, "_shard"), _shard=self.shards[shard], **job.lookups
         )
         return fold.run_of(job.engine, job.plan, units_of([shard]), raw)
-
-
-def _facts(rows: pa.Table, table: pa.Table) -> Facts:
-    measures, dimensions = peaks.read(table)
-    (key_rows, *most), columns = dimensions[peaks.WHOLE].peaks[0], {}
-    for name, peak in zip(measures[1:], most, strict=True):
-        values = as_floats(rows[name].drop_null())
-        columns[name] = Extent(values.min(initial=np.inf), values.max(initial=-np.inf), peak)
-    return Facts(len(rows), int(key_rows), columns)

@@ -73,6 +73,7 @@ _CASES = [
     _case("a bot that came later", "count(*)", "WHERE site_id = 3"),
     _case("a net of small bots", "count(*)", "WHERE site_id IN (1, 5)"),
     _case("only the net of bots", "count(*)", "WHERE user_id < -2"),
+    _case("one bot of the net", "count(*)", "WHERE user_id = -5"),
     _case("null and zero ids", "count(*), sum(price)", "WHERE coalesce(user_id, 0) = 0"),
     _case("rare large spenders", "sum(value)"),
     _case("capped prices", "sum(least(price, 3)) FILTER (won)"),

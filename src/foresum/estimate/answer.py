@@ -49,9 +49,9 @@ class Verdict(NamedTuple):
         return Verdict(replace(self.answer, ready=False, waiting_on=reason, unseen=None), np.inf)
 
 
-def judge(engine: Engine, request: Request, wide: Evaluator) -> Verdict:
+def judge(engine: Engine, request: Request, wide: Evaluator, like: Choice | None = None) -> Verdict:
     """`wide` gives bounds that hold for all groups at once."""
-    plan, choice = wide.tally.plan, choose(engine, request, wide)
+    plan, choice = wide.tally.plan, choose(engine, request, wide, like)
     measures = [i for i, output in enumerate(plan.outputs) if output.is_measure]
     miss = 1 - request.confidence
     if request.simultaneous:

@@ -45,10 +45,15 @@ class Choice:
     """By group, the part of the asked miss rate that its bounds may use."""
     omitted: int
     """The rows that are left out only for being past `MOST_ROWS`."""
+    arranged: pa.Table
+    """The outputs of all the groups that may be shown, in order."""
 
 
-def choose(engine: Engine, request: Request, wide: Evaluator) -> Choice:
-    """`wide` gives bounds that hold for all groups at once."""
+def choose(engine: Engine, request: Request, wide: Evaluator, like: Choice | None = None) -> Choice:
+    """`wide` gives bounds that hold for all groups at once.
+
+    A choice from the same values with wider bounds, `like`, saves a query.
+    """
     tally, plan = wide.tally, wide.tally.plan
     is_possible, is_certain = _passing(wide)
     merit = merit_of(wide)
@@ -56,7 +61,8 @@ def choose(engine: Engine, request: Request, wide: Evaluator) -> Choice:
     if merit is not None and places and is_certain.sum() >= places:
         is_possible &= merit.high >= np.sort(merit.low[is_certain])[-places]
 
-    rows = _arrange(engine, wide, np.flatnonzero(is_possible[:-1] | plan.has_windows))
+    field = np.flatnonzero(is_possible[:-1] | plan.has_windows)
+    rows = like.arranged if like else _arrange(engine, wide, field)
     order, passes = rows["_group"].to_numpy(), rows["_passes"].to_numpy()
     shown_at = np.flatnonzero(passes)[plan.offset : places]
     is_shown = np.zeros(tally.size, np.bool_)
@@ -90,7 +96,9 @@ def choose(engine: Engine, request: Request, wide: Evaluator) -> Choice:
     contenders_at = np.flatnonzero(rivals[order])[:MOST_CONTENDERS]
     values = rows.select(range(len(plan.outputs))).take(np.concatenate([shown_at, contenders_at]))
     shown, contenders = order[shown_at], order[contenders_at]
-    return Choice(values, shown, contenders, headline, in_doubt, rivals, shares, level, omitted)
+    return Choice(
+        values, shown, contenders, headline, in_doubt, rivals, shares, level, omitted, rows
+    )
 
 
 def merit_of(evaluator: Evaluator) -> Range | None:

@@ -71,8 +71,8 @@ class Axis:
 
         `blocks` gives each chunk's place in `amounts`.
         """
-        pairs = np.unique(self._value.astype(np.intp) * len(amounts) + blocks[self._chunk])
-        value, block = np.divmod(pairs, len(amounts))
+        pairs = np.sort(self._value.astype(np.intp) * len(amounts) + blocks[self._chunk])
+        value, block = np.divmod(pairs[np.diff(pairs, prepend=-1) > 0], len(amounts))
         totals = np.bincount(value, amounts[block], len(self.values) + 1)
         return np.asarray(totals + amounts[np.unique(blocks[self._holds_any])].sum())
 

@@ -82,11 +82,11 @@ class Question:
         return Scanned(groups, run.state)
 
     def screen(self, tally: Tally, design: Design, is_shortlisted: bool) -> Evaluator:
-        """Bounds that hold for all groups at once. There may be an unseen one for every row."""
+        """Bounds that hold for all groups at once."""
         self.engine.use_time_zone(self.plan.time_zone)
         tau = tally.tau[ROWS, 0]
         groups = np.full(tally.size, float(tally.size))
-        groups[-1] += tally.moments[f"up{ROWS}"].sum() + (tau if np.isfinite(tau) else 0)
+        groups[-1] += tally.most_unseen()
         z = gamma.z_score((1 - self.request.confidence) / groups)
         arithmetic = Arithmetic(tally.at(z), z)
         may_have_unseen = tau > 0 and not is_shortlisted and tally.domain.most_missing > 0

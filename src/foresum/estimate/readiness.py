@@ -86,13 +86,18 @@ def _missing_groups(evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:
             yield Obstacle(np.inf, "no row of the answer has been found yet")
     elif evaluator.may_have_unseen and not evaluator.tally.plan.aggregates:
         yield Obstacle(np.inf, "the answer is a list of values, and one may not have been seen")
-    elif evaluator.may_have_unseen:
+    elif evaluator.may_have_unseen and not _is_outranked(evaluator, choice):
         reason = "a group not yet seen could be as large as a headline row"
         yield Obstacle(unseen_shortfall(choice), reason)
         plan = evaluator.tally.plan
         has_room = len(choice.shown) < min(plan.limit or MOST_POINTS, MOST_POINTS)
         if plan.is_series and has_room and choice.rivals[-1]:
             yield Obstacle(np.inf, "a row of the series may not have been seen")
+
+
+def _is_outranked(evaluator: Evaluator, choice: Choice) -> bool:
+    """Whether no unseen group can make the LIMIT, however many rows it may have."""
+    return len(choice.shown) == evaluator.tally.plan.limit and not choice.rivals[-1]
 
 
 def _leading_nulls(evaluator: Evaluator, choice: Choice) -> Iterator[Obstacle]:

@@ -18,7 +18,7 @@ from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.measure import BIN_COLUMNS, combine_extremes_sql, key_names, moment_names
 from foresum.estimate.quantiles import Bins, Distribution
 from foresum.estimate.reach import Room
-from foresum.estimate.terms import COUNT, SUM, terms_of
+from foresum.estimate.terms import COUNT, ROWS, SUM, terms_of
 from foresum.model.plan import Plan
 from foresum.scan.columns import value_numbers
 
@@ -118,6 +118,10 @@ class Tally:
     def slack(self, t: int) -> Floats | float:
         """By group, how far `known` may be out, either way."""
         return 0.0
+
+    def most_unseen(self) -> float:
+        """How many unseen groups the bounds must hold for. There may be one for every row."""
+        return float(self.moments[f"up{ROWS}"].sum() + np.nan_to_num(self.tau[ROWS, 0], posinf=0))
 
     def total(self, t: int) -> Floats:
         return self.known[t] + self.moments[f"up{t}"] - self.moments.get(f"down{t}", 0)

@@ -21,6 +21,9 @@ from foresum.scheduler import Execution, Host
 from foresum.scheduler.pool import Machine
 
 MOST_FIRST_RANGES, MOST_WAVES = 8, 3
+SPARE_KEYS = 16
+"""These stand for null, which a FULL JOIN may keep once for each side, and for the few keys that
+share a heavy key's mark."""
 MOST_SHARE = 0.25
 """The exact answer reads every slice again, so no more than this share of the keys are sliced."""
 
@@ -85,7 +88,7 @@ class SlicedExecution:
         if None in self._totals.values():
             self._end("it has too many groups to estimate")
             return
-        unread = len(plan.heavy) // 4 + 1 if plan.counts_keys else 0
+        unread = len(plan.heavy) // 4 + SPARE_KEYS if plan.counts_keys else 0
         args = plan.outer, self._request, plan.bits, list(self._totals.values()), unread
         self._host.call("estimating", estimate_slices, args, self._go_on)
 

@@ -1,6 +1,7 @@
 """One job's estimator over shards. It does no input or output, and keeps nothing between waves."""
 
 import math
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +11,8 @@ from msgspec import Struct
 from foresum import fold
 from foresum.engine import Engine
 from foresum.estimate.answer import Findings, Verdict, judge, no_rows
+from foresum.estimate.choice import Choice
+from foresum.estimate.domain import Axis
 from foresum.estimate.estimator import Estimate
 from foresum.estimate.evidence import places
 from foresum.estimate.gamma import Flags
@@ -136,12 +139,21 @@ class ShardEstimator(Question):
         elif scanned.is_closed:
             verdict = verdict.in_part()
         elif verdict.findings and not verdict.answer.ready:
-            more = self._more_shards(tally, sample, verdict.shortfall)
+            more = self._more_shards(tally, sample, verdict.shortfall, verdict.findings.choice)
             forecast = Forecast(more, self._sample_cost(self._sample_rate(tally, verdict.findings)))
         basis = encode(ShardBasis(batches, first))
         return Estimate(
             verdict.answer, self._chunks, basis, not verdict.answer.ready, verdict.shortfall
         ), forecast
+
+    @cached_property
+    def axes(self) -> list[Axis]:
+        """A top N of ids does without them: few ranges of ids have no gaps, and they are dear."""
+        plan = self.plan
+        has_ids = any(key.type in ("INTEGER", "BIGINT") for key in plan.keys)
+        is_top = plan.order and aggregates_in(plan.order[0].sql, len(plan.aggregates))
+        is_plain = not (plan.is_series or plan.has_windows or plan.is_part)
+        return [] if has_ids and is_top and is_plain else super().axes
 
     def _groups(self, run: Run) -> pa.Table:
         return fold.groups(self.engine, self._scanned_plan, run)
@@ -155,9 +167,9 @@ class ShardEstimator(Question):
         columns |= {f"k{k}": run.state[f"k{k}"] for k in range(len(self.plan.keys))}
         return self.scanned(run, None)._replace(state=pa.table(columns))
 
-    def _judge(self, tally: ShardTally) -> Verdict:
+    def _judge(self, tally: ShardTally, like: Choice | None = None) -> Verdict:
         try:
-            return judge(self.engine, self.request, self.screen(tally, self._design, False))
+            return judge(self.engine, self.request, self.screen(tally, self._design, False), like)
         except QueryError as error:
             return no_rows(self.plan, f"the query fails on the estimates so far: {error}")
 
@@ -172,7 +184,9 @@ class ShardEstimator(Question):
                 limit = np.fmin(limit, ends.max(initial=-np.inf))
         return Contest(best, np.where(self.limits.possible[i] & self._live, limit, -np.inf))
 
-    def _more_shards(self, tally: ShardTally, sample: Sample, shortfall: float) -> int:
+    def _more_shards(
+        self, tally: ShardTally, sample: Sample, shortfall: float, like: Choice
+    ) -> int:
         """Widths fall as a power of the odds against a shard's being read: a half where variance
         rules them, and more where the unseen key does. One trial further on measures the power."""
         frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
@@ -186,7 +200,7 @@ class ShardEstimator(Question):
         guess = frame / (1 + odds(now) / (shortfall * MARGIN) ** 1.3)
         trial = min(max(math.ceil(guess), now + NEW_BATCHES // 2), most)
         batches = np.count_nonzero(sample.sizes) + min(trial - now, NEW_BATCHES)
-        then = self._judge(tally.foreseen(trial, int(batches))).shortfall
+        then = self._judge(tally.foreseen(trial, int(batches)), like).shortfall
         if then == math.inf or (trial == most and then > 1):
             return 0
         power = np.log(shortfall / max(then, 1e-9)) / np.log(odds(now) / odds(trial))

@@ -6,14 +6,14 @@ that share a value, or lie in some chunks, which is far less for a small group o
 """
 
 from collections.abc import Iterator
-from functools import cache
+from functools import cache, cached_property
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 from cachetools import LRUCache, cached
 
-from foresum.estimate.gamma import Flags, Floats
+from foresum.estimate.gamma import Flags, Floats, Places
 from foresum.estimate.listed import listed_items
 from foresum.estimate.question import Question
 from foresum.estimate.terms import COUNT, SQUARES, SUM
@@ -146,43 +146,52 @@ class KeyReach:
     def _peak(self, measure: str, groups: pa.Table) -> Floats:
         """Gives by group the least of the bounds that the filter, the keys and the chunks give."""
         question, plan = self._question, self._question.plan
-        peak = np.full(len(groups) + 1, self._by_bucket(peaks.WHOLE, measure)[0])
+        largest, small = self._by_bucket(peaks.WHOLE, measure)[:2]
+        peak = np.full(len(groups) + 1, largest)
         for name in {part.text for part in self._where.walk() if part.is_column()}:
             if items := listed_items(self._where, name, self._types[name]):
                 words = [x if isinstance(x, str) else np.uint64(x % 2**64) for x in items]
                 buckets = np.unique(peaks.buckets_of(pa.chunked_array([words])))
                 peak = np.minimum(peak, self._by_bucket(name, measure)[buckets].sum())
-        keys = [] if plan.grouping_sets else [key.sql for key in plan.keys]
+        keys, axes = [] if plan.grouping_sets else [key.sql for key in plan.keys], []
         for k, tree in enumerate(read_expressions(question.engine, keys) if keys else ()):
             if tree.is_column() and peaks.has_buckets(groups[f"k{k}"].type):
                 own = self._by_bucket(tree.text, measure)[peaks.buckets_of(groups[f"k{k}"])]
                 peak[:-1] = np.minimum(peak[:-1], own)
-        axes = [(axis, axis.numbers(groups)) for axis in question.axes] if keys else []
-        for name in peaks.CHUNK_SHIFTS:
-            amounts = np.append(self._by_bucket(name, measure), 0)
-            blocks = np.where(
-                self._live, peaks.chunk_buckets(question.table.ids, name), peaks.BUCKETS
-            )
-            peak = np.minimum(peak, amounts[np.flatnonzero(np.bincount(blocks))].sum())
-            for axis, numbers in axes:
-                peak[:-1] = np.minimum(
-                    peak[:-1], axis.totals(blocks.astype(np.intp), amounts)[numbers]
-                )
+            else:
+                axes += [axis for axis in question.axes if axis.values.column_names == [f"k{k}"]]
+        for name, (used, blocks) in self._blocks.items():
+            amounts = np.append(self._by_bucket(name, measure)[used], 0)
+            peak = np.minimum(peak, small + amounts.sum())
+            for axis in axes:
+                own = axis.totals(blocks, amounts)[axis.numbers(groups)]
+                peak[:-1] = np.minimum(peak[:-1], small + own)
         return peak
 
+    @cached_property
+    def _blocks(self) -> dict[str, tuple[Places, Places]]:
+        """By dimension, the buckets of the live chunks, and each chunk's place among those."""
+        blocks = {}
+        for name in peaks.CHUNK_SHIFTS:
+            own = peaks.chunk_buckets(self._question.table.ids, name)
+            is_used = np.bincount(own, self._live) > 0
+            places = np.where(self._live, is_used.cumsum()[own] - 1, is_used.sum())
+            blocks[name] = np.flatnonzero(is_used), places
+        return blocks
+
     def _by_bucket(self, dimension: str, measure: str) -> Floats:
-        """One key may have its peak in every span."""
-        total, rest = np.zeros(peaks.BUCKETS), 0.0
-        for measures, dimensions in (_read(span.peaks) for span in self._spans):
-            if measure not in measures or dimension not in dimensions:
-                return total + np.inf
-            buckets, rows = dimensions[dimension]
-            own = rows[:, measures.index(measure)]
-            total[buckets] += own[:-1] - own[-1]
-            rest += own[-1]
-        return np.nan_to_num(total + rest * ROUNDING, nan=np.inf, posinf=np.inf)
+        return _added([span.peaks for span in self._spans], dimension, measure)
 
 
-@cached(LRUCache(1024), key=serial_of)
-def _read(table: pa.Table) -> peaks.Peaks:
-    return peaks.read(table)
+@cached(LRUCache(128), key=lambda tables, *names: (*map(serial_of, tables), *names))
+def _added(tables: list[pa.Table], dimension: str, measure: str) -> Floats:
+    """Gives the spans' peaks by bucket. One key may have its peak in every span."""
+    total = np.zeros(peaks.BUCKETS)
+    for measures, dimensions in map(peaks.read, tables):
+        if measure not in measures or dimension not in dimensions:
+            return total + np.inf
+        buckets, rows = dimensions[dimension]
+        own = np.full(peaks.BUCKETS, rows[-1, measures.index(measure)])
+        own[buckets] = rows[:-1, measures.index(measure)]
+        total += own
+    return total

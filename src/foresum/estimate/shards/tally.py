@@ -112,7 +112,7 @@ class ShardTally(Tally):
         tally = copy(self)
         tally._share, tally._freedom = shards / self._frame, batches - 1
         tally.room = tally._room(self.room.live)
-        tally.tau = tally.room.counted_tau
+        tally.tau = tally.room.taus[:, :, 0]
         tally._hidden = self._hidden * np.sqrt(self._share / tally._share)
         return tally
 
@@ -121,13 +121,20 @@ class ShardTally(Tally):
         hidden = np.where(self._overall[t, :, None] > 0, self._hidden[t], 0)
         return np.asarray(self._reach[t] / self._share + hidden)
 
+    def most_unseen(self) -> float:
+        """A group that is smaller than τ is within its bounds anyway, and few can be larger."""
+        sizes = (
+            np.abs(x).sum() / self.group_tau(t)[:, -1].max() for t, x in enumerate(self._totals)
+        )
+        return float(np.fmin(np.nanmax([0, *sizes]), super().most_unseen()))
+
     def slack(self, t: int) -> Floats | float:
         return self._slacks.get(t, 0.0)
 
     def _room(self, live: Flags) -> Room:
         tau, none = self._overall / self._share, np.zeros_like(self._overall)
         most = np.where(tau.any(axis=1, keepdims=True) & (tau == 0), 0, np.inf)
-        return Room(tau[:, :, None], tau, none, most, none[:, 0], 1, live)
+        return Room(tau[:, :, None], none + np.inf, none, most, none[:, 0], 1, live)
 
     def _by_group(self, amounts: Floats) -> Floats:
         return np.bincount(self._group, amounts, self.size).astype(np.float64, copy=False)

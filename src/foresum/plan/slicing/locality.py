@@ -164,9 +164,11 @@ class Localizer:
             pairs = (function("COALESCE", kind, a, b) for a in left.aliases for b in right.aliases)
             aliases = frozenset([key, *pairs, *(right.aliases if join.kind == "RIGHT" else ())])
             rows = left.rows * matches + right.rows
-            rows = (
-                1.0 if len(join.pairs) == 1 == left.rows == right.rows and not join.rest else rows
+            is_plain = (
+                all(left.is_key(a) and right.is_key(b) for a, _, b in equal) and not join.rest
             )
+            if is_plain and len(join.pairs) == left.rows == right.rows == 1:
+                rows = 1.0
             return Local(adding(rel, {key: both}), key, aliases, rows, amounts, None, masked)
         grain = left.grain
         if matches > 1:

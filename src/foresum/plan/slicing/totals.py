@@ -109,7 +109,9 @@ def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tup
     )
     ctes = tree.ctes | {number: local.rel for number, local in localizer.ctes.items()}
     totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
-    return totals, Outer([c.name for c in totals.columns], most, plan, amounts, key_rows, counts_keys)
+    return totals, Outer(
+        [c.name for c in totals.columns], most, plan, amounts, key_rows, counts_keys
+    )
 
 
 class _Reader:
@@ -150,6 +152,8 @@ class _Reader:
         measures = {
             i: _measure(call, rows, rel.keys) for i, call in enumerate(rel.calls.values(), first)
         }
+        if any(map(rows.is_key_or_null, rel.keys)):
+            raise NoSlice("it has a group for each key")
         self.arms.append(_Arm(rows, rel.keys, measures))
         values = {key: Expr(f"k{i}", key.type) for i, key in enumerate(rel.keys)}
         return values | {

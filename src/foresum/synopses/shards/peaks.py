@@ -9,7 +9,7 @@ Values are known only by a short hash, their *bucket*. A dimension lists its lar
 has one more row that bounds all others. Every peak is an upper bound, so masking keeps it true.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import reduce
 from typing import Any, NamedTuple
 
@@ -19,9 +19,7 @@ import pyarrow as pa
 
 from foresum import native
 from foresum.fold import texts
-from foresum.fold.numbering import number_rows
-from foresum.model.shards import SPREAD
-from foresum.native import Codes, Doubles, Flags, Int64s
+from foresum.native import Codes, Doubles, Int64s
 from foresum.synopses.samples.weights import as_floats, names_a_thing
 
 Buckets = npt.NDArray[np.uint16]
@@ -30,18 +28,25 @@ Singles = npt.NDArray[np.float32]
 BUCKET_BITS = 14
 BUCKETS = 1 << BUCKET_BITS
 MOST_LISTED = 256
+LISTED_SHARE = 0.25
+"""Only the largest keys, which have this share of the rows, are followed from value to value. Any
+other is taken to have all its rows in each value. See journal/shard-bounds.md."""
 MOST_DIMENSIONS, MOST_MEASURES = 12, 16
 """Further columns have no peaks, so that a wide table is not much dearer to build."""
 ROWS = "_rows"
 """This measure is 1 in every row."""
 WHOLE = "_whole"
-"""This dimension has one value, so its peaks are those of the whole span."""
+"""This dimension has one value, so its peaks are those of the whole span. Its last row
+bounds the small keys."""
 CHUNK_SHIFTS = {"_chunk": 0, "_chunks": 4}
-"""These dimensions are single chunks, and runs of 16. They stand for time in most tables."""
+"""These dimensions are single chunks, and runs of 16. They stand for time in most tables. Their
+peaks are added up over many chunks, so they leave out the small keys, which `WHOLE` bounds."""
 
 _LANES = 8
 """So many measures are added by one vector instruction."""
-_FEW_VALUES = 64
+_CAPS = np.array([0, np.inf], np.float32)
+"""A cell's totals are capped by the first for a new unit, which takes no branch."""
+_FEW_VALUES, _FEW_ROWS = 64, 8
 _MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _ROUNDING = np.float32(1 + 2.0**-20)
 _LEAST = float(np.finfo(np.float32).tiny)
@@ -62,11 +67,24 @@ class Peaks(NamedTuple):
     dimensions: dict[str, Listing]
 
 
-def of(rows: pa.Table, key: str | None) -> pa.Table:
-    """Gives the peaks of the dealt rows of some whole segments of one span."""
-    fields = [field for field in rows.schema if field.name not in (key, SPREAD, "_chunk")]
-    amounts = [f.name for f in fields if _is_amount(f.type) and not names_a_thing(f.name)]
-    measures, (order, units) = [ROWS, *amounts][:MOST_MEASURES], _by_unit(rows, key)
+def of(rows: pa.Table, key: str | None, owners: Codes, totals: Mapping[str, Doubles]) -> pa.Table:
+    """Gives the peaks of one segment's rows.
+
+    `owners` numbers each row's light key from 1, and has 0 for a spread row. By numeric column,
+    `totals` has the magnitudes of each key's values added up, and first the largest spread one.
+    """
+    counts = np.bincount(owners, minlength=1)
+    counts[0] = min(counts[0], 1)
+    is_large = counts > _least_listed(counts)
+    amounts = [name for name in totals if name != key and not names_a_thing(name)]
+    measures = [ROWS, *amounts][:MOST_MEASURES]
+    by_key = (counts if name == ROWS else totals[name] for name in measures)
+    floor = np.fmin([each[~is_large[: len(each)]].max(initial=0) for each in by_key], np.inf)
+
+    is_taken = is_large.take(owners)
+    rows, owners = rows.drop_columns([key] if key else []).filter(is_taken), owners[is_taken]
+    order, units = np.empty((2, len(rows)), np.uint32)
+    _sort_units(owners, np.append(0, (counts * is_large).cumsum()), order, units)
     values = np.zeros((-(-len(measures) // _LANES), len(rows), _LANES), np.float32)
     values[0, :, 0] = 1
     for m, name in enumerate(measures[1:], 1):
@@ -75,21 +93,28 @@ def of(rows: pa.Table, key: str | None) -> pa.Table:
     ids = rows["_chunk"].cast(pa.uint32()).to_numpy()
     buckets = {WHOLE: np.zeros(len(rows), np.uint16)}
     buckets |= {name: chunk_buckets(ids, name) for name in CHUNK_SHIFTS}
-    labels = [field.name for field in fields if has_buckets(field.type)]
+    labels = [f.name for f in rows.schema if has_buckets(f.type) and f.name not in buckets]
     labels = [name for name in labels if name not in amounts or _has_few_values(rows[name])]
     buckets |= {name: buckets_of(rows[name]) for name in labels[:MOST_DIMENSIONS]}
-    listings = {name: _listing(own, order, units, values) for name, own in buckets.items()}
+    listings = {
+        name: _listing(
+            own, order, units, values, np.zeros_like(floor) if name in CHUNK_SHIFTS else floor
+        )
+        for name, own in buckets.items()
+    }
     return _write(Peaks(measures, listings))
 
 
 def widest(tables: Sequence[pa.Table]) -> pa.Table:
-    """Gives the peaks of segments that share no key, as those of one span do."""
-    return _combine(tables, np.maximum)
-
-
-def added(tables: Sequence[pa.Table]) -> pa.Table:
-    """Gives the peaks of several spans together. One key may have its peak in each of them."""
-    return _combine(tables, np.add)
+    """Gives a span's peaks from its segments', for the measures and dimensions that all have."""
+    parts = [read(table) for table in tables]
+    measures = [m for m in parts[0].measures if all(m in part.measures for part in parts)]
+    listings = {}
+    for name in (d for d in parts[0].dimensions if all(d in part.dimensions for part in parts)):
+        buckets = np.unique(np.concatenate([part.dimensions[name].buckets for part in parts]))
+        aligned = (_aligned(part, name, buckets, measures) for part in parts)
+        listings[name] = Listing(buckets, reduce(np.maximum, aligned))
+    return _write(Peaks(measures, listings))
 
 
 def read(table: pa.Table) -> Peaks:
@@ -132,10 +157,11 @@ def _buckets(values: pa.Array) -> Buckets:
     return np.asarray(hashed, np.uint16)
 
 
-def _is_amount(kind: pa.DataType) -> bool:
-    kind, types = kind.value_type if pa.types.is_dictionary(kind) else kind, pa.types
-    tests = types.is_integer, types.is_floating, types.is_decimal, types.is_boolean
-    return any(is_a(kind) for is_a in tests)
+def _least_listed(counts: Int64s) -> int:
+    """Gives the size that a key must pass to be among those with `LISTED_SHARE` of the rows."""
+    sizes = np.bincount(counts)
+    smaller = np.cumsum(sizes * np.arange(len(sizes)))
+    return max(int(smaller.searchsorted((1 - LISTED_SHARE) * smaller[-1])) - 1, _FEW_ROWS)
 
 
 def _has_few_values(column: pa.ChunkedArray) -> bool:
@@ -157,41 +183,22 @@ def _numbers(column: pa.ChunkedArray) -> Doubles:
     return numbers
 
 
-def _by_unit(rows: pa.Table, key: str | None) -> tuple[Codes, Codes]:
-    """Gives an order of the rows in which each unit's lie together, and the units in that order."""
-    order = np.arange(len(rows), dtype=np.uint32)
-    units = order.copy()
-    if key is not None and len(rows):
-        leaders, keys = number_rows([pa.chunked_array([_plain(rows[key]).combine_chunks()])])
-        is_spread = np.ascontiguousarray(rows[SPREAD].to_numpy())
-        starts = np.zeros(len(leaders) + np.count_nonzero(is_spread) + 1, np.uint32)
-        _sort_units(keys, is_spread, len(leaders), starts, order, units)
-    return order, units
-
-
 @np.errstate(all="ignore")
-def _listing(buckets: Buckets, order: Codes, units: Codes, values: Singles) -> Listing:
+def _listing(
+    buckets: Buckets, order: Codes, units: Codes, values: Singles, floor: Doubles
+) -> Listing:
     seen, stamps, parts = np.empty(BUCKETS, np.uint16), np.empty(BUCKETS, np.uint32), []
     for lanes in values:
         cells, totals = np.zeros(BUCKETS, np.uint16), np.empty((BUCKETS, 2, _LANES), np.float32)
-        count = _add_by_unit(buckets, order, units, lanes, cells, seen, stamps, totals)
+        count = _add_by_unit(buckets, order, units, lanes, cells, seen, stamps, totals, _CAPS)
         parts.append(totals[:count, 1].astype(np.float64))
     peaks = np.hstack(parts)
     peaks *= np.exp(peaks[:, :1] * 2.0**-23)  # each addition of singles may have rounded down
     peaks[peaks[:, 0] >= 2**24] = np.inf  # a single counts no further
-    return Listing(seen[: len(peaks)], np.vstack([peaks, np.zeros(peaks.shape[1])]))
-
-
-def _combine(tables: Sequence[pa.Table], both: np.ufunc) -> pa.Table:
-    """Keeps only the measures and dimensions that all have."""
-    parts = [read(table) for table in tables]
-    measures = [m for m in parts[0].measures if all(m in part.measures for part in parts)]
-    listings = {}
-    for name in (d for d in parts[0].dimensions if all(d in part.dimensions for part in parts)):
-        buckets = np.unique(np.concatenate([part.dimensions[name].buckets for part in parts]))
-        aligned = (_aligned(part, name, buckets, measures) for part in parts)
-        listings[name] = Listing(buckets, reduce(both, aligned))
-    return _write(Peaks(measures, listings))
+    peaks = peaks[:, : len(floor)]
+    is_listed = (peaks > floor).any(axis=1)
+    own = np.maximum(peaks[is_listed], floor)
+    return Listing(seen[: len(peaks)][is_listed], np.vstack([own, floor]))
 
 
 def _aligned(part: Peaks, dimension: str, buckets: Buckets, measures: list[str]) -> Doubles:
@@ -233,26 +240,17 @@ def _set_magnitudes(column: Doubles, order: Codes, values: Singles, lane: int) -
 
 
 @native.compiled
-def _sort_units(
-    keys: Int64s, is_spread: Flags, count: int, starts: Codes, order: Codes, units: Codes
-) -> None:
-    """Makes each spread row a unit of its own, after the `count` keys."""
-    for row in range(len(keys)):
-        if is_spread[row]:
-            keys[row] = count
-            count += 1
-        starts[keys[row] + 1] += 1
-    for unit in range(count):
-        starts[unit + 1] += starts[unit]
-    for row in range(len(keys)):
-        at = starts[keys[row]]
-        order[at], units[at], starts[keys[row]] = row, keys[row], at + 1
+def _sort_units(owners: Codes, starts: Int64s, order: Codes, units: Codes) -> None:
+    for row in range(len(owners)):
+        at = starts[owners[row]]
+        order[at], units[at], starts[owners[row]] = row, owners[row], at + 1
 
 
 @native.helper
 def _load(array: Singles, at: Any) -> Any:
-    x = array[at:]
-    return x[0], x[1], x[2], x[3], x[4], x[5], x[6], x[7]
+    x, u = array, np.uint64
+    first = x[u(at)], x[u(at + 1)], x[u(at + 2)], x[u(at + 3)]
+    return first + (x[u(at + 4)], x[u(at + 5)], x[u(at + 6)], x[u(at + 7)])  # noqa: RUF005
 
 
 @native.compiled
@@ -265,6 +263,7 @@ def _add_by_unit(
     seen: Buckets,
     stamps: Codes,
     totals: Singles,
+    caps: Singles,
 ) -> int:
     """Gives each bucket that it meets a cell, and returns how many. A cell has the last unit that
     was met in `stamps`, and that unit's totals and then the largest totals in `totals`."""
@@ -277,11 +276,11 @@ def _add_by_unit(
             seen[count], cells[bucket] = bucket, count + 1
             count += 1
         cell = np.int64(np.uint16(cells[bucket] - 1))
-        at, is_same = 2 * _LANES * cell, stamps[cell] == unit
+        at, most = 2 * _LANES * cell, caps[np.uint64(stamps[cell] == unit)]
         stamps[cell] = unit
         own, sums, best = _load(values, _LANES * i), _load(totals, at), _load(totals, at + _LANES)
         for lane in range(_LANES):
-            total = own[lane] + (sums[lane] if is_same else np.float32(0))
-            totals[at + lane] = total
-            totals[at + _LANES + lane] = total if total > best[lane] else best[lane]
+            total = own[lane] + (sums[lane] if sums[lane] < most else most)
+            totals[np.uint64(at + lane)] = total
+            totals[np.uint64(at + _LANES + lane)] = total if total > best[lane] else best[lane]
     return count

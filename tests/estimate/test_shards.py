@@ -1,0 +1,108 @@
+"""Bounds from shards: a few seeds of their suites, proof that those can fail, and the facts."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from foresum.bench.calibration import Bench, misses_too_often
+from foresum.bench.calibration_cases import SUITES
+from foresum.engine import Engine
+from foresum.estimate.shards import can_estimate, digests, significant
+from foresum.estimate.shards.tally import ShardTally
+from foresum.model.job import Request, Tolerance
+from foresum.sql import compile_query
+from foresum.synopses.shards import dealing, peaks
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    SUITES["users"].write(folder := tmp_path_factory.mktemp("users"))
+    return folder
+
+
+@pytest.fixture(scope="module")
+def bench(folder):
+    return Bench("users", folder)
+
+
+def trials_of(bench, name, seeds, mode="shards"):
+    (case,) = (case for case in bench.cases if case.name == name)
+    return [bench.trial_of_waves(case, mode, seed) for seed in range(seeds)]
+
+
+def test_bounds_hold_with_bots_nulls_and_unlike_users(bench):
+    trials = [bench.trial_of_waves(case, "shards", seed) for seed, case in enumerate(bench.cases)]
+    assert sum(trial.ready is not None for trial in trials) > 25
+    assert not misses_too_often([trial.first for trial in trials if trial.first])
+    assert not misses_too_often([trial.ready for trial in trials if trial.ready])
+
+
+@pytest.mark.parametrize("name", ["users of each day", "medians by kind"])
+def test_a_file_that_the_shards_lack_is_counted_beside_them(bench, name):
+    assert not misses_too_often([t.ready for t in trials_of(bench, name, 4, "new shards")])
+
+
+def test_the_suite_catches_bounds_that_leave_out_the_unseen_key(bench, monkeypatch):
+    name = "one bot of the net"
+    assert not misses_too_often([trial.first for trial in trials_of(bench, name, 10)])
+    monkeypatch.setattr(ShardTally, "group_tau", lambda self, t: np.full((2, self.size), 1e-9))
+    assert misses_too_often([trial.first for trial in trials_of(bench, name, 10)])
+
+
+def test_what_a_digest_leaves_out_is_allowed_for(bench, monkeypatch):
+    monkeypatch.setattr(digests, "MOST_GROUPS", 6)  # of 12 that nearly tie
+    monkeypatch.setattr(digests, "MOST_BINS", 1200)
+    for name in "near ties in a top 3", "top 3 by users", "medians by kind":
+        assert np.mean([trial.first.covered for trial in trials_of(bench, name, 3)]) > 0.9
+
+
+def test_the_shard_of_a_late_bot_is_counted_first(bench):
+    catalog = bench.dealt("shards").synopsis.shards
+    shard = int(dealing.hashes(pa.array([-2]))[0]) >> 64 - catalog.sharding.bits
+    assert shard in (first := significant(bench.jobs["rows by kind"].plan, catalog))
+    assert len(first) < 4
+
+
+@pytest.mark.parametrize("dimension", ["site_id", "kind", "_chunk"])
+def test_peaks_bound_every_key_in_every_value(bench, dimension):
+    dealt = bench.dealt("shards")
+    sums = "count(*) AS _rows, sum(abs(net)) AS net, sum(price) AS price, count_if(won) AS won"
+    units = f"SELECT {dimension} AS k, {sums} FROM (SELECT *, row_number() OVER () AS r FROM t)"
+    units += " GROUP BY k, user_id, CASE WHEN _spread THEN r END"
+    sql = f"SELECT k, max(COLUMNS(* EXCLUDE k))::DOUBLE FROM ({units}) GROUP BY k"
+    truth = Engine().query(sql, t=pa.concat_tables(dealt.shards))
+    measures, dimensions = peaks.read(dealt.synopsis.shards.spans[0].peaks)
+    listed, rows = dimensions[dimension]
+    bounds = np.tile(rows[-1], (peaks.BUCKETS, 1))
+    bounds[listed] = rows[:-1]
+    bounds += dimensions[peaks.WHOLE].peaks[-1] * (dimension == "_chunk")
+    values = truth["k"]
+    at = values.to_numpy() if dimension == "_chunk" else peaks.buckets_of(values)
+    for place, name in enumerate(["_rows", "net", "price", "won"], 1):
+        assert (truth[place].to_numpy() <= bounds[at, measures.index(name)]).all()
+    assert bounds[at, 0].min() < truth[1].to_numpy().max() / 2
+
+
+@pytest.mark.parametrize(
+    ("select", "targets", "expected"),
+    [
+        ("count(DISTINCT user_id) AS x FROM events", {}, True),
+        ("count(DISTINCT site_id) AS x FROM events", {}, False),
+        ("count(DISTINCT user_id % 100) AS x FROM events", {}, False),
+        ("count(DISTINCT site_id) AS x, count(*) FROM events", {"x": Tolerance()}, True),
+        ("user_id, count(*) FROM events GROUP BY 1", {}, False),
+        ("kind, max(price) FROM events GROUP BY 1", {}, False),
+    ],
+)
+def test_only_what_a_sample_of_keys_can_bound_has_waves(bench, select, targets, expected):
+    request = Request(f"SELECT {select}", targets=targets)
+    plan = compile_query(Engine(), request, "events", bench.table.layout, {}, 0.0)
+    assert can_estimate(plan, request, bench.dealt("shards").synopsis.shards.sharding) == expected
+
+
+def test_bounds_of_joins_and_windows_hold(folder):
+    bench = Bench("journeys", folder)
+    trials = [bench.trial_of_waves(case, "slices", seed) for seed, case in enumerate(bench.cases)]
+    assert sum(trial.ready is not None for trial in trials) > 9
+    assert not misses_too_often([trial.first for trial in trials if trial.first])
+    assert not misses_too_often([trial.ready for trial in trials if trial.ready])

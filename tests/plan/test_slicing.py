@@ -1,0 +1,142 @@
+"""The rules for slices: totals over single keys add up, and none passes its stated bound."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+from foresum import fold
+from foresum.engine import Engine
+from foresum.model.codec import ChunkSet
+from foresum.model.slices import KeySlice
+from foresum.plan import Binder, cut, lookup_facts, tree_sql
+from foresum.plan.slicing import Amount, KeyFacts, NoSlice, slice_tree
+from foresum.synopses.shards import dealing
+from foresum.synopses.shards.slices import rows_in
+
+KEYS = [None, *range(7)]
+
+
+def table(seed, rows, keys, kind):
+    chance = np.random.default_rng(seed)
+    columns = {name: chance.integers(-2, 4, rows) for name in "gx"}
+    return pa.table(
+        {"u": pa.array(chance.choice(keys, rows), kind), "t": np.arange(rows)} | columns
+    )
+
+
+LARGE = {"a": table(1, 60, KEYS[:-1], pa.int64()), "b": table(2, 25, [*KEYS[::2], 6], pa.int32())}
+SMALL = {"names": pa.table({"g": [0, 1, 1, 9], "name": list("pqqr")})}
+
+
+@pytest.fixture(scope="module")
+def engine():
+    return Engine()
+
+
+def sliced(engine, sql):
+    tables = {n: lookup_facts(t)._replace(is_large=n in LARGE) for n, t in (LARGE | SMALL).items()}
+    tree, facts = Binder(tables).bind(sql), {}
+    for name in LARGE.keys() & tree.tables.keys():
+        most = (
+            "SELECT max(n), max(m)::INT FROM (SELECT count(*) n, sum(abs(x)) m FROM t GROUP BY u)"
+        )
+        rows, mass = engine.query(most, t=LARGE[name]).to_pylist()[0].values()
+        facts[name] = KeyFacts("u", rows, {"x": Amount(-2, 3, mass), "t": Amount(0, 60)})
+    return slice_tree(tree, facts, "UTC")
+
+
+BY_USER = "(SELECT u, count(*) n, sum(x) s, max(x) m FROM {} GROUP BY u)".format
+PAIRS = "(SELECT DISTINCT u, g FROM {})".format
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        *(
+            f"SELECT a.g, count(*), count(DISTINCT b.u), sum(a.x * b.x), avg(b.x) "
+            f"FROM a {kind} JOIN b ON a.u = b.u AND a.t > b.t GROUP BY 1"
+            for kind in ("INNER", "LEFT", "RIGHT", "FULL", "ASOF", "ASOF LEFT")
+        ),
+        f"SELECT count(*), sum(q.n-p.s) FROM {BY_USER('a')} p FULL JOIN {BY_USER('b')} q USING (u)",
+        f"SELECT p.g, q.g, count(*) FROM {PAIRS('a')} p JOIN {PAIRS('b')} q USING (u) GROUP BY ALL",
+        f"SELECT p.g, count(*) FROM {PAIRS('a')} p JOIN {PAIRS('b')} q USING (u) GROUP BY 1",
+        f"SELECT g % 2, count(*) FROM {PAIRS('a')} GROUP BY 1",
+        f"SELECT sum(n), sum(least(m, 1) / 2) FROM a JOIN {BY_USER('b')} USING (u)",
+        f"SELECT n > 7, count(*) c FROM {BY_USER('a')} GROUP BY 1 HAVING c > 1 ORDER BY 1 LIMIT 1",
+        "SELECT count(*), sum(x) FROM a WHERE NOT EXISTS (FROM b WHERE b.u = a.u AND b.g = a.g)",
+        "SELECT count(*) FROM a WHERE u IN (SELECT u FROM b WHERE x > 0)",
+        "SELECT sum(r), sum(l), sum(w) FROM (SELECT row_number() OVER o r, lag(x, 1, 9) OVER o l, "
+        "sum(x) OVER o w FROM a WINDOW o AS (PARTITION BY u ORDER BY t))",
+        "SELECT g, sum(x), count(DISTINCT u) FROM (FROM a UNION ALL FROM b) GROUP BY 1",
+        "SELECT g, count(*) FROM (SELECT u, g FROM a INTERSECT SELECT u, g FROM b) GROUP BY 1",
+        "SELECT name, count(DISTINCT u) FROM a LEFT JOIN names USING (g) GROUP BY 1",
+        f"WITH p AS {BY_USER('a')} SELECT (SELECT count(*) FROM p), "
+        "(SELECT count(DISTINCT CASE WHEN x > 0 THEN u END) FROM b JOIN p USING (u))",
+    ],
+)
+def test_keys_add_up_to_the_answer_and_each_is_within_its_bound(engine, sql):
+    totals, outer = sliced(engine, sql)
+    cut(totals)
+    parts, plan = [], outer.plan
+    for key in KEYS:
+        own = {
+            n: t.filter(pc.is_in(t["u"], pa.array([key], t["u"].type))) for n, t in LARGE.items()
+        }
+        parts.append(engine.query(tree_sql(totals), **own, **SMALL).rename_columns(outer.names))
+    each, light = pa.concat_tables(parts), pa.concat_tables(parts[1:])
+    assert max(light["_rows"].to_pylist()) <= outer.key_rows
+    merged = [f"k{k}" for k in range(len(plan.keys))]
+    for i, aggregate in enumerate(plan.aggregates):
+        total = f"a{i} * n{i}" if aggregate.function == "avg" else f"a{i}"
+        most = engine.query(f"SELECT max(abs({total})) FROM t", t=light)[0][0].as_py()
+        assert most <= outer.amounts[f"x{i}"].mass + 1e-9
+        merged.append(f"sum({total}) / {f'sum(n{i})' if '*' in total else 1} AS a{i}")
+    groups = f"(SELECT {', '.join(merged)} FROM t GROUP BY ALL)"
+    found, wanted = (
+        np.array(engine.query(f"FROM ({text}) ORDER BY ALL", t=each, **LARGE, **SMALL))
+        for text in (fold.answer_sql(plan, groups), sql)
+    )
+    first = int("name" in sql)
+    np.testing.assert_allclose(found[:, first:].astype(float), wanted[:, first:].astype(float))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(a.u), count(b.u) FROM a JOIN b USING (g)",
+        "SELECT count(*) FROM a JOIN b ON a.u = b.u + 1",
+        "SELECT count(*) FROM a WHERE u NOT IN (SELECT u FROM b)",
+        "SELECT count_if(u IN (SELECT u FROM b)) FROM a",
+        "SELECT count(u) FROM a WHERE x > (SELECT avg(u) FROM b)",
+        "SELECT count(u) FROM (FROM a QUALIFY row_number() OVER (PARTITION BY g ORDER BY t) = 1)",
+        "SELECT count(u) FROM (FROM a ORDER BY t LIMIT 5)",
+        "SELECT count(*) FROM (SELECT DISTINCT b.u FROM a LEFT JOIN b ON a.u = b.u)",
+        "SELECT count(*), count(u) FROM names LEFT JOIN a USING (g)",
+        "SELECT count(DISTINCT a.g) FROM a JOIN b USING (u)",
+        f"SELECT median(n) FROM {BY_USER('a')}",
+        f"SELECT sum(exp(n)) FROM {BY_USER('a')}",
+        "SELECT u, a.g FROM a JOIN b USING (u)",
+        "SELECT u, count(*) FROM a JOIN b USING (u) GROUP BY u",
+    ],
+)
+def test_what_keys_do_not_add_up_to_is_refused(engine, sql):
+    with pytest.raises(NoSlice):
+        sliced(engine, sql)
+
+
+@pytest.mark.parametrize("kind", [pa.int32(), pa.string(), pa.dictionary(pa.int32(), pa.string())])
+def test_slices_have_each_row_once(kind):
+    keys = pa.array([None, *range(200)] * 2, pa.int32())
+    keys = keys if kind == pa.int32() else keys.cast(pa.string())
+    heavy = np.sort(dealing.marks(dealing.hashes(keys[1:4]))).tobytes()
+    rows = pa.table({"u": keys.cast(kind), "n": np.arange(len(keys))})
+    parts = [rows_in(KeySlice("u", 2, ChunkSet([n]), heavy), rows) for n in range(4)]
+    parts.append(rows_in(KeySlice("u", 2, ChunkSet(), heavy, has_heavy=True), rows))
+    assert sorted(pa.concat_tables(parts)["n"].to_pylist()) == list(range(len(rows)))
+    assert len(parts[-1]) == 8 and min(map(len, parts[:4])) > 50
+
+
+def test_a_slice_names_the_shards_of_finer_and_coarser_tables():
+    wanted = KeySlice("u", 3, ChunkSet([2, 3, 7]), b"")
+    assert wanted.shards(2) == [1, 3] and wanted.shards(4) == [4, 5, 6, 7, 14, 15]

@@ -92,6 +92,8 @@ class Facts(Struct, frozen=True, array_like=True):
     columns: dict[str, Extent] = {}
     size: int = 0
     """The bytes of one copy."""
+    peaks: pa.Table | None = None
+    """A segment that has just been written gives its part of `Span.peaks`."""
 
     def __add__(self, other: "Facts") -> "Facts":
         """Gives the facts of two segments of one shard together."""

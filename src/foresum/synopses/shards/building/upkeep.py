@@ -26,6 +26,7 @@ from foresum.model.shards import Facts, Shards, Span, tabulate
 from foresum.model.synopsis import Choice, Pack, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.synopses.samples.draw import SAMPLES
+from foresum.synopses.shards import peaks
 from foresum.synopses.shards.building import spans
 from foresum.synopses.shards.building.calls import Chosen, Lesson
 
@@ -181,7 +182,9 @@ class _Keeper:
         kept = [span for span in shards.spans if all(span.name != each.name for each in old)]
         if new:
             total = sum(facts.values(), Facts())
-            kept.append(replace(new, rows=total.rows, size=total.size))
+            own = [each.peaks for each in facts.values() if each.peaks is not None]
+            whole = peaks.widest(own) if len(own) == shards.sharding.count else None
+            kept.append(replace(new, rows=total.rows, size=total.size, peaks=whole))
             added = [own + facts[shard] for shard, own in enumerate(shards.by_shard())]
             shards = replace(shards, facts=tabulate(added))
         self._take(replace(shards, spans=tuple(sorted(kept, key=lambda span: span.chunks.max()))))

@@ -1,8 +1,9 @@
 """The one step that chooses what a job reads.
 
 Summaries prune first. Each kind of view then bids for the chunks that are left, and a chunk goes to
-the cheapest offer, or else to a scan. While those are read, views that cannot answer may still help
-an estimate: some give rows to estimate from, and others prune further or give known totals.
+the cheapest offer, or else to the shards, or else to a scan. While those are read, views that
+cannot answer may still help an estimate: some give rows to estimate from, and others prune further
+or give known totals.
 """
 
 from collections import Counter
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.layout import Leaves
+from foresum.model.layout import Footprint, Leaves
 from foresum.model.plan import Plan
 from foresum.model.rollup import Demand
 from foresum.model.synopsis import Synopsis
@@ -24,7 +25,6 @@ from foresum.sql import prune
 from foresum.synopses.bids import Bid, Inquiry
 from foresum.synopses.excerpts.needs import Excerpt, needs_of
 from foresum.synopses.kinds import KINDS
-from foresum.synopses.layout import offers as layout
 from foresum.synopses.rollups.covers import Cover
 from foresum.synopses.rollups.layout import demand_key
 from foresum.synopses.shards import access as shards
@@ -69,31 +69,24 @@ def access_paths(
         return Paths()
     inquiry = Inquiry(engine, plan, table, synopsis, wanted, pruned)
     bids = [kind.answer(inquiry) for kind in KINDS.values() if kind.answer]
-    rivals = [offer for bid in bids for offer in bid.offers]
-    bids.append(layout.bid(inquiry, rivals))
-    ways, served, left = [], Counter[str](), wanted
-    unrolled = wanted.difference(NONE, *(offer.chunks for offer in rivals))
-    footprint = shards.footprint(inquiry, unrolled)
-    conditions = footprint.conditions if footprint else ()
-    path, limit = shards.choose(inquiry, unrolled, conditions) if unrolled else (None, "")
+    reads, served, left = [], Counter[str](), wanted
+    for offer in sorted((o for bid in bids for o in bid.offers), key=lambda offer: offer.cost):
+        if chunks := left & offer.chunks:
+            reads.append(offer.take(chunks))
+            served[offer.title] += len(chunks)
+            left -= chunks
+    footprint, path, limits = shards.footprint(inquiry, left), None, []
+    demand = _demand(inquiry, bids, footprint, 2 * len(left) > len(wanted))
+    if left:
+        path, limit = shards.choose(inquiry, left, footprint.conditions if footprint else ())
+        limits = [*(bid.limit for bid in bids), limit]
     if path:
         path = path._replace(read=replace(path.read, program=translate(engine, plan, table.layout)))
         served["the shards"], left = len(path.chunks), left - path.chunks
-    for offer in sorted((o for bid in bids for o in bid.offers), key=lambda offer: offer.cost):
-        if chunks := left & offer.chunks:
-            ways.append(offer.take(chunks))
-            served[offer.title] += len(chunks)
-            left -= chunks
     reasons = [f"{count:,} chunks come from {title}" for title, count in served.items()]
-    reads = [way for way in ways if isinstance(way, RollupRead)]
-    leaves = tuple(way for way in ways if isinstance(way, Leaves))
     reasons += [f"{len(left):,} chunks are scanned"] if left else []
-    reasons += [limit] if limit and synopsis.shards else []
-    paths = Paths(reads, None, leaves, reasons, path)
-    for bid in bids:
-        if bid.limit and wanted.difference(paths.rolled, *(offer.chunks for offer in bid.offers)):
-            reasons.append(bid.limit)
-    return paths._replace(demand=_demand(inquiry, bids, 2 * len(paths.rolled) < len(wanted)))
+    rollups = [read for read in reads if isinstance(read, RollupRead)]
+    return Paths(rollups, demand, reasons=[*reasons, *filter(None, limits)], shards=path)
 
 
 def chunks_to_scan(
@@ -121,9 +114,10 @@ def covers_for(inquiry: Inquiry, controls: tuple[str, ...]) -> list[Cover]:
     return [each for kind in KINDS.values() if kind.cover for each in kind.cover(inquiry, controls)]
 
 
-def _demand(inquiry: Inquiry, bids: list[Bid], is_estimated: bool) -> Demand | None:
+def _demand(
+    inquiry: Inquiry, bids: list[Bid], footprint: Footprint | None, is_estimated: bool
+) -> Demand | None:
     demand = next((bid.demand for bid in bids if bid.demand), None)
-    footprint = next((bid.footprint for bid in bids if bid.footprint), None)
     needs, table = needs_of(inquiry.engine, inquiry.plan) if is_estimated else {}, inquiry.table
     if (uses := tuple(dict.fromkeys(need.use for need in needs.values()))) or footprint:
         demand = demand or Demand(demand_key(table.name, table.layout), (), (), 0.0, ())

@@ -77,7 +77,7 @@ class Comparer:
         raise Damaged("its records differ from those of a majority")
 
     async def _poll(self, own: Page, start: bytes, limit: int, revision: int) -> Counter[Page]:
-        """It waits for no member once a majority agrees.
+        """It hardly waits for any member once a majority agrees.
 
         Every sound member compacts at the same place in the log. So a revision that is gone tells
         against this one only if it still has that revision when it has caught up.
@@ -99,6 +99,8 @@ class Comparer:
                     votes[page] += 1
                 if max(votes.values()) >= self._majority:
                     break
+            if len(votes) == 1 and not self._served.doubt:  # to cancel would close a connection
+                await asyncio.wait(asks, timeout=RETRY_SECONDS)
         finally:
             for task in asks:
                 task.cancel()

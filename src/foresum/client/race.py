@@ -44,7 +44,7 @@ def race(
     for seconds in (LATE, overdue):
         if _is_any_done([answer], seconds) or is_crowded():
             return answer.result()
-        if _loses_trial(coordinator, answer, own, others):
+        if _loses_trial(coordinator, answer, own, others) and not is_crowded():
             raise Unavailable("a coordinator is silent while another answers")
     if not (answer.done() or is_crowded()):
         raise Unavailable("a coordinator has not answered in time")

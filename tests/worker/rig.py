@@ -14,7 +14,19 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Pack
 from foresum.model.table import Chunk, Layout
-from foresum.model.tasks import Assign, Brief, Held, Lane, Order, Outcome, Read, Reduce, Scan, Task
+from foresum.model.tasks import (
+    Assign,
+    Brief,
+    Held,
+    Lane,
+    Order,
+    Outcome,
+    Read,
+    Reduce,
+    Scan,
+    ShardRead,
+    Task,
+)
 from foresum.model.tuning import WorkerTuning
 from foresum.worker.core import Core
 from foresum.worker.work import (
@@ -26,6 +38,7 @@ from foresum.worker.work import (
     Result,
     Resume,
     Send,
+    ShardRuns,
     Slice,
     Store,
     Work,
@@ -52,6 +65,8 @@ class Rig:
         self.is_wide = False
         """For each chunk. At 0, runs are small."""
         self.held_rows = 1
+        self.most_reads: int | None = None
+        """How many of a slice's reads of shards are done, if not all."""
         self.fault: Callable[[Slice], Exception | None] = lambda _: None
         self.sent: list[tuple[float, Outcome]] = []
         self.given: list[Instruction] = []
@@ -141,6 +156,11 @@ class Rig:
         heapq.heappush(self._events, (self.now + seconds, next(self._numbers), event, details))
 
     def _result(self, step: Slice) -> Result:
+        if step.works and isinstance(step.works[0].task, ShardRead):
+            done = step.works[: self.most_reads]
+            cpu = sum(self.slow.get(work.job.name, self.read_cpu) for work in done)
+            made = [ShardRuns([_run(work, step)], [], []) for work in done]
+            return Result(cpu, max(work.task.size for work in done), made, self.fault(step))
         if not step.chunks:
             cpu = self.slow.get(step.works[0].job.name) if step.works else None
             is_reduce = step.works and isinstance(step.works[0].task, Reduce)

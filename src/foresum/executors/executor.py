@@ -55,7 +55,8 @@ def serve(end: socket.socket, engine: Engine, scratch: Path, memory_mb: int) -> 
     known: dict[int, object] = {}
     while True:
         with suppress(OSError):  # on a full disk, calls that need no scratch still work
-            scratch.mkdir(parents=True, exist_ok=True)
+            if not scratch.exists():
+                scratch.mkdir(parents=True, exist_ok=True)
         _answer(end, engine, known)
 
 

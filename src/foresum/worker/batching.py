@@ -1,4 +1,4 @@
-"""Which chunks a scan's next slice takes, and which other jobs' scans share it.
+"""Which chunks a scan's next slice takes, and which other jobs share a slice.
 
 A slice is one query. With small state it is just long enough to make the query's own cost
 negligible, so that results and recalls come soon. With large state it is longer, since groups that
@@ -10,20 +10,27 @@ makes it slower for the leader. So those whose turn is near may all join, and of
 as many again: a flood shares with itself, but cannot weigh down another user's scan. Where many
 users wait, though, all are done sooner with everyone aboard, so the room also grows with the square
 of their number. A job that has proved far slower than another does not share with it.
+
+Reads of shards share a slice in the same way, and so one call of an executor and one reading of
+each byte. No read is reported until the slice ends, so only half of those that are near join it.
 """
 
 from math import inf, log2
 
-from foresum.model.costs import LOOKUP_ROW_CPU
+from foresum.model.costs import LOOKUP_ROW_CPU, QUERY_CPU
 from foresum.model.machine import MachineClass
 from foresum.model.table import BYTE_SECONDS, Chunk, bulk
+from foresum.model.tasks import ShardRead
 from foresum.model.tuning import WorkerTuning
 from foresum.worker.costs import time_rate
+from foresum.worker.kinds import kind_of
 from foresum.worker.queue import Queue
 from foresum.worker.work import Slice, Work
 
 SET_UPS = 6
 """A slice is so many times as long as it takes to hash its lookups, which each slice does anew."""
+SHARED_STRETCH = 2
+"""A slice of several reads may compute for so many times as long as a scan's."""
 
 
 def next_slice(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leader: Work) -> Slice:
@@ -40,6 +47,36 @@ def next_slice(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leader
     chunks = _batch(machine, tuning, works)
     rate = sum(time_rate(machine, work.job) for work in works)
     return Slice(works, rate * sum(map(bulk, chunks)), chunks)
+
+
+def shared_read(tuning: WorkerTuning, queue: Queue, leader: Work) -> Slice:
+    """The slice of any task but a scan."""
+    works = [leader]
+    if alike := _likeness(leader):
+        near = queue.place(leader)[0] + log2(tuning.sharing_factor)
+        runnable = queue.runnable(is_urgent=leader.is_urgent)
+        reads = [w for w in runnable if isinstance(w, Work) and _likeness(w) == alike]
+        places = {
+            w: at for w in reads if w.job is not leader.job and (at := queue.place(w))[0] <= near
+        }
+        room = SHARED_STRETCH * tuning.slice_cpu - _cpu(leader)
+        for work in sorted(places, key=places.__getitem__)[: (len(places) + 1) // 2]:
+            if len(works) == leader.most_jobs or (room := room - _cpu(work)) < 0:
+                break
+            works.append(work)
+    return Slice(works, max(sum(work.left for work in works), leader.least_length))
+
+
+def _likeness(work: Work) -> tuple[object, ...] | None:
+    """Reads may share a slice if this is equal, and is not None."""
+    task, brief = work.task, work.job.brief
+    if not isinstance(task, ShardRead) or work.slice or work.least_length or brief.lookups:
+        return None
+    return task.generation, brief.plan.time_zone, work.most_jobs
+
+
+def _cpu(work: Work) -> float:
+    return QUERY_CPU + kind_of(work.task).cost(work.task, work.job)[0]
 
 
 def able_sharers(tuning: WorkerTuning, leader: Work, scans: list[Work]) -> list[Work]:

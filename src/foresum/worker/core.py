@@ -18,7 +18,7 @@ from foresum.model.tasks import (
 )
 from foresum.model.tuning import WorkerTuning
 from foresum.worker import costs, failures
-from foresum.worker.batching import next_slice
+from foresum.worker.batching import next_slice, shared_read
 from foresum.worker.queue import Queue
 from foresum.worker.tasks import Tasks, requeue
 from foresum.worker.timeshare import BUILD_SHARE, Timeshare
@@ -176,7 +176,7 @@ class Core:
         if first.is_scan:
             begun = next_slice(self._machine, self._tuning, self._queue, first)
         else:
-            begun = Slice([first], max(first.left, first.least_length))
+            begun = shared_read(self._tuning, self._queue, first)
         self._tasks.begin(begun)
         return begun
 
@@ -232,7 +232,7 @@ class Core:
         for work in works:
             if result.error is not None:
                 self._tasks.recover(work, ended, result.error)
-            else:
+            elif work in products:  # a shared read that runs long leaves its last ones undone
                 self._tasks.take(work, ended.chunks, products[work])
                 if work.is_scan:
                     costs.learn(work, ended.chunks, cpu * part, seconds * part, products[work])

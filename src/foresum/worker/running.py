@@ -18,7 +18,6 @@ from foresum.model.errors import Unavailable
 from foresum.model.pieces import PiecesMissing
 from foresum.model.tasks import Scan
 from foresum.synopses.samples.loan import PackLoan, UnreadablePack
-from foresum.system import Background
 from foresum.tables import s3
 from foresum.worker.host import WorkerHost
 from foresum.worker.kinds import Order, kind_of, perform
@@ -71,7 +70,6 @@ class Runner:
         self._memory, self._is_behind = memory, is_behind
         self._calls: dict[Slice, Call[Any]] = {}
         """Of the slices that have not finished."""
-        self._waits = Background()
 
     def start(self, begun: Slice) -> None:
         try:
@@ -79,7 +77,7 @@ class Runner:
         except Exception as error:  # the worker is short of processes or files, say
             asyncio.get_running_loop().call_soon(self._finished, begun, Result(0.0, 0, [], error))
         else:
-            self._waits.start(self._await(begun, call))
+            call.result.add_done_callback(lambda _: self._hear(begun, call))
 
     def steer(self, order: Pause | Resume | Abort) -> None:
         if call := self._calls.get(order.slice):
@@ -97,11 +95,15 @@ class Runner:
         reused = [*loan.reused, *briefs, work.job.brief.layout, *lookups]
         return start(perform, self._host.context(loan), orders, reused=reused)
 
-    async def _await(self, begun: Slice, call: Call[Any]) -> None:
-        await asyncio.wait([call.result])
+    def _hear(self, begun: Slice, call: Call[Any]) -> None:
+        if call.result.cancelled():  # for a while, the executor could still write files
+            asyncio.get_running_loop().call_later(4 * GRACE, self._finish, begun, call)
+        else:
+            self._finish(begun, call)
+
+    def _finish(self, begun: Slice, call: Call[Any]) -> None:
         try:
             if call.result.cancelled():
-                await asyncio.sleep(4 * GRACE)  # until then, the executor could still write files
                 raise Unavailable("the slice was aborted")
             products, size = self._take(begun, call.result.result())
             result = Result(call.cpu, size, products)

@@ -54,6 +54,10 @@ from foresum.worker.work import (
     Work,
 )
 
+EDGE_CHUNKS = 2
+"""A sweep of so few, by a job that needs little of the pool, is closing work. It is usually the
+edge of a window whose other chunks come from a rollup."""
+
 
 class Tasks:
     def __init__(
@@ -193,13 +197,14 @@ class Tasks:
             demand = job.folding = job.folding or demand
         if isinstance(task, Reduce | RunFragment):
             demand.need = order.need  # these come a few at a time, and must not pass for small
+        is_edge = isinstance(task, Scan) and not is_early and len(task.chunks) <= EDGE_CHUNKS
         work = job.works[order.number] = Work(
             user=job.brief.user,
             demand=demand,
             is_urgent=is_early if job.is_urgent is None else job.is_urgent,
             order=(job.brief.submitted, not is_early, order.number),
             is_early=is_early,
-            is_closing=kind.is_closing,
+            is_closing=kind.is_closing or (is_edge and 0 < order.need <= self._tuning.short_cpu),
             job=job,
             number=order.number,
             task=task,

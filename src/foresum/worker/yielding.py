@@ -16,8 +16,8 @@ from math import inf
 from foresum.model.pieces import Fetch, FetchBackground, FetchExact, FetchHeavy
 from foresum.worker.work import Computing, Work
 
-HEAVY_SECONDS = 0.5
-"""Of this machine's time, for a job's folds together."""
+HEAVY_SECONDS = 0.25
+"""Of this machine's time, for a job's scans and folds together."""
 SHUT, OPEN = 0.4, 0.1
 """The turns that a gate takes, while the other work goes on."""
 
@@ -25,7 +25,8 @@ SHUT, OPEN = 0.4, 0.1
 def kind_of_fetch(work: Work) -> type[Fetch]:
     if not work.is_urgent:
         return FetchExact
-    size = work.demand.used + max(work.demand.need, work.left)
+    used = sum(demand.used for demand in {work.demand, work.job.demand})
+    size = used + max(work.demand.need, work.left)
     return FetchHeavy if size > HEAVY_SECONDS else Fetch
 
 

@@ -1,0 +1,65 @@
+"""Reads of shards that wait together share a slice, and small jobs pass large ones."""
+
+import pytest
+
+from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
+from foresum.model.machine import CLASSES
+from foresum.model.pieces import FetchHeavy
+from foresum.model.tasks import Failed, Forget, Reduce, ShardRead, ShardsCounted
+from foresum.worker.work import Prepare
+from foresum.worker.yielding import kind_of_fetch
+from tests.worker.rig import Rig, scan
+
+READ = ShardRead("generation", ("span",), ChunkSet([0]), [0], size=5_000_000, rows=100_000)
+JOBS = [f"job-{number}" for number in range(60)]
+
+
+def crowd(rig):
+    for job in JOBS:
+        rig.assign(job, "early", READ, user=job)
+    return rig
+
+
+def test_a_crowd_on_a_slow_disk_reads_the_bytes_a_few_times_and_not_once_each():
+    (rig := crowd(Rig(CLASSES["cheap"]))).run()
+    assert all(len(rig.outcomes(job, ShardsCounted)) == 1 for job in JOBS)
+    assert rig.now < len(JOBS) * READ.size / 25e6 / 4
+
+
+@pytest.mark.parametrize("most_reads", [None, 3])
+def test_each_read_has_one_outcome_whatever_becomes_of_the_others(most_reads):
+    rig = Rig()
+    rig.most_reads, rig.slow["job-9"] = most_reads, 100.0
+    rig.fault = lambda step: next((QueryError() for w in step.works if w.user == "job-7"), None)
+    crowd(rig).run(0.01)
+    rig.send(Forget("job-5"))
+    rig.run()
+    kinds = {job: [type(outcome) for outcome in rig.outcomes(job)] for job in JOBS}
+    assert kinds == {job: [ShardsCounted] for job in JOBS} | {"job-5": [], "job-7": [Failed]}
+    assert max(at for at, outcome in rig.sent if outcome.job != "job-9") < 10
+
+
+def test_a_flood_does_not_join_another_users_read():
+    rig = Rig()
+    for job in JOBS:
+        rig.assign(job, "early", READ, user="flooder")
+    rig.assign("small", "early", READ, user="bob")
+    rig.run()
+    assert rig.ended("small") < 3 * rig.read_cpu
+
+
+def test_a_windows_edge_passes_a_crowd_of_reads():
+    rig = crowd(Rig(CLASSES["cheap"]))
+    rig.assign("edge", "sweep", scan([0]), user="bob", urgent=True, need=0.01)
+    rig.run()
+    assert sum(rig.ended(job) < rig.ended("edge") for job in JOBS) <= 1
+
+
+def test_the_small_folds_of_a_large_job_give_way():
+    rig = Rig()
+    rig.assign("job", "sweep", scan(range(40)), urgent=True)
+    rig.run()
+    rig.assign("job", "sweep", Reduce(0, []), urgent=True, need=0.05)
+    [prepare] = [each for each in rig.given if isinstance(each, Prepare)]
+    assert kind_of_fetch(prepare.work) is FetchHeavy

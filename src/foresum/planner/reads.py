@@ -17,7 +17,7 @@ from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model import costs
 from foresum.model.synopsis import Pack
-from foresum.model.table import BYTE_SECONDS, Chunk, bulk
+from foresum.model.table import BYTE_SECONDS, Chunk
 from foresum.model.tasks import (
     ALL_ROWS,
     Measured,
@@ -58,8 +58,6 @@ class Reads(TaskSet):
         for split, item in enumerate(self._items):
             if isinstance(item, Pack):
                 self._preferred[split] = dispatcher.pool.recruits.readers(item, usable, now)
-            elif item.block and item.block.home in usable:
-                self._preferred[split] = (item.block.home,)
         placement = self._place(self.runnable(self.waiting), usable, now)
         workers, tuning = len(dispatcher.machines), dispatcher.tuning.planner
         if isinstance(self._task, RollupRead) or tuning.merges(workers):
@@ -81,9 +79,7 @@ class Reads(TaskSet):
         if isinstance(item := self._items[split], Pack):
             return costs.ITEM_CPU + item.rows * self._row_cpu
         assert isinstance(self._task, Probe)
-        is_at_home = split in self._preferred and not self._passed_over(split)
-        size = bulk(item) if is_at_home else item.size
-        return costs.ITEM_CPU + size * BYTE_SECONDS / self._task.stride
+        return costs.ITEM_CPU + item.size * BYTE_SECONDS / self._task.stride
 
     def holders(self, split: int) -> Collection[str]:
         return self._items[split].holders

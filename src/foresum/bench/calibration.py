@@ -61,8 +61,6 @@ class Trial(NamedTuple):
     first: Score | None
     ready: Score | None
     """None if no such snapshot came before the exact one."""
-    is_banded: bool = False
-    """Whether the job read the layout's bands."""
 
 
 class Bench:
@@ -99,14 +97,14 @@ class Bench:
 
     def trial(self, case: Case, mode: str, synopsis: Synopsis | None, seed: int) -> Trial:
         job, first, ready = self.jobs[case.name], None, None
-        estimator, job.blocks_read = job.estimator(synopsis, seed), 0
+        estimator = job.estimator(synopsis, seed)
         for estimate, run in job.looks(estimator, self._slowness[case.name].__getitem__, STEP):
             if estimate.answer.headline and (first is None or estimate.answer.ready):
                 score = self.score(case, estimate.answer, len(run.chunks))
                 first, ready = first or score, score if estimate.answer.ready else None
             if first and estimator.is_hopeless:
                 break
-        return Trial(case.name, mode, first, ready, job.blocks_read > 0)
+        return Trial(case.name, mode, first, ready)
 
     def trial_of_waves(self, case: Case, mode: str, seed: int) -> Trial:
         first = ready = None
@@ -214,7 +212,6 @@ def summarise(trials: Iterable[Trial]) -> list[dict[str, Any]]:
             record[f"{name}_coverage"] = fmean(s.covered for s in scores) if scores else None
             record[f"{name}_width"] = width if np.isfinite(width) else None
         record["scanned"] = median(score.scanned for score in ready) if ready else None
-        record["banded"] = sum(run.is_banded for run in runs)
         record["far_out"] = sum(score.error > 3 * ERROR for score in ready)
         record["holds"] = not (misses_too_often(first) or misses_too_often(ready))
         records.append(record)

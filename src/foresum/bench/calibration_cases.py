@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from foresum.bench.calibration_ids import IDS, LAID_IDS
+from foresum.bench.calibration_ids import IDS
 from foresum.bench.calibration_journeys import JOURNEYS
 from foresum.bench.calibration_shops import SHOPS
 from foresum.bench.calibration_suite import Case, Suite
@@ -210,7 +210,6 @@ SUITES = {
     "users": USERS_SUITE,
     "journeys": JOURNEYS,
     "ids": IDS,
-    "bands": LAID_IDS,
     "shops": SHOPS,
     "flights": Suite(_write_flights, Sizes(budget=0.05, shallowest_rows=2000), {}, FLIGHTS),
 }

@@ -78,17 +78,3 @@ _TIERS = pa.table({"team": np.arange(40) % 30, "tier": np.arange(40) % 4})
 _VIEWS = RollupTuning(key_budget=0.5, extremes_budget=0.03, shallowest_key_rows=2000)
 
 IDS = Suite(_write, Sizes(budget=0.05, shallowest_rows=2000), {"tiers": _TIERS}, _CASES, _VIEWS)
-_LAID = RollupTuning(
-    total_budget=10,
-    least_layout_rows=0,
-    least_block_rows=0,
-    cell_rows=200,
-    budget=0,
-    key_budget=0.025,
-    extremes_budget=0,
-    shallowest_key_rows=300,
-)
-LAID_IDS = IDS._replace(
-    cases=[case for case in _CASES if "DISTINCT" in case.sql], views=_LAID, has_rollups=True
-)
-"""Its key samples are too thin for most cases, which go on in the layout's bands."""

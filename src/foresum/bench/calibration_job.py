@@ -15,17 +15,15 @@ import pyarrow as pa
 from foresum import fold, scan, sql
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, choose_blocks, measure
-from foresum.estimate.excerpt_measure import read_excerpt
-from foresum.estimate.key_probe import probe_keys
+from foresum.estimate.excerpt_measure import list_keys, read_excerpt
 from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import OWN_COLUMNS
 from foresum.model.job import Request
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.tasks import Brief, CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
+from foresum.model.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
 from foresum.scan.source import ChunkSource
-from foresum.synopses.access import access_paths
 from foresum.synopses.rollups import covers
 from foresum.synopses.samples import PackStore
 
@@ -56,15 +54,8 @@ class Rehearsal:
             self.engine, self.request, self.table.name, self.table.layout, self.lookups, 0.0
         )
         self._runs: dict[int, Run] = {}
-        self._cells: dict[str, ChunkSet] = {}
-        self.blocks_read = 0
 
     def estimator(self, synopsis: Synopsis | None, seed: int) -> Estimator:
-        if synopsis and synopsis.layouts:
-            paths = access_paths(
-                self.engine, self.plan, self.table, synopsis, self.table.everything
-            )
-            self._cells = {each.layout: each.cells for each in paths.leaves}
         return Estimator(
             self.engine, self.plan, self.request, self.table, synopsis, self.lookups, seed
         )
@@ -83,10 +74,8 @@ class Rehearsal:
     def moments(self, task: Read | Probe) -> pa.Table:
         engine, columns = self.engine, self.plan.columns
         if isinstance(task, KeyProbe):
-            self.blocks_read += sum(chunk.block is not None for chunk in task.chunks)
-            brief = Brief("", 0.0, self.plan, self.table.layout, {}, 1, self._cells)
-            folder = self.store.path("any").parent
-            return probe_keys(engine, brief, task, self.source, folder, self.lookups)[0]
+            with self.source.open(engine, self.table.layout, task.chunks, columns) as rows:
+                return list_keys(engine, self.plan, rows, task.span, self.lookups)
         if isinstance(task, CoverRead):
             loan = self.store.lend(task.packs, covers.columns_of(self.plan, task))
             found = covers.read(engine, self.plan, self.table.layout, task, loan, self.lookups)

@@ -185,7 +185,7 @@ def check(answers: TextIO, data: Path, threads: int) -> None:
 @bench.command()
 @option(
     "--suite",
-    type=click.Choice(["traps", "dealt", "users", "journeys", "ids", "bands", "shops", "flights"]),
+    type=click.Choice(["traps", "dealt", "users", "journeys", "ids", "shops", "flights"]),
     default="traps",
 )
 @option("--only", multiple=True, help="Run just this case.")

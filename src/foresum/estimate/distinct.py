@@ -7,7 +7,7 @@ from all workers are united, and only their sizes are kept.
 The first step is a shallow one for all groups. The next takes each group that matters just as deep
 as its size requires, so about 10,000 ids a group travel for ±2%, however large the table. Where the
 sample lacks a few chunks, or is too thin for a group that few chunks hold, those chunks' own files
-are read in its place. Their blocks in the layout cost far less, so any number of those may be.
+are read in its place.
 """
 
 from collections.abc import Callable
@@ -91,9 +91,10 @@ class KeyReads:
             return []
         span, files = self._coming[0].span, self._coming[0].files
         skip = chunks_of(self._unread) - (self._study.wanted - files)
+        chunks = [self._study.table.by_id[id] for id in self._unprobed]
         return [
             *([KeyRead(self._unread, 0, skip, span=span)] if self._unread else []),
-            *([self._study.prices.key_probe(self._unprobed, span)] if self._unprobed else []),
+            *([KeyProbe(chunks, 0, 1, span=span)] if chunks else []),
         ]
 
     def receive(self, task: KeyRead | KeyProbe, lists: pa.Table) -> None:
@@ -110,7 +111,7 @@ class KeyReads:
         self._tick_off(task)
         step, packs = self._coming[0], task.packs if isinstance(task, KeyRead) else []
         lost = step.lost | (self._study.wanted & chunks_of(packs)) - step.files
-        if packs and self._can_read(step.files | lost):
+        if packs and self._are_few(step.files | lost):
             self._unprobed |= lost - step.lost
             left = [id for id in step.packs if all(pack.id != id for pack in packs)]
             self._coming[0] = replace(step, packs=left, lost=lost)
@@ -143,12 +144,10 @@ class KeyReads:
         # Files are dear, and no use to a job that will scan anyway to find all its groups.
         is_complete = all(each.sql or each.shortfall <= 1 for each in findings.obstacles)
         if not (is_complete and self._are_few(self._holding(holders[is_thin]))):
-            is_laid = is_complete and self._can_read(self._holding(holders[is_thin]))
-            is_thin &= (asked.least > deepest) | (is_laid & (asked.now >= deepest))
+            is_thin &= asked.least > deepest
         files = self._holding(holders[is_thin])
         wanted = np.where(is_thin, asked.wanted, np.minimum(asked.wanted, deepest))
-        is_futile = files and not is_complete and files - study.prices.laid
-        if is_futile or np.sum(asked.counts * wanted) > MOST_IDS:
+        if (files and not is_complete) or np.sum(asked.counts * wanted) > MOST_IDS:
             return "too thin"
         others = max(self._limits[-1] / KEYS, min(asked.others, deepest))
         if np.all(wanted <= asked.now) and others * KEYS <= self._limits[-1]:
@@ -187,7 +186,7 @@ class KeyReads:
         packs = [
             p.id for p in self._packs if p.chunks.intersect(chunks.get(p.layer, files) - files)
         ]
-        if self._can_read(files) and (packs or files):
+        if self._are_few(files) and (packs or files):
             self._coming = [Step(span, packs, files, ChunkSet())]
             self._begin()
         else:
@@ -244,9 +243,6 @@ class KeyReads:
 
     def _are_few(self, files: ChunkSet) -> bool:
         return len(files) <= max(FILE_SHARE * len(self._study.wanted), FEW_FILES)
-
-    def _can_read(self, chunks: ChunkSet) -> bool:
-        return self._are_few(chunks) or self._are_few(chunks - self._study.prices.laid)
 
     def _holding(self, holders: Flags) -> ChunkSet:
         return ChunkSet(self._study.table.ids[holders.any(axis=0)].tolist())

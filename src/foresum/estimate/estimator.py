@@ -211,7 +211,7 @@ class Estimator:
         """
         study, prices = self._study, self._study.prices
         left = study.wanted - counted - self.pruned
-        if 2 * len(left - prices.copied) > len(study.wanted - self.pruned):
+        if 2 * len(left - prices.laid) > len(study.wanted - self.pruned):
             return False
         price = sum(map(prices.of, tasks)) + self._cells * costs.MOMENT_ROW_CPU
         return self._gain * price > prices.exact(left, self._size)

@@ -1,6 +1,6 @@
 """What a job's next reads would cost, against the exact read that they might put off.
 
-Where the layout or rollups serve a job, its exact answer may cost no more than a few reads of
+Where shards or rollups serve a job, its exact answer may cost no more than a few reads of
 samples. Those would then only delay it, and every job behind it. Prices are in seconds of a full
 core. They steer what is read, and no bound depends on them.
 """
@@ -13,13 +13,10 @@ from foresum.estimate.evidence import places
 from foresum.estimate.reach import summary
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
-from foresum.model.layout import Leaves
 from foresum.model.synopsis import Pack
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES
-from foresum.model.tasks import KeyProbe, KeySpan, Probe, Read
-from foresum.synopses.access import chunks_to_scan
+from foresum.model.tasks import KeyProbe, Probe, Read
 from foresum.synopses.bids import Inquiry
-from foresum.synopses.layout import offers
 from foresum.synopses.shards import access as shards
 
 
@@ -40,30 +37,16 @@ def reading_cpu(packs: list[Pack]) -> float:
 class Prices:
     def __init__(self, inquiry: Inquiry) -> None:
         self._plan, self._table, self._synopsis = inquiry.plan, inquiry.table, inquiry.synopsis
-        found = (
-            offers.bid(inquiry, []).offers if inquiry.synopsis.layouts and inquiry.wanted else []
-        )
-        ways = (offer.take(offer.chunks) for offer in found)
-        self._leaves = [way for way in ways if isinstance(way, Leaves)]
-        self.laid = ChunkSet().union(*(each.chunks for each in self._leaves))
-        """The chunks whose blocks serve the job."""
-        self.copied = self.laid
-        """The chunks whose blocks or shards do."""
+        self.laid = ChunkSet()
+        """The chunks whose shards serve the job."""
         self._rows = np.nan_to_num(summary(self._synopsis.summaries, "rows"), posinf=0)
         """By chunk, that an exact read takes."""
         size = self._table.sizes * self._table.layout.share(self._plan.columns)
         self._fixed = np.full(len(size), OPENING_BYTES * BYTE_SECONDS)
         self._reading = np.maximum(self._table.sizes * BYTE_SECONDS, size * costs.STORED_BYTE_CPU)
-        for each in self._leaves:
-            at = places(self._table, each.chunks)
-            whole = np.maximum(
-                self._rows[at] * costs.LEAF_ROW_CPU, size[at] * costs.STORED_BYTE_CPU
-            )
-            self._fixed[at], self._reading[at] = offers.BLOCK_CPU, each.share * whole
-            self._rows[at] *= each.share
         if path := shards.choose(inquiry, inquiry.wanted)[0]:
             assert self._synopsis.shards
-            at, self.copied = places(self._table, path.chunks), self.laid | path.chunks
+            at, self.laid = places(self._table, path.chunks), path.chunks
             each_shard = max(path.cpu, path.read.size * costs.STORED_BYTE_CPU)
             self._fixed[at] = 0
             self._reading[at] = each_shard * self._synopsis.shards.sharding.count / len(at)
@@ -78,21 +61,8 @@ class Prices:
     def of(self, task: Read | Probe) -> float:
         if isinstance(task, Read):
             return reading_cpu(task.packs)
-        at = places(self._table, chunks := ChunkSet(chunk.id for chunk in task.chunks))
+        at = places(self._table, ChunkSet(chunk.id for chunk in task.chunks))
         reading = self._reading[at] / task.stride
         if isinstance(task, KeyProbe):
             reading = reading + self._rows[at] * costs.HASHED_ROW_CPU
-            for each in self._leaves:
-                own = np.isin(chunks.to_array(), each.chunks.to_array())
-                reading[own] *= self._bands(each, task.span)[1]
         return float(self._fixed[at].sum() + reading.sum())
-
-    def key_probe(self, chunks: ChunkSet, span: KeySpan) -> KeyProbe:
-        """From the first bands of their blocks, for those of the chunks that have one."""
-        routed = chunks_to_scan(self._table, self._synopsis, self._leaves)
-        bands = {each.layout: self._bands(each, span)[0] for each in self._leaves}
-        return KeyProbe([routed[id] for id in chunks], 0, 1, span=span, bands=bands)
-
-    def _bands(self, leaves: Leaves, span: KeySpan) -> tuple[int, float]:
-        (tree,) = (tree for tree in self._synopsis.layouts if tree.name == leaves.layout)
-        return tree.priority.holding(span.hashing, span.ends[1])

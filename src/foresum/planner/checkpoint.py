@@ -18,7 +18,6 @@ from foresum.engine import Engine
 from foresum.estimate import Estimator
 from foresum.executors.shared import Shared, memory_file
 from foresum.model.codec import table_from_bytes, table_to_bytes
-from foresum.model.synopsis import Pack, Synopsis
 from foresum.planner.inputs import Source
 
 Checkpoint = bytes | Shared
@@ -49,16 +48,9 @@ def _fixtures(engine: Engine, source: Source) -> list[object]:
         found.append(part)
         for name in part.__struct_fields__:
             found.append(value := getattr(part, name))
-            if isinstance(part, Synopsis) and value is part.packs:
-                found += _unlaid(part)
-            elif isinstance(value, list) and value is not source.table.chunks:
+            if isinstance(value, list) and value is not source.table.chunks:
                 found += value
     return found
-
-
-def _unlaid(synopsis: Synopsis) -> list[Pack]:
-    """An estimator holds no block, and they are nearly all of the packs."""
-    return [pack for packs in synopsis.parts.values() if not packs[0].is_block for pack in packs]
 
 
 def _fixture(place: int) -> None:

@@ -4,8 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from foresum.engine import Engine
-from foresum.estimate.excerpt_measure import read_excerpt
-from foresum.estimate.key_probe import probe_keys
+from foresum.estimate.excerpt_measure import list_keys, read_excerpt
 from foresum.model import costs
 from foresum.model.excerpt import OWN_COLUMNS
 from foresum.model.table import bulk
@@ -32,7 +31,9 @@ class KeyProbeKind(ProbeKind):
         return costs.MEASURING_CPU + size * job.cpu_rate, size * costs.SHARE_READ
 
     def perform(self, engine: Engine, context: Context, order: Order[Any]) -> Product:
-        places = context.source, context.folder / "packs"
-        found, size = probe_keys(engine, order.brief, order.task, *places, order.inputs.lookups)
-        context.bytes_read += size
-        return found
+        plan, layout, task = order.brief.plan, order.brief.layout, order.task
+        for chunk in task.chunks:
+            context.bytes_read += context.source.stored_bytes(layout, chunk, plan.columns)
+        engine.use_time_zone(plan.time_zone)
+        with context.source.open(engine, layout, task.chunks, plan.columns) as rows:
+            return list_keys(engine, plan, rows, task.span, order.inputs.lookups)

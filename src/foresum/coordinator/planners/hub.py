@@ -17,7 +17,7 @@ from foresum.coordinator.planners.outbox import Outbox
 from foresum.model.cells import CellLoad, CellReport, Delegation, OpenCell
 from foresum.model.config import Config
 from foresum.model.machine import Hello, MachineClass
-from foresum.model.tasks import Assign, Merge, Probe, Read, Report
+from foresum.model.tasks import Assign, Merge, Probe, Read, Report, RollupRead
 from foresum.planner import Planner
 from foresum.planner.outlet import WorkerOrder
 from foresum.planner.stepping import Stepper
@@ -25,6 +25,8 @@ from foresum.scheduler.pool import Cell, Machine
 from foresum.wire import Handlers, Link
 from foresum.wire.tunnel import CLOSED, Line, Parcel, Post, Tunnel
 
+PASSING = Read, RollupRead, Probe, Merge
+"""These tasks are small and few, so they never wait in the outbox."""
 CELL_CLASS = MachineClass("cell", 1.0, None, 0.0)
 
 
@@ -71,7 +73,7 @@ class Hub:
             line.send(message)
         else:
             order = message.order if isinstance(message, Delegation) else message
-            is_read = isinstance(order, Assign) and isinstance(order.task, Read | Probe | Merge)
+            is_read = isinstance(order, Assign) and isinstance(order.task, PASSING)
             self._outbox.send(line, message, is_urgent=is_read)
 
     # Workers

@@ -6,7 +6,7 @@ answer takes `prepare` and `finish`.
 """
 
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -21,7 +21,6 @@ from foresum.model import costs
 from foresum.model.codec import ChunkSet, decode
 from foresum.model.errors import QueryError
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job, Request
-from foresum.model.layout import Leaves
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.table import OPENING_BYTES, Chunk, Column, Layout, Table
@@ -144,7 +143,7 @@ def prepare(
     if kept is None or (taken := partials.take(engine, source, plan, earlier)) is None:
         return _prepare(engine, source, plan, scanned, quick)._replace(reads=reads)
     rest = table.everything - (counted := taken.chunks) - taken.empty
-    if (counted or taken.empty) and is_quick(plan, table, rest, (), quick):
+    if (counted or taken.empty) and is_quick(plan, table, rest, quick):
         pruned = taken.empty | partials.pruned_among(engine, source, plan, rest)
         prepared = Prepared(plan, pruned, Progress(None, [], False, False))
     else:
@@ -159,14 +158,14 @@ def _prepare(
 ) -> Prepared:
     """The first estimation round is begun, unless the exact answer may come as soon."""
     table, synopsis, paths = source.table, source.synopsis, Paths()
-    has_copies = synopsis and (synopsis.views or synopsis.layouts or synopsis.shards)
+    has_copies = synopsis and (synopsis.views or synopsis.shards)
     if synopsis and has_copies:
         pruned = pruned_by_summaries(engine, plan, table, synopsis)
         wanted = table.everything - pruned - scanned
         paths = access_paths(engine, plan, table, synopsis, wanted, pruned)
-        has_shortcuts = synopsis.has_rollups or paths.leaves or synopsis.shards
+        has_shortcuts = synopsis.has_rollups or synopsis.shards
         is_direct = paths.reads or paths.shards
-        if is_direct or (has_shortcuts and is_quick(plan, table, wanted, paths.leaves, quick)):
+        if is_direct or (has_shortcuts and is_quick(plan, table, wanted, quick)):
             return Prepared(plan, pruned, Progress(None, [], False, False), paths)
     estimator = _estimator(engine, source, plan)
     if synopsis and not has_copies:  # the job still shows what is wanted
@@ -177,7 +176,7 @@ def _prepare(
 
 
 def _prepare_listing(engine: Engine, source: Source, plan: Plan) -> Prepared:
-    """Its demand is not recorded, or `SELECT *` would draw every column into the layout."""
+    """Its demand is not recorded, or `SELECT *` would draw every column into the shards."""
     table, synopsis, paths = source.table, source.synopsis, Paths()
     pruned = pruned_by_summaries(engine, plan, table, synopsis)
     if plan.listing and not plan.listing.is_by_place:
@@ -186,13 +185,11 @@ def _prepare_listing(engine: Engine, source: Source, plan: Plan) -> Prepared:
     return Prepared(plan, pruned, progress, paths._replace(demand=None), lineup=lineup)
 
 
-def is_quick(
-    plan: Plan, table: Table, chunks: AbstractBitMap, leaves: Sequence[Leaves], quick: Quick
-) -> bool:
-    sizes = (table.sizes + OPENING_BYTES) * (costs.DISTINCT_SCANS if plan.counts_distinct else 1)
-    for each in leaves:
-        sizes[np.searchsorted(table.ids, each.chunks.to_array())] *= each.effort
-    sizes = sizes[np.searchsorted(table.ids, chunks.to_array())]
+def is_quick(plan: Plan, table: Table, chunks: AbstractBitMap, quick: Quick) -> bool:
+    if len(chunks) * OPENING_BYTES > quick.total:
+        return False
+    sizes = table.sizes[np.searchsorted(table.ids, chunks.to_array())] + OPENING_BYTES
+    sizes *= costs.DISTINCT_SCANS if plan.counts_distinct else 1
     return bool(sizes.sum() <= quick.total and sizes.max(initial=0) <= quick.largest)
 
 

@@ -168,10 +168,9 @@ class AggregateJob(RunningJob):
 
     @property
     def laid(self) -> ChunkSet:
-        """The chunks that are counted from shards or blocks, or are about to be."""
+        """The chunks that are counted from shards, or are about to be."""
         stage, last, resumed = self.output, self.inputs.last, self.inputs.resume
-        blocks = ChunkSet(c for each in stage.leaves for c in each.chunks if stage.scans.home(c))
-        return blocks | stage.shards.chunks | (last.laid if last and resumed else ChunkSet())
+        return stage.shards.chunks | (last.laid if last and resumed else ChunkSet())
 
     # Turns
 

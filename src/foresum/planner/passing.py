@@ -44,7 +44,10 @@ def would_pass(
     seconds /= 1 + planners * own[source.job.user]
     paces = [seconds * machine.speed / BYTE_SECONDS for machine in machines.values()]
     quick = Quick(sum(paces), max(paces, default=0.0))
-    is_small = is_quick(prepared.plan, source.table, chunks, prepared.paths.leaves, quick)
+    if (path := prepared.paths.shards) and source.synopsis and source.synopsis.shards:
+        bulk = path.cpu * source.synopsis.shards.sharding.count / BYTE_SECONDS
+        chunks, quick = chunks - path.chunks, quick._replace(total=quick.total - bulk)
+    is_small = is_quick(prepared.plan, source.table, chunks, quick)
     if passes := is_small and seconds >= LEAST_SECONDS:
         planner.passed[source.job.id] = now
     return passes

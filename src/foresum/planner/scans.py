@@ -143,7 +143,6 @@ class Scans(ScanPlacer):
             self.dispatcher.note(f"granted through {count} cells, the first relayed by {first}")
 
     def _send_grant(self, name: str, share: list[int], reporting: Reporting, now: float) -> None:
-        self._leave_home(chunk for chunk in share if self.home(chunk) != name)
         machine, chunks = self.dispatcher.machines[name], [self._chunks[c] for c in share]
         task = Scan(chunks, reporting.report_every, reporting.inline_rows, reporting.kept_rows)
         number = self.dispatcher.send(machine, reporting.lane, task, now)
@@ -155,18 +154,13 @@ class Scans(ScanPlacer):
         dispatcher, left = self.dispatcher, BitMap(chain.from_iterable(shares.values()))
         work, queue = self.work(left), dispatcher.queue(reporting.lane)
         for name, share in shares.items():
-            if self._has_blocks:
-                self._leave_home(chunk for chunk in share if self.home(chunk) != name)
             member = dispatcher.machines[name]
             member.book(queue, work * len(share) / len(left) / member.speed, now)
         known = cell.known[dispatcher.table] = cell.known.get(dispatcher.table, BitMap())
         chunks, rows = [self._chunks[c] for c in left - known], reporting.inline_rows * len(shares)
         known |= left
-        blocks = {c: b for c in left if (b := self._chunks[c].block)} if self._has_blocks else {}
         task = Scan(chunks, reporting.report_every, rows, reporting.kept_rows)
-        number = dispatcher.delegate(
-            cell, reporting.lane, task, shares, now, pace=self.pace, blocks=blocks
-        )
+        number = dispatcher.delegate(cell, reporting.lane, task, shares, now, pace=self.pace)
         self._open_grant(number, reporting, left, work, now)
 
     def _open_grant(
@@ -281,7 +275,6 @@ class Scans(ScanPlacer):
         """A whole grant fails for no fault of its chunks, so its worker rests from them all."""
         self.obstacle, blame = outcome.message, self.dispatcher.blame
         if outcome.chunk is not None:
-            self._leave_home(splits)
             super()._fail(worker, splits, outcome, now)
             return
         blame.judge_fault(outcome, now)

@@ -45,7 +45,6 @@ from foresum.planner.sweep import Sweep, quick_bulk, usual_urgent_wait
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pacing import Pace, Steps, step_on
 from foresum.scheduler.pool import Machine
-from foresum.synopses.access import chunks_to_scan
 
 SALVAGE_SECONDS = 0.02
 FEW_FILES = 16
@@ -82,14 +81,12 @@ class RunningStage:
         self.life = life = Lifecycle(shared.clock, inputs.age, first)
         size = table.sizes.sum() * table.layout.share(plan.columns)
         partitions = shared.tuning.state.partitions(size)
-        self.leaves = prepared.paths.leaves
-        cells = {each.layout: each.cells for each in self.leaves}
         path = prepared.paths.shards
         units = path and (path.read.generation, path.chunks, path.read.sole_key)
         facts = plan, job.table, job.lookups, partitions, EDITION, units
         self._lineage = lineage = sha256(encode(facts)).hexdigest()[:32]
         brief = Brief(
-            job.user, job.submitted, plan, table.layout, job.lookups, partitions, cells, lineage
+            job.user, job.submitted, plan, table.layout, job.lookups, partitions, lineage=lineage
         )
         self.dispatcher = Dispatcher(
             name, brief, shared.pool, shared.outlet, shared.tuning, job.table, life.note
@@ -128,12 +125,13 @@ class RunningStage:
                 runs.take(run)
             if runs.counted:
                 life.note(f"took {len(runs.counted)} chunks from the last job that asked this")
-        chunks = chunks_to_scan(table, inputs.synopsis, self.leaves)
         self.shards = shards = ShardReads(context, runs, owner.budget, prepared.paths.shards)
         if recorder and shards.chunks and not shards.path.read.sole_key:
             recorder.shards = shards.listed(shards.wanted)
         at_once = ChunkSet() if prepared.lineup else self.wanted - shards.chunks
-        self.scans = scans = Scans(self.dispatcher, chunks, at_once, runs, is_local=table.is_local)
+        self.scans = scans = Scans(
+            self.dispatcher, table.by_id, at_once, runs, is_local=table.is_local
+        )
         scans.tranches = recorder.taken.tranches if recorder else []
         self._stragglers = Stragglers(scans)
         self.rollups = RollupReads(context, runs, scans, prepared.paths.reads, last)
@@ -373,7 +371,7 @@ class RunningStage:
 
     def _is_quick(self, now: float) -> bool:
         quick = quick_bulk(self.scans.machines(now), self._tuning, now)
-        return is_quick(self.plan, self.table, self.scans.waiting, self.leaves, quick)
+        return is_quick(self.plan, self.table, self.scans.waiting, quick)
 
     def _estimate(self, now: float) -> None:
         life, rounds = self.life, self._rounds

@@ -77,16 +77,15 @@ class Stragglers:
             grant, chunks = grants[number], grants[number].left - scans.done
             work, grant.weighed_again = scans.work(chunks), now + (now - grant.heard) / 4
             overdue = now - grant.heard - self._speculation.allowance(work / grant.machine.speed)
-            if not chunks or overdue * len(spare) < work / scans.effort(chunks.min()):
+            if not chunks or overdue * len(spare) < work:
                 continue
             able = scans.holders_among(chunks, spare) if scans.is_local else spare
             placement = scans.assign(list(chunks), able, "sweep", now, is_rescue=True)
             ends = list(placement.finish.values())
             if stranded := placement.stranded:
-                work = sum(scans.cost(chunk) / scans.effort(chunk) for chunk in stranded)
+                work = sum(map(scans.cost, stranded))
                 ends.append(work / speed if (speed := self._help_beyond(chunks, spare)) else inf)
             if max(ends) <= overdue:
-                grant.is_begun |= any(map(scans.home, chunks))  # so its blocks stay in the race
                 scans.duplicate(grant, placement.assignments, now)
                 spare = {n: m for n, m in spare.items() if n not in placement.assignments}
 
@@ -138,15 +137,7 @@ class Stragglers:
             help_ = sum(machine.speed for machine in idle.values())
             help_ += self._help_beyond(grant.left, idle)
         wait, last = grant.machine.wait(self._dispatcher.queue("sweep"), now), grant.left.max()
-        if grant.due > now and self._scans.home(last):  # the job may pass most of that queue
-            own = self._scans.work(grant.left) / grant.machine.speed
-            wait = min(wait, max(own, self._dispatcher.wait(grant.machine, "sweep", now)))
-        help_ *= self._scans.effort(last)
-        lateness = 0.0 if now < grant.due else now - grant.due if self._scans.home(last) else inf
-        # However many help, each takes a whole file's time over a block's chunk.
-        is_spread = idle and self._scans.is_local and self._scans.home(last)
-        each = help_ / len(idle) if is_spread else help_
-        if not help_ or max(wait, lateness) * each < 1.5 * self._scans.cost(last):
+        if not help_ or (now < grant.due and wait * help_ < 1.5 * self._scans.cost(last)):
             grant.due = min(grant.due, now + self._speculation.allowance(wait))
             return False
         grant.calm_until = now + min(wait / 4, self._speculation.slack)
@@ -179,9 +170,6 @@ class Stragglers:
             others = {name: m for name, m in able.items() if m is not grant.machine}
             horizon = self._speculation.horizon(grant.due, now)
             placement = self._scans.assign(list(chunks), others, lane, now, horizon, is_rescue=True)
-            is_early = max(placement.finish.values(), default=0) > now - grant.due
-            if is_early and any(map(self._scans.home, chunks)):
-                continue
             if placement.count == len(chunks):
                 self._scans.duplicate(grant, placement.assignments, now)
             elif self._help_beyond(chunks, machines):

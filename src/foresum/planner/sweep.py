@@ -100,7 +100,7 @@ class Sweep:
         for count, chunk in enumerate(self._order(), 1):
             if not count % (8 * context.shared.tuning.planner.placed_chunks):
                 yield
-            name = scans.home(chunk) or affinity.get(chunk)
+            name = affinity.get(chunk)
             if name in chosen and scans.has_never_failed(chunk):
                 assignments[name].append(chunk)
         reporting = self._reporting(chosen, now)

@@ -8,7 +8,6 @@ from typing import Protocol, TypeVar, cast
 
 from foresum.model.cells import Delegation
 from foresum.model.custody import CustodyOrder
-from foresum.model.table import BlockPath
 from foresum.model.tasks import (
     Assign,
     Brief,
@@ -173,11 +172,10 @@ class Dispatcher:
         now: float,
         peers: Iterable[str] = (),
         pace: float = 0.0,
-        blocks: dict[int, BlockPath] | None = None,
     ) -> int:
         """The arguments are as in a `Delegation`."""
         order = self._assign(cell, lane, task, peers)
-        delegation = Delegation(cell.relay, order, shares, self.table, pace, blocks or {})
+        delegation = Delegation(cell.relay, order, shares, self.table, pace)
         self._outlet.to_worker(cell.relay, delegation)
         cell.take_task(now, self.tuning.groups.silence)
         return order.number

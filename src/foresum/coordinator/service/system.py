@@ -35,7 +35,7 @@ Row = tuple[object, ...]
 SQL_CHARACTERS = 1000
 JOBS_AT_ONCE = 500
 """Between turns of the event loop."""
-CREDITED = {"merged rollups": "rollups", "excerpts": "samples"}
+CREDITED = {"merged rollups": "rollups", "excerpts": "samples", "shards": "layout"}
 """A snapshot does not tell these kinds from those."""
 
 

@@ -16,13 +16,16 @@ from foresum.model.tasks import Failed, Produced, Reduced
 from foresum.model.tuning import Tuning
 from foresum.pieces import PieceStore
 from foresum.scan.source import ChunkSource
+from foresum.synopses.shards.rows import HeldShards
 from simulation.exchanges import Play
 
 
 class Rig(Play):
     buffer_bytes = 1 << 18
 
-    def __init__(self, engine, folder, job, tuning, workers=4, seed=0, lookups=None):
+    def __init__(self, engine, folder, job, tuning, workers=4, seed=0, lookups=None, packs=None):
+        """`packs` is a folder with every worker's segments."""
+        self._shards = HeldShards(engine, packs, 1 << 28)
         super().__init__(job, workers, self._run, Tuning(exchange=tuning), seed)
         self._engine, self._folder, self._lookups, self._pages = engine, folder, lookups, []
 
@@ -69,5 +72,11 @@ class Rig(Play):
         }
         lookups = {name: self._lookups[blob] for name, blob in task.lookups.items()}
         return exchange.Workspace(
-            self.pieces(worker), fetched, lookups, ChunkSource(Path()), self.buffer_bytes
+            self.pieces(worker),
+            fetched,
+            lookups,
+            ChunkSource(Path()),
+            self.buffer_bytes,
+            {},
+            self._shards,
         )

@@ -1,4 +1,5 @@
 """Random joins and windows through the real scheduler and exchange, while workers are lost.
+Most tables are read from shards.
 
 `python -m tests.exchange.test_differential FIRST_SEED ROUNDS` makes a long run.
 """
@@ -10,6 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 
 from foresum.model.tuning import ExchangeTuning
@@ -17,23 +19,40 @@ from simulation.exchanges import Job
 from tests.differential import joined
 from tests.exchange.graphs import table_scan
 from tests.exchange.rig import Rig
+from tests.exchange.sharding import Dealt
 from tests.plan.runner import Runner
 
 
 @contextmanager
 def on_the_scheduler(seed, large, lookups):
     """The limits are so small that these tables need relays, filters and splits of hot keys."""
-    runner, rng, scans = Runner(large, lookups), random.Random(seed), {}
+    runner, rng, scans, dealt = Runner(large, lookups), random.Random(seed), {}, {}
+
+    def scan_of(read, shards):
+        return shards.scan_of(runner.engine, read, holders) if shards else scans[read.table]
+
+    def holders(shard):
+        return f"w{shard}", f"w{shard + 1}", f"w{(shard + 2) % 5}"
 
     def ask(sql, **options):
         graph = runner.plan(sql, rng.choice([0, 0, 1000]), **options)
-        own = {each.id: scans[each.scan.table] for each in graph.fragments if each.scan}
+        chosen = {name: rng.choice([None, *each]) for name, each in dealt.items()}
+        own = {f.id: scan_of(f.scan, chosen[f.scan.table]) for f in graph.fragments if f.scan}
         job = Job(graph, own, {name: name for name in lookups}, rng.choice([0, 1 << 20, 1 << 20]))
         size = rng.choice([1000, 4000, 60_000])
         tuning = ExchangeTuning(size, size, rng.choice([2, 7, 16]), rng.choice([3, 256]))
         runner.engine.use_time_zone(graph.time_zone)
         with TemporaryDirectory() as workers:
-            rig = Rig(runner.engine, Path(workers), job, tuning, 5, rng.getrandbits(32), lookups)
+            rig = Rig(
+                runner.engine,
+                Path(workers),
+                job,
+                tuning,
+                5,
+                rng.getrandbits(32),
+                lookups,
+                Path(folder),
+            )
             for event in rng.choices([rig.replace, rig.replace, rig.change_owner], k=3):
                 rig.at(rng.uniform(0, 0.2), event)
             return rig.result().rename_columns([column.name for column in graph.columns])
@@ -44,6 +63,15 @@ def on_the_scheduler(seed, large, lookups):
             for rows, path in zip(chunks, paths, strict=True):
                 pq.write_table(rows, path)
             scans[name] = table_scan(paths, runner.facts[name].columns, sum(map(len, chunks)))
+            dealt[name] = []
+            for key in "abs":
+                heavy = rng.sample(pa.concat_tables(chunks)[key].drop_null().to_pylist(), 2)
+                options = (
+                    heavy[: rng.randrange(3)],
+                    rng.randrange(3),
+                    rng.random() < 0.3 * (len(chunks) > 2),
+                )
+                dealt[name].append(Dealt(Path(folder), name + key, scans[name], key, *options))
         yield ask
 
 

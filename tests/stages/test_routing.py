@@ -17,10 +17,11 @@ THEN_EARLY = "SELECT count(*) FROM hits WHERE visitor + 1 IN (SELECT visitor FRO
 
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory):
-    """Both columns have sparse ids, but `site` has few of them."""
+    """Two columns have sparse ids, but `site` has few of them. Those of `visit` are serial."""
     ids = np.random.default_rng(0).integers(2**62, size=routing.LEAST_ROWS)
     path = tmp_path_factory.mktemp("hits")
-    pq.write_table(pa.table({"visitor": ids, "site": ids[ids % 5000]}), path / "0.parquet")
+    rows = pa.table({"visitor": ids, "site": ids[ids % 5000], "visit": np.arange(len(ids)) // 3})
+    pq.write_table(rows, path / "0.parquet")
     return path
 
 
@@ -34,6 +35,9 @@ def folder(tmp_path_factory):
         ("SELECT visitor, count(*) FROM hits GROUP BY 1", 1, False),
         (THEN_EARLY, 256, False),
         (THEN_EARLY, 1, True),
+        (THEN_EARLY.replace("hits)", "hits WHERE site > 7)"), 1, True),
+        (THEN_EARLY.replace("visitor", "visit"), 256, False),
+        (THEN_EARLY.replace("visitor", "visit"), 1, True),
     ],
 )
 def test_many_groups_are_joined_on_workers_unless_that_costs_an_early_answer(

@@ -4,8 +4,10 @@ from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Protocol
 
 import numpy as np
+import numpy.typing as npt
 import pyarrow as pa
 
 from foresum.engine import Batches, Engine
@@ -18,9 +20,11 @@ from foresum.fold.paging import PAGE_BYTES, write_pages
 from foresum.model.codec import decode, encode
 from foresum.model.exchange import (
     OUTPUT_PREFIX,
+    ByHash,
     ExchangeRead,
     Partitioner,
     RunFragment,
+    ShardRows,
     Source,
     TaskOutput,
     ToAnswer,
@@ -28,6 +32,7 @@ from foresum.model.exchange import (
     over,
 )
 from foresum.model.pieces import Parts, PiecesMissing
+from foresum.model.shards import SPREAD, Sharding
 from foresum.model.table import Column
 from foresum.pieces import Draft, LeasedPieces, LocalPiece
 from foresum.scan.source import ChunkSource
@@ -36,6 +41,16 @@ from foresum.unload.writing import write_files
 BATCH_ROWS = 32_768
 """Their hashes and places stay in the CPU's cache."""
 _ROUTE, _TEST = "_route_hash", "_test_hash"
+
+
+class ShardStore(Protocol):
+    """The shards that a worker holds."""
+
+    def batches(self, reads: list[ShardRows]) -> list[Batches]:
+        """Each has its read's columns and `_spread`. Reading one may raise `PiecesMissing`."""
+
+    def homes(self, sharding: Sharding, keys: pa.ChunkedArray) -> npt.NDArray[np.int64]:
+        """Each key's shard, or -1 if the key is null or heavy."""
 
 
 @dataclass(frozen=True)
@@ -51,6 +66,7 @@ class Workspace:
     buffer_bytes: int
     at_hand: Mapping[str, LeasedPieces] = field(default_factory=dict)
     """By holder, the job's pieces on other workers of this machine."""
+    shards: ShardStore | None = None
 
     def parts_of(self, read: ExchangeRead) -> list[LocalPiece]:
         def opened(source: Source) -> LocalPiece:
@@ -99,7 +115,11 @@ def _partition(
     with closing(_rows(engine, task, space, select)) as batches:
         for batch in batches:
             rows = batch.filter(bloom.may_have(words, batch[_TEST].to_numpy())) if test else batch
-            writer.add(rows.select(range(width)), rows[_ROUTE] if hashed else None)
+            homes = None
+            if isinstance(route, ByHash) and route.dealt and len(rows):
+                assert space.shards
+                homes = space.shards.homes(route.dealt[1], rows[route.dealt[0]])
+            writer.add(rows.select(range(width)), rows[_ROUTE] if hashed else None, homes)
     return writer.close()
 
 
@@ -148,6 +168,12 @@ def _query(
         name = f"{read.relation}_batches"
         tables[name] = Batches(schema, read.rows, partial(read_batches, pieces, schema))
         relations[read.relation] = f"SELECT {typed(read.columns)} FROM {name}"
+    if task.shards:
+        assert space.shards
+        for held, batches in zip(task.shards, space.shards.batches(task.shards), strict=True):
+            space.source.require_unchanged(held.files)
+            tables[name := f"{held.relation}_batches"] = batches
+            relations[held.relation] = f"SELECT {typed(held.columns) or SPREAD} FROM {name}"
     with ExitStack() as stack:
         if scan := task.scan:
             chunks = space.source.open(engine, scan.layout, scan.chunks, scan.columns)

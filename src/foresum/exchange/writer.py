@@ -4,13 +4,14 @@ from collections import Counter
 from functools import cached_property
 
 import numpy as np
+import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from foresum.exchange import routing
 from foresum.exchange.encoding import to_frame
 from foresum.fold.cutting import Places, arrange
-from foresum.model.exchange import ByHash, ByRange, HotKey, Partitioner, TaskOutput
+from foresum.model.exchange import ByHash, ByRange, HotKey, Partitioner, TaskOutput, parts_of
 from foresum.pieces import Draft
 
 MOST_HOT_KEYS, KEY_TEXT_LENGTH = 8, 60
@@ -26,7 +27,7 @@ class PartitionWriter:
         self._places: list[Places] = []
         self._positions: list[routing.Positions] = []
         self._buffered = self._rows = self._digest = self._repeated = 0
-        self._sizes = np.zeros(route.count + 1, np.uint64)
+        self._sizes = np.zeros(parts_of(route) + 1, np.uint64)
         """The bytes of each partition, after a zero."""
         self._hot = Counter[int]()
         self._hot_texts: dict[int, str] = {}
@@ -37,14 +38,21 @@ class PartitionWriter:
     def _random(self) -> np.random.Generator:
         return np.random.default_rng(list(self._id.encode()))
 
-    def add(self, rows: pa.Table, hashes: pa.ChunkedArray | None) -> None:
-        """`hashes` are what `routing.routing_sql` gave for the rows."""
+    def add(
+        self,
+        rows: pa.Table,
+        hashes: pa.ChunkedArray | None,
+        homes: npt.NDArray[np.int64] | None = None,
+    ) -> None:
+        """`hashes` are what `routing.routing_sql` gave, and `homes` the shards of a dealt route."""
         if not len(rows):
             return
         if hashes is not None:
             self._digest = (self._digest + (pc.sum(hashes).as_py() or 0)) % 2**64
         if isinstance(route := self._route, ByHash):
             positions, places = routing.by_hash(route, rows, hashes, self._id)
+            if homes is not None:
+                places = np.where(homes < 0, places, homes + route.count).astype(np.uint16)
             self._positions.append(positions)
             self._places.append(places)
         elif isinstance(route, ByRange):
@@ -73,14 +81,15 @@ class PartitionWriter:
         if not self._buffer:
             return
         rows = pa.concat_tables(self._buffer)
-        hot, ends = self._find_hot(rows), [0, len(rows)]
-        if self._route.count > 1:
-            rows, ends = arrange(rows, np.concatenate(self._places), self._route.count)
+        hot, ends, parts = [], [0, len(rows)], parts_of(self._route)
+        if self._places:
+            hot = self._find_hot(rows, places := np.concatenate(self._places))
+            rows, ends = arrange(rows, places, parts)
         self._buffer, self._places, self._positions, self._buffered = [], [], [], 0
         (batch,) = rows.combine_chunks().to_batches()
         counts = np.diff(ends).tolist()
         frames = {p: to_frame(batch.slice(ends[p], n)) for p, n in enumerate(counts) if n}
-        whole = {self._route.count: to_frame(batch)} if self._is_repeated else {}
+        whole = {parts: to_frame(batch)} if self._is_repeated else {}
         self._repeated += sum(len(half) for frame in whole.values() for half in frame)
         self._draft.extend((p, half) for p, frame in (frames | whole).items() for half in frame)
         sizes = {p: len(length) + len(body) for p, (length, body) in frames.items()}
@@ -88,12 +97,14 @@ class PartitionWriter:
         for position, partition, count in hot:
             self._hot[position] += sizes[partition] * count // counts[partition]
 
-    def _find_hot(self, rows: pa.Table) -> list[tuple[int, int, int]]:
+    def _find_hot(self, rows: pa.Table, places: Places) -> list[tuple[int, int, int]]:
         """The position, partition and number of rows of each hot key in the buffer."""
         if not isinstance(route := self._route, ByHash):
             return []
         positions, found = np.concatenate(self._positions), []
         for row, count in routing.hot_rows(positions):
+            if places[row] >= route.count:
+                continue  # It goes to its shard, however many rows it has.
             position = int(positions[row])
             self._hot_texts[position] = ", ".join(_text(rows[key][row]) for key in route.keys)
             found.append((position, route.partition(position), count))

@@ -5,9 +5,13 @@ so any attempt's piece will do, under any owner of the job. A task carries all t
 and so a worker knows nothing of the graph.
 """
 
+from typing import Literal
+
 from msgspec import Struct
 
+from foresum.model.codec import ChunkSet
 from foresum.model.pieces import MOST_PARTS
+from foresum.model.shards import Sharding
 from foresum.model.table import Chunk, Column, Layout
 from foresum.model.unload import Destination
 
@@ -61,6 +65,30 @@ class ChunkRead(Struct, frozen=True):
     chunks: list[Chunk]
 
 
+class ShardRows(Struct, frozen=True):
+    """A relation that has some columns of a table's shards, which the task's worker must hold.
+
+    If it lacks one, the task fails as `missing`, and names `shards.PREFIX` as the lost piece.
+    """
+
+    relation: str
+    columns: tuple[Column, ...]
+    sharding: Sharding
+    spans: tuple[str, ...]
+    chunks: ChunkSet
+    """The spans have all of these. The rows of their other chunks are masked."""
+    rows: int
+    size: int
+    """These two are about how many rows, and how many stored bytes, are read of each shard."""
+    program: bytes = b""
+    """What `segments.translate` gave for the scan's filter. Rows that fail it may be left out."""
+    kind: Literal["all", "light", "spread"] = "all"
+    """It has all the rows, or those that lie in their key's shard, or the others."""
+    shards: tuple[int, ...] = ()
+    files: list[Chunk] = []
+    """The worker must check that these are unchanged."""
+
+
 class Route(Struct, frozen=True, tag=True):
     """Says what a task makes of its rows."""
 
@@ -75,8 +103,11 @@ class ByHash(Route, frozen=True):
     low: int = 0
     high: int = POSITIONS
     whole_rows: int = 0
-    """An output of at most so many rows has them all again in part `count`, for the tasks that read
+    """An output of at most so many rows has them all again in a last part, for the tasks that read
     it whole. Those would otherwise pay for each partition's frames."""
+    dealt: tuple[str, Sharding] | None = None
+    """One of the keys, and a sharding. A row that has a shard by that key goes to part `count` plus
+    the shard's number. The partitions get only the rows whose key is null or heavy."""
 
     def start(self, partition: int) -> int:
         return self.low - (-partition * (self.high - self.low) // self.count)
@@ -127,6 +158,11 @@ Partitioner = ByHash | ByRange | Together
 AnyRoute = Partitioner | ToFilter | ToAnswer
 
 
+def parts_of(route: AnyRoute) -> int:
+    """How many parts the route shares its rows among."""
+    return route.count + (route.dealt[1].count if isinstance(route, ByHash) and route.dealt else 0)
+
+
 class KeyTest(Struct, frozen=True):
     """Drops the rows whose keys are not in the Bloom filter that one of the task's reads holds."""
 
@@ -150,6 +186,7 @@ class RunFragment(Struct, frozen=True, tag=True):
     test: KeyTest | None = None
     cpu: float = 0.0
     """The seconds that it is expected to take."""
+    shards: list[ShardRows] = []
 
     @property
     def broadcasts(self) -> list[Source]:

@@ -76,6 +76,8 @@ class Partitioning(Struct, frozen=True):
     filter: KeyFilter | None = None
     labels: tuple[str, ...] = ()
     """What to call each key in a message, such as `clicks.user_id`."""
+    origins: tuple[str, ...] = ()
+    """For each key, the column of the fragment's scan that it always equals, if there is one."""
 
 
 class Fragment(Struct, frozen=True):

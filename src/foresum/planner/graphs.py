@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine, quote
 from foresum.model.api import Outline
 from foresum.model.codec import ChunkSet
+from foresum.model.exchange import ShardRows
 from foresum.model.fragments import FragmentGraph, TableRead
 from foresum.model.job import ColumnsByTable, Job, Request
 from foresum.model.plan import Plan
@@ -25,7 +26,11 @@ from foresum.sql.compile import check_targets
 from foresum.sql.staging import blank
 from foresum.sql.summary import Summaries
 from foresum.synopses.access import pruned_by_summaries
+from foresum.synopses.shards import segments
+from foresum.synopses.shards.access import SHARDS
 
+LEAST_WANTED = 0.125
+"""A span is read only if over this share of its chunks are wanted, as the rest must be masked."""
 TEXT_ROW_BYTES = 10
 """A low guess at the size of a row, for a text file whose rows have not been counted."""
 Floors = Mapping[str, ChunkStates]
@@ -58,6 +63,8 @@ class PreparedGraph(NamedTuple):
     scans: list[ChunkScan]
     reads: ColumnsByTable
     outline: Outline
+    sharded: dict[int, ShardRows]
+    """By fragment, the part of its scan that shards can give."""
 
 
 def prepare_graph(
@@ -79,18 +86,21 @@ def prepare_graph(
     uses: list[tuple[int | None, TableRead]] = [(f.id, f.scan) for f in graph.fragments if f.scan]
     unread = by_name.keys() - {read.table for _, read in uses}
     uses += [(None, TableRead("", name, (), "false")) for name in sorted(unread)]
-    scans = []
+    scans, sharded = [], {}
     for fragment, read in uses:
-        version, table, synopsis = by_name[read.table]
+        version, table, synopsis = pinned = by_name[read.table]
         names = tuple(column.name for column in read.columns)
         plan = Plan(table.name, names, read.filter, (), (), (), time_zone=graph.time_zone)
         pruned = pruned_by_summaries(engine, plan, table, synopsis) if read.filter else ChunkSet()
         if version in floors:  # a chunk that was listed as scanned stays so
             pruned -= floors[version].scanned
-        scans.append(ChunkScan(fragment, version, read, table.everything - pruned, pruned))
+        wanted = table.everything - pruned
+        scans.append(ChunkScan(fragment, version, read, wanted, pruned))
+        if fragment is not None and (rows := _sharded(engine, plan, pinned, read, wanted)):
+            sharded[fragment] = rows
     reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
     outline = Outline([c.name for c in graph.columns], [], blank(engine, graph.columns))
-    return PreparedGraph(graph, scans, reads, outline)
+    return PreparedGraph(graph, scans, reads, outline, sharded)
 
 
 def manifest_of(job: Job, prepared: PreparedGraph, answer: Answer) -> Manifest:
@@ -113,6 +123,32 @@ def manifest_of(job: Job, prepared: PreparedGraph, answer: Answer) -> Manifest:
         answer=replace(answer, headline=headline_of(job.request, rows)),
         stages=stages,
         fragments=len(prepared.graph.fragments),
+    )
+
+
+def _sharded(
+    engine: Engine, plan: Plan, pinned: PinnedTable, read: TableRead, wanted: ChunkSet
+) -> ShardRows | None:
+    """How to read some of the wanted chunks from the table's shards, if that should be cheaper."""
+    shards = pinned.synopsis.shards if pinned.synopsis else None
+    if not (shards and all(shards.holders) and SHARDS.applies_to(plan)):
+        return None
+    needed = set(read.columns)
+    spans = [
+        span
+        for span in shards.serving(plan.columns)
+        if needed.issubset(span.columns)
+        and span.chunks.intersection_cardinality(wanted) > LEAST_WANTED * len(span.chunks)
+    ]
+    if not spans:
+        return None
+    chunks, layout = wanted & ChunkSet().union(*(s.chunks for s in spans)), pinned.table.layout
+    stored = sum(s.size / (layout.share([c.name for c in s.columns]) or 1) for s in spans)
+    rows, size = sum(span.rows for span in spans), int(stored * layout.share(plan.columns))
+    names, count = tuple(span.name for span in spans), shards.sharding.count
+    program = segments.translate(engine, plan, layout) if plan.filter else b""
+    return ShardRows(
+        "", read.columns, shards.sharding, names, chunks, rows // count, size // count, program
     )
 
 

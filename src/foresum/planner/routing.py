@@ -7,6 +7,7 @@ that would have no early answer is moved, and only for keys that are too many fo
 import re
 from collections.abc import Sequence
 from contextlib import suppress
+from math import inf, sqrt
 
 import pyarrow.compute as pc
 
@@ -14,6 +15,7 @@ from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
 from foresum.model.plan import Plan
 from foresum.model.table import Table
+from foresum.model.types import INTEGERS
 from foresum.plan import TableFacts, lookup_facts, plan_query
 from foresum.planner.graphs import most_values
 from foresum.planner.scripts import Course, Question
@@ -27,6 +29,8 @@ _RANGE = re.compile(r" (?:[<>]=?|BETWEEN) ")
 _SELECTIVE = re.compile(r"(?<![<>])=|~| (IN|LIKE|IS NULL)\b|\w(?<!CAST)\(")
 """Anything in a filter but ranges, `<>` and `IS NOT NULL`, which are taken to keep many rows."""
 RANGE_KEEPS = 0.5
+UNIQUE_BYTES = 7.5
+"""Integers that take more hardly repeat within a row group, so other groups have other values."""
 LEAST_IDS, ID_BYTES = 100_000, 0.5
 """Integers are taken for serial ids if they span so many values, and each row stores so much."""
 
@@ -72,18 +76,25 @@ def _key_bytes(plan: Plan, table: Table, lookup_bytes: int) -> float:
     known, keys = Summaries(table.layout, table.summaries), {key.sql for key in plan.keys}
     rows = known.rows.sum()
     kept = rows * RANGE_KEEPS ** len(_RANGE.findall(condition))
-    if _SELECTIVE.search(condition) or not kept >= LEAST_ROWS:
+    if _SELECTIVE.search(condition) or not kept >= LEAST_IDS:
         return 0
-    sizes = [0.0]
-    for name, type in known.types.items():
-        if f"t.{quote(name)}" not in keys or not (at := known.name("bytes", name)):
-            continue
-        if plan.steps[1:] and type != "VARCHAR":
-            continue  # Its groups stay on workers, and the scan's kernel is quicker for such keys.
-        stored = pc.sum(table.summaries[at]).as_py() or 0
-        if stored > WIDE_BYTES * rows:
-            sizes.append(stored / pc.sum(table.summaries["blocks"]).as_py())
-        elif stored > ID_BYTES * rows and LEAST_IDS <= (most_values(known, name) or 0) <= 4 * rows:
-            size = 8 * min(kept, (most_values(known, name) or 0) / 2)
-            sizes.append(size * (size > min(lookup_bytes, 8 * LEAST_ROWS)))
-    return max(sizes)
+    names = [name for name in known.types if f"t.{quote(name)}" in keys]
+    if plan.steps[1:]:  # Its groups stay on workers, and the scan's kernel is quicker for numbers.
+        names = [name for name in names if known.types[name] == "VARCHAR" and kept >= LEAST_ROWS]
+    size = max((_values_bytes(known, name, kept, lookup_bytes) for name in names), default=0)
+    return size if kept >= LEAST_ROWS or size > lookup_bytes else 0
+
+
+def _values_bytes(known: Summaries, name: str, kept: float, lookup_bytes: int) -> float:
+    """A low guess at the bytes of a column's values in so many rows, or 0 if they are few."""
+    at, rows = known.name("bytes", name), known.rows.sum()
+    stored, size = (pc.sum(known.table[at]).as_py() or 0) if at else 0, 0.0
+    if stored > WIDE_BYTES * rows:
+        blocks = pc.sum(known.table["blocks"]).as_py()
+        is_unique = known.types[name] in INTEGERS and stored > UNIQUE_BYTES * rows
+        size = min(stored * kept / rows, stored / blocks * (8 * sqrt(blocks) if is_unique else 1))
+    ids = most_values(known, name) or inf
+    if stored > ID_BYTES * rows and LEAST_IDS <= ids <= 4 * rows:
+        spanned = 8 * min(kept, ids / 2)
+        return max(min(size, 8 * ids), spanned * (spanned > min(lookup_bytes, 8 * LEAST_ROWS)))
+    return size

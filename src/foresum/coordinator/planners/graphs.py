@@ -21,17 +21,26 @@ from foresum.model.config import Config
 from foresum.model.control import Conclude, Publish, Start, Story, access_column
 from foresum.model.digests import digested
 from foresum.model.errors import NeedsRows, NotFound, Overloaded, QueryError
+from foresum.model.exchange import ShardRows
 from foresum.model.job import STAGE_MARK, ColumnsByTable, Job
 from foresum.model.snapshot import Answer, ChunkStates
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import NO_TABLE, Table
 from foresum.model.tasks import fragment_brief
 from foresum.planner import Inputs, Planner
-from foresum.planner.graphs import Floors, PinnedTable, PreparedGraph, manifest_of, prepare_graph
+from foresum.planner.graphs import (
+    Floors,
+    PinnedTable,
+    PreparedGraph,
+    manifest_of,
+    prepare_graph,
+)
+from foresum.planner.inputs import Source
 from foresum.planner.planner import ENDED_KEPT
+from foresum.planner.rollups import checks_files
 from foresum.planner.scripts import attempt
 from foresum.scheduler import Host
-from foresum.scheduler.fragments import FragmentExecution, TableScan
+from foresum.scheduler.fragments import FragmentExecution, ShardedChunks, TableScan
 
 T = TypeVar("T")
 
@@ -57,6 +66,14 @@ class Process(Protocol):
     def stop(self, job: str, epoch: int) -> None: ...
 
     def wake(self) -> None: ...
+
+
+def _sharded(job: Job, read: ShardRows | None, pinned: PinnedTable) -> ShardedChunks | None:
+    _, table, synopsis = pinned
+    if not (read and synopsis and synopsis.shards):
+        return None
+    ids = read.chunks if checks_files(Source(job, table, synopsis, {}), len(read.chunks)) else ()
+    return ShardedChunks(read, synopsis.shards.holders, [table.by_id[id] for id in ids])
 
 
 class GraphJobs:
@@ -95,7 +112,7 @@ class GraphJobs:
         return prepared.reads
 
     async def rerun(self, job: Job) -> pa.Table:
-        """The checksums of the job's answer, from a run that prunes and inherits nothing."""
+        """The answer's checksums, from a run over files that prunes and inherits nothing."""
         if job.unloads:
             raise QueryError("a COPY keeps no rows to verify. Run its query, and verify that")
         tables, none = await self.tables(job), ChunkSet()
@@ -105,7 +122,8 @@ class GraphJobs:
         job = replace(job, id=f"{uuid4().hex}{STAGE_MARK}0", request=request)
         self._reruns[job.id] = checksums = asyncio.Future[pa.Table]()
         try:
-            self._host(Start(job, 1), tables, prepared._replace(graph=digested(prepared.graph)))
+            checking = prepared._replace(graph=digested(prepared.graph), sharded={})
+            self._host(Start(job, 1), tables, checking)
             return await checksums
         finally:
             del self._reruns[job.id]
@@ -145,7 +163,9 @@ class GraphJobs:
                 chunks = [table.by_id[chunk] for chunk in scan.wanted]
                 share = sum(chunk.size for chunk in chunks) / max(1, int(table.sizes.sum()))
                 rows = share * (pc.sum(table.summaries["rows"]).as_py() or 0) or inf
-                scans[scan.fragment] = TableScan(table.layout, chunks, scan.version, rows)
+                pinned = next(each for each in tables if each.version == scan.version)
+                sharded = _sharded(job, prepared.sharded.get(scan.fragment), pinned)
+                scans[scan.fragment] = TableScan(table.layout, chunks, scan.version, rows, sharded)
         own, key = by_version.get(job.table, NO_TABLE), (job.id, job.submitted)
         wanted = ChunkSet().union(*(s.wanted for s in prepared.scans if s.version == job.table))
         self._chunks[key] = own, ChunkStates(ChunkSet(), ChunkSet(), own.everything - wanted)

@@ -1,5 +1,7 @@
 """Cut a tree at its exchanges, and write each piece as a fragment."""
 
+from msgspec.structs import replace
+
 from foresum.model.fragments import Fragment, FragmentGraph, Input, KeyFilter, Partitioning
 from foresum.model.table import Column
 from foresum.model.types import INTEGERS, is_moment
@@ -7,7 +9,7 @@ from foresum.plan.carrying import carrier
 from foresum.plan.cutting.exchanges import Exchange, Exchanges
 from foresum.plan.cutting.partials import row_by_row
 from foresum.plan.cutting.placing import Placer
-from foresum.plan.cutting.reads import splittable, table_reads
+from foresum.plan.cutting.reads import origin_of, splittable, table_reads
 from foresum.plan.cutting.sizes import Sizes
 from foresum.plan.expressions import (
     Expr,
@@ -79,6 +81,11 @@ class _Writer:
         )
         large = [read for read in reads.values() if self._tree.tables[read.table].is_large]
         whole = (self._exchanges[each.exchange] for each in received.values() if each.is_whole)
+
+        if large and output.kind == "hash":
+            keys = (Expr(key, "", name="column") for key in output.keys)
+            origins = tuple(origin_of(rows, key, large[0].table) for key in keys)
+            output = replace(output, origins=origins)
 
         def sql_of(rows: Rel) -> str:
             return to_sql(

@@ -56,6 +56,18 @@ def _filters(rel: Rel, conditions: list[Expr]) -> Iterator[tuple[str, str]]:
                 yield from _filters(each, [])
 
 
+def origin_of(rel: Rel, x: Expr, table: str) -> str:
+    """The table's column whose value `x` has in each row, which is made of rows with that value."""
+    match rel:
+        case Scan():
+            return rel.names.get(x, "") if rel.table == table else ""
+        case Project():
+            return origin_of(rel.inputs[0], rel.items[x], table) if x in rel.items else ""
+        case Filter() | Unnest() | Limit() | Window() | Join() | Aggregate(sets=None):
+            return "".join(origin_of(each, x, table) for each in rel.inputs if x in each.columns)
+    return ""
+
+
 def splittable(rel: Rel) -> set[str]:
     """The relations whose rows may be shared among tasks in any way. See `Input.may_split`."""
     uses = Counter(each.relation for each in rel.walk() if isinstance(each, Received))

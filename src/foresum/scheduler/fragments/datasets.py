@@ -1,16 +1,18 @@
 """The outputs of many tasks as one relation, with what has been measured of it."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain
-from math import inf
+from math import ceil, inf
 from operator import itemgetter
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from foresum.model.exchange import AnyRoute, ByHash, HotKey, TaskOutput
-from foresum.model.table import Column
+from foresum.model.exchange import AnyRoute, ByHash, HotKey, ShardRows, TaskOutput, parts_of
+from foresum.model.table import Chunk, Column
 from foresum.scheduler.fragments.lineage import Bundle, Output
 from foresum.scheduler.fragments.stepping import Planning, for_each
 
@@ -19,12 +21,39 @@ Order = tuple[int, ...]
 MOST_SAMPLES = 4096
 
 
+class ShardedChunks(NamedTuple):
+    """Those of a scan's chunks that the table's shards have too."""
+
+    read: ShardRows
+    """It names no shard."""
+    holders: Sequence[tuple[str, ...]]
+    """By shard. Each has some."""
+    checked: Sequence[Chunk] = ()
+    """The files that some task must find unchanged."""
+
+    def with_read(self, **changes: object) -> "ShardedChunks":
+        return self._replace(read=replace(self.read, **changes))
+
+    def of(self, shards: tuple[int, ...]) -> ShardRows:
+        files = [file for shard in shards for file in self.checked[shard :: len(self.holders)]]
+        return replace(self.read, shards=shards, files=files)
+
+    def groups(self, most: float) -> Iterator[tuple[int, ...]]:
+        """All the shards, in sets of about so many that have the same holders."""
+        alike = defaultdict[frozenset[str], list[int]](list)
+        for shard, names in enumerate(self.holders):
+            alike[frozenset(names)].append(shard)
+        for shards in alike.values():
+            count = min(len(shards), ceil(len(shards) / most))
+            yield from (tuple(shards[first::count]) for first in range(count))
+
+
 class Dataset:
     """Outputs that are cut into partitions alike. Each counts once, however often it is made."""
 
     def __init__(self, route: AnyRoute) -> None:
         self.route = route
-        self.sizes = np.zeros(route.count, np.int64)
+        self.sizes = np.zeros(parts_of(route), np.int64)
         """The bytes of each partition."""
         self.rows = self.size = 0
         self.repeated = 0.0
@@ -81,7 +110,7 @@ class Read:
 
     @property
     def parts(self) -> tuple[int, int]:
-        end = self.relation.datasets[0].route.count if self.end < 0 else self.end
+        end = parts_of(self.relation.datasets[0].route) if self.end < 0 else self.end
         return (end, end + 1) if self.is_repeated else (self.first, end)
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from foresum.model.fragments import FragmentGraph, Input
 from foresum.model.table import Chunk, Layout
+from foresum.scheduler.fragments.datasets import ShardedChunks
 from foresum.scheduler.fragments.shuffling import partitions_for, runs_of
 from foresum.scheduler.fragments.sizing import Sizing
 
@@ -25,6 +26,13 @@ class TableScan(NamedTuple):
     """Names the table's version in a `ChunkError`."""
     rows: float = inf
     """About how many rows the chunks have."""
+    sharded: ShardedChunks | None = None
+
+    @property
+    def files(self) -> Sequence[Chunk]:
+        """The chunks that are not read from shards."""
+        spared = self.sharded.read.chunks if self.sharded else ()
+        return [chunk for chunk in self.chunks if chunk.id not in spared]
 
     def sizes(self, columns: Collection[str], chunks: Sequence[Chunk]) -> list[int]:
         """About how many bytes of rows each of some of its chunks gives."""
@@ -32,9 +40,11 @@ class TableScan(NamedTuple):
         return [int(chunk.size * share) + CHUNK_BYTES for chunk in chunks]
 
     def splits(self, columns: Collection[str], size: float) -> Iterator[tuple[list[Chunk], int]]:
-        """Sets of chunks that have the same holders, and about so many bytes. One may be empty."""
+        """Sets of `files` that have the same holders, and about so many bytes. One may be empty."""
+        if self.sharded and not self.files:
+            return
         by_holders = defaultdict[tuple[str, ...], list[Chunk]](list)
-        for chunk in self.chunks:
+        for chunk in self.files:
             by_holders[chunk.holders].append(chunk)
         for chunks in by_holders.values() or [[]]:
             for first, end, total in runs_of(self.sizes(columns, chunks), size):

@@ -117,6 +117,7 @@ class Shuffle:
             yield from side.sort_by_holder()
         limit = self._target * (isqrt(self._sources) if is_wide else 1)
         sizes = sum((dataset.sizes for dataset in self._datasets[1:]), self._datasets[0].sizes)
+        sizes = sizes[: self._datasets[0].route.count]
         most = 4 * self._target if len(sizes) == 1 else self._tuning.task_bytes
         for first, end, size in runs_of(sizes.tolist(), limit):
             hot = self._hottest(first) if size > 2 * limit else None

@@ -18,14 +18,17 @@ from foresum.model.exchange import (
     Source,
     TaskOutput,
 )
+from foresum.model.shards import PREFIX
 from foresum.model.table import Chunk, Column
 from foresum.model.tasks import Failed, Outcome, Produced, Reduced
 from foresum.scheduler.dispatch import Dispatcher
-from foresum.scheduler.fragments.datasets import Dataset, Order, Read
+from foresum.scheduler.fragments.datasets import Dataset, Order, Read, ShardedChunks
 from foresum.scheduler.fragments.lineage import Lineage, Output, digest_of
 from foresum.scheduler.pool import Machine
 from foresum.scheduler.tasks import Policy, TaskSet
 
+SILENCE = 3.0
+"""The seconds past a holder's due report, after which what it holds counts as lost."""
 TASK_CPU, BYTE_CPU = 0.01, 8e-9
 """The seconds that any task is expected to take, and those for each byte that it reads."""
 SERVED_BYTES, LEAST_FAN_OUT = 128 << 20, 4
@@ -54,6 +57,10 @@ class Program:
     """The keys to test, and the Bloom filter."""
     passing_sql: str | None = None
     """The same without its partial aggregation, for when that proves to remove few rows."""
+    shards: tuple[ShardedChunks, ...] = ()
+    """A split that has shards reads these in place of `scan`. They are all of one sharding."""
+    version: str = ""
+    """Names the version of the table that it scans."""
 
 
 @dataclass
@@ -68,11 +75,16 @@ class Outputs:
     answers: dict[Output, Reduced] = field(default_factory=dict)
     workers: int = 0
     """The size of pool for which the splits are made. Each id has it, for the job's next owner."""
-    chunks_read: int = 0
+    chunks_read: float = 0
     effort: int = 0
     """What the current step has spent of `MOST_EFFORT`."""
     cpu_left: float = 0.0
     """The predicted seconds of the splits that have never been done."""
+
+    def forget(self) -> None:
+        """The job begins again, with other splits."""
+        self.lineage, self.unmade, self.answers = Lineage(), {}, {}
+        self.chunks_read = self.cpu_left = 0.0
 
     def inherit(self, found: TaskOutput, worker: str) -> None:
         self.workers = self.workers or int(found.id.removeprefix(OUTPUT_PREFIX).partition("-")[0])
@@ -93,6 +105,9 @@ class Split:
     cpu: float
     skew: str
     """Names the key that makes it too large, if one does."""
+    shards: tuple[int, ...]
+    holders: list[str]
+    """The workers that have its chunks or shards, unless all do."""
     was_sent: bool = False
     """From then on, every attempt must run the same SQL."""
     asked: dict[str, dict[Output, str]] = field(default_factory=dict)
@@ -104,8 +119,6 @@ class Stage(TaskSet):
         super().__init__(dispatcher, Policy(depth=2))
         self.program, self._outputs, self._lineage = program, outputs, outputs.lineage
         self.blocked = BitMap()
-        self.version = ""
-        """Names the version of the table that it scans."""
         self.rows_per_byte = inf
         """Of the splits' sizes, if it is known."""
         self._grouped_bytes = self._groups = 0.0
@@ -117,6 +130,7 @@ class Stage(TaskSet):
             program.fragment,
             program.sql,
             program.scan,
+            [each.read for each in program.shards],
             sorted(program.lookups.items()),
             [read.bundle.digest for read in self._shared],
         )
@@ -132,18 +146,23 @@ class Stage(TaskSet):
         reads: Sequence[Read] = (),
         chunks: Sequence[Chunk] = (),
         skew: str = "",
+        shards: tuple[int, ...] = (),
     ) -> None:
-        """`size` is the bytes of its own reads or chunks."""
+        """`size` is the bytes of its own reads, chunks or shards. The last have like holders."""
         id = f"{OUTPUT_PREFIX}{self._outputs.workers}-" + digest_of(
             self._digest,
             into.route,
             order,
+            shards,
             [(read.bundle.digest, read.first, read.end) for read in reads],
             [(chunk.path, chunk.fingerprint, chunk.shape) for chunk in chunks],
         )
         output = Output(id, self, len(self._splits), [r.bundle for r in (*reads, *self._shared)])
         cpu = TASK_CPU + BYTE_CPU * (size + sum(read.size for read in self.program.wholes))
-        self._splits.append(split := Split(output, into, chunks, reads, size, cpu, skew))
+        holders = chunks[0].holders if chunks else ()
+        holders = self.program.shards[0].holders[shards[0]] if shards else holders
+        split = Split(output, into, chunks, reads, size, cpu, skew, shards, list(holders))
+        self._splits.append(split)
         into.expect(order, output)
         self._outputs.cpu_left += cpu
         self.add([output.number])
@@ -178,10 +197,15 @@ class Stage(TaskSet):
             outcome = replace(
                 outcome, message=f"{split.skew}, and its task failed: {outcome.message}"
             )
+        failed = outcome if split.shards and isinstance(outcome, Failed) else None
+        if failed and (PREFIX in failed.missing or failed.kind == "internal"):
+            split.holders = [name for name in split.holders if name != attempt.machine.name] or [""]
+            self._abandon(attempt)
+            return
         try:
             super().hear(outcome, now)
         except ChunkError as error:
-            error.version = self.version
+            error.version = self.program.version
             raise
 
     def recall_readers(self, holder: str) -> None:
@@ -190,6 +214,15 @@ class Stage(TaskSet):
             asked = self._splits[attempt.left.min()].asked.get(attempt.machine.name, {})
             if holder in asked.values():
                 self._abandon(attempt)
+
+    def stranded_shard(self, now: float) -> int | None:
+        """A shard that a split waits for, whose holders all lack it, or are gone or long silent."""
+        machines = self.dispatcher.machines
+        for split in map(self._splits.__getitem__, self.stranded & self.waiting):
+            left = (machines[name] for name in split.holders if name in machines)
+            if split.shards and all(m.draining or m.is_silent(now - SILENCE) for m in left):
+                return split.shards[0]
+        return None
 
     def stranded_files(self) -> list[str]:
         """The first few of the files that wait, as none of their holders is up."""
@@ -202,7 +235,7 @@ class Stage(TaskSet):
         return self._splits[split].cpu
 
     def holders(self, split: int) -> Collection[str]:
-        return chunks[0].holders if (chunks := self._splits[split].chunks) else ()
+        return self._splits[split].holders
 
     def runnable(self, splits: AbstractBitMap) -> Iterator[int]:
         """Only a duplicate is never put off."""
@@ -269,11 +302,14 @@ class Stage(TaskSet):
             program.passing_sql if program.passing_sql and is_passing else program.sql,
             program.columns,
             split.into.route,
-            replace(program.scan, chunks=list(split.chunks)) if program.scan else None,
+            replace(program.scan, chunks=list(split.chunks))
+            if program.scan and not split.shards
+            else None,
             [message(read) for read in (*split.reads, *self._shared)],
             dict(program.lookups),
             KeyTest(program.test[0], program.test[1].relation.name) if program.test else None,
             split.cpu,
+            [each.of(split.shards) for each in program.shards if split.shards],
         )
 
     def inputs(self, split: int) -> Mapping[str, str]:
@@ -321,7 +357,9 @@ class Stage(TaskSet):
             self._grouped_bytes += split.size
             self._groups += measured.rows
         split.into.measure(split.output, measured)
-        self._outputs.chunks_read += len(split.chunks)
+        dealt = (e.read for e in self.program.shards if e.read.kind != "spread")
+        share = sum(len(read.chunks) / read.sharding.count for read in dealt)
+        self._outputs.chunks_read += len(split.chunks) + share * len(split.shards)
         self._outputs.cpu_left -= split.cpu
 
 

@@ -12,6 +12,7 @@ from foresum.model.exchange import CopyOutput, FindOutputs, RunFragment
 from foresum.model.pieces import job_lease
 from foresum.model.tasks import Outcome, Produced
 from foresum.pieces import PieceStore
+from foresum.synopses.shards.rows import HeldShards
 from foresum.worker.kinds.base import Context, Kind, Order
 from foresum.worker.work import Job, Product
 
@@ -34,7 +35,7 @@ class FragmentKind(_Producing[RunFragment]):
 
     def cost(self, task: RunFragment, job: Job) -> tuple[float, float]:
         stored = sum(chunk.size for chunk in task.scan.chunks) if task.scan else 0
-        return task.cpu, stored * SHARE_READ
+        return task.cpu, stored * SHARE_READ + sum(s.size * len(s.shards) for s in task.shards)
 
     def describe(self, task: RunFragment) -> str:
         if task.scan and task.scan.chunks:
@@ -46,11 +47,13 @@ class FragmentKind(_Producing[RunFragment]):
         pieces = PieceStore(context.folder).of(job_lease(order.job))
         buffer = min(int(context.memory_mb * BUFFER_SHARE) << 20, MOST_BUFFER)
         reading = scan and context.reading(scan.layout, scan.chunks, scan.columns)
+        shards = HeldShards(engine, context.folder / "packs", (context.memory_mb << 20) // 4)
         with reading or nullcontext(context.source) as source:
             space = exchange.Workspace(
-                pieces, inputs.parts, inputs.lookups, source, buffer, inputs.at_hand
+                pieces, inputs.parts, inputs.lookups, source, buffer, inputs.at_hand, shards
             )
             made = exchange.run_fragment(engine, task, space)
+        context.bytes_read += shards.meter.bytes_read
         return made if isinstance(made, tuple) else [made]
 
 

@@ -1,0 +1,73 @@
+"""A worker's shards as the input of a fragment's task."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from foresum.engine import Batches, Engine
+from foresum.model.exchange import ShardRows
+from foresum.model.pieces import PiecesMissing
+from foresum.model.shards import PREFIX, SPREAD, Sharding
+from foresum.synopses.shards import dealing, segments
+from foresum.synopses.shards.segments import decoding
+from foresum.synopses.shards.segments.assembly import Source
+from foresum.synopses.shards.segments.programs import program_of
+
+
+@dataclass
+class HeldShards:
+    """This is the exchange's `ShardStore`."""
+
+    engine: Engine
+    folder: Path
+    """The folder is the worker's store of packs."""
+    room: int
+    """Open segments may take so many bytes of memory."""
+    meter: segments.Meter = field(default_factory=segments.Meter)
+
+    def batches(self, reads: list[ShardRows]) -> list[Batches]:
+        generations = {read.sharding.name for read in reads}
+        shelves = {
+            g: segments.shelf_of(self.engine, self.folder, g, self.room) for g in generations
+        }
+        return [self._batches(shelves[read.sharding.name], read) for read in reads]
+
+    def homes(self, sharding: Sharding, keys: pa.ChunkedArray) -> npt.NDArray[np.int64]:
+        hashed = dealing.hashes(values := keys.combine_chunks())
+        shards = (dealing.marks(hashed).astype(np.int64) << sharding.bits) >> 32
+        shards[dealing.is_heavy(sharding, hashed)] = -1
+        if values.null_count:
+            shards[values.is_null().to_numpy(zero_copy_only=False)] = -1
+        return shards
+
+    def _batches(self, shelf: segments.Shelf, read: ShardRows) -> Batches:
+        columns = {column.name: column for column in read.columns}
+        key = read.sharding.key if read.kind != "all" else None
+        conditions = program_of(read.program).conditions if read.program else ()
+
+        def rows() -> Iterator[pa.RecordBatch]:
+            try:
+                for number in read.shards:
+                    if not read.chunks <= (own := shelf.shard(number).select(read.spans)).chunks:
+                        raise segments.Lacking(number)
+                    source = Source(shelf, [own], read.chunks, columns, self.meter)
+                    yield from map(kept, decoding.marked(source, conditions, key))
+            except (segments.Damaged, segments.Lacking) as error:
+                if isinstance(error, segments.Damaged):
+                    error.path.unlink(missing_ok=True)  # so that it is made again
+                raise PiecesMissing(f"shard {number} is absent or damaged", [PREFIX]) from error
+
+        def kept(batch: pa.RecordBatch) -> pa.RecordBatch:
+            if read.kind == "all":
+                return batch
+            return batch.filter(
+                batch[SPREAD] if read.kind == "spread" else pc.invert(batch[SPREAD])
+            )
+
+        schema = decoding.marked_schema(Source(shelf, [], read.chunks, columns, self.meter))
+        return Batches(schema, read.rows * len(read.shards), rows)

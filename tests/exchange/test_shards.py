@@ -1,0 +1,79 @@
+"""Fragments that read a table's shards."""
+
+import pytest
+from msgspec.structs import replace
+
+from foresum.engine import Engine
+from tests.exchange.graphs import BOT, SMALL, Logs, join, rows_of, window
+from tests.exchange.rig import Rig
+from tests.exchange.sharding import Dealt
+
+
+@pytest.fixture(scope="module")
+def logs(tmp_path_factory):
+    return Logs(tmp_path_factory.mktemp("logs"))
+
+
+@pytest.fixture
+def over_shards(logs, tmp_path):
+    """Gives a rig in which one table is sharded, with shard n on workers n and n + 1."""
+
+    def make(job, table, key="id", **options):
+        engine, dealt = Engine(), Dealt(tmp_path, "g", logs.scans[table], key, **options)
+        fragments = list(job.graph.fragments)
+        for each in (f for f in fragments if f.scan and f.scan.table == table):
+            fragments[each.id] = replace(each, output=replace(each.output, origins=("id",)))
+            job.scans[each.id] = dealt.scan_of(engine, each.scan, lambda n: (f"w{n}", f"w{n + 1}"))
+        job.graph = replace(job.graph, fragments=tuple(fragments))
+        return Rig(engine, tmp_path, job, replace(SMALL, task_bytes=200_000), 5, packs=tmp_path)
+
+    return make
+
+
+def rows_sent(played):
+    held = {id: output for each in played.workers.values() for id, output in each.held.items()}
+    return sum(output.rows for output in held.values())
+
+
+@pytest.mark.parametrize(
+    ("table", "options", "moved"),
+    [
+        ("views", {}, 0),
+        ("views", {"fresh": 2}, 10_000),
+        ("views", {"key": "n"}, 60_000),
+        ("nulls", {}, 36_000),
+        ("bots", {"heavy": [BOT]}, 36_000),
+    ],
+)
+def test_a_window_moves_only_the_rows_that_are_not_in_their_keys_shard(
+    logs, over_shards, table, options, moved
+):
+    job, truth = window(logs, table)
+    played = over_shards(job, table, **options)
+    assert rows_of(played.result()) == truth
+    assert moved <= rows_sent(played) < moved + 100
+
+
+@pytest.mark.parametrize(("right", "moved"), [("views", 0), ("clicks", 12_000)])
+def test_a_join_moves_only_the_side_that_is_not_sharded(logs, over_shards, right, moved):
+    job, truth = join(logs, "views", right, "FULL")
+    played = over_shards(job, "views", heavy=[BOT])
+    assert rows_of(played.result()) == truth
+    assert moved <= rows_sent(played) < moved + 100
+
+
+@pytest.mark.parametrize("loss", ["one holder", "both holders", "segment"])
+def test_files_are_read_only_if_no_worker_can_give_a_shard(logs, over_shards, tmp_path, loss):
+    job, truth = window(logs, "views")
+    played = over_shards(job, "views")
+
+    def lose(*_):
+        played.after_task = lambda *_: None
+        for name in {"one holder": ["w1"], "both holders": ["w1", "w2"]}.get(loss, ()):
+            played.replace(name)
+
+    played.after_task = lose
+    if loss == "segment":
+        (tmp_path / "shardgxbx1.pack").write_bytes(b"rot")
+    assert rows_of(played.result()) == truth
+    assert any(task.scan for _, task in played.ran) == (loss != "one holder")

@@ -1,5 +1,6 @@
 """Counting shards from their segments, for one job or for several that share the bytes read."""
 
+import time
 from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import chain
@@ -17,6 +18,8 @@ from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffl
 from foresum.worker.work import Job, Product, ShardRuns
 
 ROW_CPU = 2e-9
+SHARED_CPU = 0.25
+"""A slice that has computed for so long leaves its other reads in the worker's queue."""
 MEMORY_PART = 16
 """State is cut as it is made once it takes this part of the executor's memory."""
 
@@ -33,8 +36,11 @@ class ShardKind(Kind[ShardRead]):
     def perform_all(
         self, engine: Engine, context: Context, orders: list[Order[ShardRead]]
     ) -> list[Product]:
-        meter = segments.Meter()
-        made: list[Product] = [_read(engine, context, order, meter) for order in orders]
+        meter, made, began = segments.Meter(), list[Product](), time.process_time()
+        for order in orders:
+            made.append(_read(engine, context, order, meter))
+            if time.process_time() - began > SHARED_CPU:
+                break
         context.bytes_read += meter.bytes_read
         return made
 

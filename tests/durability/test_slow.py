@@ -2,6 +2,7 @@
 
 import asyncio
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -106,5 +107,11 @@ def test_a_slow_leader_loses_its_lead_its_jobs_and_its_clients(tmp_path, monkeyp
             eventually(lambda: db.submit(sql, reuse=False) and slow._asked)
             jobs = [foresum.connect(cluster.url).submit(sql, reuse=False) for _ in range(12)]
             assert node.name not in {each.progress.owner for each in jobs}
+            eventually(
+                lambda: foresum.connect(url).submit(sql, reuse=False).progress.owner != node.name
+            )
+            assert urllib3.request("GET", f"{url}/health?quick=true").status == 503
             worker.start()
             assert {each.wait_exact(120).values[0][0].as_py() for each in (job, *jobs)} == {4950}
+            with psycopg.connect(host=member.host, port=member.port, user="local") as postgres:
+                assert postgres.execute("SELECT count(*) FROM t").fetchall() == [(100,)]

@@ -1,7 +1,7 @@
 """A gateway's way to its coordinator's front process, and to the blobs on their common disk.
 
 No ask has a time limit. If the front is paused, its gateways fall silent too, and that is what
-sends clients elsewhere.
+sends clients elsewhere. If it is only slow, queries take a `detour`.
 """
 
 import asyncio
@@ -14,12 +14,26 @@ from typing import Any, Protocol, TypeVar, cast
 
 from foresum.blobs import BlobReader
 from foresum.blobs.versions import Versions
+from foresum.model import service
 from foresum.model.control import GetBlob
-from foresum.model.errors import NotFound, Unavailable
+from foresum.model.errors import NotFound, QueryError, Unavailable
 from foresum.model.service import Ask, IsWaiting, RunRecount, UploadTable, reply_of
+from foresum.model.statements import read_statement
 from foresum.wire import Handlers
 
 R = TypeVar("R")
+
+READS = (
+    service.DescribeQuery,
+    service.Translate,
+    service.Evaluate,
+    service.ListColumns,
+    service.GetJob,
+    service.NextSnapshot,
+    service.GetSnapshot,
+    service.CheckBlob,
+    service.GetTableVersion,
+)
 
 
 class Line(Protocol):
@@ -64,8 +78,13 @@ class Front:
         """Large messages take the `bulk` line, so that no submit queues behind one."""
         self._quick, self._bulk, self._disk = quick, bulk, BlobReader(blobs)
         self.ticket, self.versions = tickets.issue, Versions(self.blob)
+        self.handlers = tickets.handlers
+        self.detour: Line | None = None
 
     async def ask(self, ask: Ask[R]) -> R:
+        if self.detour and _may_detour(ask):
+            with suppress(Unavailable):
+                return cast(R, await self.detour.call(ask, reply_of(type(ask))))
         line = self._bulk if isinstance(ask, UploadTable | RunRecount) else self._quick
         return cast(R, await line.call(ask, reply_of(type(ask))))
 
@@ -74,3 +93,11 @@ class Front:
         with suppress(NotFound, OSError):
             return await asyncio.to_thread(self._disk.read, id)
         return await self._bulk.call(GetBlob(id), bytes)
+
+
+def _may_detour(ask: Ask[Any]) -> bool:
+    """These asks are safe to repeat, and mean the same on any coordinator."""
+    if isinstance(ask, service.Submit):
+        with suppress(QueryError):
+            return read_statement(ask.request.sql).change is None
+    return isinstance(ask, (*READS, service.CancelByKey))

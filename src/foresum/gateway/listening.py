@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
+from foresum.gateway.detour import follow_detours
 from foresum.gateway.front import Front
 from foresum.gateway.http import server
 from foresum.gateway.identity import Identities
@@ -62,6 +63,8 @@ async def serve(
 
     async with server.serve(config, member.name, front, identities) as http:
         tasks.start(identities.run())
+        if len(config.coordinators) > 1:
+            tasks.start(follow_detours(front, tls.node_context(config.certificates, server=False)))
         for listener in listeners:
             tasks.start(accept(listener))
         try:

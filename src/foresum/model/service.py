@@ -313,6 +313,15 @@ class RequireQuorum(Ask[None], frozen=True):
     """Whether a crowd is waiting at the gateway."""
 
 
+class AwaitDetour(Ask[str], frozen=True):
+    """The reply is the address of a quick coordinator if this one is slow, and is otherwise empty.
+
+    It comes once that differs from what the gateway knows, or after some seconds.
+    """
+
+    known: str
+
+
 class GetMetrics(Ask[tuple[bytes, str]], frozen=True):
     """The reply is the text and its media type."""
 

@@ -4,6 +4,7 @@ Load is read from one of this coordinator's planners, which hear every worker's 
 """
 
 import asyncio
+import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -26,6 +27,7 @@ from foresum.model.errors import NotFound, Unavailable
 SECONDS = 2.0
 QUORUM_WAIT, QUORUM_FRESH = 0.5, 0.25
 QUORUM_TRIES = (QUORUM_WAIT,) * 4
+DETOUR_LOOKS, DETOUR_GAP = 10, 0.5
 SLOWER = 3
 """A hurried caller waits `QUORUM_WAIT`, or so many times what the last read took."""
 CROWD_FRESH = 4.0
@@ -87,6 +89,7 @@ class PoolAnswers:
         return {
             service.GetHealth: lambda _, __: self.health(),
             service.RequireQuorum: self._require_quorum,
+            service.AwaitDetour: self._await_detour,
             service.GetPool: lambda _, __: self.pool(),
             service.DrainWorker: self._drain,
         }
@@ -120,6 +123,16 @@ class PoolAnswers:
         is_crowded = ask.is_crowded or self.jobs.is_crowded
         if not await self.quorum.is_reached(is_hurried=True, is_crowded=is_crowded):
             raise Unavailable(f"{self.name} cannot reach a quorum")
+
+    async def _await_detour(self, _: Visit, ask: service.AwaitDetour) -> str:
+        detector, members = self.detector, self.config.coordinators
+        for _look in range(DETOUR_LOOKS):
+            quick = set(detector.verdicts.fit) - detector.slow - {self.name}
+            choices = [m.address for m in members if m.name in quick and detector.is_slow] or [""]
+            if ask.known not in choices:
+                return random.choice(choices)
+            await asyncio.sleep(DETOUR_GAP)
+        return ask.known
 
     async def _drain(self, _: Visit, ask: service.DrainWorker) -> None:
         self.access.require_operator(ask.caller, "drain a worker")

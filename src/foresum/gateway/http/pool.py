@@ -5,9 +5,10 @@ from collections import Counter
 from contextlib import suppress
 
 from aiohttp import web
+from msgspec import Struct
 
 from foresum.gateway.front import Front
-from foresum.gateway.http.calls import CALLER, ask, reply
+from foresum.gateway.http.calls import CALLER, ask, options_of, reply
 from foresum.model.config import Member
 from foresum.model.errors import Unavailable
 from foresum.model.service import CountReplies, DrainWorker, GetHealth, GetMetrics, GetPool
@@ -39,10 +40,16 @@ REPLIES = web.AppKey("replies", Replies)
 OTHERS = web.AppKey("others", tuple[Member, ...])
 
 
+class Wanted(Struct):
+    quick: bool = False
+    """Whether a slow coordinator is to count as unhealthy, as a load balancer would have it."""
+
+
 @routes.get("/health")
 async def health(request: web.Request) -> web.Response:
     facts = await ask(request, GetHealth())
-    return reply(facts, 200 if facts.ok else 503)
+    is_too_slow = options_of(request, Wanted).quick and facts.slow
+    return reply(facts, 200 if facts.ok and not is_too_slow else 503)
 
 
 @routes.get("/metrics")

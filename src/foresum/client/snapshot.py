@@ -35,10 +35,10 @@ NOTEBOOK_ROWS = 50
 
 Paths = dict[str, dict[int, str]]
 """By chunk id, in pieces that a table's versions share. Each piece is under its key."""
-_paths: dict[tuple[object, str], Paths] = {}
+_paths: dict[tuple[tuple[str, int], str], Paths] = {}
 """By cluster, caller and version of a table. A version never changes, so connections share it."""
-_fetching: dict[tuple[int, object, str], Event] = {}
-"""By process too. Other threads wait a while for the one that is fetching a version's paths."""
+_fetching: dict[tuple[int, str, str], Event] = {}
+"""By process, cluster and version. Other threads wait a while for the one that is fetching it."""
 FETCH_SECONDS = 5.0
 
 
@@ -55,7 +55,7 @@ class Store:
     def _paths_of(self, job: str, table: str, near: int | None) -> Paths:
         if (paths := _paths.get((self.transport.identity, table))) is not None:
             return paths
-        key, mine = (os.getpid(), self.transport.identity, table), Event()
+        key, mine = (os.getpid(), self.transport.url, table), Event()
         try:
             if (fetched := _fetching.setdefault(key, mine)) is not mine:
                 fetched.wait(FETCH_SECONDS)
@@ -65,10 +65,13 @@ class Store:
             mine.set()
 
     def _fetch_paths(self, job: str, table: str, near: int | None) -> Paths:
-        """Only the pieces that the last few versions lacked are fetched."""
+        """Only the pieces that the last few versions lacked are fetched.
+
+        Another caller's pieces are used only if the reply names them, and so allows them.
+        """
         version = self.transport.identity, table
         if (paths := _paths.get(version)) is None:
-            recent = [p for (who, _), p in _paths.copy().items() if who == version[0]][
+            recent = [p for (who, _), p in _paths.copy().items() if who[0] == self.transport.url][
                 -VERSIONS_TOLD:
             ]
             known = {key: piece for each in recent for key, piece in each.items() if key}

@@ -10,7 +10,10 @@ handshake costs more than the commit does.
 """
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
+from math import inf
+from time import monotonic
 from typing import NamedTuple
 
 from foresum.ledger.base import Change, Ledger
@@ -21,6 +24,8 @@ FEW = 3
 """Calls under way."""
 GATHER_SECONDS, CROWD_SECONDS = 0.01, 0.04
 """Calls gather for longer when they are known to come from a crowd, which waits anyway."""
+RUSH, RUSH_SECONDS = 16, 0.5
+"""So many calls in so long, each of which met another, are a crowd too."""
 STALLED_SECONDS = 0.25
 """Calls go on gathering while an earlier batch is under way, but no longer than this."""
 MOST_KEYS, MOST_BYTES = 120, 1 << 19
@@ -72,6 +77,7 @@ class Batcher:
         self._ledger = ledger
         self.is_crowded: Callable[[], bool] = bool
         self._under_way = 0
+        self._meetings = deque([-inf], maxlen=RUSH)
         self._gathered: list[Call] = []
         self._background = Background()
         self._carrying: set[asyncio.Task[None]] = set()
@@ -87,7 +93,7 @@ class Batcher:
     async def _call(self, change: Change | None) -> int | None:
         self._under_way += 1
         try:
-            is_crowded = self.is_crowded()
+            is_crowded = self._is_rushed() or self.is_crowded()
             if self._under_way <= FEW and not is_crowded:
                 return await self._alone(change)
             loop = asyncio.get_running_loop()
@@ -99,6 +105,11 @@ class Batcher:
             return await call.reply or await self._alone(change)
         finally:
             self._under_way -= 1
+
+    def _is_rushed(self) -> bool:
+        if self._under_way > 1:
+            self._meetings.append(monotonic())
+        return monotonic() - self._meetings[0] < RUSH_SECONDS
 
     def _alone(self, change: Change | None) -> Awaitable[int | None]:
         return self._ledger.revision() if change is None else self._ledger.commit(*change)

@@ -1,5 +1,7 @@
 """A folder of files, dealt into segments in this process."""
 
+import re
+
 import numpy as np
 import pyarrow as pa
 
@@ -33,7 +35,7 @@ class Sharded(Events):
             for shard in self.shards:
                 path, part = self.path(f"s{start}", shard), rows.filter(dealt.shards == shard)
                 listed = ChunkSet(chunk.id for chunk in own)
-                segments.write(path, part, listed, layout.columns, key, self.sort_by)
+                segments.write(path, part, listed, layout.columns, key, self.sort_by, ["count"])
 
     def path(self, span, shard):
         return self.packs / f"{segment_id('g', span, shard)}.pack"
@@ -49,6 +51,11 @@ class Sharded(Events):
         batches = [[shard] for shard in self.shards] if is_apart else [self.shards]
         runs = [Run(ChunkSet(batch), scan.state(batch)) for batch in batches]
         return self.rows(plan, fold.merge(self.engine, plan, runs)), scan.is_compiled
+
+    def rows(self, plan, run):
+        """A group of both zeros, or of both NaNs, is shown with the sign that was met first."""
+        rows = super().rows(plan, run)
+        return sorted(re.sub(r"('k\d': )-(0\.0|nan)\b", r"\1\2", row) for row in rows)
 
     def from_files(self, plan):
         return self.groups(plan, self.by_duckdb(plan))[1]

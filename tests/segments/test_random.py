@@ -29,6 +29,14 @@ class KeyedQueries(Queries):
         return f"count(DISTINCT {self.counted}){only}"
 
 
+def with_parents(rows):
+    """Each `small` and `label` follows from the row's `tiny`, and that from its `id`."""
+    ids = rows["id"].fill_null(0).to_numpy()
+    for name, places in ("tiny", ids % 60), ("small", ids % 12), ("label", ids % 6):
+        rows = rows.set_column(rows.column_names.index(name), name, rows[name].take(80 * places))
+    return rows
+
+
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatch, seed):
     random, chance = np.random.default_rng(seed), KeyedQueries(seed)
@@ -38,7 +46,8 @@ def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatc
         monkeypatch.setattr(pairs, "FIRST_ROOM", tree.MOST_ROWS + 100)
         monkeypatch.setattr(totalling, "PIECE_CELLS", 1000)
     for number in range(3):
-        pq.write_table(rows := random_table(random, 5000), tmp_path / f"{number}.parquet")
+        rows = random_table(random, 5000)
+        pq.write_table(with_parents(rows) if seed % 3 else rows, tmp_path / f"{number}.parquet")
     key, heavy = KEYS[seed // 2 % len(KEYS)]
     sort_by = {name: chance.random() for name in chance.sample(rows.column_names, 5)}
     events, chance.counted, compiled = Sharded(tmp_path, key, heavy, sort_by), key or "id", []

@@ -30,12 +30,13 @@ def build(library: Library) -> bytes:
         # numba would optimise each function again for every caller, and take three times as long.
         os.environ["NUMBA_OPT"] = "0"
         numba.core.config.reload_config()
-    intrinsics.register()
     parts = [library, *filter(None, (libraries.get(m.__name__) for m in library.included))]
     for function in (*WORDS, *(f for each in parts for f in (*each.helpers, *each.functions))):
         register_jitable(forceinline=True, **INNER)(function)
-    for function in (f for each in parts for f in each.routines):
-        register_jitable(**INNER)(function)
+    routines = [
+        register_jitable(forceinline=False, **INNER)(f) for each in parts for f in each.routines
+    ]
+    intrinsics.register(routines)
     for scope in map(vars, library.included):
         for name, value in list(scope.items()):
             if any(getattr(value, "__wrapped__", None) in each.functions for each in parts):
@@ -50,7 +51,7 @@ def build(library: Library) -> bytes:
             elif not each.is_declaration:
                 each.linkage = "internal"
         module.link_in(part)
-    machine = target_machine()
+    machine = target_machine(is_wide=is_layered)
     tuning = llvm.create_pipeline_tuning_options(speed_level=3)
     tuning.slp_vectorization = True
     for _ in range(1 + is_layered):

@@ -12,9 +12,14 @@ numba: Any = import_module("numba")
 extending: Any = import_module("numba.extending")
 cgutils: Any = import_module("numba.core.cgutils")
 _WORD = ir.IntType(32)
+_LANES = ir.VectorType(_WORD, memory.LANES)
+_kept_apart: list[str] = []
 
 
-def register() -> None:
+def register(routines: list[Callable[..., Any]]) -> None:
+    """numba has no option against inlining, so a routine is marked when it uses any of these."""
+    mangled = import_module("numba.core.itanium_mangler").mangle_identifier
+    _kept_apart.extend(f"_Z{mangled(f'{f.__module__}.{f.__name__}')[:-1]}" for f in routines)
     types = numba.types
     for function, element in [
         (memory.bytes_at, types.uint8),
@@ -26,6 +31,8 @@ def register() -> None:
     _define(memory.count_bits, types.int64, lambda b, _, value: b.ctpop(value))
     _define(memory.prefetch, types.none, _prefetch)
     _define(memory.unpack_lanes, types.none, _unpack_lanes)
+    _define(memory.add_up_lanes, types.none, _add_up_lanes)
+    _define(memory.pack_lanes, types.none, _pack_lanes)
     extending.overload(memory.as_array, jit_options={"forceinline": True})(
         lambda pointer, length: lambda pointer, length: numba.carray(pointer, length)
     )
@@ -39,6 +46,8 @@ def _define(function: Callable[..., Any], result: Any, emit: Callable[..., Any])
     templates.infer_global(function)(type("Typing", (templates.ConcreteTemplate,), members))
 
     def lower(context: Any, builder: Any, _: Any, args: Any) -> Any:
+        if builder.function.name.startswith(tuple(_kept_apart)):
+            builder.function.attributes.add("noinline")
         return emit(builder, context.get_value_type(result), *args) or context.get_dummy_value()
 
     extending.lower_builtin(function, *parameters)(lower)
@@ -54,19 +63,48 @@ def _prefetch(builder: Any, _: Any, address: Any) -> None:
 def _unpack_lanes(
     builder: Any, _: Any, source: Any, shift: Any, mask: Any, base: Any, target: Any
 ) -> None:
-    lanes = ir.VectorType(_WORD, memory.LANES)
-
-    def spread(value: Any) -> Any:
-        one = builder.insert_element(lanes(None), builder.trunc(value, _WORD), _WORD(0))
-        return builder.shuffle_vector(one, one, lanes(None))
-
-    def place(address: Any) -> Any:
-        return builder.inttoptr(address, lanes.as_pointer())
-
-    low = builder.load(place(source), align=4, typ=lanes)
-    high = builder.load(
-        place(builder.add(source, source.type(4 * lanes.count))), align=4, typ=lanes
+    low, high = _load(builder, source, 0), _load(builder, source, 1)
+    high = builder.shl(
+        builder.add(high, high), _spread(builder, builder.sub(shift.type(31), shift))
     )
-    high = builder.shl(builder.add(high, high), spread(builder.sub(shift.type(31), shift)))
-    value = builder.and_(builder.or_(builder.lshr(low, spread(shift)), high), spread(mask))
-    builder.store(builder.add(value, spread(base)), place(target), align=4)
+    value = builder.or_(builder.lshr(low, _spread(builder, shift)), high)
+    value = builder.add(builder.and_(value, _spread(builder, mask)), _spread(builder, base))
+    builder.store(value, _row(builder, target, 0), align=4)
+
+
+def _pack_lanes(builder: Any, _: Any, source: Any, shift: Any, mask: Any, target: Any) -> None:
+    value = builder.and_(_load(builder, source, 0), _spread(builder, mask))
+    low = builder.or_(_load(builder, target, 0), builder.shl(value, _spread(builder, shift)))
+    half = builder.lshr(value, _LANES([1] * memory.LANES))
+    high = builder.lshr(half, _spread(builder, builder.sub(shift.type(31), shift)))
+    for row, words in enumerate((low, high)):
+        builder.store(words, _row(builder, target, row), align=4)
+
+
+def _add_up_lanes(builder: Any, _: Any, address: Any, rows: Any, start: Any) -> None:
+    def shuffled(value: Any, places: list[int]) -> Any:
+        return builder.shuffle_vector(value, _LANES([0] * memory.LANES), _LANES(places))
+
+    carry = cgutils.alloca_once_value(builder, _spread(builder, start))
+    with cgutils.for_range(builder, rows) as row:
+        at = builder.add(address, builder.mul(row.index, address.type(4 * memory.LANES)))
+        sums, before = _load(builder, at, 0), builder.load(carry)
+        for step in (1 << power for power in range(memory.LANES.bit_length() - 1)):
+            earlier = [i - step if i >= step else memory.LANES + i for i in range(memory.LANES)]
+            sums = builder.add(sums, shuffled(sums, earlier))
+        builder.store(builder.add(sums, before), _row(builder, at, 0), align=4)
+        builder.store(builder.add(before, shuffled(sums, [memory.LANES - 1] * memory.LANES)), carry)
+
+
+def _spread(builder: Any, value: Any) -> Any:
+    one = builder.insert_element(_LANES(None), builder.trunc(value, _WORD), _WORD(0))
+    return builder.shuffle_vector(one, one, _LANES(None))
+
+
+def _row(builder: Any, address: Any, row: int) -> Any:
+    address = builder.add(address, address.type(4 * memory.LANES * row))
+    return builder.inttoptr(address, _LANES.as_pointer())
+
+
+def _load(builder: Any, address: Any, row: int) -> Any:
+    return builder.load(_row(builder, address, row), align=4, typ=_LANES)

@@ -192,7 +192,7 @@ def helper(function: F) -> F:
 
 
 def routine(function: F) -> F:
-    """A helper that need not be inlined, and so compiles sooner. It may take no array."""
+    """A helper that is never inlined, so its loops have the registers to themselves."""
     _library_of(function).routines.append(function)
     return function
 
@@ -244,10 +244,12 @@ def processor() -> tuple[str, str]:
     return llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
 
 
-def target_machine() -> Any:
+def target_machine(is_wide: bool = False) -> Any:
+    """If it `is_wide`, loops use the widest vectors, which LLVM would otherwise spare."""
     from llvmlite import binding as llvm
 
     name, features = processor()
+    features += ",-prefer-256-bit" * (is_wide and "+avx512f" in features)
     return llvm.Target.from_default_triple().create_target_machine(name, features, 3, jit=True)
 
 

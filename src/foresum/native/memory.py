@@ -45,3 +45,13 @@ def unpack_lanes(source: Any, shift: Any, mask: Any, base: Any, target: Any) -> 
     The source is two rows of uint32. A lane's x has its low half in the first row.
     """
     raise NotImplementedError
+
+
+def add_up_lanes(address: Any, rows: Any, start: Any) -> None:
+    """Replaces so many rows of `LANES` uint32 by their running total, from `start` on."""
+    raise NotImplementedError
+
+
+def pack_lanes(source: Any, shift: Any, mask: Any, target: Any) -> None:
+    """Undoes `unpack_lanes`. It adds bits to the target's first row, and replaces its second."""
+    raise NotImplementedError

@@ -175,16 +175,21 @@ class Assembly:
 
     def seal(self) -> None:
         """Must come between the last change and a `run`."""
+        self._passed = [np.empty(self._most_codes(test) + 3, np.uint32) for test in self._tests]
         rows = [
             [self._slots[test.column], *test[1:4], test.table.address if test.table else 0]
-            + [0 if test.ranks is None else address_of(test.ranks)]
+            + [0 if test.ranks is None else address_of(test.ranks), address_of(passed)]
             + [0] * (m.TEST_SIZE - m.FIRST)
-            for test in self._tests
+            for test, passed in zip(self._tests, self._passed, strict=True)
         ]
         self._test_table, self.instructions = (
             np.array(rows, np.int64),
             np.array(self.code, np.int64),
         )
+
+    def _most_codes(self, test: Test) -> int:
+        domain = self.source.shelf.domain(test.column)
+        return len(test.table.results) if test.table else domain.most_shuffled
 
     def rows_met(self) -> int:
         """Counts the rows of the leaves that the tests do not prune."""

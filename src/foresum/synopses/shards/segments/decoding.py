@@ -1,6 +1,6 @@
 """The rows of segments that pass a filter's tests, as Arrow tables."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from pathlib import Path
 
@@ -15,7 +15,7 @@ from foresum.native import address_of
 from foresum.scan.decode import arrow_type
 from foresum.scan.decode.arrow import values_to_arrow
 from foresum.scan.kernel.formulas import Formula
-from foresum.synopses.shards.segments import forms
+from foresum.synopses.shards.segments import dictionaries
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.assembly import Assembly, Meter, Source
 from foresum.synopses.shards.segments.conditions import CHUNKS
@@ -51,11 +51,12 @@ def merge(
     columns: Sequence[Column],
     key: str | None,
     sort_by: Mapping[str, float],
+    ranged: Collection[str] = (),
 ) -> Facts:
     """Writes one segment with the rows that some segments of its shard have of these chunks."""
     rows = pa.concat_tables(read(engine, source, columns, chunks) for source in sources)
     held = ChunkSet().union(ChunkSet(), *(Segment(source).footer.chunks for source in sources))
-    return write(path, rows, chunks & held, columns, key, sort_by)
+    return write(path, rows, chunks & held, columns, key, sort_by, ranged)
 
 
 def tables(source: Source, conditions: Iterable[Formula]) -> Iterator[pa.Table]:
@@ -137,7 +138,7 @@ class _Decoder:
                 arrays.append(pa.array(np.isin(values, [0, *segment.footer.heavy])))
             elif field.type in (_TEXTS, pa.string()):
                 if field.name not in self._dictionaries:
-                    texts = forms.read_texts(segment, segment.footer.columns[field.name])
+                    texts = dictionaries.read(segment, segment.footer.columns[field.name]).entries
                     self._dictionaries[field.name] = texts.cast(pa.string())
                 codes = pa.array(values.astype(np.int32) - 1, mask=nulls)
                 coded = pa.DictionaryArray.from_arrays(codes, self._dictionaries[field.name])

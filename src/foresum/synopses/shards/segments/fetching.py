@@ -8,20 +8,9 @@ from typing import Any
 import numpy as np
 
 from foresum.native import helper, routine
-from foresum.native.memory import (
-    LANES,
-    bytes_at,
-    codes_at,
-    doubles_at,
-    int64s_at,
-    prefetch,
-    unpack_lanes,
-)
+from foresum.native.memory import bytes_at, codes_at, doubles_at, int64s_at, prefetch
 from foresum.synopses.shards.segments import machine as m
-from foresum.synopses.shards.segments.pages import checksum, lines_of
-
-SPARSE = 12
-"""If fewer than one row in so many are chosen, each is unpacked alone."""
+from foresum.synopses.shards.segments.pages import checksum, size_of, unpack
 
 
 @helper
@@ -95,47 +84,41 @@ def fetch(at: Any, column: Any, plane: Any) -> None:
     """Puts the codes of the chosen rows in `CODES_AT`."""
     state, out, chosen = int64s_at(at), codes_at(at + m.CODES_AT), codes_at(at + m.CHOSEN_AT)
     head, rows, count = head_of(column, plane, state[m.LEAF]), state[m.ROWS], state[m.CHOSEN_COUNT]
-    place = np.int64(head[m.PLACE])
-    width, has_nulls = place & m.WIDTH_MASK, place & m.NULLS_BIT != 0
-    base, mask = max(np.int64(head[m.LEAST_CODE]) - has_nulls, 0), (1 << width) - 1
-    page = _opened(state, column, plane) if width else 0
+    page = 0 if is_constant(head) else _opened(state, column, plane)
     if not page:
+        code = head[m.MOST_CODE]
         for i in range(count):
-            out[i] = base
-    elif count * SPARSE < rows:
-        words = codes_at(page)
-        for i in range(count):
-            bit = np.int64(chosen[i]) // LANES * width
-            word = (bit >> 5) * LANES + (chosen[i] & LANES - 1)
-            both = np.int64(words[word]) | np.int64(words[word + LANES]) << 32
-            out[i] = base + (both >> (bit & 31) & mask)
+            out[i] = code
+    elif count == rows:
+        unpack(page, head, rows, at + m.CODES_AT)
     else:
-        target = at + (m.CODES_AT if count == rows else m.PLACES_AT)
-        for step in range((rows + LANES - 1) // LANES):
-            bit = step * width
-            unpack_lanes(page + (bit >> 5) * m.LINE, bit & 31, mask, base, target + step * m.LINE)
-        for i in range(count if count < rows else 0):
-            out[i] = codes_at(target)[chosen[i]]
-    for i in range(count if has_nulls else 0):
-        out[i] = np.uint32(0) if out[i] == np.uint32(base) else out[i]
+        unpack(page, head, rows, at + m.PLACES_AT)
+        for i in range(count):
+            out[i] = codes_at(at + m.PLACES_AT)[chosen[i]]
+
+
+@helper
+def is_constant(head: Any) -> Any:
+    is_one = head[m.LEAST_CODE] == head[m.MOST_CODE]
+    return not head[m.MOST_CODE] or (is_one and not head[m.SHAPE] & m.NULLS_BIT)
 
 
 @helper
 def _opened(state: Any, column: Any, plane: Any) -> Any:
     """Gives the address of the leaf's page, or 0 if that is damaged."""
     own, head = m.FIRST_PLANE + plane * m.PLANE_SIZE, head_of(column, plane, state[m.LEAF])
-    place, stamps = np.int64(head[m.PLACE]), codes_at(column[own + m.STAMPS])
-    page = column[own + m.PAGES] + (place >> m.LINE_SHIFT) * m.LINE
-    if stamps[state[m.LEAF]] != state[m.STAMP]:
-        lines = lines_of(state[m.ROWS], place & m.WIDTH_MASK)
-        coming = np.int64(head_of(column, plane, state[m.NEXT_LEAF])[m.PLACE]) >> m.LINE_SHIFT
-        for line in range(coming, coming + lines):  # the processor cannot foresee so short a read
-            prefetch(column[own + m.PAGES] + line * m.LINE)
-        if checksum(page, lines) != head[m.CHECKSUM]:
+    note = codes_at(column[own + m.NOTES] + 4 * m.NOTE_SIZE * state[m.LEAF])
+    page = column[own + m.PAGES] + 8 * note[m.START]
+    if note[m.READ_AT] != state[m.STAMP]:
+        size = size_of(state[m.ROWS], np.int64(head[m.SHAPE]))
+        coming = 8 * codes_at(column[own + m.NOTES])[m.NOTE_SIZE * state[m.NEXT_LEAF] + m.START]
+        for at in range(coming, coming + size, 64):  # the processor cannot foresee so short a read
+            prefetch(column[own + m.PAGES] + at)
+        if checksum(page, size) != head[m.CHECKSUM]:
             state[m.STATUS] = m.DAMAGED
             return 0
-        stamps[state[m.LEAF]] = state[m.STAMP]
-        state[m.BYTES_READ] += lines * m.LINE + 4 * m.HEAD_SIZE
+        note[m.READ_AT] = state[m.STAMP]
+        state[m.BYTES_READ] += size + 4 * m.HEAD_SIZE
     return page
 
 
@@ -143,12 +126,12 @@ def _opened(state: Any, column: Any, plane: Any) -> Any:
 def load(at: Any, column: Any, mode: Any, register: Any) -> None:
     state, fields, codes = int64s_at(at), int64s_at(register), codes_at(at + m.CODES_AT)
     head, count = head_of(column, 0, state[m.LEAF]), state[m.CHOSEN_COUNT]
-    has_nulls = head[m.PLACE] & m.NULLS_BIT != 0
+    has_nulls = head[m.SHAPE] & m.NULLS_BIT != 0
     planes = column[m.PLANES] if mode == m.AS_VALUE else 1
     if not head[m.MOST_CODE]:
         make_constant(register, 0, False)
         return
-    if planes == 1 and not head[m.PLACE] & m.WIDTH_MASK:
+    if planes == 1 and is_constant(head):
         make_constant(register, 0, True)
         codes[0], count = head[m.MOST_CODE], 1
     else:
@@ -229,8 +212,8 @@ def places_in(table: Any, column: Any) -> Any:
     return origin - unit + 1 - table[m.BASE], unit
 
 
-@routine
-def find_places(at: Any, column: Any, table: Any) -> None:
+@helper
+def _find_places(at: Any, column: Any, table: Any) -> None:
     """Replaces the codes that were fetched by the places of their results in a table."""
     state, codes, entries = int64s_at(at), codes_at(at + m.CODES_AT), int64s_at(column[m.ENTRIES])
     (start, unit), count = places_in(table, column), state[m.CHOSEN_COUNT]
@@ -250,11 +233,11 @@ def map_column(at: Any, column: Any, table: Any, register: Any) -> None:
     head, count = head_of(column, 0, state[m.LEAF]), state[m.CHOSEN_COUNT]
     results, known = int64s_at(table[m.RESULTS]), bytes_at(table[m.KNOWN])
     (start, unit), runs = places_in(table, column), codes_at(table[m.RUNS])
-    has_nulls, place = head[m.PLACE] & m.NULLS_BIT != 0, start + unit * head[m.MOST_CODE]
+    has_nulls, place = head[m.SHAPE] & m.NULLS_BIT != 0, start + unit * head[m.MOST_CODE]
     if not head[m.MOST_CODE]:
         is_same, place = True, 0
     elif column[m.FORM] == m.LISTED:
-        is_same = not head[m.PLACE] & m.WIDTH_MASK
+        is_same = is_constant(head)
         place = start + int64s_at(column[m.ENTRIES])[head[m.MOST_CODE]]
     else:
         is_same = not has_nulls and runs[start + unit * head[m.LEAST_CODE]] == runs[place]
@@ -262,7 +245,7 @@ def map_column(at: Any, column: Any, table: Any, register: Any) -> None:
         make_constant(register, results[place], known[place] != 0 if table[m.KNOWN] else place != 0)
         return
     fetch(at, column, 0)
-    find_places(at, column, table)
+    _find_places(at, column, table)
     out, valid = int64s_at(register + m.VALUES_AT), bytes_at(register + m.VALID_AT)
     for i in range(count):
         out[i] = results[places[i]]

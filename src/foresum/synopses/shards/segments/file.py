@@ -18,13 +18,13 @@ from zlib_ng.zlib_ng import crc32
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import Error
 from foresum.model.shards import Facts
-from foresum.native import Bytes, address_of
+from foresum.native import Bytes, Codes, address_of
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments import pages
 
 TRAILER = struct.Struct("<II4sI")
 """It has the footer's length and checksum, and then the two below."""
-MAGIC, VERSION = b"FSSG", 1
+MAGIC, VERSION = b"FSSG", 2
 CHUNK = "_chunk"
 
 
@@ -61,8 +61,8 @@ class Stored(Struct, frozen=True, array_like=True, gc=False):
     | WHOLE | n |
     | SCALED | the double n / `scale` |
     | SINGLE, DOUBLE | the float with the sign of n, and the bits of its magnitude |
-    | BITS | the double with the bits of n. Only this form does not keep the values' order. |
-    | LISTED | entry n of the dictionary, which is sorted |
+    | BITS | the double with the bits of n. This form does not keep the values' order. |
+    | LISTED | entry n of the dictionary, as `dictionaries` describes it |
     """
 
     form: int
@@ -75,6 +75,7 @@ class Stored(Struct, frozen=True, array_like=True, gc=False):
     most: int = 0
     """These two bound n, or else the entries if they are numbers."""
     scale: int = 1
+    is_shuffled: bool = False
     dictionary_size: int = 0
     """The dictionary has so many bytes before it is compressed."""
     dictionary: Region = Region(0, 0)
@@ -150,6 +151,14 @@ class Segment:
             raise Damaged(self.path)
         return data
 
+    def heads(self, plane: Plane, checks_pages: bool = False) -> tuple[Codes, Codes]:
+        """Gives the heads of a plane's pages, and new notes of them."""
+        heads = self.read(plane.heads).view(np.uint32)
+        notes = np.zeros(m.NOTE_SIZE * len(self.starts), np.uint32)
+        if pages.locate(heads, self.starts, notes, checks_pages * (self.address + plane.pages.at)):
+            raise Damaged(self.path)
+        return heads, notes
+
 
 def check(path: Path, name: str | None = None) -> Facts:
     """Reads every part of a segment, and gives its facts. Raises `Damaged`."""
@@ -157,7 +166,5 @@ def check(path: Path, name: str | None = None) -> Facts:
     for stored in segment.footer.columns.values():
         segment.read(stored.dictionary)
         for plane in stored.planes:
-            heads = segment.read(plane.heads).view(np.uint32)
-            if not pages.are_sound(heads, segment.starts, segment.address + plane.pages.at):
-                raise Damaged(path)
+            segment.heads(plane, checks_pages=True)
     return segment.facts

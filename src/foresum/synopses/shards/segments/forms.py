@@ -8,7 +8,6 @@ from math import gcd, log2
 from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
@@ -16,7 +15,7 @@ from foresum.native import Bytes, Codes, Doubles, Flags, Int64s
 from foresum.scan.decode import Numbering, Texts, Vector
 from foresum.scan.decode.vector import take
 from foresum.synopses.shards.segments import machine as m
-from foresum.synopses.shards.segments.file import Segment, Stored
+from foresum.synopses.shards.segments.file import Stored
 
 MOST_CODES, MOST_DECIMALS = 2**31, 6
 GLANCE = 4096
@@ -25,14 +24,16 @@ SPARE_BITS = 3
 """A dictionary must save so many bits a row, as every read of the column pays for it."""
 _UNITS = {m.SINGLE: (2**15, 1), m.DOUBLE: (2**44, 2**22, 1)}
 _MINUTES = {"TIMESTAMP_S": 60, "TIMESTAMP_MS": 60 * 10**3, "TIMESTAMP_NS": 60 * 10**9}
-_CODEC = pa.Codec("zstd", 1)
 
 
 class Encoded(NamedTuple):
     stored: Stored
     units: tuple[int, ...]
     planes: list[Codes]
-    dictionary: Bytes = np.zeros(0, np.uint8)
+    rising: Int64s = np.zeros(0, np.int64)
+    """A dictionary has these entries, or its texts end at these bytes."""
+    text: Bytes = np.zeros(0, np.uint8)
+    classes: Codes = np.zeros(0, np.uint32)
 
 
 def minute_of(kind: str) -> int:
@@ -53,9 +54,9 @@ def encode_texts(vector: Vector, texts: Texts) -> Encoded:
     codes[used[order.to_numpy()]] = np.arange(1, len(used) + 1)
     _, ends, data = entries.take(order).buffers()
     offsets = np.frombuffer(ends, np.int64, len(used) + 1)
-    stored = Stored(m.LISTED, nulls=len(numbers) - int(np.count_nonzero(numbers)))
+    stored = Stored(m.LISTED, codes=len(used), nulls=len(numbers) - int(np.count_nonzero(numbers)))
     heap = np.frombuffer(data or b"", np.uint8)[: offsets[-1]]
-    return _listed(stored, take(codes, numbers), offsets[1:], heap)
+    return Encoded(stored, (1,), [take(codes, numbers)], offsets[1:], heap)
 
 
 def encode_numbers(values: np.ndarray, is_valid: Flags | None, minute: int, is_id: bool) -> Encoded:
@@ -82,17 +83,6 @@ def encode_numbers(values: np.ndarray, is_valid: Flags | None, minute: int, is_i
         made.planes[place] = np.zeros(len(values) + nulls, np.uint32)
         made.planes[place][is_valid] = plane
     return made
-
-
-def read_numbers(segment: Segment, stored: Stored) -> Int64s:
-    """Gives a zero, and then the dictionary's entries. Floats are given as their bits."""
-    entries = _opened(segment, stored)[0]
-    return ranks_of(entries) if stored.is_float else entries
-
-
-def read_texts(segment: Segment, stored: Stored) -> pa.Array:
-    buffers = [None, *map(pa.py_buffer, _opened(segment, stored))]
-    return pa.Array.from_buffers(pa.large_string(), stored.codes, buffers)
 
 
 def _cuts(stored: Stored, numbers: Int64s, minute: int) -> tuple[int, tuple[int, ...]]:
@@ -151,21 +141,5 @@ def _listed_numbers(stored: Stored, values: Int64s) -> Encoded:
     numbers = numbering.number(values)
     order, codes = np.argsort(numbering.values[1:]) + 1, np.zeros(len(numbering), np.uint32)
     codes[order] = np.arange(1, len(numbering))
-    return _listed(replace(stored, form=m.LISTED), take(codes, numbers), numbering.values[order])
-
-
-def _listed(stored: Stored, codes: Codes, rising: Int64s, *rest: Bytes) -> Encoded:
-    """A dictionary is the steps between rising numbers, a byte of each at a time, and any text."""
-    steps = np.diff(rising, prepend=0).view(np.uint8).reshape(-1, 8).T.ravel()
-    data = np.concatenate([steps, *rest])
-    stored = replace(stored, codes=len(rising), dictionary_size=len(data))
-    return Encoded(stored, (1,), [codes], np.frombuffer(_CODEC.compress(data), np.uint8))
-
-
-def _opened(segment: Segment, stored: Stored) -> tuple[Int64s, Bytes]:
-    packed, count = segment.read(stored.dictionary), stored.codes
-    data = np.frombuffer(_CODEC.decompress(packed, stored.dictionary_size), np.uint8)
-    rising = np.zeros(count + 1, np.int64)
-    for byte in range(8):
-        rising[1:].view(np.uint8)[byte::8] = data[byte * count : (byte + 1) * count]
-    return np.cumsum(rising, out=rising), data[8 * count :]
+    stored = replace(stored, form=m.LISTED, codes=len(order))
+    return Encoded(stored, (1,), [take(codes, numbers)], numbering.values[order])

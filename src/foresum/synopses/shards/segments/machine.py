@@ -10,21 +10,24 @@ LEAF_ROWS = 2048
 ROOM = LEAF_ROWS + 64
 """A scratch array has so many items, as unpacking runs past the last row."""
 LINE = 4 * LANES
-"""A page is a whole number of lines of so many bytes."""
 TOP, BOTTOM = 2**63 - 1, -(2**63)
 
-# The head of a page is four uint32. `PLACE` is its first line, its width, and whether it has nulls.
-LEAST_CODE, MOST_CODE, PLACE, CHECKSUM, HEAD_SIZE = range(5)
-NULLS_BIT, WIDTH_MASK, LINE_SHIFT = 64, 63, 7
+# The head of a page is four uint32. Its `SHAPE` has its width, flags and count of patches.
+LEAST_CODE, MOST_CODE, SHAPE, CHECKSUM, HEAD_SIZE = range(5)
+WIDTH_MASK, NULLS_BIT, STEPS_BIT, WIDE_PATCHES_BIT, PATCHES_SHIFT = 63, 64, 128, 256, 9
+ROW_BITS = LEAF_ROWS.bit_length() - 1
+# A process keeps two more for each page: its first word, and the stamp of its last read.
+START, READ_AT, NOTE_SIZE = range(3)
 
 # These are the forms of a column, which `file.Stored` describes.
 WHOLE, SCALED, SINGLE, DOUBLE, BITS, LISTED = range(6)
 
 # One column of one segment is followed by its planes. `ENTRIES` and `NUMBERS` are addresses of the
 # value and the shard's own number for each code. `UNPAID` is what is left to charge for them.
+# `ORDER` has the codes in the order of their values, unless they are in it already.
 FORM, IS_FLOAT, ORIGIN, LEAST, MOST, SCALE, CODES, HAS_NULLS, PLANES = range(9)
-ENTRIES, NUMBERS, DICTIONARY_BYTES, PAID_AT, UNPAID, FIRST_PLANE = range(9, 15)
-UNIT, HEADS, PAGES, STAMPS, PLANE_SIZE = range(5)
+ENTRIES, NUMBERS, ORDER, DICTIONARY_BYTES, PAID_AT, UNPAID, FIRST_PLANE = range(9, 16)
+UNIT, HEADS, PAGES, NOTES, PLANE_SIZE = range(5)
 MOST_PLANES = 3
 COLUMN_SIZE = FIRST_PLANE + MOST_PLANES * PLANE_SIZE
 
@@ -32,9 +35,10 @@ COLUMN_SIZE = FIRST_PLANE + MOST_PLANES * PLANE_SIZE
 LEAVES, STARTS, SEGMENT_SIZE = range(3)
 
 # A test passes the values of a column whose ranks are from `LOW` to `HIGH`, and for which `TABLE`
-# is true if it has one. `RANKS` has those of texts. The loop fills in the rest for each segment.
-SLOT, LOW, HIGH, NULL_PASSES, TABLE, RANKS = range(6)
-FIRST, LAST, LOW_EDGE, HIGH_EDGE, HAS_GAPS, IS_SETTLED, TEST_SIZE = range(6, 13)
+# is true if it has one. `RANKS` has those of texts. The loop fills in the rest for each segment. If
+# the codes from `FIRST` to `LAST` have gaps, `PASSED` counts those that pass before each of them.
+SLOT, LOW, HIGH, NULL_PASSES, TABLE, RANKS, PASSED = range(7)
+FIRST, LAST, LOW_EDGE, HIGH_EDGE, HAS_GAPS, IS_SETTLED, TEST_SIZE = range(7, 14)
 
 # A table has a result for null, and then one for each `STEP` of values from `BASE` steps on.
 # `RUNS` counts the changes of result up to each. `KNOWN` is 0 if only null gives null.

@@ -1,8 +1,11 @@
 """One plane of a column, as a bit-packed page for each leaf.
 
-A page has the leaf's codes less their least, in as many bits as they need. If the leaf has nulls,
-the least is taken to be one lower, and stands for null. Rows are dealt in turn to the lanes of
-32-bit words, so one shift and mask unpacks a row of lanes, and any one code can be read alone.
+A page has the leaf's codes less their least. If the leaf has nulls, the least is taken to be one
+lower, and stands for null. If the codes never fall, it has the steps between them instead.
+
+These numbers are dealt in turn to the lanes of 32-bit words, so one shift and mask unpacks a row of
+lanes. A few large ones need not widen the rest: each has a *patch* after the lines of lanes, with
+its row and its further bits.
 """
 
 from typing import Any
@@ -10,11 +13,21 @@ from typing import Any
 import numpy as np
 
 from foresum.native import Codes, address_of, compiled, helper, include, routine
-from foresum.native.memory import LANES, codes_at, int64s_at
+from foresum.native.memory import (
+    LANES,
+    add_up_lanes,
+    bytes_at,
+    codes_at,
+    int64s_at,
+    pack_lanes,
+    unpack_lanes,
+)
 from foresum.synopses.shards.segments import machine as m
 
 include(__name__, m)
 
+PATCH_BITS = 6
+"""A patch counts as so many bits more than it takes, for the time that it costs to read."""
 _GOLDEN, _HALF, _LOW = np.uint64(0x9E3779B97F4A7C15), np.uint64(32), np.uint64(2**32 - 1)
 
 
@@ -23,44 +36,70 @@ def pack(codes: Codes, order: Codes, starts: Codes, has_nulls: bool) -> tuple[Co
     leaves = len(starts) - 1
     heads = np.empty(leaves * m.HEAD_SIZE, np.uint32)
     words = np.empty(len(order) + (leaves + 2) * 2 * LANES, np.uint32)
-    held = np.empty(m.ROOM, np.uint32)
-    lines = _pack(codes, order, starts, has_nulls, heads, address_of(held), address_of(words))
-    return heads, words[: lines * LANES]
+    held = np.empty(2 * m.ROOM, np.uint32)
+    size = _pack(codes, order, starts, has_nulls, heads, address_of(held), address_of(words))
+    return heads, words[: size // 4]
 
 
 @helper
-def lines_of(rows: Any, width: Any) -> Any:
-    return ((rows + LANES - 1) // LANES * width + 31) >> 5
+def _lanes_size(rows: Any, width: Any) -> Any:
+    return (((rows + LANES - 1) // LANES * width + 31) >> 5) * m.LINE
+
+
+@helper
+def size_of(rows: Any, shape: Any) -> Any:
+    patches = (shape >> m.PATCHES_SHIFT) * (4 if shape & m.WIDE_PATCHES_BIT else 2)
+    return _lanes_size(rows, shape & m.WIDTH_MASK) + (patches + 7 & -8)
 
 
 @routine
-def checksum(address: Any, lines: Any) -> Any:
+def checksum(address: Any, size: Any) -> Any:
     words, total, salt = int64s_at(address), np.uint64(0), _GOLDEN
-    for i in range(lines * (m.LINE // 8)):
+    for i in range(size >> 3):
         mixed = np.uint64(words[i]) + salt
         total += (mixed & _LOW) * (mixed >> _HALF) + (mixed << _HALF | mixed >> _HALF)
         salt += _GOLDEN
     return np.int64((total ^ total >> _HALF) * _GOLDEN >> _HALF)
 
 
+@routine
+def unpack(page: Any, head: Any, rows: Any, target: Any) -> None:
+    shape, out, lines = np.int64(head[m.SHAPE]), codes_at(target), (rows + LANES - 1) // LANES
+    width, has_nulls = shape & m.WIDTH_MASK, shape & m.NULLS_BIT != 0
+    base = np.int64(head[m.LEAST_CODE]) - has_nulls
+    mask, added = (1 << width) - 1, 0 if shape & m.STEPS_BIT else base
+    for line in range(lines):
+        bit = line * width
+        unpack_lanes(page + (bit >> 5) * m.LINE, bit & 31, mask, added, target + line * m.LINE)
+    at, size = page + _lanes_size(rows, width), 4 if shape & m.WIDE_PATCHES_BIT else 2
+    for i in range(shape >> m.PATCHES_SHIFT):
+        patch = codes_at(at + i * size)[0] & (1 << 8 * size) - 1
+        out[patch & m.LEAF_ROWS - 1] += patch >> m.ROW_BITS << width
+    if shape & m.STEPS_BIT:
+        add_up_lanes(target, lines, base)
+    for i in range(rows if has_nulls else 0):
+        out[i] = np.uint32(0) if out[i] == np.uint32(base) else out[i]
+
+
 @compiled
-def are_sound(heads: Codes, starts: Codes, pages: int) -> int:
+def locate(heads: Codes, starts: Codes, notes: Codes, pages: int) -> int:
+    """Notes where each page starts. Given the address of the pages, it counts the damaged ones."""
+    at = damaged = 0
     for leaf in range(len(starts) - 1):
-        place = np.int64(heads[leaf * m.HEAD_SIZE + m.PLACE])
-        lines = lines_of(np.int64(starts[leaf + 1] - starts[leaf]), place & m.WIDTH_MASK)
-        found = checksum(pages + (place >> m.LINE_SHIFT) * m.LINE, lines)
-        if found != heads[leaf * m.HEAD_SIZE + m.CHECKSUM]:
-            return 0
-    return 1
+        head, notes[leaf * m.NOTE_SIZE + m.START] = heads[leaf * m.HEAD_SIZE :], at >> 3
+        size = size_of(np.int64(starts[leaf + 1] - starts[leaf]), np.int64(head[m.SHAPE]))
+        damaged += pages != 0 and checksum(pages + at, size) != head[m.CHECKSUM]
+        at += size
+    return damaged
 
 
 @compiled
 def _pack(
     codes: Codes, order: Codes, starts: Codes, has_nulls: int, heads: Codes, scratch: int, out: int
 ) -> int:
-    held, line = codes_at(scratch), 0
+    held, size = codes_at(scratch), 0
     for leaf in range(len(starts) - 1):
-        rows = order[starts[leaf] : starts[leaf + 1]]
+        rows, head = order[starts[leaf] : starts[leaf + 1]], heads[leaf * m.HEAD_SIZE :]
         for i in range(len(rows)):
             held[i] = codes[rows[i]]
         lowest, below, most = np.uint32(2**32 - 1), np.uint32(2**32 - 1), np.uint32(0)
@@ -68,31 +107,62 @@ def _pack(
             lowest, most = min(lowest, held[i]), max(most, held[i])
             below = min(below, np.uint32(held[i] - 1))
         is_null = has_nulls != 0 and lowest == 0
-        base = below if is_null and most else lowest
-        width = 0
-        while np.int64(most - base) >> width:
-            width += 1
-        for i in range(len(rows)):
-            held[i] = max(held[i], base) - base
-        for i in range(LANES):
-            held[len(rows) + i] = 0
-        _put(scratch, len(rows), width, out + line * m.LINE)
-        head, lines = heads[leaf * m.HEAD_SIZE :], lines_of(len(rows), width)
+        base, shape = below if is_null and most else lowest, is_null * m.NULLS_BIT
+        if base < most:
+            for i in range(len(rows)):
+                held[i] = max(held[i], base) - base
+            shape |= _put(scratch, len(rows), out + size)
         head[m.LEAST_CODE], head[m.MOST_CODE] = min(np.int64(base) + is_null, np.int64(most)), most
-        head[m.PLACE] = line << m.LINE_SHIFT | is_null * m.NULLS_BIT | width
-        head[m.CHECKSUM] = checksum(out + line * m.LINE, lines)
-        line += lines
-    return line
+        head[m.SHAPE], head[m.CHECKSUM] = shape, checksum(out + size, size_of(len(rows), shape))
+        size += size_of(len(rows), shape)
+    return size
 
 
 @routine
-def _put(source: Any, rows: Any, width: Any, page: Any) -> None:
+def _put(source: Any, rows: Any, page: Any) -> Any:
+    """Gives the page's shape."""
+    held, steps, falls = codes_at(source), codes_at(source + 4 * m.ROOM), False
+    steps[0] = held[0]
+    for i in range(1, rows):
+        steps[i], falls = held[i] - held[i - 1], falls | (held[i] < held[i - 1])
+    source += 0 if falls else 4 * m.ROOM
+    numbers, shape = codes_at(source), _best_shape(source, rows)
+    width, patches = shape & m.WIDTH_MASK, 0
+    at, size = page + _lanes_size(rows, width), 4 if shape & m.WIDE_PATCHES_BIT else 2
+    _deal(source, rows, width, page)
+    for i in range(rows if shape >> m.PATCHES_SHIFT else 0):
+        codes_at(at + patches)[0] = np.int64(numbers[i]) >> width << m.ROW_BITS | i
+        patches += size if np.int64(numbers[i]) >> width else 0
+    for i in range(8):
+        bytes_at(at + patches)[i] = 0
+    return shape | (not falls) * m.STEPS_BIT
+
+
+@helper
+def _best_shape(source: Any, rows: Any) -> Any:
+    numbers, most, full = codes_at(source), np.uint32(0), 0
+    for i in range(rows):
+        most = max(most, numbers[i])
+    while np.int64(most) >> full:
+        full += 1
+    best, least = full, 8 * _lanes_size(rows, full)
+    for width in range(full - 1, max(full - (32 - m.ROW_BITS), 0) - 1, -1):
+        count, limit, is_wide = np.uint32(0), np.uint32(1 << width), full - width > 16 - m.ROW_BITS
+        for i in range(rows):
+            count = np.uint32(count + (numbers[i] >= limit))
+        cost = 8 * _lanes_size(rows, width) + count * (PATCH_BITS + (32 if is_wide else 16))
+        if cost < least:
+            best, least = width | is_wide * m.WIDE_PATCHES_BIT | int(count) << m.PATCHES_SHIFT, cost
+        if 4 * count > rows:
+            break
+    return best
+
+
+@routine
+def _deal(source: Any, rows: Any, width: Any, page: Any) -> None:
+    mask = (1 << width) - 1
     for lane in range(LANES):
-        codes_at(page)[lane] = 0
-    for step in range((rows + LANES - 1) // LANES if width else 0):
-        bit, values = step * width, codes_at(source + step * m.LINE)
-        words, shift = codes_at(page + (bit >> 5) * m.LINE), bit & 31
-        for lane in range(LANES):
-            words[lane] |= values[lane] << shift
-        for lane in range(LANES if shift + width >= 32 else 0):
-            words[LANES + lane] = np.int64(values[lane]) >> 32 - shift
+        codes_at(page)[lane] = codes_at(source)[rows + lane] = 0
+    for line in range((rows + LANES - 1) // LANES if width else 0):
+        bit = line * width
+        pack_lanes(source + line * m.LINE, bit & 31, mask, page + (bit >> 5) * m.LINE)

@@ -11,7 +11,6 @@ from foresum.synopses.shards.segments.fetching import (
     column_at,
     end_of,
     fetch,
-    find_places,
     head_of,
     load,
     pay_for_entries,
@@ -20,8 +19,8 @@ from foresum.synopses.shards.segments.fetching import (
     value_of,
 )
 
-FEW_CODES, SOME_CODES = 32, 1024
-"""A table is asked about each code of a leaf, and of a segment, that has no more than these."""
+FEW_CODES = 32
+"""A leaf with no more codes than this tests its rows by a mask of bits."""
 
 
 @routine
@@ -47,19 +46,40 @@ def _find_codes(state: Any, test: Any, column: Any) -> None:
     if first <= last and column[m.PLANES] > 1:
         test[m.LOW_EDGE] = first * (_rank(test, column, first, False) < test[m.LOW])
         test[m.HIGH_EDGE] = last * (_rank(test, column, last, True) > test[m.HIGH])
-    looked, test[m.HAS_GAPS] = 32, test[m.TABLE] != 0
-    if test[m.TABLE] and last - first < SOME_CODES:
-        passing, low, high = 0, last + 1, 0
-        for code in range(first, last + 1):
-            if _passes(test, column, code):
-                passing, low, high = passing + 1, min(low, code), code
-        looked += max(last - first, 0)
-        first, last, test[m.HAS_GAPS] = low, high, 0 < passing <= high - low
+    is_listed = test[m.TABLE] or (column[m.ORDER] and last - first + 1 < column[m.CODES])
     if column[m.FORM] == m.LISTED:
-        pay_for_entries(state, column, looked)
+        pay_for_entries(state, column, 32 + (max(last - first, 0) if is_listed else 0))
+    if is_listed:
+        first, last = _list_codes(test, column, first, last)
     is_plain = not (test[m.LOW_EDGE] or test[m.HIGH_EDGE] or test[m.HAS_GAPS])
     is_whole = first == 1 and last == column[m.CODES] and test[m.NULL_PASSES] >= column[m.HAS_NULLS]
     test[m.FIRST], test[m.LAST], test[m.IS_SETTLED] = first, last, is_plain and is_whole
+
+
+@routine
+def _list_codes(test: Any, column: Any, first: Any, last: Any) -> Any:
+    """Gives the least and greatest codes that pass, of those at these places in order."""
+    passed, count, low, high = codes_at(test[m.PASSED]), 0, column[m.CODES] + 1, 0
+    for place in range(first, last + 1):
+        code = _code_at(column, place)
+        if not test[m.TABLE] or _passes(test, column, code):
+            count, low, high = count + 1, min(low, code), max(high, code)
+    test[m.HAS_GAPS] = 0 < count <= high - low
+    if test[m.HAS_GAPS]:
+        for i in range(high - low + 3):
+            passed[i] = 0
+        for place in range(first, last + 1):
+            code = _code_at(column, place)
+            if not test[m.TABLE] or _passes(test, column, code):
+                passed[code - low + 1] = 1
+        for i in range(1, high - low + 3):
+            passed[i] += passed[i - 1]
+    return low, high
+
+
+@helper
+def _code_at(column: Any, place: Any) -> Any:
+    return np.int64(codes_at(column[m.ORDER])[place]) if column[m.ORDER] else place
 
 
 @routine
@@ -80,7 +100,7 @@ def _count_codes(test: Any, column: Any, is_below: Any) -> Any:
 @routine
 def _rank(test: Any, column: Any, code: Any, is_high: Any) -> Any:
     if column[m.FORM] == m.LISTED:
-        value = int64s_at(column[m.ENTRIES])[code]
+        value = int64s_at(column[m.ENTRIES])[_code_at(column, code)]
     else:
         value = value_of(column[m.FORM], column[m.SCALE], end_of(column, code, is_high))
     if test[m.RANKS]:
@@ -96,14 +116,6 @@ def _passes(test: Any, column: Any, code: Any) -> Any:
     return int64s_at(table[m.RESULTS])[start + unit * x]
 
 
-@routine
-def _passing_bits(test: Any, column: Any, least: Any, most: Any) -> Any:
-    bits = 0
-    for code in range(least, most + 1):
-        bits |= _passes(test, column, code) << code - least
-    return bits
-
-
 @helper
 def _verdict(test: Any, column: Any, leaf: Any) -> Any:
     """Says whether `NONE` of the leaf's rows pass, or `ALL`, or perhaps `SOME`."""
@@ -112,15 +124,16 @@ def _verdict(test: Any, column: Any, leaf: Any) -> Any:
     of_nulls, verdict = m.ALL if test[m.NULL_PASSES] else m.NONE, m.SOME
     if not most:
         return of_nulls
-    if max(least, test[m.FIRST]) > min(most, test[m.LAST]):
+    low, high = max(least, test[m.FIRST]), min(most, test[m.LAST])
+    if low > high:
         verdict = m.NONE
     elif test[m.HAS_GAPS]:
-        if most - least < FEW_CODES:
-            passing = count_bits(_passing_bits(test, column, least, most))
-            verdict = m.ALL if passing > most - least else m.SOME if passing else m.NONE
+        passed = codes_at(test[m.PASSED] - 4 * test[m.FIRST])
+        passing = np.int64(passed[high + 1] - passed[low])
+        verdict = m.ALL if passing > most - least else m.SOME if passing else m.NONE
     elif test[m.FIRST] <= least and most <= test[m.LAST] and column[m.FORM] != m.BITS:
         verdict = m.SOME if least == test[m.LOW_EDGE] or most == test[m.HIGH_EDGE] else m.ALL
-    return m.SOME if head[m.PLACE] & m.NULLS_BIT and verdict != of_nulls else verdict
+    return m.SOME if head[m.SHAPE] & m.NULLS_BIT and verdict != of_nulls else verdict
 
 
 @routine
@@ -160,7 +173,7 @@ def choose_rows(at: Any) -> None:
         is_marked = True
         fetch(at, column, 0)
         if test[m.HAS_GAPS]:
-            _mark_by_table(at, test, column)
+            _mark_by_list(at, test, column)
         else:
             _mark_by_range(at, test, column)
     if is_marked:
@@ -189,19 +202,23 @@ def _mark_by_range(at: Any, test: Any, column: Any) -> None:
 
 
 @helper
-def _mark_by_table(at: Any, test: Any, column: Any) -> None:
+def _mark_by_list(at: Any, test: Any, column: Any) -> None:
     state, marks, codes = int64s_at(at), bytes_at(at + m.MARKS_AT), codes_at(at + m.CODES_AT)
-    head, table, rows = head_of(column, 0, state[m.LEAF]), int64s_at(test[m.TABLE]), state[m.ROWS]
-    least, most = np.int64(head[m.LEAST_CODE]), np.int64(head[m.MOST_CODE])
-    if most - least < FEW_CODES and not head[m.PLACE] & m.NULLS_BIT:
-        bits = np.uint32(_passing_bits(test, column, least, most))
+    head, passed, rows = head_of(column, 0, state[m.LEAF]), codes_at(test[m.PASSED]), state[m.ROWS]
+    least, most, first = np.int64(head[m.LEAST_CODE]), np.int64(head[m.MOST_CODE]), test[m.FIRST]
+    if most - least < FEW_CODES and not head[m.SHAPE] & m.NULLS_BIT:
+        bits = np.uint32(0)
+        for code in range(max(least, first), min(most, test[m.LAST]) + 1):
+            bits = np.uint32(
+                bits | (passed[code - first + 1] > passed[code - first]) << code - least
+            )
         for i in range(rows):
             marks[i] &= np.uint8(bits >> np.uint32((codes[i] - least) & 31))
     else:
-        find_places(at, column, table)
-        results = int64s_at(table[m.RESULTS])
+        past, null = np.uint32(test[m.LAST] - first + 1), np.uint32(test[m.NULL_PASSES] - 1)
         for i in range(rows):
-            marks[i] &= results[codes[i]]
+            place = min(np.uint32(codes[i] - first), past)
+            marks[i] &= (passed[place + 1] > passed[place]) | (codes[i] == null)
 
 
 @routine

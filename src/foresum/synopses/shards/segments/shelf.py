@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary, proxy
 
 import numpy as np
+import pyarrow as pa
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
@@ -23,7 +24,7 @@ from foresum.scan.decode import Numbering, Texts, Unsupported, from_arrow
 from foresum.scan.decode.numbering import grown
 from foresum.scan.kernel.translate import Memos
 from foresum.synopses.samples.store import SUFFIX
-from foresum.synopses.shards.segments import forms
+from foresum.synopses.shards.segments import dictionaries, forms
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.file import Damaged, Segment, Stored
 
@@ -55,10 +56,13 @@ class Domain:
     """Whether it is a time whose first plane says just which minute each row is in."""
     is_ordered: bool = True
     is_vast: bool = False
+    most_shuffled: int = 0
+    """No segment has more codes than this, of those whose codes are not in order."""
     texts: Texts = field(default_factory=Texts)
 
     def widen(self, stored: Stored, rows: int) -> None:
         self.rows, self.nulls = self.rows + rows, self.nulls + stored.nulls
+        self.most_shuffled = max(self.most_shuffled, stored.codes * stored.is_shuffled)
         if stored.codes and stored.kind != "VARCHAR":
             self.low, self.high = min(self.low, stored.least), max(self.high, stored.most)
             unit, minute = stored.planes[0].unit, forms.minute_of(stored.kind) or m.TOP
@@ -67,13 +71,15 @@ class Domain:
             self.has_one_plane &= len(stored.planes) == 1
             self.is_ordered &= stored.form != m.BITS
 
-    def number(self, segment: Segment, stored: Stored) -> Int64s:
-        """Gives the number in `texts` of each code."""
+    def admit(self, stored: Stored) -> None:
         self.is_vast |= max(stored.codes, len(self.texts)) > MOST_TEXTS
         self.is_vast |= max(stored.dictionary_size, self.texts.size) > MOST_TEXT_BYTES
         if self.is_vast:
             raise Unsupported("a column with very many texts")
-        numbers = from_arrow(forms.read_texts(segment, stored), self.texts).values
+
+    def number(self, entries: pa.Array) -> Int64s:
+        """Gives the number in `texts` of each code."""
+        numbers = from_arrow(entries, self.texts).values
         self.low, self.high = 1, len(self.texts) - 1
         return numbers
 
@@ -88,14 +94,13 @@ class Keys:
     def __len__(self) -> int:
         return max(len(self.texts), len(self._integers))
 
-    def number(self, segment: Segment, stored: Stored) -> Codes:
-        """Gives the number of each code."""
-        numbers = np.zeros(stored.codes + 1, np.uint32)
-        if stored.kind == "VARCHAR":
-            numbers[:] = from_arrow(forms.read_texts(segment, stored), self.texts).values
+    def number(self, entries: "pa.Array | Int64s", heavy: list[int]) -> Codes:
+        """Gives the number of each code of a segment."""
+        if isinstance(entries, np.ndarray):
+            numbers = np.append(np.uint32(0), self._integers.number(entries[1:]))
         else:
-            numbers[1:] = self._integers.number(forms.read_numbers(segment, stored)[1:])
-        self.heavy.update(numbers[segment.footer.heavy].tolist())
+            numbers = from_arrow(entries, self.texts).values.astype(np.uint32)
+        self.heavy.update(numbers[heavy].tolist())
         return numbers
 
     def values(self, numbers: Int64s) -> Int64s:
@@ -180,20 +185,23 @@ class Shard:
             domain.widen(stored, segment.footer.facts.rows)
             fields = [stored.form, stored.is_float, stored.origin, stored.least, stored.most]
             fields += [stored.scale, stored.codes, stored.nulls > 0, len(stored.planes)]
-            fields += [0, 0, stored.dictionary.size, 0, 0]
-            for plane in stored.planes:  # the loop looks at the head after the last
-                heads = np.append(segment.read(plane.heads), np.zeros(4 * m.HEAD_SIZE, np.uint8))
-                stamps = np.zeros(len(segment.starts), np.uint32)
-                fields += [plane.unit, kept(heads), segment.address + plane.pages.at, kept(stamps)]
+            fields += [0, 0, 0, stored.dictionary.size, 0, 0]
+            for plane in stored.planes:
+                heads, notes = segment.heads(plane)
+                fields += [plane.unit, kept(heads), segment.address + plane.pages.at, kept(notes)]
             record[: len(fields)] = fields
         elif mode == m.AS_NUMBER:
-            before = len(self.keys)
-            record[m.NUMBERS] = kept(self.keys.number(segment, stored))
+            before, entries = len(self.keys), dictionaries.read(segment, stored).entries
+            record[m.NUMBERS] = kept(self.keys.number(entries, segment.footer.heavy))
             self._shelf.size += (len(self.keys) - before) * (80 if column.type == "VARCHAR" else 24)
-        elif column.type == "VARCHAR":
-            record[m.ENTRIES] = kept(domain.number(segment, stored))
         elif stored.form == m.LISTED:
-            record[m.ENTRIES] = kept(forms.read_numbers(segment, stored))
+            if column.type == "VARCHAR":
+                domain.admit(stored)
+            entries, order = dictionaries.read(segment, stored)
+            record[m.ENTRIES] = kept(
+                domain.number(entries) if column.type == "VARCHAR" else entries
+            )
+            record[m.ORDER] = 0 if order is None else kept(order)
 
 
 _NO_RECORDS = np.zeros((0, m.COLUMN_SIZE), np.int64)

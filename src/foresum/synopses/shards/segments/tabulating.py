@@ -89,7 +89,7 @@ def _tabulate(shelf: Shelf, column: Column, formula: Formula) -> Table:
     base, top = (domain.low // step, domain.high // step) if domain.low <= domain.high else (1, 1)
     if column.type == "VARCHAR":
         if (name := (column, "numbers", len(domain.texts))) not in shelf.tables:
-            some = domain.texts.array()[len(domain.texts) > 1 :]
+            some = domain.texts.array()[1:]
             shelf.tables[name] = from_arrow(some, shelf.texts).values
             shelf.table_bytes += 8 * len(some)
         values = shelf.tables[name]

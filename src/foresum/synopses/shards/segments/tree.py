@@ -6,8 +6,8 @@ most rows for its depth. Before those cuts, rows are parted by their sparse colu
 leaves need no page of them.
 """
 
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Collection, Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -23,38 +23,68 @@ BINS, MOST_DIMENSIONS, GLANCE = 256, 12, 16_384
 MOST_ROWS, LEAST_ROWS = m.LEAF_ROWS, m.LEAF_ROWS // 4
 RARE_SHARE, MOST_RARE, MOST_SPARSE = 0.03, 6, 2
 """So many columns may part off their few unusual rows, and so many their many nulls."""
-POINT_REACH, MEASURE_REACH, WINDOW_DAYS = 0.001, 1.0, 2
-"""A filter is taken to cover this share of an id's values or of a measure's, or so many days."""
+POINT_REACH, FLAT_SHARE, WINDOW_DAYS = 0.001, 0.5, 2
+"""A filter is taken to cover this share of an id's values, and this share of filters to favour the
+small ids. A window is taken to cover so many days."""
+LEAST_TAIL, HIGH_SHARE = 0.02, 0.8
+"""A filter on a measure is taken to keep a tail of its values, of any order of size down to this
+share of the rows. This share of them keep the high tail."""
 _SHARES = np.linspace(0, 1, 1025).clip(1e-4, 1 - 1e-4)
 _DEPTHS = -_SHARES * np.log2(_SHARES) - (1 - _SHARES) * np.log2(1 - _SHARES)
 
 
+class Traffic(NamedTuple):
+    weights: Mapping[str, float]
+    """This share of jobs filter by each column."""
+    ranged: Collection[str]
+    parents: Mapping[str, str]
+
+
 def sort(
-    rows: int, columns: Mapping[str, Encoded], kinds: Mapping[str, str], by: Mapping[str, float]
+    rows: int,
+    columns: Mapping[str, Encoded],
+    kinds: Mapping[str, str],
+    traffic: Traffic,
+    key: str | None,
 ) -> tuple[Codes, Codes]:
-    """Gives the rows in their order, and the place at which each leaf starts, with the end."""
+    """Gives the rows in their order, and the place at which each leaf starts, with the end.
+
+    A leaf's rows are in the order of their keys, whose steps take half the bits that they would.
+    """
     order = np.arange(rows, dtype=np.uint32)
-    if rows <= MOST_ROWS:
-        return order, np.array([0, rows][: 1 + bool(rows)], np.uint32)
-    names = [name for name in by if name in kinds and by[name] > 0 < columns[name].stored.codes - 1]
+    starts = np.array([0, rows][: 1 + bool(rows)], np.uint32)
+    if rows > MOST_ROWS:
+        starts = _into_leaves(order, columns, kinds, traffic)
+    if key and key in columns:
+        ends, scratch = np.zeros(columns[key].stored.codes + 2, np.uint32), np.empty(rows, np.int64)
+        _sort_leaves(columns[key].planes[0], starts.copy(), ends, scratch, order)
+    return order, starts
+
+
+def _into_leaves(
+    order: Codes, columns: Mapping[str, Encoded], kinds: Mapping[str, str], traffic: Traffic
+) -> Codes:
+    rows, by = len(order), {name: traffic.weights.get(name, 0.0) for name in kinds}
+    for child, parent in traffic.parents.items():  # a cut by one serves the other's filters too
+        by[child], by[parent] = by[child] + by[parent], by[child] + by[parent]
+    names = [name for name in by if by[name] > 0 and columns[name].stored.codes > 1]
     names = sorted(names, key=lambda name: -by[name])[:MOST_DIMENSIONS]
     sides = _sparse_sides([columns[name] for name in kinds])
     bins = np.empty((len(names) + len(sides), rows), np.uint8)
-    asked, reaches = np.zeros((len(names), BINS + 1)), np.zeros(len(names))
+    asked, reaches = np.zeros((len(names), 2, BINS)), np.zeros(len(names))
     for d, name in enumerate(names):
-        asked[d, 1:], reaches[d] = _bin(columns[name], kinds[name], bins[d])
+        reaches[d] = _bin(columns[name], kinds[name], name in traffic.ranged, bins[d], asked[d])
     for d, side in enumerate(sides, len(names)):
         bins[d] = side
     weights = np.array([min(by[name], 0.95) for name in names], np.float64)
     starts = np.zeros(2 * rows // LEAST_ROWS + 2 ** (len(sides) + 1), np.uint32)
     scratch = np.empty(rows, np.uint32), np.empty(3 * len(starts), np.int64), np.empty(BINS, "i8")
-    leaves = _grow(bins, asked, reaches, weights, _DEPTHS, order, starts, *scratch)
-    return order, starts[: leaves + 1]
+    return starts[: _grow(bins, asked, reaches, weights, _DEPTHS, order, starts, *scratch) + 1]
 
 
 def _sparse_sides(columns: list[Encoded]) -> list[np.ndarray]:
     rare, sparse = list[np.ndarray](), list[np.ndarray]()
-    for stored, _, (codes, *_), _ in columns:
+    for stored, _, (codes, *_), *_ in columns:
         if len(codes) > stored.nulls > len(codes) / 3 and stored.codes > 16:
             is_rare = stored.nulls > (1 - RARE_SHARE) * len(codes)
             (rare if is_rare else sparse).append(codes != 0)
@@ -64,25 +94,58 @@ def _sparse_sides(columns: list[Encoded]) -> list[np.ndarray]:
     return rare[:MOST_RARE] + sparse[:MOST_SPARSE]
 
 
-def _bin(column: Encoded, kind: str, out: Bytes) -> tuple[Doubles, float]:
-    """Bins the rows. Gives the share of filters that fall up to each bin, and their reach."""
+def _bin(column: Encoded, kind: str, is_ranged: bool, out: Bytes, asked: Doubles) -> float:
+    """Bins the rows, and gives the reach of the column's filters.
+
+    They meet the bins from i to j in proportion to `asked[1, j] - asked[0, i] + reach`.
+    """
     stored, codes = column.stored, column.planes[0]
-    shift = max(stored.codes.bit_length() - 18, 0)
+    shift = max(stored.codes.bit_length() - 16, 0)
     few = codes[:: len(codes) // GLANCE + 1] >> shift
-    shares = np.bincount(few, minlength=(stored.codes >> shift) + 1) / len(few)
-    day = 1 if kind == "DATE" else 1440 * minute_of(kind)
-    reach = MEASURE_REACH
-    if day and stored.form == m.WHOLE:
+    counts = np.bincount(few, minlength=(stored.codes >> shift) + 1)
+    seen = np.flatnonzero(counts)
+    shares, reach, middle = counts[seen] / len(few), POINT_REACH, None
+    day = (1 if kind == "DATE" else 1440 * minute_of(kind)) * (stored.form == m.WHOLE)
+    if day:
         reach = WINDOW_DAYS * day / (stored.most - stored.least + 1)
-    elif kind not in FLOATS and not kind.startswith("DECIMAL"):
-        reach = POINT_REACH  # small ids are asked for more often than their rows would suggest
-        shares = (shares + np.sqrt(shares) / np.sqrt(shares).sum()) / 2
-    bins = ((np.cumsum(shares) - shares / 2) * (BINS - 1)).astype(np.uint8)
-    if day and stored.form == m.WHOLE and reach < WINDOW_DAYS:  # windows often end at midnight
+    elif is_ranged or kind in FLOATS or kind.startswith("DECIMAL"):
+        below = np.cumsum(shares).clip(LEAST_TAIL, 1 - LEAST_TAIL)
+        odds = np.log(below / (1 - below)) / np.log(1 / LEAST_TAIL - 1)
+        middle = 1 - HIGH_SHARE
+        shares = np.diff(middle + odds * np.where(odds > 0, HIGH_SHARE, middle), prepend=0)
+    else:  # small ids are asked for more often than their rows would suggest
+        shares = (1 - FLAT_SHARE) * shares + FLAT_SHARE * np.sqrt(shares) / np.sqrt(shares).sum()
+    bins = np.zeros(len(counts), np.uint8)
+    bins[seen] = ((np.cumsum(shares) - shares / 2) * (BINS - 1)).clip(0, BINS - 1)
+    bins = np.maximum.accumulate(bins)
+    if day and reach < 2 * WINDOW_DAYS:  # windows often end at midnight
         ticks = float(stored.origin) + ((np.arange(len(bins)) << shift) - 1.0) * column.units[0]
-        bins = np.maximum.accumulate(bins * (np.diff(ticks // day, prepend=0) != 0))
+        bins = np.maximum.accumulate(bins * (np.diff(np.floor(ticks / day), prepend=0) != 0))
     _look_up(bins, codes, shift, out)
-    return np.cumsum(np.bincount(bins, shares, BINS), dtype=np.float64), reach
+    asked[1] = np.cumsum(np.bincount(bins[seen], shares, BINS))
+    asked[0, 1:] = asked[1, :-1]
+    if middle is not None:
+        asked[:] = np.minimum(asked[0], middle), np.maximum(asked[1], middle)
+    return reach
+
+
+@compiled
+def _sort_leaves(keys: Codes, starts: Codes, ends: Codes, scratch: Int64s, order: Codes) -> None:
+    """Sorts all rows by key, and then deals them back to their leaves."""
+    for i in range(len(keys)):
+        ends[np.uint64(keys[i] + 1)] += 1
+    for key in range(1, len(ends)):
+        ends[key] += ends[key - 1]
+    for leaf in range(len(starts) - 1):
+        rows = order[starts[leaf] : starts[leaf + 1]]
+        for i in range(len(rows)):
+            key = keys[rows[i]]
+            scratch[ends[key]] = leaf << 32 | rows[i]
+            ends[key] += 1
+    for i in range(len(scratch)):
+        own = np.uint64(scratch[i] >> 32)
+        order[starts[own]] = scratch[i]
+        starts[own] += 1
 
 
 @compiled
@@ -157,7 +220,7 @@ def _best_cut(
     stride, margin = len(rows) // size, max(4, LEAST_ROWS * size // len(rows))
     best, best_d, best_cut = 0.0, -1, 0
     for d in range(len(weights)):
-        own, below = bins[d * total :], asked[d * (BINS + 1) :]
+        own, below, above = bins[d * total :], asked[2 * d * BINS :], asked[(2 * d + 1) * BINS :]
         low, high = BINS, 0
         for i in range(BINS):
             counts[i] = 0
@@ -165,14 +228,18 @@ def _best_cut(
             found = own[rows[np.uint64(i * stride)]]
             counts[found] += 1
             low, high = min(low, found), max(high, found)
-        whole, seen = below[high + 1] - below[low], 0
+        whole, seen = above[high] - below[low], 0
         weight = weights[d] / (1 + reaches[d])
         worth = weight / (1 - weights[d] + weight * (whole + reaches[d]))
         for cut in range(low, high):
             seen += counts[cut]
             if counts[cut] and margin <= seen <= size - margin:
-                share, left = seen / size, below[cut + 1] - below[low]
-                spared = share * (whole - left) + (1 - share) * left
+                share, left, right = (
+                    seen / size,
+                    above[cut] - below[low],
+                    above[high] - below[cut + 1],
+                )
+                spared = whole - share * left - (1 - share) * right
                 gain = worth * spared / depths[int(share * (len(depths) - 1))]
                 if gain > best:
                     best, best_d, best_cut = gain, d, cut

@@ -1,6 +1,6 @@
 """Making a segment from rows: each column is coded, the rows are sorted, and planes are packed."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from math import inf
 from pathlib import Path
 from typing import BinaryIO
@@ -15,7 +15,7 @@ from foresum.model.table import Column
 from foresum.model.types import decimal_scale, is_numeric
 from foresum.native import Codes, Doubles, Flags, compiled, on_demand
 from foresum.scan.decode import Texts, from_arrow, is_held
-from foresum.synopses.shards.segments import file, forms, loop, pages, tree
+from foresum.synopses.shards.segments import dictionaries, file, forms, loop, pages, tree
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.file import CHUNK, Footer, Plane, Stored
 from foresum.synopses.shards.segments.forms import Encoded
@@ -36,12 +36,14 @@ def write(
     columns: Sequence[Column],
     key: str | None,
     sort_by: Mapping[str, float],
+    ranged: Collection[str] = (),
 ) -> Facts:
     """Writes a segment whole, or not at all. Its file must keep the stem of this path.
 
     The rows are all that its shard has of these chunks. They have these columns, in DuckDB's own
     types or as dictionaries of them, and `_chunk` and `_spread`. `sort_by` has the share of jobs
-    that filter by each column. Raises `Unsupported` if a value needs more than 64 bits.
+    that filter by each column. They compare those that are `ranged` by order, and not for equality.
+    Raises `Unsupported` if a value needs more than 64 bits.
     """
     loop.wait()  # so that no job ever has to
     kinds = {column.name: column.type for column in columns}
@@ -63,7 +65,12 @@ def write(
         if kind == "BOOLEAN" or is_numeric(kind):
             own = owners if is_valid is None else owners[is_valid]
             extents[name] = _extent(values, own, 10.0 ** decimal_scale(kind))
-    order, starts = tree.sort(len(rows), encoded, kinds, sort_by)
+    labels = {name: encoded[name] for name in kinds if name != key and name not in ranged}
+    shuffled, parents = dictionaries.shuffled(labels, kinds, sort_by)
+    encoded |= shuffled
+    order, starts = tree.sort(
+        len(rows), encoded, kinds, tree.Traffic(sort_by, ranged, parents), key
+    )
     key_rows = int(np.bincount(owners)[1:].max(initial=min(len(rows), 1)))
     with drafted(path) as draft, draft.open("wb", 1 << 20) as out:
         stored = {
@@ -71,7 +78,7 @@ def write(
             for name, each in encoded.items()
         }
         region = file.put(out, starts)
-        out.write(bytes(m.LINE))  # unpacking reads a line past a page
+        out.write(bytes(2 * m.LINE))  # unpacking reads past a page
         facts = Facts(len(rows), key_rows, extents, out.tell())
         stored_key = key if key in kinds else None
         file.close(out, Footer(path.stem, facts, chunks, region, stored, stored_key, heavy))
@@ -114,5 +121,6 @@ def _put(out: BinaryIO, encoded: Encoded, order: Codes, starts: Codes) -> Stored
     for unit, codes in zip(encoded.units, encoded.planes, strict=True):
         heads, words = pages.pack(codes, order, starts, has_nulls=not planes)
         planes.append(Plane(unit, file.put(out, heads), file.put(out, words, is_checked=False)))
-    dictionary = file.put(out, encoded.dictionary)
-    return replace(encoded.stored, planes=tuple(planes), dictionary=dictionary)
+    data, size = dictionaries.packed(encoded)
+    stored = replace(encoded.stored, dictionary=file.put(out, data), dictionary_size=size)
+    return replace(stored, planes=tuple(planes))

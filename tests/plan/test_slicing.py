@@ -8,7 +8,9 @@ import pytest
 from foresum import fold
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
+from foresum.model.shards import Sharding
 from foresum.model.slices import KeySlice
+from foresum.model.table import Column
 from foresum.plan import Binder, cut, lookup_facts, tree_sql
 from foresum.plan.slicing import Amount, KeyFacts, NoSlice, slice_tree
 from foresum.synopses.shards import dealing
@@ -138,5 +140,11 @@ def test_slices_have_each_row_once(kind):
 
 
 def test_a_slice_names_the_shards_of_finer_and_coarser_tables():
-    wanted = KeySlice("u", 3, ChunkSet([2, 3, 7]), b"")
-    assert wanted.shards(2) == [1, 3] and wanted.shards(4) == [4, 5, 6, 7, 14, 15]
+    def dealt(bits, key="u", heavy=b""):
+        return Sharding("g", Column(key, "BIGINT"), bits, heavy)
+
+    wanted, mark = KeySlice("u", 3, ChunkSet([2, 3, 7]), b""), np.uint32(1 << 31).tobytes()
+    assert wanted.shards(dealt(2)) == [1, 3] and wanted.shards(dealt(4)) == [4, 5, 6, 7, 14, 15]
+    assert wanted.shards(dealt(2, "v")) == [*wanted.shards(dealt(2, heavy=mark))] == [0, 1, 2, 3]
+    heavy = KeySlice("u", 3, ChunkSet([0]), mark, has_heavy=True)
+    assert heavy.homes(dealt(2)) == [0, 2] and heavy.homes(dealt(2, heavy=mark)) == [0]

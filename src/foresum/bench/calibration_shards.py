@@ -61,13 +61,13 @@ class DealtTable:
         known = [each.peaks for each in facts if each.peaks is not None]
         whole = peaks.widest(known) if known and not is_new else None
         span = Span("s", *stored, peaks=whole)
-        self._catalog = Shards(sharding, (span,), (), tabulate(facts))
-        self.synopsis = replace(synopsis, shards=self._catalog)
+        self.catalog = Shards(sharding, (span,), (), tabulate(facts))
+        self.synopsis = replace(synopsis, shards=self.catalog)
         self._run = cache(self._scan)
 
     def waves(self, job: Rehearsal, seed: int) -> Iterator[tuple[Answer, float]]:
         """Gives each wave's estimate, and the share of the shards that it rests on."""
-        catalog, count = self._catalog, self._catalog.sharding.count
+        catalog, count = self.catalog, self.catalog.sharding.count
         asked = job.engine, job.plan, job.request, job.table, self.synopsis, job.lookups
         estimator = ShardEstimator(*asked, catalog, catalog.chunks)
         exact = job.run(job.table.everything - catalog.chunks)
@@ -83,7 +83,7 @@ class DealtTable:
 
     def _digest(self, job: Rehearsal, shards: list[int]) -> Run:
         run = fold.merge(job.engine, job.plan, [self._run(job, shard) for shard in shards])
-        return Run(run.chunks, digest(job.engine, job.plan, run, self._catalog.sharding))
+        return Run(run.chunks, digest(job.engine, job.plan, run, self.catalog.sharding))
 
     def _scan(self, job: Rehearsal, shard: int) -> Run:
         raw = job.engine.query(

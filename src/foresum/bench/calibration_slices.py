@@ -35,7 +35,7 @@ class SlicedRehearsal:
         facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
         facts["events"] = TableFacts(table.layout.columns, 10**6, is_large=True)
         tree = Binder(facts).bind(request.sql)
-        self.slices = plan_slices(tree, {"events": (table, dealt.synopsis)}, "UTC")
+        self._tree, self.slices = plan_slices(tree, {"events": (table, dealt.synopsis)}, "UTC")
         self.plan = self.slices.outer.plan
         self._heavy: pa.Table | None = None
 
@@ -59,9 +59,9 @@ class SlicedRehearsal:
         if wanted.has_heavy and self._heavy is not None:
             return self._heavy
         own = self.slices.slice_of("events", wanted.ranges, wanted.has_heavy)
-        shards = range(1 << own.bits) if own.has_heavy else own.shards(own.bits)
+        shards = own.shards(self._dealt.catalog.sharding)
         rows = rows_in(own, pa.concat_tables(self._dealt.shards[shard] for shard in shards))
-        sql = f"WITH events AS (FROM _slice) FROM ({tree_sql(self.slices.totals)})"
+        sql = f"WITH events AS (FROM _slice) FROM ({tree_sql(self._tree)})"
         totals = self._engine.query(sql, _slice=rows, **self._lookups)
         self._heavy = totals if wanted.has_heavy else self._heavy
         return totals

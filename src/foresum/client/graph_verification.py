@@ -5,8 +5,11 @@ That run reads every chunk, so it also shows that no pruned chunk would have cha
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from foresum.client.snapshot import Snapshot
 from foresum.client.transport import Transport, route
+from foresum.client.verification import differences
 from foresum.engine import Engine
 from foresum.model.codec import table_from_bytes
 from foresum.model.digests import digest_sql
@@ -15,9 +18,13 @@ from foresum.model.digests import digest_sql
 def graph_faults(transport: Transport, engine: Engine, snapshot: Snapshot) -> Iterator[str]:
     """The engine must be in the job's time zone."""
     manifest, names = snapshot.manifest, snapshot.manifest.names
+    reply = transport.call("POST", route("jobs", manifest.job, "recount"), manifest.basis)
+    if not manifest.exact:
+        again = replace(manifest.answer, cells=table_from_bytes(reply.body))
+        yield from differences(engine, snapshot, again, is_ordered=True)
+        return
     if snapshot.chunks.unread or snapshot.chunks.sampled:
         yield "it is marked exact but does not cover its tables"
-    reply = transport.call("POST", route("jobs", manifest.job, "recount"), b"")
     stored = engine.query(digest_sql("cells", len(names)), cells=snapshot.head(snapshot.num_rows))
     (*found, rows), (*wanted, due) = (
         [int(column[0].as_py()) for column in each.columns]

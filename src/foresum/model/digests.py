@@ -18,6 +18,8 @@ class Rerun(Struct, frozen=True):
     """To a planner: run the job's graph over all its chunks. The reply is the row of checksums."""
 
     job: Job
+    basis: bytes = b""
+    """With that of an early snapshot, only its slices are run, and the reply is its cells."""
 
 
 def digest_sql(relation: str, width: int) -> str:

@@ -1,8 +1,14 @@
 """A slice of a table: the rows of some of its keys, chosen by the hash that deals shards."""
 
+from array import array
+from collections.abc import Sequence
+
 from msgspec import Struct
 
 from foresum.model.codec import ChunkSet
+from foresum.model.shards import Sharding
+
+HEAVY_SHARE = 0.2
 
 
 class KeySlice(Struct, frozen=True):
@@ -17,8 +23,27 @@ class KeySlice(Struct, frozen=True):
     has_heavy: bool = False
     """Whether the slice also has every key that is not light."""
 
-    def shards(self, bits: int) -> list[int]:
-        """Gives those of `2**bits` shards that have its light keys."""
+    @property
+    def share(self) -> float:
+        """Guesses its share of a table's rows."""
+        return len(self.ranges) / (1 << self.bits) + HEAVY_SHARE * self.has_heavy
+
+    def shards(self, sharding: Sharding) -> Sequence[int]:
+        """Gives the shards that may have its rows. A heavy key has some in every shard."""
+        is_spread = self.has_heavy or _marks(sharding.heavy) - _marks(self.heavy)
+        return range(sharding.count) if is_spread else self.homes(sharding)
+
+    def homes(self, sharding: Sharding) -> list[int]:
+        """Gives the shards of those of its keys that the sharding does not spread."""
+        bits = sharding.bits
+        if not (sharding.key and sharding.key.name == self.column):
+            return list(range(sharding.count))
         finer, coarser = max(bits - self.bits, 0), max(self.bits - bits, 0)
-        firsts = {number >> coarser << finer for number in self.ranges}
-        return [first + step for first in sorted(firsts) for step in range(1 << finer)]
+        homes = {(n >> coarser << finer) + step for n in self.ranges for step in range(1 << finer)}
+        if self.has_heavy:
+            homes |= {mark >> 32 - bits for mark in _marks(self.heavy) - _marks(sharding.heavy)}
+        return sorted(homes)
+
+
+def _marks(heavy: bytes) -> set[int]:
+    return set(array("I", heavy))

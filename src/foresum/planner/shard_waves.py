@@ -38,8 +38,10 @@ Phase = Literal["new", "waves", "samples", "over"]
 
 LEAST_GAIN = 3
 """A job has waves only if its exact answer costs so many times as much as the first would."""
-ESTIMATE_SECONDS, SAMPLES_SECONDS = 0.015, 0.1
-"""A wave's estimate, and two reads of samples, hold a job up for so long beside their rows."""
+WAVE_DELAY, SAMPLES_DELAY = 1, 4
+"""A wave, and reads of samples, pay only if the exact answer takes so many of `quick_scan`."""
+SAMPLES_SECONDS = 0.1
+"""Two reads of samples and their estimates cost so much machine time, beside their rows."""
 MOST_WORKERS = 32
 """A wave calls no more, so that its estimate costs the same in a pool of any size."""
 MOST_WAVES = 4
@@ -99,14 +101,14 @@ class ShardWaves:
         context, shards = self._context, self._shards
         if shards.done or context.source.job.is_input:
             self._end(now, "")
-        elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, ESTIMATE_SECONDS):
+        elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, WAVE_DELAY):
             self._end(now, "the exact answer costs little more than an estimate")
         elif can_estimate(context.plan, self._request, shards.catalog.sharding):
             self._phase, self._rounds.resting = "waves", inf
             if self._request.order == "significance":
                 self._first = significant(context.plan, shards.catalog)
             self._ask(FIRST_WAVE, now)
-        elif self._is_quick(now, SAMPLES_SECONDS) or not context.plan.aggregates:
+        elif self._is_quick(now, SAMPLES_DELAY) or not context.plan.aggregates:
             self._end(now, "shards cannot bound this query")
         else:
             self._sample(now, "shards cannot bound this query")
@@ -121,7 +123,7 @@ class ShardWaves:
         context, runs, chunks = self._context, self._runs, self._shards.chunks
         if runs.held or sum(len(each.chunks) for each in self._digests) < len(self._asked):
             self._end(now, "its state is too large to estimate")
-        elif self._is_quick(now, ESTIMATE_SECONDS):
+        elif self._is_quick(now, WAVE_DELAY):
             self._end(now, "the exact answer costs little more than an estimate")
         elif len(runs.inline) + len(chunks) >= self._listener.chunks_wanted():
             source, self._is_computing = context.source, True
@@ -150,7 +152,7 @@ class ShardWaves:
         has_wave = forecast.shards and self._waves < MOST_WAVES
         by_shards = (forecast.shards if has_wave else len(shards.waiting)) * shards.seconds(best)
         by_samples = costs.machine_seconds(best.hello.machine, *forecast.samples) + SAMPLES_SECONDS
-        if 2 * by_samples < by_shards and not self._is_quick(now, SAMPLES_SECONDS):
+        if 2 * by_samples < by_shards and not self._is_quick(now, SAMPLES_DELAY):
             self._sample(now, "the row samples should make it ready for less than shards")
         elif has_wave:
             self._ask(forecast.shards, now)
@@ -191,7 +193,7 @@ class ShardWaves:
         return len(self._shards.waiting) * len(some) / (pace * len(machines) or 1)
 
     def _is_quick(self, now: float, delay: float) -> bool:
-        return self._exact_seconds(now) < LEAST_GAIN * delay
+        return self._exact_seconds(now) < delay * self._context.shared.tuning.planner.quick_scan
 
     # Waves
 

@@ -27,19 +27,22 @@ from foresum.plan.slicing import Amount, KeyFacts, NoSlice, Outer, slice_tree
 from foresum.plan.tree import Scan
 from foresum.sql.mistake import pointing_into
 from foresum.sql.summary import Summaries
+from foresum.synopses.shards.segments import can_store
 
 Tables = Mapping[str, tuple[Table, Synopsis | None]]
 
 LEAST_RANGES, MOST_BITS = 16, 12
 MOST_UNSHARDED = 0.2
 """Of the rows that the query reads. A slice must read all of those."""
+MINOR_SHARE = 0.05
+"""A table with under this share of the largest one's rows is read whole. Its own heavy keys, which
+may be thousands more, are then sampled like any others."""
 MOST_TRIES = 32
 
 
 class SlicePlan(NamedTuple):
-    totals: Tree
     graph: FragmentGraph
-    """Each of these two gives the totals of whichever slice its scans read."""
+    """It gives the totals of whichever slice its scans read."""
     outer: Outer
     keys: dict[str, str]
     """By large table, the column that has the key."""
@@ -58,7 +61,7 @@ class SlicePlan(NamedTuple):
         return KeySlice(self.keys[table], self.bits, ranges, self.heavy, has_heavy)
 
 
-def plan_slices(tree: Tree, tables: Tables, time_zone: str) -> SlicePlan:
+def plan_slices(tree: Tree, tables: Tables, time_zone: str) -> tuple[Tree, SlicePlan]:
     """`tables` has the large ones. Raises `NoSlice` if the query can have no early answer."""
     read: dict[str, set[str]] = {}
     for scan in tree.walk():
@@ -86,8 +89,12 @@ def plan_slices(tree: Tree, tables: Tables, time_zone: str) -> SlicePlan:
     raise refusals[0] if refusals else NoSlice(f"its tables do not meet by {largest}.{key.name}")
 
 
-def _plan(tree: Tree, tables: Tables, keys: dict[str, str], bits: int, zone: str) -> SlicePlan:
-    dealt = {n: s for n, column in keys.items() if (s := _shards_of(tables[n], column))}
+def _plan(
+    tree: Tree, tables: Tables, keys: dict[str, str], bits: int, zone: str
+) -> tuple[Tree, SlicePlan]:
+    least = MINOR_SHARE * max(tree.tables[name].rows for name in keys)
+    major = (name for name in keys if tree.tables[name].rows >= least)
+    dealt = {name: each for name in major if (each := _shards_of(tables[name], keys[name]))}
     first = swollen([_by_range(s.fact("key_rows"), bits) for s in dealt.values()], 1 << bits)
     facts = {n: _key_facts(*tables[n], dealt.get(n), keys[n], bits, first) for n in keys}
     totals, outer = slice_tree(tree, facts, zone)
@@ -100,8 +107,8 @@ def _plan(tree: Tree, tables: Tables, keys: dict[str, str], bits: int, zone: str
     if unsharded > MOST_UNSHARDED * whole:
         raise NoSlice("too many of its rows or columns are not in shards by its key")
     marks = [np.frombuffer(each.sharding.heavy, np.uint32) for each in dealt.values()]
-    return SlicePlan(
-        totals, graph, outer, keys, bits, np.unique(np.concatenate(marks)).tobytes(), first
+    return totals, SlicePlan(
+        graph, outer, keys, bits, np.unique(np.concatenate(marks)).tobytes(), first
     )
 
 
@@ -116,6 +123,8 @@ def _rows_read(
 ) -> Iterator[tuple[float, float]]:
     """Gives for each scan about how many rows it has, and how many of them no shard serves."""
     for scan in filter(None, (fragment.scan for fragment in graph.fragments)):
+        if not all(can_store(column.type) for column in scan.columns):
+            raise NoSlice("it reads a column of a type that shards do not hold")
         everything, rows = tables[scan.table][0].everything, tree.tables[scan.table].rows
         spans = (
             dealt[scan.table].serving(c.name for c in scan.columns) if scan.table in dealt else []

@@ -221,6 +221,8 @@ class PagePlace(Struct, frozen=True):
     attempt: str = ""
     number: int | None = None
     """The next, if it is not given."""
+    size: int = 0
+    """The page's bytes before it was compressed."""
 
 
 class PutPage(Struct, frozen=True):

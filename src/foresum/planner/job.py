@@ -2,7 +2,7 @@
 
 A job decides when to stop short: at its deadline or cost, or once it is ready if it was asked to.
 An `AggregateJob` aggregates one table by one plan, and its estimates become snapshots. A
-`HostedJob` runs any other `Execution`, and its one snapshot is the exact one.
+`HostedJob` runs any other `Execution`, which makes its own snapshots.
 """
 
 from abc import ABC, abstractmethod
@@ -108,6 +108,11 @@ class HostedJob(RunningJob):
         self.dispatcher.lose(machine, self._shared.clock())
         self.execution.lose(machine, self._shared.clock())
 
+    def publish(self, manifest: Manifest) -> None:
+        self.publisher.offer(replace(manifest, cost=self.budget.spent, elapsed=self.life.age))
+        if self.publisher.is_ready:
+            self.dispatcher.demote(self.dispatcher.need)
+
     def finish(self, manifest: Manifest) -> None:
         manifest = replace(manifest, cost=self.budget.spent, elapsed=self.life.age)
         self.publisher.offer(manifest, urgent=True)
@@ -116,6 +121,9 @@ class HostedJob(RunningJob):
     def step(self) -> None:
         now = self.stepped = self._shared.clock()
         tuning, is_spending = self._tuning, not self.compute.open
+        if self.inputs.job.request.stop_when_ready and self.publisher.is_enough:
+            self.end("stopped", "it was asked to stop when ready")
+            return
         if why := self.budget.lateness(now) or (is_spending and self.budget.overdraft()):
             self.end("stopped", ": ".join(filter(None, (why, self.execution.progress()))))
             return

@@ -6,6 +6,7 @@ from math import inf, nan
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
@@ -60,7 +61,7 @@ def test_the_ends_of_each_type_come_back(tmp_path, count):
     )
     rows, columns, facts = write(tmp_path / "a", rows)
     assert as_text(segments.read(ENGINE, tmp_path / "a", columns)) == as_text(rows)
-    assert segments.check(tmp_path / "a") == facts
+    assert segments.check(tmp_path / "a") == replace(facts, peaks=None)
     assert (facts.rows, facts.size) == (count, (tmp_path / "a").stat().st_size)
 
 

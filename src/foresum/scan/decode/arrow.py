@@ -28,7 +28,8 @@ def from_arrow(array: pa.Array | pa.ChunkedArray, texts: Texts) -> Vector:
         array = array.chunk(0) if array.num_chunks == 1 else array.combine_chunks()
     if pa.types.is_dictionary(array.type):
         entries = from_arrow(array.dictionary, texts)
-        codes = (_numbers(array.indices)[1:] + 1).astype(np.uint32)
+        indices = array.indices.fill_null(0) if array.null_count else array.indices
+        codes = np.add(stored_numbers(indices), 1, dtype=np.uint32, casting="unsafe")
         if entries.has_nulls:
             codes = take(np.append(np.uint32(0), entries.codes), codes)
         values, has_nulls = entries.values, entries.has_nulls
@@ -85,23 +86,27 @@ def _texts(array: pa.Array, texts: Texts) -> Values:
 
 def _numbers(array: pa.Array) -> Values:
     """A zero, and then each value, which is zero where it is null."""
-    kind, span = array.type, slice(array.offset, array.offset + len(array))
-    values = np.zeros(len(array) + 1, np.float64 if pa.types.is_floating(kind) else np.int64)
-    if array.null_count == len(array):
-        return values
-    is_valid = array.is_valid().to_numpy(zero_copy_only=False) if array.null_count else True
-    data = array.buffers()[1]
-    if pa.types.is_boolean(kind):
-        stored = np.unpackbits(np.frombuffer(data, np.uint8), bitorder="little")[span]
-    elif pa.types.is_decimal128(kind):
-        stored, high = np.frombuffer(data, np.int64, 2 * span.stop).reshape(-1, 2)[span].T
-        if ((high != stored >> 63) & is_valid).any():
-            raise Unsupported("a number of over 64 bits")
-    elif kind.id in _DTYPES:
-        stored = np.frombuffer(data, _DTYPES[kind.id], span.stop)[span]
-    else:
-        raise Unsupported(f"Arrow's type {kind}")
-    np.copyto(values[1:], stored, "unsafe", is_valid)
-    if stored.dtype == np.uint64 and values.min() < 0:
-        raise Unsupported("a number of over 63 bits")
+    values = np.zeros(len(array) + 1, np.float64 if pa.types.is_floating(array.type) else np.int64)
+    if array.null_count < len(array):
+        is_valid = array.is_valid().to_numpy(zero_copy_only=False) if array.null_count else True
+        np.copyto(values[1:], stored_numbers(array, is_valid), "unsafe", is_valid)
     return values
+
+
+def stored_numbers(array: pa.Array, is_valid: Values | bool = True) -> Values:
+    """Gives the values in their own width, with no copy. Those of nulls mean nothing."""
+    kind, span = array.type, slice(array.offset, array.offset + len(array))
+    data = array.buffers()[-1] or b""
+    if pa.types.is_boolean(kind):
+        return np.unpackbits(np.frombuffer(data, np.uint8), bitorder="little")[span]
+    if pa.types.is_decimal128(kind):
+        words = np.frombuffer(data, np.int64, 2 * span.stop).reshape(-1, 2)[span]
+        if ((words[:, 1] != words[:, 0] >> 63) & is_valid).any():
+            raise Unsupported("a number of over 64 bits")
+        return words[:, 0]
+    if kind.id not in _DTYPES:
+        raise Unsupported(f"Arrow's type {kind}")
+    stored = np.frombuffer(data, _DTYPES[kind.id], span.stop)[span]
+    if stored.dtype == np.uint64 and ((stored >= 2**63) & is_valid).any():
+        raise Unsupported("a number of over 63 bits")
+    return stored

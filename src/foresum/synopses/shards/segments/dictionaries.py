@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from foresum.model.types import INTEGERS
 from foresum.native import Bytes, Codes
 from foresum.scan.decode.vector import take
+from foresum.synopses.shards.segments import coding
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.file import Segment, Stored
 from foresum.synopses.shards.segments.forms import GLANCE, Encoded, ranks_of
@@ -105,10 +106,10 @@ def _arranged(classes: Codes) -> tuple[np.ndarray, Codes]:
 
 def _shuffle(column: Encoded, parent: Encoded | None) -> Encoded:
     stored, (old,), rising = column.stored, column.planes, column.rising
-    counts = np.bincount(old, minlength=stored.codes + 1)
+    counts = coding.tally(old, stored.codes)
     used, above = np.flatnonzero(counts[1:]) + 1, np.zeros(len(counts), np.uint32)
     if parent:
-        above[old] = parent.planes[0]
+        coding.scatter(parent.planes[0], old, above)
     if stored.form != m.LISTED:
         rising = stored.origin + (used - 1) * column.units[0]
     classes = above[used] << 8 | (64 - 2 * np.log2(counts[used])).astype(np.uint32)

@@ -11,9 +11,10 @@ import numpy as np
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from foresum.native import Bytes, Codes, Doubles, Flags, Int64s
+from foresum.native import Bytes, Codes, Doubles, Int64s
 from foresum.scan.decode import Numbering, Texts, Vector
 from foresum.scan.decode.vector import take
+from foresum.synopses.shards.segments import coding
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.file import Stored
 
@@ -47,56 +48,59 @@ def ranks_of(bits: Int64s) -> Int64s:
 
 
 def encode_texts(vector: Vector, texts: Texts) -> Encoded:
-    numbers = take(vector.values.astype(np.uint32), vector.codes)
-    used = np.flatnonzero(np.bincount(numbers, minlength=1)[1:]) + 1
+    counts, is_used = coding.tally(vector.codes, len(vector.values) - 1), np.zeros(len(texts), bool)
+    is_used[vector.values[counts > 0]] = True
+    used = np.flatnonzero(is_used[1:]) + 1
     entries = texts.array().take(used)
     order, codes = pc.sort_indices(entries), np.zeros(len(texts), np.uint32)
     codes[used[order.to_numpy()]] = np.arange(1, len(used) + 1)
     _, ends, data = entries.take(order).buffers()
     offsets = np.frombuffer(ends, np.int64, len(used) + 1)
-    stored = Stored(m.LISTED, codes=len(used), nulls=len(numbers) - int(np.count_nonzero(numbers)))
+    stored = Stored(m.LISTED, codes=len(used), nulls=int(counts[0]))
     heap = np.frombuffer(data or b"", np.uint8)[: offsets[-1]]
-    return Encoded(stored, (1,), [take(codes, numbers)], offsets[1:], heap)
+    return Encoded(stored, (1,), [take(codes[vector.values], vector.codes)], offsets[1:], heap)
 
 
-def encode_numbers(values: np.ndarray, is_valid: Flags | None, minute: int, is_id: bool) -> Encoded:
-    """`values` are those that are not null. An id always gets a dictionary."""
+def encode_numbers(values: np.ndarray, minute: int, is_id: bool) -> Encoded:
+    """None of the values is null. An id always gets a dictionary."""
     is_float = values.dtype.kind == "f"
+    values = values.astype(np.float64 if is_float else np.int64, "C", copy=False)
     form, scale, numbers = _whole_floats(values) if is_float else (m.WHOLE, 1, values)
     least, most = (int(numbers.min()), int(numbers.max())) if len(numbers) else (0, 0)
-    nulls = 0 if is_valid is None else len(is_valid) - len(values)
-    stored = Stored(form, is_float, nulls, least=least, most=most, scale=scale)
-    origin, units = _cuts(stored, numbers, minute)
+    stored = Stored(form, is_float, least=least, most=most, scale=scale)
+    origin, units = _cuts(stored, numbers[:: len(numbers) // 64 + 1], minute)
     may_list = not minute and form not in (m.BITS, m.SCALED)
     if is_id or (may_list and _repeats(numbers, (most - least) // units[-1] + 1)):
-        made = _listed_numbers(stored, ranks_of(values.view(np.int64)) if is_float else values)
-    else:
-        left, planes = (numbers - origin).view(np.uint64), []
-        for unit in units:
-            codes = left // np.uint64(unit) if unit > 1 else left
-            planes.append(codes.astype(np.uint32))
-            left = left - codes * np.uint64(unit) if unit != units[-1] else left
-        planes[0] += 1
-        count = (most - origin) // units[0] + 1 if len(numbers) else 0
-        made = Encoded(replace(stored, origin=origin, codes=count), units, planes)
-    for place, plane in enumerate(made.planes if nulls else ()):
-        made.planes[place] = np.zeros(len(values) + nulls, np.uint32)
-        made.planes[place][is_valid] = plane
-    return made
+        return _listed_numbers(stored, ranks_of(values.view(np.int64)) if is_float else values)
+    while True:
+        planes, scratch = (
+            np.empty((len(units), len(numbers)), np.uint32),
+            np.empty(coding.BLOCK, np.int64),
+        )
+        if not coding.cut(numbers, origin, np.array(units, np.int64), scratch, planes):
+            count = (most - origin) // units[0] + 1 if len(numbers) else 0
+            return Encoded(replace(stored, origin=origin, codes=count), units, list(planes))
+        origin, units = _cuts(stored, numbers, minute)
+
+
+def with_nulls(column: Encoded, places: Codes, rows: int) -> Encoded:
+    """Puts the column's codes at these places among so many rows."""
+    planes = [np.zeros(rows, np.uint32) for _ in column.planes]
+    for codes, out in zip(column.planes, planes, strict=True):
+        coding.scatter(codes, places, out)
+    return column._replace(stored=replace(column.stored, nulls=rows - len(places)), planes=planes)
 
 
 def _cuts(stored: Stored, numbers: Int64s, minute: int) -> tuple[int, tuple[int, ...]]:
-    """Gives the origin, and the unit of each plane."""
+    """Gives the origin, and the unit of each plane, that would hold these of its numbers."""
     origin, span = stored.least, stored.most - stored.least
     if units := _UNITS.get(stored.form):  # a code ends at a round number, for the sake of `>`
         return (origin - 1) // units[0] * units[0] + 1, units
     by_minute = minute and span // minute < MOST_CODES - 2 and origin > m.BOTTOM + minute
     origin -= origin % minute if by_minute else 0
-    few = (numbers[:: len(numbers) // 64 + 1] - origin).view(np.uint64)
-    step = gcd(stored.most - origin, *few.tolist(), minute if by_minute else 0)
-    offsets = (numbers - origin).view(np.uint64) if step > 1 else few
-    if not 1 < step < 2**40 or (offsets // np.uint64(step) * np.uint64(step) != offsets).any():
-        step = 1
+    common = int(np.gcd.reduce((numbers - origin).view(np.uint64)))
+    step = gcd(stored.most - origin, common, minute if by_minute else 0)
+    step = step if 1 < step < 2**40 else 1
     count = (minute if by_minute else span) // step
     shifts = [44] * (count >= 2**52) + [22] * (count >= MOST_CODES - 2) + [0]
     coarse = [minute] if by_minute and step < minute else []

@@ -19,7 +19,7 @@ from foresum.synopses.shards.segments.forms import Encoded, minute_of
 on_demand(__name__)
 include(__name__, m)
 
-BINS, MOST_DIMENSIONS, GLANCE = 256, 12, 16_384
+BINS, MOST_DIMENSIONS, GLANCE = 256, 12, 8192
 MOST_ROWS, LEAST_ROWS = m.LEAF_ROWS, m.LEAF_ROWS // 4
 RARE_SHARE, MOST_RARE, MOST_SPARSE = 0.03, 6, 2
 """So many columns may part off their few unusual rows, and so many their many nulls."""
@@ -79,7 +79,12 @@ def _into_leaves(
     weights = np.array([min(by[name], 0.95) for name in names], np.float64)
     starts = np.zeros(2 * rows // LEAST_ROWS + 2 ** (len(sides) + 1), np.uint32)
     scratch = np.empty(rows, np.uint32), np.empty(3 * len(starts), np.int64), np.empty(BINS, "i8")
-    return starts[: _grow(bins, asked, reaches, weights, _DEPTHS, order, starts, *scratch) + 1]
+    return starts[
+        : _grow(
+            bins, asked, reaches, weights, _DEPTHS, order, starts, *scratch, MOST_ROWS, LEAST_ROWS
+        )
+        + 1
+    ]
 
 
 def _sparse_sides(columns: list[Encoded]) -> list[np.ndarray]:
@@ -166,6 +171,8 @@ def _grow(
     spare: Codes,
     stack: Int64s,
     counts: Int64s,
+    most: int,
+    least: int,
 ) -> int:
     """The stack has the end of each node that waits, and the next sparse column to part it by."""
     total, leaves, height, first = len(order), 0, 1, 0
@@ -173,7 +180,7 @@ def _grow(
     while height:
         end, sparse = stack[2 * height - 2], stack[2 * height - 1]
         rows = order[first:end]
-        if len(rows) <= MOST_ROWS:
+        if len(rows) <= most:
             leaves, height, first = leaves + (end > first), height - 1, end
             starts[leaves] = end
             continue
@@ -181,10 +188,10 @@ def _grow(
             left = _part(bins[sparse * total :], 0, rows, spare)
             sparse += 1
         else:
-            d, cut = _best_cut(bins, total, rows, asked, reaches, weights, depths, counts)
+            d, cut = _best_cut(bins, total, rows, asked, reaches, weights, depths, counts, least)
             left = _part(bins[d * total :], cut, rows, spare) if d >= 0 else 0
-            if min(left, len(rows) - left) < LEAST_ROWS // 2:
-                parts = (len(rows) + MOST_ROWS - 1) // MOST_ROWS
+            if min(left, len(rows) - left) < least // 2:
+                parts = (len(rows) + most - 1) // most
                 left = len(rows) * (parts // 2) // parts
         stack[2 * height - 1] = sparse
         stack[2 * height], stack[2 * height + 1], height = first + left, sparse, height + 1
@@ -215,9 +222,10 @@ def _best_cut(
     weights: Doubles,
     depths: Doubles,
     counts: Int64s,
+    least: Any,
 ) -> Any:
     size = min(128 + len(rows) // 64, 2048)
-    stride, margin = len(rows) // size, max(4, LEAST_ROWS * size // len(rows))
+    stride, margin = len(rows) // size, max(4, least * size // len(rows))
     best, best_d, best_cut = 0.0, -1, 0
     for d in range(len(weights)):
         own, below, above = bins[d * total :], asked[2 * d * BINS :], asked[(2 * d + 1) * BINS :]

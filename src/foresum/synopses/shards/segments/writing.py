@@ -1,27 +1,29 @@
 """Making a segment from rows: each column is coded, the rows are sorted, and planes are packed."""
 
 from collections.abc import Collection, Mapping, Sequence
-from math import inf
+from math import inf, isnan
 from pathlib import Path
 from typing import BinaryIO
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.shards import SPREAD, Extent, Facts
 from foresum.model.table import Column
 from foresum.model.types import decimal_scale, is_numeric
-from foresum.native import Codes, Doubles, Flags, compiled, on_demand
+from foresum.native import Codes, Doubles
 from foresum.scan.decode import Texts, from_arrow, is_held
-from foresum.synopses.shards.segments import dictionaries, file, forms, loop, pages, tree
+from foresum.scan.decode.arrow import stored_numbers
+from foresum.scan.decode.vector import take
+from foresum.synopses.shards import peaks
+from foresum.synopses.shards.segments import coding, dictionaries, file, forms, loop, pages, tree
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.file import CHUNK, Footer, Plane, Stored
 from foresum.synopses.shards.segments.forms import Encoded
 from foresum.system import drafted
-
-on_demand(__name__)
 
 
 def can_store(kind: str) -> bool:
@@ -48,30 +50,33 @@ def write(
     loop.wait()  # so that no job ever has to
     kinds = {column.name: column.type for column in columns}
     is_spread = rows[SPREAD].to_numpy()
-    owners = (~is_spread).astype(np.uint32)  # if the key is not stored, all could have the same
+    owners, keys = (~is_spread).astype(np.uint32), 1  # a key that is not stored could be just one
     encoded, extents, heavy = dict[str, Encoded](), dict[str, Extent](), list[int]()
+    totals = dict[str, Doubles]()
     for name in sorted([*kinds, CHUNK], key=lambda name: name != key):
         if (kind := kinds.get(name, "")) == "VARCHAR":
-            encoded[name] = forms.encode_texts(from_arrow(rows[name], texts := Texts()), texts)
+            made = forms.encode_texts(from_arrow(rows[name], texts := Texts()), texts)
         else:
-            values, is_valid = _present(rows[name])
-            minute, is_id = forms.minute_of(kind), name in (key, CHUNK)
-            encoded[name] = forms.encode_numbers(values, is_valid, minute, is_id)
+            values, places = _present(rows[name])
+            made = forms.encode_numbers(values, forms.minute_of(kind), name in (key, CHUNK))
+            made = made if places is None else forms.with_nulls(made, places, len(rows))
+        encoded[name] = made
         if name == key:
-            owners *= encoded[name].planes[0]
-            heavy = (
-                np.flatnonzero(np.bincount(encoded[name].planes[0][is_spread])[1:]) + 1
-            ).tolist()
+            owners, keys = owners * made.planes[0], made.stored.codes
+            heavy = (np.flatnonzero(coding.tally(made.planes[0][is_spread], keys)[1:]) + 1).tolist()
         if kind == "BOOLEAN" or is_numeric(kind):
-            own = owners if is_valid is None else owners[is_valid]
-            extents[name] = _extent(values, own, 10.0 ** decimal_scale(kind))
+            own, totals[name] = (
+                owners if places is None else take(owners, places),
+                np.zeros(keys + 1),
+            )
+            extents[name] = _extent(values, own, 10.0 ** decimal_scale(kind), totals[name])
     labels = {name: encoded[name] for name in kinds if name != key and name not in ranged}
     shuffled, parents = dictionaries.shuffled(labels, kinds, sort_by)
     encoded |= shuffled
     order, starts = tree.sort(
         len(rows), encoded, kinds, tree.Traffic(sort_by, ranged, parents), key
     )
-    key_rows = int(np.bincount(owners)[1:].max(initial=min(len(rows), 1)))
+    key_rows = int(coding.tally(owners, keys)[1:].max(initial=min(len(rows), 1)))
     with drafted(path) as draft, draft.open("wb", 1 << 20) as out:
         stored = {
             name: replace(_put(out, each, order, starts), kind=kinds.get(name, ""))
@@ -82,38 +87,27 @@ def write(
         facts = Facts(len(rows), key_rows, extents, out.tell())
         stored_key = key if key in kinds else None
         file.close(out, Footer(path.stem, facts, chunks, region, stored, stored_key, heavy))
-        return replace(facts, size=out.tell())
+        return replace(facts, size=out.tell(), peaks=peaks.of(rows, stored_key, owners, totals))
 
 
-def _present(column: pa.ChunkedArray) -> tuple[np.ndarray, Flags | None]:
-    """Gives the values that are not null, and which rows have them unless all do."""
-    vector = from_arrow(column, Texts())
-    values = (vector.by_row() if pa.types.is_dictionary(column.type) else vector.values)[1:]
-    if not vector.has_nulls:
-        return values, None
-    return values.compress(is_valid := vector.codes != 0), is_valid
+def _present(column: pa.ChunkedArray) -> tuple[np.ndarray, Codes | None]:
+    """Gives the values that are not null, and the rows that have them unless all do."""
+    array = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+    array = array.dictionary_decode() if pa.types.is_dictionary(array.type) else array
+    if not array.null_count:
+        return stored_numbers(array), None
+    places = pc.indices_nonzero(array.is_valid())
+    return stored_numbers(array.take(places)), places.to_numpy().astype(np.uint32)
 
 
-def _extent(values: np.ndarray, owners: Codes, unit: float) -> Extent:
+def _extent(values: np.ndarray, owners: Codes, unit: float, totals: Doubles) -> Extent:
+    """It also puts each owner's total of magnitudes in `totals`."""
     if not len(values):
         return Extent()
-    doubles, totals = values.astype(np.float64, copy=False), np.zeros(int(owners.max()) + 1)
-    _add_sizes(doubles, owners, totals)
-    ends = np.fmin.reduce(doubles), doubles.max(), totals.max()
-    low, high, peak = (inf if np.isnan(end) else float(end) / unit for end in ends)
-    return Extent(low, high, max(peak, high))
-
-
-@compiled
-def _add_sizes(values: Doubles, owners: Codes, totals: Doubles) -> None:
-    """Owner 0 stands for the spread rows, and gets only the largest of them."""
-    largest = 0.0
-    for i in range(len(values)):
-        if owners[i]:
-            totals[owners[i]] += abs(values[i])
-        else:
-            largest = max(largest, abs(values[i]))
-    totals[0] = largest
+    coding.add_sizes(values.astype(np.float64, copy=False), owners, totals)
+    totals /= unit
+    ends = float(np.fmin.reduce(values)) / unit, float(values.max()) / unit, float(totals.max())
+    return Extent(*(inf if isnan(end) else end for end in ends))
 
 
 def _put(out: BinaryIO, encoded: Encoded, order: Codes, starts: Codes) -> Stored:

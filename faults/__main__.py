@@ -33,11 +33,10 @@ from faults.statements import Definer
 
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
 CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
-LAYOUT = """[tuning.rollups]
+SHARDS = """[tuning.rollups]
 least_layout_rows = 0
-least_block_rows = 0
-cell_rows = 100
-total_budget = 10"""
+total_budget = 10
+"""
 EXCHANGE = """[tuning.exchange]
 task_bytes = 1000000
 most_sources = 8
@@ -115,7 +114,7 @@ def watch(
 @click.option("--faults", default=100, show_default=True, help="To inject, at least.")
 @click.option("--only", type=click.Choice(list(KINDS)), multiple=True, help="Just these kinds.")
 @click.option("--plant", type=click.Choice(PLANTS), help="Give the nodes a bug, to see it caught.")
-@click.option("--layout", is_flag=True, help="Give the tables a layout, however small they are.")
+@click.option("--shards", is_flag=True, help="Give the tables shards, however small they are.")
 @click.option("--held", is_flag=True, help="Hold and reduce state on workers, though it is small.")
 @click.option("--others", is_flag=True, help="Add row queries, lookup joins and a Postgres client.")
 @click.option("--joins", is_flag=True, help="Add joins and windows, with exchanges in two levels.")
@@ -134,7 +133,7 @@ def run(
     faults: int,
     only: tuple[str, ...],
     plant: str | None,
-    layout: bool,
+    shards: bool,
     held: bool,
     others: bool,
     joins: bool,
@@ -163,7 +162,7 @@ def run(
         [CLASSES[number % len(CLASSES)] for number in range(workers)],
         sandboxed=sandboxed,
         settings=f"planners = {1 + seed % 2}\naudit.batch = 100\noutputs = ['{out}/copies']\n"
-        f"{HELD * held}{LAYOUT * layout}{EXCHANGE * joins}",
+        f"{HELD * held}{SHARDS * shards}{EXCHANGE * joins}",
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
     )
     record = Record(out)

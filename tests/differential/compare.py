@@ -11,6 +11,7 @@ test can be run against another release by putting that first on PYTHONPATH.
 """
 
 import os
+import re
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +26,7 @@ from unittest.mock import patch
 
 import duckdb
 import pyarrow as pa
+from msgspec.structs import replace
 
 import foresum
 from tests.differential.queries import KINDS, Analysts, Query
@@ -43,8 +45,9 @@ class Variant(NamedTuple):
     """Options of `add_table`."""
     job: Mapping[str, Any] = {}
     """Options of `submit`."""
-    is_laid: bool = False
-    """Whether its cluster gives the table a layout of every column, in cells of a few rows."""
+    is_sharded: bool = False
+    """Whether its cluster gives the table shards of every column. Its answers must then have the
+    very bits of the default's."""
     is_held: bool = False
     """Whether its cluster takes all state to be large, and so finishes it on the workers."""
     is_eager: bool = False
@@ -59,8 +62,10 @@ VARIANTS = {
     "no samples": Variant(table={"samples": False}),
     "no rollups": Variant(table={"rollups": False}),
     "every rollup": Variant(job={"reuse": False}, is_eager=True),
-    "layout": Variant(without="rollups", job={"reuse": False}, is_laid=True),
-    "layout, no kernel": Variant(without="rollups,kernel", job={"reuse": False}, is_laid=True),
+    "shards": Variant(without="rollups", job={"reuse": False}, is_sharded=True),
+    "shards, held, no kernel": Variant(
+        without="rollups,kernel", job={"reuse": False}, is_sharded=True, is_held=True
+    ),
     "held state": Variant(job={"reuse": False}, is_held=True),
     "no fusing": Variant(without="fusing"),
     "no kernel": Variant(without="kernel"),
@@ -100,7 +105,7 @@ def run_round(
         for batch in batches + ([Analysts(seed, then).batch(BATCH)] if then else []):
             names = dict.fromkeys(["default", *islice(turns, others)])
             for name in names:
-                if VARIANTS[name].is_eager:
+                if VARIANTS[name].is_eager or VARIANTS[name].is_sharded:
                     list(sites[name].ask_all(threads, batch))
                     sites[name].users[0].table(sites[name].table).wait()
             asked = {name: sites[name].ask_all(threads, batch) for name in names}
@@ -117,7 +122,7 @@ def run_round(
                     )
         result.counts["rolled up"] = sum(len(site.rolled) for site in sites.values())
         result.counts["pruned by rollups"] = sum(len(site.covered) for site in sites.values())
-        result.counts["read from the layout"] = sum(len(site.laid) for site in sites.values())
+        result.counts["read from shards"] = sum(len(site.sharded) for site in sites.values())
         result.counts["in stages"] = sum(len(site.staged) for site in sites.values())
     return result
 
@@ -130,8 +135,8 @@ class _Site(NamedTuple):
     variant: Variant
     rolled: list[str]
     covered: list[str]
-    laid: list[str]
-    """The jobs that rollups served, those of which they pruned chunks, and the layout's."""
+    sharded: list[str]
+    """The jobs that rollups served, those of which they pruned chunks, and the shards'."""
     staged: list[str]
 
     def ask_all(self, threads: ThreadPoolExecutor, batch: list[Query]) -> Iterator[Outcome]:
@@ -149,8 +154,8 @@ class _Site(NamedTuple):
                 self.covered.append(job.id)
             if getattr(job.snapshot(), "stages", None):
                 self.staged.append(job.id)
-            if self.variant.is_laid and "layout" in job.story()["access"].to_pylist():
-                self.laid.append(job.id)
+            if self.variant.is_sharded and reads_shards(job):
+                self.sharded.append(job.id)
             return answer
         except (foresum.Error, TimeoutError) as error:
             return error
@@ -162,8 +167,8 @@ def _sites(stack: ExitStack, folder: Path, seed: int) -> Iterator[tuple[str, _Si
     for number, (name, variant) in enumerate(VARIANTS.items()):
         setting = variant.without, variant.is_eager, variant.is_held
         tuning = {"tuning": _eager()} if variant.is_eager else {}
-        tuning = {"tuning": _laid()} if variant.is_laid else tuning
         tuning = {"tuning": _held()} if variant.is_held else tuning
+        tuning = {"tuning": with_shards(**tuning)} if variant.is_sharded else tuning
         if setting not in clusters:
             with patch.dict(os.environ, FORESUM_WITHOUT=variant.without):
                 cluster = stack.enter_context(
@@ -195,11 +200,22 @@ def _held():
     return Tuning(planner, state=StateTuning(fetch_rows=1, sent_pairs=0, thinned_rows=-(10**9)))
 
 
-def _laid():
+def with_shards(tuning=None):
+    """Gives even a tiny table four shards."""
     from foresum.model.tuning import RollupTuning, Tuning
 
-    sizes = {"least_layout_rows": 0, "least_block_rows": 0, "cell_rows": 4}
-    return Tuning(rollups=RollupTuning(total_budget=1000, **sizes))
+    rollups = RollupTuning(total_budget=1000, least_layout_rows=0, least_shards=4)
+    return replace(tuning or Tuning(), rollups=rollups)
+
+
+def reads_shards(job: foresum.Job) -> bool:
+    return "layout" in job.story()["access"].to_pylist()
+
+
+def bits(rows: pa.Table) -> list[str]:
+    """The order of the rows is left out, and so is a zero's sign, which a group may show or not."""
+    texts = map(repr, zip(*(column.to_pylist() for column in rows.columns), strict=True))
+    return sorted(re.sub(r"-(0\.0)\b", r"\1", text) for text in texts)
 
 
 @contextmanager
@@ -237,6 +253,10 @@ def _complaints(query: Query, truth: Outcome, found: dict[str, Outcome]) -> dict
         if isinstance(found.get("no pruning"), Exception):  # it reads chunks that footers rule out
             found = {**found, "no pruning": truth}
     complaints = {name: _differs(query, outcome, truth) for name, outcome in found.items()}
+    for name, outcome in found.items():
+        is_right = not (complaints[name] or complaints["default"]) and isinstance(outcome, pa.Table)
+        if VARIANTS[name].is_sharded and is_right and bits(outcome) != bits(found["default"]):
+            complaints[name] = "other bits than the default's"
     return {name: complaint for name, complaint in complaints.items() if complaint}
 
 

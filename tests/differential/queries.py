@@ -2,10 +2,12 @@
 
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
+from random import Random
 from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 
 from tests.sql.generate import SYMBOLS, Writer
 from tests.sql.messy import START
@@ -39,6 +41,12 @@ class Query(NamedTuple):
     is_ordered: bool = False
     params: dict[str, Any] | None = None
     time_zone: str = "UTC"
+
+
+def with_users(rows: pa.Table, dice: Random) -> pa.Table:
+    """Adds an id that recurs among chunks. It is often null, and often one heavy value."""
+    ids = [dice.choice([None, 0, *[dice.randrange(1, 300)] * 6]) for _ in range(len(rows))]
+    return rows.append_column("user_id", pa.array(ids, pa.int64()))
 
 
 class Analysts(Writer):
@@ -91,6 +99,19 @@ class Analysts(Writer):
         order = ", ".join(keys)
         ending = self.pick("", f"ORDER BY {order}", f"ORDER BY m DESC, {order} LIMIT 3")
         return f"{sql} GROUP BY {order} {ending}", bool(ending)
+
+    def _reach(self) -> tuple[str, bool]:
+        """Distinct counts of an id. Only a table that was given one by `with_users` has it."""
+        users = "count(DISTINCT user_id)"
+        calls = [f"{users} FILTER (WHERE won)", "count(DISTINCT CASE WHEN n > 0 THEN user_id END)"]
+        calls += [f"count(*) / {users}", "count(DISTINCT user_id // 2)", "count(user_id)"]
+        calls += ["sum(DISTINCT user_id)", "max(user_id)", *self.rng.sample(MEASURES, 4)]
+        key = self.pick("0", "0", "device", "day", "ts::DATE", "n", "user_id % 3", "user_id")
+        source = self.pick(*[""] * 4, "JOIN labels ON n = num", ", unnest([n, 1])")
+        where = self.pick("true", self._ids, self._window("ts"), "user_id <> 0", "user_id = 7")
+        groups = self.pick("k", "k", "k", "ROLLUP(k)", f"k HAVING {users} > 3")
+        items = ", ".join([f"{key} AS k", users, *self.rng.sample(calls, self.pick(0, 1, 2))])
+        return f"SELECT {items} FROM events AS e {source} WHERE {where} GROUP BY {groups}", False
 
     def _window(self, time: str) -> str:
         start = START + timedelta(self.rng.randint(-1, 7), hours=self.pick(0, 0, 0, 7, 13.5))

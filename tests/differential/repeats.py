@@ -2,7 +2,7 @@
 
 Each batch of random queries is asked several times. In between, files come, go and are rewritten,
 and the times in the queries move on, as a dashboard's do. In a lake, rows are deleted and updated,
-and columns trade names. Every answer must be DuckDB's.
+and columns trade names. Half of the tables have shards. Every answer must be DuckDB's.
 """
 
 import random
@@ -11,7 +11,7 @@ import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
-from itertools import count
+from itertools import count, product
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -19,8 +19,8 @@ import duckdb
 import pyarrow.parquet as pq
 
 import foresum
-from tests.differential.compare import BATCH, SECONDS
-from tests.differential.queries import KINDS, Analysts
+from tests.differential.compare import BATCH, SECONDS, reads_shards, with_shards
+from tests.differential.queries import KINDS, Analysts, with_users
 from tests.sql.messy import LOOKUPS, SCHEMA, Oracle, difference, messy_chunk, ragged
 from tests.tables.deleting import Delta
 
@@ -51,8 +51,9 @@ class Files:
         return self._dice.choice(sorted(self.source.glob("*.parquet")))
 
     def _write(self, path):
-        rows, draft = messy_chunk(self._dice, self._dice.randrange(8)), self.source / ".draft"
-        pq.write_table(ragged(self._dice, rows) if self._is_ragged else rows, draft)
+        dice, draft = self._dice, self.source / ".draft"
+        rows = messy_chunk(dice, dice.randrange(8))
+        pq.write_table(with_users(ragged(dice, rows) if self._is_ragged else rows, dice), draft)
         draft.rename(path)
 
 
@@ -62,7 +63,8 @@ class Lake:
     steps = "delete", "slide", "update", "rename", "delete"
 
     def __init__(self, folder, seed, dice):
-        self._lake, self._folder, self._dice = Delta(folder / "lake", SCHEMA, "name"), folder, dice
+        schema = with_users(SCHEMA.empty_table(), dice).schema
+        self._lake, self._folder, self._dice = Delta(folder / "lake", schema, "name"), folder, dice
         self.source, self._sizes = self._lake.source, []
 
     def oracle(self):
@@ -70,7 +72,8 @@ class Lake:
         return Oracle(self._folder)
 
     def add(self):
-        self._lake.append(rows := messy_chunk(self._dice, len(self._sizes)), row_group_size=16)
+        rows = with_users(messy_chunk(self._dice, len(self._sizes)), self._dice)
+        self._lake.append(rows, row_group_size=16)
         self._sizes.append(len(rows))
 
     def delete(self):
@@ -95,22 +98,24 @@ def slid(query, hours):
     return query._replace(sql=TIME.sub(later, query.sql))
 
 
-def run_round(seed, batches, kind=Files):
-    """Gives the faults, and how many jobs took runs after each kind of step."""
+def run_round(seed, batches, kind=Files, is_sharded=False):
+    """Gives the faults, and how many jobs took runs after each kind of step, or read "shards"."""
     dice, faults, took = random.Random(seed), [], Counter()
-    analysts = Analysts(seed, KINDS + ("drilldown",) * 6)
+    analysts = Analysts(seed, KINDS + ("drilldown",) * 6 + ("reach",) * 8 * is_sharded)
 
-    def ask(query):
+    def ask(query, reuse):
         try:
-            job = db.submit(query.sql, params=query.params, time_zone=query.time_zone)
-            return job.result(SECONDS), any("from the last job" in e.text for e in job.log())
+            job = db.submit(query.sql, params=query.params, time_zone=query.time_zone, reuse=reuse)
+            rows = job.result(SECONDS)
+            return rows, any("from the last job" in e.text for e in job.log()), reads_shards(job)
         except foresum.Error as error:
-            return error, False
+            return error, False, False
 
     def check(batch, step):
         oracle = files.oracle()
-        for query, (found, has_taken) in zip(batch, threads.map(ask, batch), strict=True):
-            took[step] += has_taken
+        outcomes = threads.map(ask, batch, [not is_sharded or dice.random() < 0.5 for _ in batch])
+        for query, (found, has_taken, has_read_shards) in zip(batch, outcomes, strict=True):
+            took.update({step: has_taken, "shards": has_read_shards})
             try:
                 truth = oracle.answer(query.sql, query.time_zone, query.params)
             except duckdb.Error:
@@ -119,16 +124,19 @@ def run_round(seed, batches, kind=Files):
             if complaint := repr(found) if is_error else difference(found, truth, query.is_ordered):
                 faults.append((step, has_taken, query, complaint))
 
+    tuning = {"tuning": with_shards()} if is_sharded else {}
     with (
         TemporaryDirectory() as name,
-        foresum.LocalCluster(workers=2, planners=1) as cluster,
+        foresum.LocalCluster(workers=2, planners=1, **tuning) as cluster,
         foresum.connect(cluster.url) as db,
         ThreadPoolExecutor(4) as threads,
     ):
         files = kind(Path(name), seed, dice)
         for _ in range(16):
             files.add()
-        table = db.add_table("events", files.source, seed=seed, samples=seed % 3 != 1).wait()
+        table = db.add_table(
+            "events", files.source, seed=seed, samples=is_sharded or seed % 3 != 1
+        ).wait()
         for lookup, rows in LOOKUPS.items():
             db.upload(lookup, rows)
         for _ in range(batches):
@@ -139,6 +147,8 @@ def run_round(seed, batches, kind=Files):
                 else:
                     getattr(files, step)()
                 table.refresh()
+                if is_sharded and dice.random() < 0.5:
+                    table.wait()
                 check(batch, step)
     return faults, took
 
@@ -146,7 +156,7 @@ def run_round(seed, batches, kind=Files):
 if __name__ == "__main__":
     results = []
     for seed in range(int(sys.argv[1])):
-        for kind in Files, Lake:
-            results.append(run_round(seed, 6, kind))
-            print(seed, kind.__name__, *results[-1], flush=True)
+        for kind, is_sharded in product([Files, Lake], [True, False]):
+            results.append(run_round(seed, 6, kind, is_sharded))
+            print(seed, kind.__name__, is_sharded, *results[-1], flush=True)
     sys.exit(any(faults for faults, _ in results))

@@ -12,7 +12,7 @@ def test_every_variant_gives_duckdbs_answers():
     assert result.counts["answered"] > 64
     assert result.counts["rolled up"] > 8
     assert result.counts["pruned by rollups"] > 0
-    assert result.counts["read from the layout"] > 32
+    assert result.counts["read from shards"] > 32
     assert result.counts["in stages"] > 32
 
 

@@ -16,11 +16,11 @@ def test_no_promise_breaks_under_seeded_faults(chunks: Path, tmp_path: Path) -> 
     assert verdict["met"]["never refreshed, and fresh"] >= 6
 
 
-def test_no_promise_breaks_as_the_layouts_blocks_are_lost_and_damaged(
+def test_no_promise_breaks_as_shards_are_lost_and_damaged(
     chunks: Path, tmp_path: Path
 ) -> None:
     kinds = ["--only", "lose packs", "--only", "damage packs everywhere", "--only", "kill"]
-    verdict = run(chunks, tmp_path, "--layout", "--faults", "3", "--jobs", "16", *kinds)
+    verdict = run(chunks, tmp_path, "--shards", "--faults", "3", "--jobs", "16", *kinds)
     assert verdict["broken"] == {}
     assert any("layout" in way for way in verdict["met"])
 

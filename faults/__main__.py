@@ -13,7 +13,7 @@ from pathlib import Path
 
 import click
 
-from faults import changes, overload, peak, sandbox, slow, timing
+from faults import changes, overload, peak, phases, sandbox, slow, timing
 from faults.backups import Backups
 from faults.beside import PATIENCE, beside
 from faults.check import check
@@ -215,6 +215,23 @@ def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
             wait_until(lambda: len(load.open_jobs) >= jobs - 1, 30)
             for line in peak.strike_all(cluster, record, seed):
                 click.echo(line, err=True)
+    _judge(out, data)
+
+
+@main.command("phases")
+@data_option
+@out_option
+@click.option("--victim", type=click.Choice(phases.VICTIMS), multiple=True, help="[default: each]")
+@seed_option
+def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], seed: int) -> None:
+    """Kill nodes as shards are built, read, merged and repaired, and in an exchange."""
+    settings = f"planners = 1\ngateways = 1\n{HELD}{SHARDS}{EXCHANGE}"
+    cluster = Cluster(out, 3, 4 * ["standard"], sandboxed=sandbox.enter(), settings=settings)
+    record = Record(out)
+    record.begin()
+    with cluster.running(record), cluster.access.connect() as db:
+        for each in victim or phases.VICTIMS:
+            phases.Trial(cluster, record, db, each, seed).run(data)
     _judge(out, data)
 
 

@@ -16,9 +16,7 @@ def test_no_promise_breaks_under_seeded_faults(chunks: Path, tmp_path: Path) -> 
     assert verdict["met"]["never refreshed, and fresh"] >= 6
 
 
-def test_no_promise_breaks_as_shards_are_lost_and_damaged(
-    chunks: Path, tmp_path: Path
-) -> None:
+def test_no_promise_breaks_as_shards_are_lost_and_damaged(chunks: Path, tmp_path: Path) -> None:
     kinds = ["--only", "lose packs", "--only", "damage packs everywhere", "--only", "kill"]
     verdict = run(chunks, tmp_path, "--shards", "--faults", "3", "--jobs", "16", *kinds)
     assert verdict["broken"] == {}

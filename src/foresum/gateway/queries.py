@@ -79,7 +79,8 @@ class QuerySession:
         first = len(cells)
         for page in manifest.pages_to(end):
             if first + page.rows > start:
-                rows = table_from_bytes(await self.blob(manifest.job, page.blob))
+                data = await self.blob(manifest.job, page.blob)
+                rows = await asyncio.to_thread(table_from_bytes, data)
                 yield rows[max(0, start - first) : end - first]
             first += page.rows
 

@@ -11,12 +11,14 @@ T = TypeVar("T")
 
 ChunkSet = FrozenBitMap
 """A set of chunk ids."""
+PACKED_BYTES = 1 << 20
 
 
-def table_to_bytes(table: pa.Table) -> memoryview:
+def table_to_bytes(table: pa.Table, compression: pa.Codec | None = None) -> memoryview:
     """Each batch is copied first, as Arrow pads a slice with the values that follow it."""
     sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema) as writer:
+    options = compression and pa.ipc.IpcWriteOptions(compression=compression, use_threads=False)
+    with pa.ipc.new_stream(sink, table.schema, options=options) as writer:
         for batch in table.to_batches():
             writer.write_batch(pa.concat_batches([batch]))
     return memoryview(sink.getvalue()).cast("B")
@@ -24,6 +26,16 @@ def table_to_bytes(table: pa.Table) -> memoryview:
 
 def table_from_bytes(data: bytes | memoryview) -> pa.Table:
     return pa.ipc.open_stream(data).read_all()
+
+
+def packed_page(data: memoryview) -> memoryview:
+    """Compress a large page of an answer. `table_from_bytes` reads either form.
+
+    Each byte of a page crosses every coordinator's front process and is synced to its disk.
+    """
+    if len(data) < PACKED_BYTES:
+        return data
+    return min(data, table_to_bytes(table_from_bytes(data), pa.Codec("zstd", 1)), key=len)
 
 
 def _flatten(value: object) -> bytes | memoryview:

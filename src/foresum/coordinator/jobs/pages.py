@@ -25,7 +25,9 @@ class PageCount:
         if (place := page.place) is None:
             return
         sizes = self._attempts[place.answer, place.part, place.attempt]
-        sizes[len(sizes) if place.number is None else place.number] = len(page.data)
+        sizes[len(sizes) if place.number is None else place.number] = max(
+            place.size, len(page.data)
+        )
         parts = self._parts[place.answer]
         parts[place.part] = max(parts.get(place.part, 0), sum(sizes.values()))
         if sum(parts.values()) > self._most_mb << 20:

@@ -33,6 +33,7 @@ from foresum.model.exchange import (
 )
 from foresum.model.pieces import Parts, PiecesMissing
 from foresum.model.shards import SPREAD, Sharding
+from foresum.model.slices import KeySlice
 from foresum.model.table import Column
 from foresum.pieces import Draft, LeasedPieces, LocalPiece
 from foresum.scan.source import ChunkSource
@@ -48,6 +49,8 @@ class ShardStore(Protocol):
 
     def batches(self, reads: list[ShardRows]) -> list[Batches]:
         """Each has its read's columns and `_spread`. Reading one may raise `PiecesMissing`."""
+
+    def rows_in(self, wanted: KeySlice, rows: pa.Table) -> pa.Table: ...
 
     def homes(self, sharding: Sharding, keys: pa.ChunkedArray) -> npt.NDArray[np.int64]:
         """Each key's shard, or -1 if the key is null or heavy."""
@@ -178,5 +181,12 @@ def _query(
         if scan := task.scan:
             chunks = space.source.open(engine, scan.layout, scan.chunks, scan.columns)
             relations[scan.relation] = f"FROM {stack.enter_context(chunks).sql}"
+            if scan.slice:
+                assert space.shards
+                every = engine.stream(relations[scan.relation], BATCH_ROWS)
+                kept = [space.shards.rows_in(scan.slice, rows) for rows in every]
+                tables[name := f"{scan.relation}_slice"] = pa.concat_tables(kept).combine_chunks()
+                columns = tuple(c for c in scan.layout.columns if c.name in scan.columns)
+                relations[scan.relation] = f"SELECT {typed(columns)} FROM {name}"
         with engine.keeping_join_order():
             yield over(relations, task.sql, select), tables

@@ -12,6 +12,7 @@ from msgspec import Struct
 from foresum.model.codec import ChunkSet
 from foresum.model.pieces import MOST_PARTS
 from foresum.model.shards import Sharding
+from foresum.model.slices import KeySlice
 from foresum.model.table import Chunk, Column, Layout
 from foresum.model.unload import Destination
 
@@ -63,6 +64,8 @@ class ChunkRead(Struct, frozen=True):
     columns: tuple[str, ...]
     layout: Layout
     chunks: list[Chunk]
+    slice: KeySlice | None = None
+    """If this is set, the relation has only the rows of those keys."""
 
 
 class ShardRows(Struct, frozen=True):
@@ -87,6 +90,7 @@ class ShardRows(Struct, frozen=True):
     shards: tuple[int, ...] = ()
     files: list[Chunk] = []
     """The worker must check that these are unchanged."""
+    slice: KeySlice | None = None
 
 
 class Route(Struct, frozen=True, tag=True):

@@ -38,11 +38,17 @@ class ShardedChunks(NamedTuple):
         files = [file for shard in shards for file in self.checked[shard :: len(self.holders)]]
         return replace(self.read, shards=shards, files=files)
 
+    @property
+    def wanted(self) -> Sequence[int]:
+        """The shards that may have rows of the read's slice."""
+        wanted = self.read.slice
+        return wanted.shards(self.read.sharding) if wanted else range(len(self.holders))
+
     def groups(self, most: float) -> Iterator[tuple[int, ...]]:
-        """All the shards, in sets of about so many that have the same holders."""
+        """The wanted shards, in sets of about so many that have the same holders."""
         alike = defaultdict[frozenset[str], list[int]](list)
-        for shard, names in enumerate(self.holders):
-            alike[frozenset(names)].append(shard)
+        for shard in self.wanted:
+            alike[frozenset(self.holders[shard])].append(shard)
         for shards in alike.values():
             count = min(len(shards), ceil(len(shards) / most))
             yield from (tuple(shards[first::count]) for first in range(count))

@@ -6,6 +6,7 @@ from math import inf
 from typing import NamedTuple
 
 from foresum.model.fragments import FragmentGraph, Input
+from foresum.model.slices import KeySlice
 from foresum.model.table import Chunk, Layout
 from foresum.scheduler.fragments.datasets import ShardedChunks
 from foresum.scheduler.fragments.shuffling import partitions_for, runs_of
@@ -27,6 +28,12 @@ class TableScan(NamedTuple):
     rows: float = inf
     """About how many rows the chunks have."""
     sharded: ShardedChunks | None = None
+    slice: KeySlice | None = None
+
+    def only(self, wanted: KeySlice) -> "TableScan":
+        """The same scan, of just those keys."""
+        sharded = self.sharded.with_read(slice=wanted) if self.sharded else None
+        return self._replace(rows=self.rows * wanted.share, sharded=sharded, slice=wanted)
 
     @property
     def files(self) -> Sequence[Chunk]:
@@ -79,6 +86,8 @@ class Forecast:
             if fragment.scan:
                 scan, columns = scans[fragment.id], [c.name for c in fragment.scan.columns]
                 self.sizes[fragment.id] = sum(scan.sizes(columns, scan.chunks))
+                if scan.slice and scan.sharded:
+                    self.sizes[fragment.id] = 1 + int(self.sizes[fragment.id] * scan.slice.share)
             for read in fragment.inputs:  # a whole read takes the same parts of each output
                 together = set[int]().union(*(alike[id] for id in read.fragments))
                 alike |= dict.fromkeys(together, together)

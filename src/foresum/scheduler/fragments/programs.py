@@ -39,7 +39,8 @@ def program_of(
         named.append(read)
         version = work.scans[fragment.id].version
         columns, layout = tuple(c.name for c in read.columns), work.scans[fragment.id].layout
-        scan = ChunkRead(name_of(fragment, read.relation), columns, layout, [])
+        wanted = work.scans[fragment.id].slice
+        scan = ChunkRead(name_of(fragment, read.relation), columns, layout, [], wanted)
         if sharded := work.scans[fragment.id].sharded:
             shards.append(sharded.with_read(relation=scan.relation))
     relations = {each.relation: f"FROM {name_of(fragment, each.relation)}" for each in named}

@@ -271,7 +271,7 @@ class Shaper:
         if pipeline.scan:
             assert program.scan
             for sharded in program.shards:
-                size = pipeline.size / len(sharded.holders)
+                size = pipeline.size / len(sharded.wanted)
                 for shards in sharded.groups(target / size):
                     stage.add_split(into, (-1, *shards), size * len(shards), shards=shards)
                     yield MOVE
@@ -310,10 +310,12 @@ class Shaper:
                 name = dealt.name if side.size_of(parts.start, parts.stop) else None
                 program = with_light_rows(program, side.name, maker, name)
             sides.append(dealt)
-        stage = self._new_stage(program)
-        for shard, part in enumerate(parts):
+        stage, read = self._new_stage(program), program.shards[0].read
+        shards = read.slice.homes(read.sharding) if read.slice else range(len(parts))
+        for shard in shards:
+            part = parts[shard]
             reads = [side.partitions(part, part + 1) for side in sides]
-            stage.add_split(into, (part,), pipeline.size / len(parts), reads, shards=(shard,))
+            stage.add_split(into, (part,), pipeline.size / len(shards), reads, shards=(shard,))
             yield MOVE
 
     def _route(self, fragment: Fragment, tasks: float) -> AnyRoute:

@@ -13,7 +13,8 @@ from foresum.engine import Batches, Engine
 from foresum.model.exchange import ShardRows
 from foresum.model.pieces import PiecesMissing
 from foresum.model.shards import PREFIX, SPREAD, Sharding
-from foresum.synopses.shards import dealing, segments
+from foresum.model.slices import KeySlice
+from foresum.synopses.shards import dealing, segments, slices
 from foresum.synopses.shards.segments import decoding
 from foresum.synopses.shards.segments.assembly import Source
 from foresum.synopses.shards.segments.programs import program_of
@@ -45,10 +46,14 @@ class HeldShards:
             shards[values.is_null().to_numpy(zero_copy_only=False)] = -1
         return shards
 
+    def rows_in(self, wanted: KeySlice, rows: pa.Table) -> pa.Table:
+        return slices.rows_in(wanted, rows)
+
     def _batches(self, shelf: segments.Shelf, read: ShardRows) -> Batches:
         columns = {column.name: column for column in read.columns}
         key = read.sharding.key if read.kind != "all" else None
         conditions = program_of(read.program).conditions if read.program else ()
+        slicer = read.slice and slices.Slicer(read.slice)
 
         def rows() -> Iterator[pa.RecordBatch]:
             try:
@@ -63,6 +68,7 @@ class HeldShards:
                 raise PiecesMissing(f"shard {number} is absent or damaged", [PREFIX]) from error
 
         def kept(batch: pa.RecordBatch) -> pa.RecordBatch:
+            batch = slicer(batch) if slicer else batch
             if read.kind == "all":
                 return batch
             return batch.filter(

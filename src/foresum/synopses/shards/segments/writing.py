@@ -67,7 +67,7 @@ def write(
         if kind == "BOOLEAN" or is_numeric(kind):
             own, totals[name] = (
                 owners if places is None else take(owners, places),
-                np.zeros(keys + 1),
+                np.zeros(int(owners.max(initial=0)) + 1),
             )
             extents[name] = _extent(values, own, 10.0 ** decimal_scale(kind), totals[name])
     labels = {name: encoded[name] for name in kinds if name != key and name not in ranged}

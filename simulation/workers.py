@@ -288,11 +288,12 @@ class Runner:
             self._node.world.note("a shard was lacking")
         if not shards:
             return ShardRuns([], [], [])
-        made = self._send_or_hold(work, load.count_shards(work.job.brief.plan, task, shards))
+        run = load.count_shards(work.job.brief.plan, task, shards)
+        made, digests = self._send_or_hold(work, run), [run] if task.digest else []
         self._keep(work, made)
         if isinstance(made, Held):
-            return ShardRuns([], [made], [])
-        return ShardRuns([cast(Run, made)], [], [])
+            return ShardRuns([], [made], digests)
+        return ShardRuns([cast(Run, made)], [], digests)
 
     def _send_or_hold(self, work: Work, made: Any) -> Product:
         assert not isinstance(work.task, FragmentTask)

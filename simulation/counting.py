@@ -19,6 +19,7 @@ from msgspec import structs
 
 from foresum import fold, scan
 from foresum.estimate import Estimate, Ranking
+from foresum.estimate.shards import Forecast
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Output, Plan
 from foresum.model.rollup import Rollup
@@ -38,8 +39,8 @@ from foresum.model.tasks import (
     ShardRead,
     Stage,
 )
-from foresum.model.units import units_of
-from foresum.planner import checkpoint, computations
+from foresum.model.units import shards_in, units_of
+from foresum.planner import checkpoint, computations, shard_waves
 from foresum.synopses.access import Paths
 from foresum.synopses.bids import Inquiry
 from foresum.synopses.shards import access
@@ -138,6 +139,7 @@ class Counting:
     def installed(self) -> Iterator[None]:
         with (
             operating.installed(),
+            patched(shard_waves, **self._waves),
             patched(computations, compile_query=self.compile, Estimator=self.estimator),
             patched(computations, _prepare=partial(self._prepare, computations._prepare)),
             patched(checkpoint, save=_copy_of_last, load=_copy_of_last),
@@ -287,6 +289,29 @@ class Counting:
         chunks = task.chunks - ChunkSet(self.table.ids[: query.pruned].tolist())
         rows = query.rows * len(chunks) * len(shards) // self._shard_count
         return Run(units_of(shards), State(parts_of(shards, chunks), min(rows + 1, query.groups)))
+
+    @property
+    def _waves(self) -> dict[str, Any]:
+        """Small waves, so that tables of a few shards have several."""
+        if all(query.needs is None for query in self.queries.values()):
+            return {}
+        return {
+            "FIRST_WAVE": 1,
+            "can_estimate": lambda plan, *_: self.query(plan).needs is not None,
+            "estimate_wave": self._estimate_wave,
+        }
+
+    def _estimate_wave(self, *args: Any) -> tuple[Estimate, Forecast, Run]:
+        """A job that reads deep samples needs as many further waves, or else those samples."""
+        _, _, plan, chunks, runs, digests, _ = args
+        query, exact = self.query(plan), self.merge(None, plan, runs)
+        shards = [shard for each in digests for shard in shards_in(each.chunks)]
+        require(len(shards) == len(set(shards)), "a shard was estimated twice: {}", shards)
+        missing = self.table.everything[query.pruned :] - chunks - exact.chunks
+        require(not missing, "an estimate lacks {}", missing)
+        answer = Answer(Cells([exact.state], tuple(chunks)), [], len(shards) > query.depth)
+        forecast = Forecast(0, (0, 0)) if query.needs else Forecast(1)
+        return Estimate(answer, chunks, b"", not answer.ready, 1), forecast, exact
 
     @property
     def _shard_count(self) -> int:

@@ -62,6 +62,7 @@ def trace(seed: int, grouped: bool) -> None:
 @click.option("--rate", default=Setting.rate, help="Jobs a second; 0 is all at once.")
 @click.option("--wide-share", default=Setting.wide_share)
 @click.option("--only", type=click.Choice(list(KINDS)), help="Full scans of just this kind.")
+@click.option("--shards", default=Setting.shards, help="So many, from which all jobs are counted.")
 @click.option("--peers/--no-peers", default=True, help="Whether fetches use simulated links.")
 @click.option("--seconds", default=600.0, help="The most virtual time to play.")
 def scale(seconds: float, **options: Any) -> None:

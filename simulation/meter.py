@@ -16,11 +16,12 @@ from foresum.model.cells import CellReport
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
-from foresum.model.tasks import Measured, Report, Scanned
+from foresum.model.tasks import Measured, Report, Scanned, ShardRead, ShardsCounted
+from foresum.model.units import units_of
 from foresum.planner import Planner
 from foresum.wire.tunnel import Parcel
 from simulation.checker import Checker
-from simulation.counting import Counting, Guesser
+from simulation.counting import Counting, Guesser, State
 from simulation.network import Network
 from simulation.planners import PlannerNode
 from simulation.prices import Prices
@@ -38,6 +39,12 @@ class Priced(Counting):
     def estimator(self, _: object, plan: Plan, *__: object) -> Guesser:
         self.bill += self.prices.start
         return PricedGuesser(self, plan)
+
+    def count_shards(self, plan: Plan, task: ShardRead, shards: list[int]) -> Run:
+        """The first shard stands for all the chunks, as to list every part would fill memory."""
+        query = self.query(plan)
+        ids = self.table.ids[query.pruned :].tolist() if 0 in shards else ()
+        return Run(units_of(shards), State(tuple(ids), min(query.rows * len(shards), query.groups)))
 
     def merge(self, _: object, plan: Plan, runs: list[Run]) -> Run:
         self.bill += self.prices.fold * len(runs)
@@ -77,6 +84,7 @@ class MeteredPlanner(PlannerNode):
         self._free, self._began, self._prices = network.world.now, time.thread_time(), load.prices
         self._priced, self._links, self._planning = load, 0.0, 0.0
         self._is_beat = self._has_outcomes = False
+        self._lent = 0.0
         self.spent: dict[str, float] = defaultdict(float)
         self.by_second: dict[int, float] = defaultdict(float)
         self.messages = Counter[str]()
@@ -85,7 +93,7 @@ class MeteredPlanner(PlannerNode):
         super().__init__(network, *where, load=load, checker=checker)  # type: ignore[misc]
 
     def time(self) -> float:
-        return max(self._free, self.world.now) + time.thread_time() - self._began + self._links
+        return max(self._free, self.world.now) + self._cpu() - self._began + self._links
 
     def sent(self, message: object) -> None:
         super().sent(message)
@@ -97,9 +105,22 @@ class MeteredPlanner(PlannerNode):
     def heard(self, message: object) -> None:
         if isinstance(message, Report | CellReport):
             self._is_beat, self._has_outcomes = not message.outcomes, bool(message.outcomes)
-            tables = sum(isinstance(outcome, Scanned | Measured) for outcome in message.outcomes)
+            tables = sum(
+                isinstance(outcome, Scanned | Measured | ShardsCounted)
+                for outcome in message.outcomes
+            )
             self._links += self._prices.heartbeat + self._prices.outcome * tables
             self.messages.update(type(outcome).__name__ for outcome in message.outcomes)
+
+    def start(self, *call: Any, **options: Any) -> object:
+        """An executor's work is priced, and takes none of the planner's own time."""
+        began = time.thread_time()
+        started = super().start(*call, **options)
+        self._lent += time.thread_time() - began
+        return started
+
+    def _cpu(self) -> float:
+        return time.thread_time() - self._lent
 
     def computing_time(self) -> float:
         seconds, self._priced.bill = self._priced.bill, 0.0
@@ -110,10 +131,10 @@ class MeteredPlanner(PlannerNode):
         if self.pauses:
             super().take(act, details)
             return
-        self._began, self._links, self._planning = time.thread_time(), 0.0, 0.0
+        self._began, self._links, self._planning = self._cpu(), 0.0, 0.0
         self._is_beat = self._has_outcomes = False
         self.within(act, *details)
-        seconds = time.thread_time() - self._began
+        seconds = self._cpu() - self._began
         if self._is_beat:  # whose price includes all that was timed
             self._spend("heartbeats", max(seconds, self._links))
             return
@@ -136,10 +157,10 @@ class MeteredPlanner(PlannerNode):
             setattr(owner, name, partial(self._timed, getattr(owner, name)))
 
     def _timed(self, act: Act, *details: object) -> object:
-        began, had_jobs = time.thread_time(), bool(self.planner.jobs)
+        began, had_jobs = self._cpu(), bool(self.planner.jobs)
         result = act(*details)
         if had_jobs or self.planner.jobs:
-            self.steps.append(time.thread_time() - began)
+            self.steps.append(self._cpu() - began)
             self._planning += self.steps[-1]
         return result
 

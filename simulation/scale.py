@@ -15,7 +15,10 @@ from foresum.bench.traffic import RECENT_SHARE, SPAN_SHARE, Traffic
 from foresum.model.costs import FETCH_BYTE_SECONDS
 from foresum.model.job import Request
 from foresum.model.machine import STANDARD_POOL
+from foresum.model.placement import Site, place_shards
+from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.synopsis import Synopsis
+from foresum.model.table import Table
 from foresum.model.tasks import Gather, Reduce
 from foresum.synopses.samples.holders import spread
 from foresum.worker.work import Inputs, Work
@@ -37,8 +40,9 @@ KINDS = {
 """The chunks that each needs are for a table of `FULL_SIZE`."""
 FULL_SIZE = 20_000
 LAYER_PACKS = (1, 1, 4, 16, 64, 256)
-PACK_ROWS = 300_000
-WARM_UP = 3.0
+PACK_ROWS, ROW_SIZE = 300_000, 43
+MEETING, WARM_UP = 3.0, 7.0
+"""The pool has joined by the first, and is idle until the second."""
 PROGRESS_EVERY = 10
 
 
@@ -58,6 +62,8 @@ class Setting:
     wide_share: float = 0.0
     only: str | None = None
     """A kind that every job is of, and then over the whole table."""
+    shards: int = 0
+    """A power of two. With any, every job is counted from them."""
     peers: bool = True
     """Whether workers fetch from each other over simulated links. Otherwise a fetch only takes
     time: a shuffle's links and bytes take 23 GB of memory at 1,000 workers."""
@@ -90,9 +96,19 @@ class Setting:
             needs = query.needs and -(-query.needs * self.chunks // FULL_SIZE)
             queries[sql] = replace(query, pruned=pruned, needs=needs)
             jobs.append((arrival.at, arrival.user, sql))
-        load = Priced(table, Synopsis(table.summaries, None, spread(packs, speeds)), queries)
+        shards = placed_shards(table, self.shards, speeds) if self.shards else None
+        synopsis = Synopsis(table.summaries, None, spread(packs, speeds), shards=shards)
+        load = Priced(table, synopsis, queries)
         load.prices = prices
         return load, jobs
+
+
+def placed_shards(table: Table, count: int, speeds: dict[str, float]) -> Shards:
+    size = int(table.sizes.sum())
+    span = Span("s", table.everything, (), rows=size // ROW_SIZE, size=size // 3)
+    holders = place_shards(count, {name: Site(name, weight=own) for name, own in speeds.items()}, 0)
+    sharding = Sharding("g", None, count.bit_length() - 1)
+    return Shards(sharding, (span,), tuple(holders), tabulate([Facts()] * count))
 
 
 class MeteredCluster(Cluster):
@@ -110,9 +126,12 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
         )
         for at, user, sql in jobs:
             cluster.submit(Request(sql), user, WARM_UP + at)
+        spent = [world.nodes[name].spent for name in cluster.planners]
+        world.run(MEETING)
+        yield f"meeting the pool took a planner {max(s.pop('heartbeats') for s in spent):.2f} s"
         world.run(WARM_UP)
-        joining = max(world.nodes[name].spent.pop("heartbeats") for name in cluster.planners)
-        yield f"meeting the pool took a planner {joining:.2f} s"
+        idle = max(each.pop("heartbeats") for each in spent) / (WARM_UP - MEETING)
+        yield f"the idle pool takes {idle:.1%} of a planner's core"
         while cluster.unfinished() and world.now < seconds:
             world.run(int(world.now) + 1)
             if world.now % PROGRESS_EVERY == 0:

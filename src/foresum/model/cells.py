@@ -8,7 +8,7 @@ delegate to the whole cell. For those, it speaks `model.tasks` to its members as
 from msgspec import Struct
 
 from foresum.model.machine import Hello
-from foresum.model.table import BlockPath
+from foresum.model.table import Chunk
 from foresum.model.tasks import Failed, Measured, Order, Released, RolledUp, Scanned, ShardsCounted
 
 KNOWN_TABLES = 4
@@ -46,8 +46,8 @@ class Delegation(Struct, frozen=True):
     """The version of a scan's table. The scan lists only chunks that are new to the relay."""
     pace: float = 0.0
     """The seconds that a scan is expected to take for each byte, at full speed."""
-    blocks: dict[int, BlockPath] = {}
-    """By chunk, its `block` for this scan."""
+    files: dict[str, list[Chunk]] = {}
+    """By member, the `files` of its read of shards."""
 
 
 class MemberLoad(Struct, frozen=True, array_like=True):
@@ -81,4 +81,3 @@ class CellReport(Struct, frozen=True):
     load: CellLoad
     spent: dict[str, float] = {}
     """As in a `Report`, for the delegated tasks of all members."""
-    group: str = ""

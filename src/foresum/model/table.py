@@ -1,8 +1,8 @@
 """One version of a table: a complete list of immutable files, with one schema."""
 
-from collections import defaultdict
 from collections.abc import Collection, Iterable, Set
 from functools import cached_property
+from itertools import chain
 from typing import Annotated, Literal
 
 import numpy as np
@@ -307,7 +307,7 @@ class Table(Struct, frozen=True, dict=True, weakref=True):
     @cached_property
     def holders(self) -> set[str]:
         """The workers that have any of its chunks on their own disks."""
-        return self._holdings.keys() - {""}
+        return set(chain.from_iterable(chunk.holders for chunk in self.chunks))
 
     @cached_property
     def is_local(self) -> bool:
@@ -320,17 +320,9 @@ class Table(Struct, frozen=True, dict=True, weakref=True):
 
     def beyond(self, workers: Iterable[str]) -> ChunkSet:
         """The chunks that only other workers hold."""
-        held = (self._holdings[name] for name in self._holdings.keys() & {"", *workers})
-        return self.everything - ChunkSet().union(*held)
-
-    @cached_property
-    def _holdings(self) -> dict[str, ChunkSet]:
-        """By worker. Shared files are under the empty name."""
-        held = defaultdict(list)
-        for chunk in self.chunks:
-            for name in chunk.holders or [""]:
-                held[name].append(chunk.id)
-        return {name: ChunkSet(ids) for name, ids in held.items()}
+        absent = self.holders.difference(workers)
+        chunks = self.chunks if absent else ()
+        return ChunkSet([c.id for c in chunks if c.holders and absent.issuperset(c.holders)])
 
 
 NO_TABLE = Table("", Layout("parquet", ()), [], pa.table({}))

@@ -24,16 +24,22 @@ from foresum.model.tasks import (
     Failed,
     Held,
     Measured,
+    Outcome,
     Released,
     RolledUp,
     RollupRead,
     Scan,
     Scanned,
+    ShardRead,
+    ShardsCounted,
 )
+from foresum.model.units import shards_in
 from foresum.planner.merging import MergeTree, Partial, Then
 from foresum.planner.reads import PackTask, Reads, items_of, part_of
 from foresum.planner.scans import Reporting, Scans
+from foresum.planner.shards import HEDGE_SLACK
 from foresum.planner.stragglers import Stragglers
+from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.pool import Machine
 
@@ -234,6 +240,90 @@ class DelegatedRead:
             report(partial(Failed, "missing", why, number=self._number))
         elif not (self.is_over or results):
             report(partial(kind, None, None, [], number=self._number))
+
+
+class DelegatedShards(TaskSet):
+    """A split is one shard, which only the member that was given it may read.
+
+    It reports once, unless a member is late: then at once with the rest, so that the planner can
+    turn to the other holders. A last `Failed` lists the shards that members could not read.
+    """
+
+    def __init__(self, site: Site, order: Assign, delegation: Delegation) -> None:
+        super().__init__(site.dispatcher, Policy(order.lane, tries=1))
+        self._site, self._number, self._task = site, order.number, cast(ShardRead, order.task)
+        self._unreported, self._lacking = BitMap(self._task.shards), BitMap()
+        self._pending: list[Partial] = []
+        self._digests: list[Run] = []
+        self._tree: MergeTree | None = None
+        self._began, self._late_at, self.is_over = site.clock(), inf, False
+        usable = self.machines(self._began)
+        for name, share in delegation.shares.items():
+            if name in usable:
+                self._ask(usable[name], share, delegation.files.get(name, []))
+        self._half = len(self.attempts) // 2
+
+    def cost(self, split: int) -> float:
+        return 0.0
+
+    def accept(self, splits: AbstractBitMap, outcome: Outcome, worker: str, now: float) -> None:
+        assert isinstance(outcome, ShardsCounted)
+        self._pending += [Partial(run, []) for run in (*outcome.runs, *outcome.held)]
+        self._digests += outcome.digests
+        if len(self.attempts) <= self._half:
+            self._late_at, self._half = now + (now - self._began) + HEDGE_SLACK, -1
+
+    def hear(self, outcome: Outcome, now: float) -> None:
+        attempt = self.attempts[outcome.number]
+        runs: list[Run | Held] = (
+            [*outcome.runs, *outcome.held] if isinstance(outcome, ShardsCounted) else []
+        )
+        self._lacking |= attempt.left.difference(BitMap(), *(shards_in(r.chunks) for r in runs))
+        self._strike(attempt, attempt.left & self._lacking)
+        if attempt.left:
+            super().hear(outcome, now)
+
+    def schedule(self, now: float) -> None:
+        """Only the planner knows a shard's other holder."""
+
+    def late(self, now: float) -> list[Attempt]:
+        return []
+
+    def give_back(self, _: int) -> None:
+        self.is_over = True
+        self.cancel()
+        if self._tree:
+            self._tree.cancel()
+
+    def step(self, now: float) -> float:
+        if self.is_over or _is_merging(self._tree):
+            return inf
+        if now >= self._late_at or not self.attempts:
+            parts, self._pending, self._late_at = self._pending, [], inf
+            self._tree = self._site.merge_runs(parts, self._task.inline_rows, self._deliver)
+        return self._late_at
+
+    def _ask(self, member: Machine, shards: list[int], files: list[Chunk]) -> None:
+        whole, now, part = self._task, self._began, len(shards) / len(self._task.shards)
+        rows = whole.inline_rows and self.dispatcher.tuning.groups.member_rows
+        task = replace(whole, shards=shards, files=files, inline_rows=rows)
+        task = replace(task, size=int(part * whole.size), rows=int(part * whole.rows))
+        self.add(shards)
+        number = self.dispatcher.send(member, self.policy.lane, task, now)
+        self._open(Attempt(number, member, BitMap(shards), now, 0.0, inf))
+
+    def _deliver(self, results: list[Partial], _: list[Partial]) -> None:
+        report, made = self._site.report, [part.value for part in results]
+        if units := BitMap().union(BitMap(), *(run.chunks for run in made)):
+            self._unreported -= shards_in(units)
+            held = [run for run in made if isinstance(run, Held)]
+            sent = [run for run in made if isinstance(run, Run)]
+            digests = [digest for digest in self._digests if digest.chunks <= units]
+            report(partial(ShardsCounted, sent, held, digests, number=self._number))
+        self.is_over = not (self.attempts or self._pending)
+        if self.is_over and self._unreported:
+            why, lacking = f"{len(self._unreported)} shards were not read", map(str, self._lacking)
+            report(partial(Failed, "missing", why, missing=list(lacking), number=self._number))
 
 
 def _is_merging(tree: MergeTree | None) -> bool:

@@ -26,9 +26,19 @@ from foresum.model.cells import (
 )
 from foresum.model.codec import ChunkSet
 from foresum.model.table import Chunk
-from foresum.model.tasks import Assign, Brief, Outcome, Recall, Released, Report, Scan, Urgency
+from foresum.model.tasks import (
+    Assign,
+    Brief,
+    Outcome,
+    Recall,
+    Released,
+    Report,
+    Scan,
+    ShardRead,
+    Urgency,
+)
 from foresum.model.tuning import Tuning
-from foresum.planner.delegated import DelegatedRead, DelegatedScan, Site
+from foresum.planner.delegated import DelegatedRead, DelegatedScan, DelegatedShards, Site
 from foresum.scheduler.dispatch import Dispatcher, WorkerOutlet
 from foresum.scheduler.pacing import Pace
 from foresum.scheduler.pool import Machine, Pool
@@ -36,6 +46,7 @@ from foresum.scheduler.pool import Machine, Pool
 SURPRISE, LEAST_SURPRISE = 0.25, 0.02
 """A member's load is reported if it is off by this share of its wait, and so many seconds more."""
 PAYERS_KEPT = 8192
+Delegated = DelegatedScan | DelegatedRead | DelegatedShards
 
 
 @dataclass(eq=False)
@@ -61,7 +72,7 @@ class CellJob:
         )
         self.dispatcher._numbers = scheduler.numbers
         self.site = Site(self.dispatcher, scheduler.clock, self._report)
-        self.tasks: dict[int, DelegatedScan | DelegatedRead] = {}
+        self.tasks: dict[int, Delegated] = {}
         """By the planner's number."""
         self._checking = Pace(scheduler, 1.0)
         self.wake = 0.0
@@ -188,14 +199,13 @@ class Scheduler:
         return min([self.pool.do_chore(), *(job.wake for job in self.jobs.values())])
 
 
-def _begin(
-    client: Client, site: Site, order: Assign, delegation: Delegation
-) -> DelegatedScan | DelegatedRead:
+def _begin(client: Client, site: Site, order: Assign, delegation: Delegation) -> Delegated:
+    if isinstance(order.task, ShardRead):
+        return DelegatedShards(site, order, delegation)
     if not isinstance(order.task, Scan):
         site.dispatcher.addresses |= order.peers
         return DelegatedRead(site, order, delegation.shares)
     known = client.tables[delegation.table] = client.tables.get(delegation.table, {})
-    known.update((chunk.id, replace(chunk, block=None)) for chunk in order.task.chunks)
+    known.update((chunk.id, chunk) for chunk in order.task.chunks)
     chunks = {id: known[id] for share in delegation.shares.values() for id in share}
-    chunks |= {id: replace(known[id], block=block) for id, block in delegation.blocks.items()}
     return DelegatedScan(site, order, delegation, chunks)

@@ -60,10 +60,6 @@ class Machine:
     """Its work can be delegated to this cell."""
 
     @property
-    def group(self) -> "Cell | None":
-        return self.cell
-
-    @property
     def name(self) -> str:
         return self.hello.name
 
@@ -128,17 +124,6 @@ class Cell(Machine):
     known: LRUCache[str, BitMap] = field(default_factory=lambda: LRUCache(KNOWN_TABLES))
     """By table version, the chunks that the relay has been sent."""
 
-    @property
-    def scheduler(self) -> str:
-        return self.relay
-
-    @property
-    def number(self) -> str:
-        return self.relay
-
-
-Group = Cell
-
 
 def usual_users(machines: dict[str, Machine]) -> float:
     return median([machine.users for machine in machines.values()] or [0])
@@ -181,7 +166,6 @@ class Pool:
         """When workers have lately left. Those that leave together count once."""
         self.cells: dict[str, Cell] = {}
         """By relay."""
-        self.groups = self.cells
         self.chores: deque[Steps[None]] = deque()
         """What jobs that have ended have yet to tell the workers."""
         self.recruits = Recruits()

@@ -147,7 +147,7 @@ class Hub:
         if relay := self._relays.get(link):
             cell, now = relay.cell, time.monotonic()
             self._take_load(relay, report.load, now)
-            self._planner._hand_out(cell, report)
+            self._planner.hand_out(cell, report)
             cell.expected, cell.owes_report = now + self._tuning.silence, False
             if report.outcomes:
                 self.stepper.wake()
@@ -181,7 +181,7 @@ class Hub:
                 machine.cell = None
                 due = min(machine.expected, cell.expected, now + self._tuning.patience)
                 self._pool.expect(machine, due)
-            self._planner._lose([cell])
+            self._planner.lose(cell)
             self.stepper.wake()
 
     async def _watch_relays(self) -> None:

@@ -10,6 +10,7 @@ from typing import cast
 from weakref import WeakValueDictionary
 
 from foresum.fold import Extent
+from foresum.model.codec import packed_page
 from foresum.model.control import PagePlace, PutPage
 from foresum.model.errors import Fenced, Unavailable
 from foresum.model.exchange import CopyOutput, ExchangeRead, RunFragment, Source
@@ -111,7 +112,8 @@ class Transfers:
             async with self._uploads:
                 data = await asyncio.to_thread(read_sealed, path)
                 path.unlink()
-                page = PutPage(job, data, PagePlace(answer, part, str(work.number), number))
+                place = PagePlace(answer, part, str(work.number), number, len(data))
+                page = PutPage(job, await asyncio.to_thread(packed_page, data), place)
                 return Page(await self._put(work, page), rows, len(data))
 
         pages = enumerate(order.partition.pages)

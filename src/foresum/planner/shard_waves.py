@@ -12,13 +12,15 @@ first, so to go by those that have come would bias the answer.
 import heapq
 import random
 from collections.abc import Callable, Iterator
-from math import inf
+from math import inf, log
 from typing import Literal
 
 from foresum.engine import Engine
 from foresum.estimate import Estimate
+from foresum.estimate.readiness import targets_of
 from foresum.estimate.shards import Forecast, ShardEstimator, can_estimate, significant
 from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
+from foresum.fold.answer import MOST_HEADLINES
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
@@ -28,11 +30,14 @@ from foresum.model.units import shards_in, units_of
 from foresum.planner import computations
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.context import Context
+from foresum.planner.graphs import most_values
 from foresum.planner.inputs import Source
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds, Listener
 from foresum.planner.shards import ShardReads
 from foresum.scheduler.pool import Machine
+from foresum.sql.expression import column
+from foresum.sql.summary import Summaries
 
 Phase = Literal["new", "waves", "samples", "over"]
 
@@ -40,11 +45,20 @@ LEAST_GAIN = 3
 """A job has waves only if its exact answer costs so many times as much as the first would."""
 WAVE_DELAY, SAMPLES_DELAY = 1, 4
 """A wave, and reads of samples, pay only if the exact answer takes so many of `quick_scan`."""
+DISTINCT_EFFORT = 4
+"""With the merging of its heavy ids, a distinct count takes so many times its reads."""
 SAMPLES_SECONDS = 0.1
 """Two reads of samples and their estimates cost so much machine time, beside their rows."""
+FEW_SHARDS = 64
+"""A table of no more has a first wave of half the size."""
 MOST_WORKERS = 32
 """A wave calls no more, so that its estimate costs the same in a pool of any size."""
 MOST_WAVES = 4
+LEAST_ROWS = 24
+"""A group needs about so many rows over the error's square, for a third of the shards to do."""
+USUAL_VALUES, MOST_GUESSED = 8, 1000
+"""A key that the summaries do not tell of is guessed to have so many values. No headline group is
+guessed to have under one row in so many."""
 
 
 class ShardWaves:
@@ -99,15 +113,18 @@ class ShardWaves:
 
     def _begin(self, now: float) -> None:
         context, shards = self._context, self._shards
+        delay = WAVE_DELAY / (DISTINCT_EFFORT if context.plan.counts_distinct else 1)
         if shards.done or context.source.job.is_input:
             self._end(now, "")
-        elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, WAVE_DELAY):
+        elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, delay):
             self._end(now, "the exact answer costs little more than an estimate")
+        elif not self._has_enough_rows():
+            self._end(now, "its groups are too small for a sample")
         elif can_estimate(context.plan, self._request, shards.catalog.sharding):
             self._phase, self._rounds.resting = "waves", inf
             if self._request.order == "significance":
                 self._first = significant(context.plan, shards.catalog)
-            self._ask(FIRST_WAVE, now)
+            self._ask(FIRST_WAVE if shards.total > FEW_SHARDS else -(-FIRST_WAVE // 2), now)
         elif self._is_quick(now, SAMPLES_DELAY) or not context.plan.aggregates:
             self._end(now, "shards cannot bound this query")
         else:
@@ -194,6 +211,26 @@ class ShardWaves:
 
     def _is_quick(self, now: float, delay: float) -> bool:
         return self._exact_seconds(now) < delay * self._context.shared.tuning.planner.quick_scan
+
+    def _has_enough_rows(self) -> bool:
+        """Guesses the size of the smallest headline group, taking groups to follow Zipf's law."""
+        plan, source = self._context.plan, self._context.source
+        errors = [each.relative or 1.0 for each in targets_of(plan, self._request).values()]
+        rows = self._shards.path.read.rows * self._shards.total
+        spare = rows * min(errors, default=1.0) ** 2 / LEAST_ROWS
+        if spare > MOST_GUESSED:
+            return True
+        known, groups = (
+            Summaries(source.table.layout, (source.synopsis or source.table).summaries),
+            1.0,
+        )
+        names = {column("t", name).sql: name for name in plan.columns}
+        for key in plan.keys:
+            groups *= (key.sql in names and most_values(known, names[key.sql])) or USUAL_VALUES
+        asked = (
+            self._request.headline if isinstance(self._request.headline, int) else MOST_HEADLINES
+        )
+        return spare >= min(groups, plan.limit or inf, asked) * (1 + log(min(groups, 1e4)))
 
     # Waves
 

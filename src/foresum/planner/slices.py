@@ -6,20 +6,26 @@ published before they are in. A slice that gives too many groups only ends the e
 """
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from math import inf
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct
 
 from foresum.estimate.shards.slices import Totals, estimate_slices
-from foresum.model.codec import ChunkSet
+from foresum.model.codec import ChunkSet, decode
+from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.snapshot import Answer
 from foresum.planner.slicing import SlicePlan
-from foresum.scheduler import Execution, Host
+from foresum.scheduler import Dispatcher, Execution, Host
+from foresum.scheduler.fragments import TableScan
 from foresum.scheduler.pool import Machine
 
+ROW_CPU, QUICK_SCANS = 1e-7, 6
+"""A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as
+long as so many of `quick_scan`."""
 MOST_FIRST_RANGES, MOST_WAVES = 8, 3
 SPARE_KEYS = 16
 """These stand for null, which a FULL JOIN may keep once for each side, and for the few keys that
@@ -33,6 +39,33 @@ class Slice(Struct, frozen=True):
 
     ranges: ChunkSet
     has_heavy: bool = False
+
+    def of_scans(self, plan: SlicePlan, scans: Mapping[int, TableScan]) -> dict[int, TableScan]:
+        tables = {each.id: each.scan.table for each in plan.graph.fragments if each.scan}
+        return {
+            id: scan.only(plan.slice_of(tables[id], self.ranges, self.has_heavy))
+            for id, scan in scans.items()
+        }
+
+
+def slices_in(basis: bytes, plan: SlicePlan | None) -> list[Slice]:
+    """Raises `QueryError` unless the basis is one that a job with this plan could have."""
+    with suppress(DecodeError, ValueError):
+        slices = decode(basis, list[Slice])
+        drawn = [each.ranges for each in slices if not each.has_heavy]
+        if plan and drawn and all(drawn) and len(slices) <= MOST_WAVES + 1:
+            ranges = ChunkSet().union(*(each.ranges for each in slices))
+            is_disjoint = sum(len(each.ranges) for each in slices) == len(ranges)
+            if is_disjoint and ranges.max() < 2**plan.bits:
+                return slices
+    raise QueryError("bad request: the job has no such slices")
+
+
+def is_worth_slicing(dispatcher: Dispatcher, scans: Mapping[int, TableScan]) -> bool:
+    """Whether the exact answer should take well over the time of a slice's own steps."""
+    speed = sum(machine.speed for machine in dispatcher.machines.values()) or 1.0
+    seconds = sum(scan.rows for scan in scans.values()) * ROW_CPU / speed
+    return seconds > QUICK_SCANS * dispatcher.tuning.planner.quick_scan
 
 
 class SlicedExecution:

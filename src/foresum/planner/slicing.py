@@ -155,7 +155,7 @@ def _key_facts(
         return float(np.fmin(known.rows[~np.isin(table.ids, chunks.to_array())].sum(), inf))
 
     def most(name: str, column: str | None = None) -> float:
-        by_range = _by_range(shards.fact(name, column), bits) if shards else np.zeros(1 << bits)
+        by_range = _by_range(shards.fact(name, column) if shards else None, bits)
         return float(np.delete(by_range, [*first]).max())
 
     amounts = {}

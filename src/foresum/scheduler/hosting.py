@@ -44,5 +44,8 @@ class Host(Protocol):
     ) -> None:
         """Run the module-level `function(engine, *args)` in one of the planner's executors."""
 
+    def publish(self, manifest: Manifest) -> None:
+        """Publish an early answer. Once one is ready, the job's work is no longer urgent."""
+
     def finish(self, manifest: Manifest) -> None:
         """Publish the exact answer, and end the job. The host sets its version, cost and age."""

@@ -53,13 +53,11 @@ def as_totals(plan: Plan, sharding: Sharding) -> Plan:
 @np.errstate(all="ignore")
 def digest(engine: Engine, plan: Plan, run: Run, sharding: Sharding) -> pa.Table:
     estimated, groups = as_totals(plan, sharding), _plain(fold.groups(engine, plan, run))
-    terms, keys, whole = (
-        terms_of(estimated),
-        groups.select(key_names(plan)),
-        totals_digest(estimated, groups),
-    )
+    terms, whole = terms_of(estimated), totals_digest(estimated, groups)
     for t, i in {terms.of[i][COUNT]: i for i in key_counts(plan, sharding)}.items():
-        whole = whole.append_column(f"heavy{t}", [_heavy_ids(engine, plan, run, sharding, i, keys)])
+        whole = whole.append_column(
+            f"heavy{t}", [_heavy_ids(engine, plan, run, sharding, i, groups)]
+        )
     parts, totals = [whole], total_names(whole)
     sizes = np.nan_to_num(
         np.abs([whole[name].to_numpy() for name in totals]), nan=np.inf, posinf=np.inf
@@ -100,17 +98,24 @@ def _places(engine: Engine, keys: pa.Table, rows: pa.Table) -> Places:
 
 
 def _heavy_ids(
-    engine: Engine, plan: Plan, run: Run, sharding: Sharding, i: int, keys: pa.Table
+    engine: Engine, plan: Plan, run: Run, sharding: Sharding, i: int, groups: pa.Table
 ) -> Floats:
-    """Counts by group the heavy ones among the ids that the state lists."""
+    """Counts by group the heavy ones of its ids. Light ids have few rows of state, if any."""
     names, ids = [f"k{k}" for k in range(len(plan.keys))], f"d{value_numbers(plan)[i]}"
-    pairs = run.state.select([ids, "_rows", *names]).rename_columns({ids: "d0"})
-    pairs = pairs.filter(pairs["d0"].is_valid())
-    hashes = dealing.hashes(plain(pairs["d0"]).combine_chunks())
-    heavy = Run(run.chunks, pairs.filter(dealing.is_heavy(sharding, hashes)))
-    counts = fold.groups(engine, replace(plan, aggregates=(plan.aggregates[i],)), heavy)
-    places = _places(engine, keys, counts)
-    return np.bincount(places, floats(counts["a0"], 0)[:-1], len(keys)).astype(np.float64)
+    own = {f"own{i}": "own0"} if f"own{i}" in run.state.column_names else {}
+    pairs = run.state.select([ids, "_rows", *names, *own]).rename_columns({ids: "d0"} | own)
+    listed = plain(pa.chunked_array([pairs["d0"].unique()])).drop_null().combine_chunks()
+    heavy = listed.filter(dealing.is_heavy(sharding, dealing.hashes(listed)))
+    if len(heavy) == len(listed):
+        pairs = pairs.filter(pc.not_equal(pairs["own0"], 0)) if own else pairs[:0]
+    values = plain(pairs["d0"])
+    light = pairs.set_column(0, "d0", pc.if_else(pc.is_in(values, heavy), None, values))
+    counts = fold.groups(
+        engine, replace(plan, aggregates=(plan.aggregates[i],)), Run(run.chunks, light)
+    )
+    places = _places(engine, groups.select(key_names(plan)), counts)
+    lights = np.bincount(places, floats(counts["a0"], 0)[:-1], len(groups))
+    return floats(groups[f"a{i}"], 0)[:-1] - lights
 
 
 def _bins(engine: Engine, plan: Plan, run: Run, i: int, groups: pa.Table, size: Floats) -> pa.Table:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
-from math import inf
+from math import inf, prod
 from typing import NamedTuple
 
 from foresum.model.types import INTEGERS
@@ -222,11 +222,16 @@ def _window(window: Window, below: Local) -> Local:
     return replace(below, rel=window.over(below.rel), amounts={**below.amounts, **own})
 
 
+def _most_values(column: Expr, amount: Amount) -> float:
+    """Counts null as one."""
+    return max(amount.high - amount.low + 2, 1) if column.type in (*INTEGERS, "BOOLEAN") else inf
+
+
 def _aggregate(rel: Aggregate, below: Local) -> Local:
     if not (keys := list(filter(below.is_key, rel.keys))):
         raise NoSlice("an inner aggregation is not by the key of the table's shards")
     amounts = {c: amount_of_call(call, below.amounts, below.rows) for c, call in rel.calls.items()}
     amounts |= {column: below.amount(column) for column in rel.keys}
     grain = frozenset(rel.keys) - {*keys}
-    rows = below.rows if grain else 1.0
+    rows = min(below.rows, prod(_most_values(column, amounts[column]) for column in grain))
     return Local(rel.over(below.rel), keys[0], frozenset(keys), rows, amounts, grain)

@@ -1,0 +1,123 @@
+"""Waves of shards, with workers and an estimator that the test plays."""
+
+from math import inf
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from foresum.estimate import Estimate
+from foresum.estimate.shards import Forecast
+from foresum.model.shards import Facts, tabulate
+from foresum.model.snapshot import Answer, Run
+from foresum.model.tasks import ShardsCounted
+from foresum.planner import computations, shard_waves
+from tests.planner.rig import KEY
+from tests.planner.test_shards import ShardRig
+
+
+class WaveRig(ShardRig):
+    """Its job is ready once it has `needs` shards. A fast and a cheap worker each hold all 64."""
+
+    def __init__(self, monkeypatch, needs, rows=10**10, **options):
+        super().__init__([("fast", "cheap")] * 64, rows=rows, fast="fast", cheap="cheap", **options)
+        self.needs, self.estimates, self._answered = needs, [], set()
+        monkeypatch.setattr(shard_waves, "can_estimate", lambda *_: True)
+        monkeypatch.setattr(shard_waves, "estimate_wave", self._estimate)
+
+    def _estimate(self, engine, source, plan, chunks, runs, digests, first):
+        self.estimates.append(count := sum(len(each.chunks) for each in digests))
+        answer = Answer(pa.table({}), [], count >= self.needs)
+        forecast = Forecast(0 if self.needs == inf else max(self.needs - count, 0))
+        return (
+            Estimate(answer, chunks, b"", False, 1),
+            forecast,
+            computations.merge(engine, plan, runs),
+        )
+
+    def asked(self, name):
+        return [shard for share in self.shares(name) for shard in share]
+
+    def answer(self, name, has_digests=True, without=()):
+        for order in [each for each in self.reads(name) if each.number not in self._answered]:
+            self._answered.add(order.number)
+            task, shards = order.task, [s for s in order.task.shards if s not in without]
+            runs = [self.load.count_shards(self.stage.plan, task, [shard]) for shard in shards]
+            digests = [Run(run.chunks, None) for run in runs if task.digest and has_digests]
+            seconds = len(shards) * self.stage.shards.seconds(self.planner.pool.machines[name])
+            outcome = ShardsCounted(
+                runs, [], digests, job=KEY, number=order.number, seconds=seconds
+            )
+            self.report(name, outcome)
+        self.wait(0.03)
+
+
+def test_waves_go_to_the_fast_worker_and_no_shard_is_read_twice(monkeypatch):
+    rig = WaveRig(monkeypatch, needs=20).start()
+    assert len(rig.asked("fast")) >= 7 and len(rig.asked("fast") + rig.asked("cheap")) == 8
+    for _ in range(2):
+        rig.answer("cheap")
+        rig.answer("fast")
+    assert rig.estimates == [8, 20]
+    assert rig.last.answer.ready and len(rig.last.shards.counted) == 20
+    assert rig.last.sampled == rig.load.table.everything and not rig.last.scanned
+    rig.answer("cheap")
+    rig.answer("fast")
+    rig.require_exact()
+    assert sorted(rig.asked("fast") + rig.asked("cheap")) == list(range(64))
+
+
+def test_a_wave_is_not_estimated_without_its_last_shard(monkeypatch):
+    rig = WaveRig(monkeypatch, needs=1).start()
+    rig.answer("cheap")
+    rig.answer("fast", without=rig.asked("fast")[:1])
+    assert not rig.estimates and rig.asked("fast")[0] in rig.asked("cheap")
+    rig.answer("cheap")
+    assert rig.estimates == [8]
+
+
+@pytest.mark.parametrize("has_digests", [True, False])
+def test_a_job_that_no_wave_can_make_ready_counts_all_the_shards(monkeypatch, has_digests):
+    rig = WaveRig(monkeypatch, needs=inf).start()
+    for name in ("cheap", "fast") * 2:
+        rig.answer(name, has_digests)
+    rig.require_exact()
+    assert rig.estimates == [8] * has_digests
+
+
+def test_a_cheap_job_has_no_waves(monkeypatch):
+    rig = WaveRig(monkeypatch, needs=1, rows=1000).start()
+    assert len(rig.asked("fast") + rig.asked("cheap")) == 64
+    assert not any(order.task.digest for order in rig.reads("fast"))
+
+
+@pytest.mark.parametrize(("order", "count"), [("significance", 9), ("random", 8)])
+def test_a_swollen_shard_joins_the_first_wave(monkeypatch, order, count):
+    rig, facts = WaveRig(monkeypatch, needs=1), [Facts(key_rows=10)] * 63 + [Facts(key_rows=99)]
+    synopsis = rig.load.synopsis
+    rig.load.synopsis = replace(synopsis, shards=replace(synopsis.shards, facts=tabulate(facts)))
+    rig.start(order=order, seed=1)
+    asked = rig.asked("fast") + rig.asked("cheap")
+    assert len(asked) == count and (63 in asked) == (order == "significance")
+
+
+def test_an_estimate_waits_for_the_files_that_the_shards_lack(monkeypatch):
+    rig = WaveRig(monkeypatch, needs=1, chunks=40, unsharded=1).start()
+    rig.answer("cheap")
+    rig.answer("fast")
+    assert not rig.estimates
+    rig.scan_all()
+    rig.wait()
+    assert rig.last.answer.ready and list(rig.last.scanned) == [39] and len(rig.last.sampled) == 39
+
+
+@pytest.mark.parametrize(("needs", "asked"), [(1, 64), (20, 8)])
+def test_a_new_owner_has_waves_only_if_the_job_is_not_ready(monkeypatch, needs, asked):
+    old = WaveRig(monkeypatch, needs).start()
+    old.answer("cheap")
+    old.answer("fast")
+    rig = WaveRig(monkeypatch, needs).start(old.last)
+    assert len(rig.asked("fast") + rig.asked("cheap")) == asked
+    for name in ("cheap", "fast") * (1 if needs == 1 else 3):
+        rig.answer(name)
+    rig.require_exact()

@@ -17,10 +17,12 @@ from tests.planner.test_shards import ShardRig
 
 
 class WaveRig(ShardRig):
-    """Its job is ready once it has `needs` shards. A fast and a cheap worker each hold all 64."""
+    """Its job is ready once it has `needs` shards. A fast and a cheap worker each hold all 128."""
 
     def __init__(self, monkeypatch, needs, rows=10**10, **options):
-        super().__init__([("fast", "cheap")] * 64, rows=rows, fast="fast", cheap="cheap", **options)
+        super().__init__(
+            [("fast", "cheap")] * 128, rows=rows, fast="fast", cheap="cheap", **options
+        )
         self.needs, self.estimates, self._answered = needs, [], set()
         monkeypatch.setattr(shard_waves, "can_estimate", lambda *_: True)
         monkeypatch.setattr(shard_waves, "estimate_wave", self._estimate)
@@ -64,7 +66,7 @@ def test_waves_go_to_the_fast_worker_and_no_shard_is_read_twice(monkeypatch):
     rig.answer("cheap")
     rig.answer("fast")
     rig.require_exact()
-    assert sorted(rig.asked("fast") + rig.asked("cheap")) == list(range(64))
+    assert sorted(rig.asked("fast") + rig.asked("cheap")) == list(range(128))
 
 
 def test_a_wave_is_not_estimated_without_its_last_shard(monkeypatch):
@@ -87,18 +89,18 @@ def test_a_job_that_no_wave_can_make_ready_counts_all_the_shards(monkeypatch, ha
 
 def test_a_cheap_job_has_no_waves(monkeypatch):
     rig = WaveRig(monkeypatch, needs=1, rows=1000).start()
-    assert len(rig.asked("fast") + rig.asked("cheap")) == 64
+    assert len(rig.asked("fast") + rig.asked("cheap")) == 128
     assert not any(order.task.digest for order in rig.reads("fast"))
 
 
 @pytest.mark.parametrize(("order", "count"), [("significance", 9), ("random", 8)])
 def test_a_swollen_shard_joins_the_first_wave(monkeypatch, order, count):
-    rig, facts = WaveRig(monkeypatch, needs=1), [Facts(key_rows=10)] * 63 + [Facts(key_rows=99)]
+    rig, facts = WaveRig(monkeypatch, needs=1), [Facts(key_rows=10)] * 127 + [Facts(key_rows=99)]
     synopsis = rig.load.synopsis
     rig.load.synopsis = replace(synopsis, shards=replace(synopsis.shards, facts=tabulate(facts)))
     rig.start(order=order, seed=1)
     asked = rig.asked("fast") + rig.asked("cheap")
-    assert len(asked) == count and (63 in asked) == (order == "significance")
+    assert len(asked) == count and (127 in asked) == (order == "significance")
 
 
 def test_an_estimate_waits_for_the_files_that_the_shards_lack(monkeypatch):
@@ -111,7 +113,7 @@ def test_an_estimate_waits_for_the_files_that_the_shards_lack(monkeypatch):
     assert rig.last.answer.ready and list(rig.last.scanned) == [39] and len(rig.last.sampled) == 39
 
 
-@pytest.mark.parametrize(("needs", "asked"), [(1, 64), (20, 8)])
+@pytest.mark.parametrize(("needs", "asked"), [(1, 128), (20, 8)])
 def test_a_new_owner_has_waves_only_if_the_job_is_not_ready(monkeypatch, needs, asked):
     old = WaveRig(monkeypatch, needs).start()
     old.answer("cheap")

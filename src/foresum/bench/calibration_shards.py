@@ -25,12 +25,13 @@ from foresum.model.snapshot import Answer, Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.units import units_of
+from foresum.planner.shard_waves import FEW_SHARDS
 from foresum.scan.pieces import Entries
 from foresum.scan.query import raw_sql
 from foresum.synopses.shards import dealing, peaks, segments
 
 MODES = "shards", "new shards", "keyless shards"
-"""New shards have no peaks, and lack the table's last file."""
+"""New shards are half as many, have no peaks, and lack the table's last file."""
 BITS, HEAVY_KEYS = 7, 100
 
 
@@ -49,7 +50,10 @@ class DealtTable:
             heavy = ids_met.take(pc.top_k_unstable(counts, HEAVY_KEYS))
             marks = np.unique(dealing.marks(dealing.hashes(heavy))).tobytes()
             (column,) = (each for each in table.layout.columns if each.name == key)
-            sharding, keys = Sharding("g", column, BITS, marks), Entries(rows[key].chunk(0), None)
+            sharding, keys = (
+                Sharding("g", column, BITS - is_new, marks),
+                Entries(rows[key].chunk(0), None),
+            )
         places = np.concatenate([np.arange(len(file), dtype=np.uint64) for file in files])
         dealt = dealing.deal(sharding, keys, ids, places)
         rows = rows.append_column(SPREAD, [dealt.is_spread])
@@ -74,6 +78,7 @@ class DealtTable:
         first = significant(job.plan, catalog)
         order = np.random.default_rng(seed).permutation(np.delete(np.arange(count), [*first]))
         digests, done, more = [self._digest(job, [*first])] if first else [], 0, FIRST_WAVE
+        more //= 2 if count <= FEW_SHARDS else 1
         while more:
             batches = np.array_split(order[done : done + more], min(more, NEW_BATCHES))
             digests += [self._digest(job, batch.tolist()) for batch in batches]

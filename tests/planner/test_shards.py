@@ -9,7 +9,9 @@ from foresum.model.codec import ChunkSet
 from foresum.model.control import Conclude
 from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.synopsis import Synopsis
-from foresum.model.tasks import Assign, Failed, ShardRead, ShardsCounted
+from foresum.model.tasks import Assign, Failed, Measured, ShardRead, ShardsCounted
+from simulation.cluster import layer_of
+from simulation.counting import Query
 from tests.planner.rig import KEY, Rig
 
 
@@ -181,3 +183,15 @@ def test_a_job_reads_no_more_shards_than_its_money_covers():
     assert sum(len(share) for name in "ab" for share in rig.shares(name)) == 6
     [end] = [o for o in rig.told if isinstance(o, Conclude) and o.state == "stopped"]
     assert "max_cost" in end.message and "6 of 16 shards" in end.message
+
+
+def test_a_job_that_cannot_pay_for_the_shards_reads_samples_first():
+    rig = ShardRig([("a", "b")] * 64, rows=10**10, a="fast", b="fast")
+    packs = [replace(pack, holders=("a",)) for pack in layer_of(rig.load.table, 0, 1, 1000)]
+    rig.load.synopsis, rig.load.queries["q"] = replace(rig.load.synopsis, packs=packs), Query()
+    rig.start(max_cost=1e-6)
+    [order] = [order for _, order in rig.sent if isinstance(order, Assign)]
+    moments = rig.load.measure(rig.stage.plan, order.task)
+    rig.report("a", Measured(moments, job=KEY, number=order.number))
+    rig.wait()
+    assert rig.last.answer.ready and not rig.last.shards

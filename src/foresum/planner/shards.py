@@ -33,6 +33,8 @@ from foresum.synopses.shards.access import ShardPath
 NO_PATH = ShardPath(ChunkSet(), ShardRead("", (), ChunkSet()), 0.0, 0.0)
 HEDGE_SLACK = 0.02
 """A read is late after twice the time of its peers, and so many seconds more."""
+THRIFT_MARGIN = 10
+"""A ready job leans to cheap holders if its deadline leaves so many times the time it needs."""
 TASK_ROWS = 500_000_000
 """A worker's shards are cut into tasks of about so many rows, so that none holds it for long."""
 
@@ -97,6 +99,13 @@ class ShardReads(TaskSet):
         """About how many seconds of the whole pool the shards that are left need."""
         work = (self.total - len(self.done)) * self.cost(0) if self.chunks else 0.0
         return work and work / (self.dispatcher.pool.speed(now) or 1.0)
+
+    def is_dear(self, now: float) -> bool:
+        """Whether the money left would not buy the shards that wait, even from the cheapest."""
+        if self._budget.most == inf or not self.waiting:
+            return False
+        prices = (self._price(m, len(self.waiting)) for m in self.machines(now).values())
+        return self.is_broke or min(prices, default=0.0) > self._budget.money
 
     def adopt(self, run: Held) -> bool:
         """Count a run that an earlier owner left on a worker."""
@@ -212,7 +221,8 @@ class ShardReads(TaskSet):
             usual = [name for name in choices[shard] if name in able and name in sound]
             choices[shard] = tuple(usual or [name for name in able if name in sound] or able)
         budget, is_few = self._budget, len(choices) < len(machines)
-        is_thrifty = budget.most < inf or not (self.dispatcher.is_urgent or budget.is_set)
+        has_time = budget.seconds(now) > THRIFT_MARGIN * self.need(now)
+        is_thrifty = budget.most < inf or (has_time and not self.dispatcher.is_urgent)
         names = {name for own in choices.values() for name in own} if is_few else machines
         return balance(choices, {n: self._taker(machines[n], is_thrifty, now) for n in names})
 
@@ -254,15 +264,10 @@ class ShardReads(TaskSet):
         """As much of the shares as the money covers, beside what is being read."""
         if self._budget.most == inf:
             return shares
-
-        def price(machine: Machine, shards: int) -> float:
-            seconds = self.policy.setup / machine.speed + shards * self.seconds(machine)
-            return seconds * machine.hello.machine.price / 3600
-
         if not self._paces:  # one shard shows what the others will cost
             first = [(name, share[:1]) for name, share in shares.items()]
             return {} if any(a.is_trusted for a in self.attempts.values()) else dict(first[:1])
-        money = self._budget.money
+        money, price = self._budget.money, self._price
         money -= sum(price(each.machine, len(each.left)) for each in self.attempts.values())
         paid = {}
         for name, share in shares.items():
@@ -273,6 +278,10 @@ class ShardReads(TaskSet):
                 paid[name], money = share[:count], money - price(machine, count)
         self.is_broke = bool(shares) and not (paid or self.attempts)
         return paid
+
+    def _price(self, machine: Machine, shards: int) -> float:
+        seconds = self.policy.setup / machine.speed + shards * self.seconds(machine)
+        return seconds * machine.hello.machine.price / 3600
 
     def _first_lost(self, now: float) -> int | None:
         """A holder that is only silent is waited for, as long as a scan of the files would take."""

@@ -93,6 +93,7 @@ class RunningStage:
         )
         self._context = Context(shared, inputs.source, plan, life, self.dispatcher, owner.compute)
         self._inputs, self._prepared = inputs, prepared
+        self._has_no_estimate = plan.outer is not None or job.is_input
         self._placing = Pace(shared, 1 - self._tuning.checking_part)
         self._checking = Pace(shared, self._tuning.checking_part)
         self._patience = self._tuning.direct_wait * (1 + shared.crowd() / self._tuning.crowd)
@@ -331,8 +332,12 @@ class RunningStage:
     def _read_shards(self, now: float) -> None:
         shards, dispatcher = self.shards, self.dispatcher
         has_files = FEW_FILES * len(self.scans.waiting) > len(shards.chunks) > 0
-        self._shard_waves.step(now, has_files and not self._is_quick(now))
-        if shards.waiting:
+        is_dear, rounds = shards.is_awaited and shards.is_dear(now), self._rounds
+        self._shard_waves.step(now, is_dear or (has_files and not self._is_quick(now)))
+        may_sample = not (self._has_no_estimate or rounds.has_ended or rounds.is_caught_up)
+        if is_dear and may_sample and self._publisher.is_blank:  # the money may buy only samples
+            rounds.put_off = self._put_off_at = -inf
+        elif shards.waiting:
             dispatcher.need = dispatcher.need or shards.need(now)
             shards.schedule(now)
         elif self.scans.waiting or now >= self._rounds.put_off:  # the rest may be estimated
@@ -379,8 +384,7 @@ class RunningStage:
             return
         is_eager = not (self._publisher.is_ready or rounds.is_hopeless)
         is_enough = self._priority_scan.is_nearly_done if life.is_in("ranked") else None
-        has_no_rows = self.plan.outer is not None or self._inputs.job.is_input
-        is_futile = has_no_rows and self.accumulator.size > self._tuning.resume_bytes
+        is_futile = self._has_no_estimate and self.accumulator.size > self._tuning.resume_bytes
         is_wanted = is_eager or life.age >= self._publisher.due
         is_wanted &= not is_futile  # a round would merge the state, and then show or keep none
         if is_wanted and rounds.is_due(now, is_enough, is_last=not self.scans.grants):

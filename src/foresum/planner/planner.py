@@ -181,11 +181,6 @@ class Planner:
                 with self._turn(job):
                     job.hear(machine, outcome)
 
-    def _lose(self, machines: list[Machine]) -> None:
-        self.lose(*machines)
-
-    _hand_out = hand_out
-
     def _priority(self, job: RunningJob, now: float) -> tuple[bool, float, float]:
         can_wait = job.publisher.is_ready and now - job.stepped <= self._tuning.demotion
         return can_wait, self._served.get(job.inputs.job.user, 0.0), job.life.born

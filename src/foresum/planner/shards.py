@@ -159,6 +159,15 @@ class ShardReads(TaskSet):
     def holders(self, split: int) -> tuple[str, ...]:
         return self.catalog.holders[split]
 
+    def machines(self, now: float) -> dict[str, Machine]:
+        """A draining worker still reads what no other can, until its shards have new holders."""
+        usable, all = self.dispatcher.usable(now), self.dispatcher.machines
+        others = (
+            [all[name] for name in sorted(all.keys() - usable)] if len(usable) < len(all) else []
+        )
+        draining = {m.name: m for m in others if m.draining and not m.is_silent(now)}
+        return usable | draining if draining else usable
+
     def runnable(self, splits: AbstractBitMap) -> Iterable[int]:
         return splits if self._is_released else [s for s in self._asked if s in splits]
 
@@ -201,6 +210,10 @@ class ShardReads(TaskSet):
         alone = costs.machine_seconds(machine.hello.machine, self.path.cpu, self.path.read.size)
         return self.pace * alone / machine.speed_ratio
 
+    def _shunned(self, now: float) -> set[str]:
+        able, usable = self.machines(now), self.dispatcher.usable(now)
+        return super()._shunned(now).union(() if able is usable else able.keys() - usable)
+
     def _wait(self, machine: Machine, now: float) -> float:
         own = self._loads.get(machine, 0.0) / machine.speed
         return max(self.dispatcher.wait(machine, "sweep", now), own)
@@ -233,17 +246,25 @@ class ShardReads(TaskSet):
         return Taker(start, self.seconds(machine), setup * machine.users, weight)
 
     def _launch(self, placement: Placement[int], now: float) -> None:
-        if not (shares := self._affordable(placement.assignments)):
-            return
+        if shares := self._affordable(placement.assignments):
+            if not self.attempts:  # these are predicted at another pace than the earlier ones were
+                self._slowness.clear()
+            self._choose_inline_rows()
+            self._send_shares(shares, placement.finish, now)
+
+    def _choose_inline_rows(self) -> None:
         dispatcher, workers = self.dispatcher, len(self.dispatcher.machines)
-        if not self.attempts:  # these are predicted at another pace than the earlier ones were
-            self._slowness.clear()
         rows = self._tuning.inline_rows(workers, min(workers, self.total))
         if self._context.plan.counts_distinct:
             rows = min(rows, dispatcher.tuning.state.sent_pairs)
         self._inline_rows = 0 if self.runs.is_full(self._tuning) else rows
+
+    def _send_shares(
+        self, shares: dict[str, list[int]], ends: Mapping[str, float], now: float
+    ) -> None:
+        dispatcher = self.dispatcher
         for name, share in shares.items():
-            machine, finish = dispatcher.machines[name], placement.finish[name]
+            machine, finish = dispatcher.machines[name], ends[name]
             machine.book(dispatcher.queue("sweep"), len(share) * self.seconds(machine), now)
             due = now + dispatcher.speculation.allowance(finish)
             for shards in self._tasks_of(share):
@@ -292,7 +313,7 @@ class ShardReads(TaskSet):
         for shard in self.stranded:
             tried = self._histories[shard].tried if shard in self._histories else {}
             left = (pool.machines.get(name) for name in self.holders(shard) if name not in tried)
-            if is_overdue or not any(machine and not machine.draining for machine in left):
+            if is_overdue or not any(left):
                 return shard
         return None
 

@@ -37,8 +37,8 @@ from foresum.planner.publisher import Publisher
 from foresum.planner.rollups import RollupReads
 from foresum.planner.rounds import EstimationRounds
 from foresum.planner.scans import Scans
+from foresum.planner.shard_cells import CellShardReads
 from foresum.planner.shard_waves import ShardWaves
-from foresum.planner.shards import ShardReads
 from foresum.planner.status import Status
 from foresum.planner.stragglers import Stragglers
 from foresum.planner.sweep import Sweep, quick_bulk, usual_urgent_wait
@@ -126,7 +126,7 @@ class RunningStage:
                 runs.take(run)
             if runs.counted:
                 life.note(f"took {len(runs.counted)} chunks from the last job that asked this")
-        self.shards = shards = ShardReads(context, runs, owner.budget, prepared.paths.shards)
+        self.shards = shards = CellShardReads(context, runs, owner.budget, prepared.paths.shards)
         if recorder and shards.chunks and not shards.path.read.sole_key:
             recorder.shards = shards.listed(shards.wanted)
         at_once = ChunkSet() if prepared.lineup else self.wanted - shards.chunks

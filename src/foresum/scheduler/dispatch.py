@@ -8,6 +8,7 @@ from typing import Protocol, TypeVar, cast
 
 from foresum.model.cells import Delegation
 from foresum.model.custody import CustodyOrder
+from foresum.model.table import Chunk
 from foresum.model.tasks import (
     Assign,
     Brief,
@@ -172,10 +173,11 @@ class Dispatcher:
         now: float,
         peers: Iterable[str] = (),
         pace: float = 0.0,
+        files: dict[str, list[Chunk]] | None = None,
     ) -> int:
         """The arguments are as in a `Delegation`."""
         order = self._assign(cell, lane, task, peers)
-        delegation = Delegation(cell.relay, order, shares, self.table, pace)
+        delegation = Delegation(cell.relay, order, shares, self.table, pace, files or {})
         self._outlet.to_worker(cell.relay, delegation)
         cell.take_task(now, self.tuning.groups.silence)
         return order.number

@@ -246,6 +246,7 @@ def test_a_lone_coordinator_and_files_on_a_worker_that_is_down(lone, db, tmp_pat
     db.add_table("people", "workers:people", pinned=True).wait()
     old = spread_it(db)
     assert places(lone) >= {"packs", "blobs", "ledger.sqlite-wal"}
+    assert any("packs/shard" in path for path in files_with(PLANTED, lone.folder))
     lone.nodes[2].kill()
     for number in range(4):
         write(up, number)
@@ -253,7 +254,7 @@ def test_a_lone_coordinator_and_files_on_a_worker_that_is_down(lone, db, tmp_pat
     run = CliRunner(env={"FORESUM_URL": lone.url}).invoke
     said = " ".join(run(main, ["tables", "purge", "people"]).output.split())
     assert f"jobs {len(old)} " in said
-    assert all(f"packs of {kind}" in said for kind in ("samples", "rollups", "layout"))
+    assert all(f"packs of {kind}" in said for kind in ("samples", "rollups", "shards"))
     assert "to be cleaned when they return: worker-1." in said
     assert {path.split("/")[0] for path in files_with(PLANTED, lone.folder)} <= {"worker-1"}
     lone.nodes[2].start()

@@ -4,9 +4,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from foresum.model.errors import OutOfMemory
 from foresum.synopses.census import census
 from foresum.synopses.shards import dealing
-from foresum.synopses.shards.building import dealer, spans
+from foresum.synopses.shards.building import dealer, spans, writer
 from tests.sharding.rig import ROWS, VISITS, Rig, job
 
 
@@ -103,6 +104,16 @@ def test_a_chunk_with_a_value_that_cannot_be_stored_is_tried_only_once(tmp_path,
     rig.update()
     shards = rig.update()
     assert (len(shards.chunks), len(shards.refused), len(dealt)) == (2, 1, 3)
+
+
+def test_segments_are_made_smaller_until_they_fit_in_memory(rig, monkeypatch):
+    def write_small(*args, write=writer.write):
+        if args[0].suffix and len(args[-1]) > 1.5 * ROWS / 8:
+            raise OutOfMemory("too large")
+        return write(*args)
+
+    monkeypatch.setattr(writer, "write", write_small)
+    assert [len(span.chunks) for span in rig.update().spans] == [1, 1, 1]
 
 
 def test_a_retyped_column_is_not_served_until_it_is_stored_again(rig):

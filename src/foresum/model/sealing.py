@@ -1,9 +1,10 @@
 """Working files that end in a checksum, so that a disk cannot change them unseen."""
 
 import errno
-import zlib
 from pathlib import Path
 from typing import BinaryIO
+
+from zlib_ng.zlib_ng import crc32
 
 _SEAL_BYTES, _PIECE_BYTES = 4, 1 << 20
 
@@ -16,7 +17,7 @@ def damaged(path: str | Path) -> OSError:
 
 def seal(data: bytes | memoryview, before: int = 0) -> bytes:
     """What must follow `data`. `before` is the checksum of anything ahead of it."""
-    return zlib.crc32(data, before).to_bytes(_SEAL_BYTES)
+    return crc32(data, before).to_bytes(_SEAL_BYTES)
 
 
 class Sealer:
@@ -33,7 +34,7 @@ class Sealer:
         return self._file.tell()
 
     def write(self, data: bytes | memoryview) -> int:
-        self._checksum = zlib.crc32(data, self._checksum)
+        self._checksum = crc32(data, self._checksum)
         return self._file.write(data)
 
     def close(self) -> None:
@@ -55,6 +56,6 @@ def check_sealed(path: Path) -> None:
     checksum, end = 0, path.stat().st_size - _SEAL_BYTES
     with path.open("rb") as file:
         for start in range(0, end, _PIECE_BYTES):
-            checksum = zlib.crc32(file.read(min(_PIECE_BYTES, end - start)), checksum)
+            checksum = crc32(file.read(min(_PIECE_BYTES, end - start)), checksum)
         if file.read() != seal(b"", checksum):
             raise damaged(path)

@@ -133,6 +133,8 @@ class Shards(Struct, frozen=True, dict=True):
     design: Design = Design()
     refused: ChunkSet = field(default_factory=ChunkSet)
     """These chunks have a value that no segment can hold."""
+    segment_rows: float = inf
+    """Segments are kept below this, as writing a larger one has run out of memory."""
 
     @cached_property
     def chunks(self) -> ChunkSet:

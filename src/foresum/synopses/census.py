@@ -11,8 +11,6 @@ from foresum.synopses.samples.layers import chunks_of
 
 
 def kind_of(synopsis: Synopsis, pack: Pack) -> str:
-    if pack.is_block:
-        return "layout"
     if pack.spans:
         return "merged rollups"
     if pack.part in SAMPLES:

@@ -15,10 +15,9 @@ from time import monotonic
 from weakref import WeakValueDictionary
 
 from foresum.engine import Engine
-from foresum.model import shards
 from foresum.model.errors import Error, NotFound, Unavailable
-from foresum.model.layout import PREFIX
 from foresum.model.pieces import SYNOPSES, FetchBackground, FetchShared, Piece, Replicate
+from foresum.model.shards import PREFIX
 from foresum.model.synopsis import Pack
 from foresum.pieces.fetching import Caller
 from foresum.pieces.sinks import Buffer, File
@@ -64,7 +63,7 @@ async def download(host: WorkerHost, pack: Pack, peers: Mapping[str, str]) -> by
 
 
 async def keep(host: WorkerHost, call: Replicate) -> Piece:
-    """Carry out that call, for a pack or a block of a layout."""
+    """Carry out that call, for a pack or a segment."""
     store = host.packs
     async with _fetching.setdefault((host.name, call.id, call.to_disk), asyncio.Lock()):
         if not call.to_disk and not store.has(call.id):
@@ -97,8 +96,8 @@ async def _download(host: WorkerHost, call: Replicate) -> bytes:
 
 
 async def _download_to(draft: Path, host: WorkerHost, call: Replicate) -> None:
-    """A block may be too large for memory. Its pages are checked whenever they are read."""
-    if call.id.startswith((PREFIX, shards.PREFIX)):
+    """A segment may be too large for memory. Its pages are checked whenever they are read."""
+    if call.id.startswith(PREFIX):
         caller, file = Caller(call.holders, FetchBackground), File(draft)
         await host.pieces.fetch_whole(caller, call, file.take, partial(asyncio.sleep, 0))
     else:

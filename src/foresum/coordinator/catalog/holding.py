@@ -100,7 +100,6 @@ def mismatches(
     cold = [
         (name, pack)
         for pack in packs
-        if not pack.is_block
         for name in pack.holders
         if (held := stocks.get(name)) and pack.id not in held.met and pack.id not in held.tried
     ]
@@ -137,8 +136,7 @@ def holds_for(
     """The calls that have each named worker fetch and decode the pack beside it."""
     held = defaultdict(list)
     for name, pack in holdings:
-        if not pack.is_block:
-            held[name].append(pack)
+        held[name].append(pack)
     holds = {}
     for name, packs in held.items():
         sources = {source for pack in packs for source in holders.sources(pack, name)}

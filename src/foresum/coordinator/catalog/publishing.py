@@ -72,7 +72,7 @@ class Publication:
         self._cold |= {(name, pack.id): pack for name, pack in new}
         await self._crew.tell({name: calls.Keep(self._crew.build, keep[name]) for name in keep})
         if is_final:
-            now = {pack.id: pack for pack in packs if not pack.is_block}
+            now = {pack.id: pack for pack in packs}
             cold = [(name, now[id]) for name, id in self._cold if id in now]
             await self._crew.tell(holds_for(self._crew.workers, cold, self._crew.build))
         await commit(synopsis := replace(synopsis, packs=packs))
@@ -85,6 +85,6 @@ class Publication:
         placed = []
         for pack in packs:
             first, *others = dict.fromkeys(pack.holders + self._placed.get(pack.id, ()))
-            names = (first,) if pack.is_block else (first, *filter(live.__contains__, others))
+            names = (first, *filter(live.__contains__, others))
             placed.append(pack if names == pack.holders else replace(pack, holders=names))
         return holders.spread(placed, live)

@@ -19,7 +19,7 @@ from foresum.coordinator.catalog.dealing import Exchange, Incomplete
 from foresum.coordinator.catalog.holding import Holdings, addresses, ask_all, peers_of
 from foresum.coordinator.workers import Worker
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import DiskFull, Error, Unavailable
+from foresum.model.errors import Crashed, DiskFull, Error, OutOfMemory, Unavailable
 from foresum.model.placement import Site, host_of, place_shards
 from foresum.model.shards import Facts, Shards, Span
 from foresum.model.synopsis import Choice
@@ -205,8 +205,10 @@ class _Making:
             if not any(self._having(n).keys().isdisjoint(self.holders[n]) for n in wanted):
                 await self._keep(wanted)
                 return self._facts
-            if any(errand.refusals > 1 for errand in errands):
-                log.warning("some chunks are left without shards: %s", error)
+            if refusal := next((e.error for e in errands if e.refusals and e.error), None):
+                if isinstance(refusal, OutOfMemory | Crashed):
+                    raise OutOfMemory(str(refusal))
+                log.warning("some chunks are left without shards: %s", refusal)
                 raise Incomplete
             await mend()
         raise Unavailable(f"workers kept failing while shards were written: {error}")

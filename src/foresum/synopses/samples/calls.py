@@ -108,7 +108,7 @@ class MergePacks(Struct, frozen=True):
 
 
 class Adopt(Struct, frozen=True):
-    """Put a pack or a block on disk, from this worker's memory or else from one of its holders."""
+    """Put a pack on disk, from this worker's memory or else from one of its holders."""
 
     build: str
     id: str

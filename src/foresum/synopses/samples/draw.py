@@ -20,6 +20,7 @@ from msgspec import Struct
 from foresum.engine import Engine
 from foresum.model.synopsis import Recipe, Sample
 from foresum.model.table import Chunk, Layout
+from foresum.native import Flags, Int64s, compiled
 from foresum.scan.pieces import Entries, Piece, read_pieces
 from foresum.scan.source import ChunkSource
 from foresum.synopses.samples.packfile import write_pack
@@ -50,20 +51,29 @@ class Sieve:
         self._chunk, self._recipe, self._keep = chunk, recipe, keep
 
     def add(self, piece: Piece) -> None:
-        recipe, is_kept, hashes = self._recipe, np.zeros(piece.count, bool), {}
+        recipe, is_kept, seeds = self._recipe, np.zeros(piece.count, bool), {}
         weights = weigh(recipe, piece.count, piece.entries)
         places = piece.places() + np.uint64(1)
         for sample in SAMPLES:
-            keys = piece.for_rows(self._chunk, partial(_key, recipe.seed, sample))
-            hashes[sample] = mix(places ^ keys)
-            halves = (hashes[sample] >> np.uint64(1)).view(np.int64)  # these convert quickly
-            is_kept |= halves <= weights * (recipe.rates[sample][-1] * STEP * 2.0**63)
+            seeds[sample] = places ^ piece.for_rows(self._chunk, partial(_key, recipe.seed, sample))
+            limit = np.array([recipe.rates[sample][-1] * STEP * 2.0**63])
+            _mark_kept(seeds[sample].view(np.int64), weights, limit, is_kept)
         rows = np.flatnonzero(is_kept)
         table = piece.take(self.columns, rows)
         table = table.append_column("_chunk", pa.array(piece.owners(self._chunk, rows)))
         for sample in SAMPLES:
-            table = table.append_column(f"_{sample}", pa.array(hashes[sample][rows] * 2.0**-64))
+            table = table.append_column(f"_{sample}", pa.array(mix(seeds[sample][rows]) * 2.0**-64))
         self._keep(table)
+
+
+@compiled
+def _mark_kept(seeds: Int64s, weights: Floats, limit: Floats, is_kept: Flags) -> None:
+    """Hashes as `mix` does, and marks each row whose hash, halved, is within its weighted limit."""
+    for i in range(len(seeds)):
+        number = np.uint64(seeds[i])
+        for _ in range(2):
+            number = (number ^ number >> _HALF) * _MIXER
+        is_kept[i] |= np.int64((number ^ number >> _HALF) >> np.uint64(1)) <= weights[i] * limit[0]
 
 
 def refine(sieved: pa.Table, recipe: Recipe) -> pa.Table:

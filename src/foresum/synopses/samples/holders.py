@@ -7,7 +7,7 @@ that finds no holder of a deep pack must scan most of that pack's chunks instead
 
 A large view has many packs, a job reads few of them, and a scan can stand in for one. So those have
 two holders, from the whole pool. A small or merged view has few, which all its jobs read, so they
-are spread like a shallow layer. A block of a layout has one holder.
+are spread like a shallow layer.
 
 A pack's holders form a tree, in their order, and each fetches it from its parent.
 """
@@ -66,7 +66,7 @@ def spread(packs: list[Pack], speeds: Mapping[str, float]) -> list[Pack]:
     def copies(pack: Pack) -> int:
         each = LAYER_ROWS_EACH if pack.part in SAMPLES else VIEW_ROWS_EACH
         even = len(faster) * each // max(layer_rows[pack.part, pack.layer], 1)
-        if pack.is_block or not (pack.part in SAMPLES or pack.spans or even > VIEW_COPIES):
+        if not (pack.part in SAMPLES or pack.spans or even > VIEW_COPIES):
             return 0
         return min(max(even, LEAST_HOLDERS), MOST_HOLDERS)
 
@@ -75,7 +75,7 @@ def spread(packs: list[Pack], speeds: Mapping[str, float]) -> list[Pack]:
 
 
 def least_copies(pack: Pack) -> int:
-    return 0 if pack.is_block else LEAST_COPIES if pack.part in SAMPLES else VIEW_COPIES
+    return LEAST_COPIES if pack.part in SAMPLES else VIEW_COPIES
 
 
 def _add(

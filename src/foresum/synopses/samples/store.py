@@ -16,11 +16,10 @@ from typing import Any
 
 from foresum.engine import Engine
 from foresum.executors import Shared
-from foresum.model import shards
 from foresum.model.errors import DiskFull, NotFound
-from foresum.model.layout import PREFIX
 from foresum.model.pieces import Piece, PiecesMissing
 from foresum.model.rows import Rows
+from foresum.model.shards import PREFIX
 from foresum.model.synopsis import Pack
 from foresum.pieces.extents import mapped
 from foresum.pieces.serving import PlainPiece
@@ -30,7 +29,7 @@ from foresum.system import DRAFT, drafted
 
 SUFFIX = ".pack"
 END_BYTES = 16
-"""A pack has its checksum within so many bytes of its start, and a block of its end."""
+"""A pack has its checksum within so many bytes of its start, and a segment of its end."""
 MOST_COLUMNS = 8192
 """That are kept decoded. Each takes a file descriptor."""
 
@@ -112,11 +111,11 @@ class PackStore:
             return load(pack_id, self._source(pack_id))[0]
 
     def piece(self, pack_id: str) -> PlainPiece:
-        """A pack or a block as it lies here, to serve. A damaged pack is removed instead."""
+        """A pack or a segment as it lies here, to serve. A damaged pack is removed instead."""
 
         def read(start: int, end: int) -> memoryview:
             try:
-                if not (start or pack_id.startswith((PREFIX, shards.PREFIX))):
+                if not (start or pack_id.startswith(PREFIX)):
                     self.fetch_bytes(pack_id)
             except NotFound as error:
                 raise PiecesMissing(str(error), [pack_id]) from error
@@ -129,7 +128,7 @@ class PackStore:
 
     @contextmanager
     def receiving(self, pack_id: str) -> Iterator[Path]:
-        """A path at which to write another worker's pack or block. Raises `DiskFull`."""
+        """A path at which to write another worker's pack or segment. Raises `DiskFull`."""
         try:
             self._folder.mkdir(exist_ok=True)
             with drafted(self.path(pack_id)) as draft:

@@ -250,8 +250,10 @@ def _total(sizes: Floats, counts: Int64s) -> float:
 
 def _ends(values: pa.Array) -> list[pa.Scalar]:
     kind = values.type
-    if len(values) > 1000 and pa.types.is_primitive(kind) and kind.bit_width == 64:
-        numbers = values.view(pa.int64() if pa.types.is_temporal(kind) else kind).to_numpy()
+    if len(values) > 1000 and pa.types.is_primitive(kind) and kind.bit_width >= 32:
+        numbers = values.view(
+            f"int{kind.bit_width}" if pa.types.is_temporal(kind) else kind
+        ).to_numpy()
         return [values[numbers.argmin()], values[numbers.argmax()]]  # NumPy is the quicker
     return list(pc.min_max(values).values())
 

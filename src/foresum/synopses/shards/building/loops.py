@@ -5,7 +5,7 @@ import numpy as np
 from foresum.native import Bytes, Codes, Int64s, compiled, on_demand, word
 
 FIELD_WORDS = 5
-"""A field is described by its row of the output, its word, its shift, its mask and its base."""
+"""A field is described by its number, its word, its shift, its mask and its base."""
 BLOCK = 256
 
 on_demand(__name__)
@@ -31,12 +31,22 @@ def scatter(words: Int64s, stride: int, slots: Codes, cursors: Int64s, out: Int6
 
 @compiled
 def take_fields(
-    data: Bytes, count: int, stride: int, fields: Int64s, out: Int64s, length: int, start: int
+    data: Bytes,
+    count: int,
+    stride: int,
+    fields: Int64s,
+    rows: Int64s,
+    out: Int64s,
+    length: int,
+    start: int,
 ) -> None:
-    """Each row of `out` has `length` values, and these records fill it from `start`."""
+    """Each row of `out` has `length` values, and these records fill it from `start`.
+
+    `rows` has the row for each field's number.
+    """
     for first in range(0, count, BLOCK):
         for field in range(0, len(fields), FIELD_WORDS):
-            at, place = fields[field] * length + start, fields[field + 1]
+            at, place = rows[fields[field]] * length + start, fields[field + 1]
             shift, mask, base = np.uint64(fields[field + 2]), fields[field + 3], fields[field + 4]
             for i in range(first, min(first + BLOCK, count)):
                 bits = np.int64(word(data, 8 * (i * stride + place)) >> shift)

@@ -155,28 +155,27 @@ def unpack(
     split = [(form, form.split(part)) for form, part in parts]
     counts = [len(streams[0]) // (8 * form.stride) for form, streams in split]
     length, start = sum(counts) + 1, 1
-    out = np.empty((2 * width, length), np.int64)  # the rows that are not written take no memory
-    nullable = set[int]().union(*(form.nullable for form, _ in split))
-    for column in nullable:
-        out[2 * column + 1] = 1
+    nullable = sorted(set[int]().union(*(form.nullable for form, _ in split)))
+    out, rows = np.empty((width + len(nullable), length), np.int64), np.arange(width).repeat(2)
+    out[width:], rows[1::2][nullable] = 1, np.arange(width, len(out))
     entries = {column: list[tuple[Int64s, Bytes]]() for column in texts}
     for (form, (data, *plain)), count in zip(split, counts, strict=True):
-        loops.take_fields(data, count, form.stride, form.fields, out.reshape(-1), length, start)
+        loops.take_fields(data, count, form.stride, form.fields, rows, out, length, start)
         for column, listed in form.listed.items():
             entries[column].append(listed)
         for column, own in zip(form.plain, plain, strict=True):
-            lengths = out[2 * column, start : start + count]
+            lengths = out[column, start : start + count]
             entries[column].append((lengths.copy(), own))
             lengths[:] = np.arange(count)
         start += count
     vectors = []
     for column in range(width):
-        values, codes = out[2 * column], own_codes(length - 1)
+        values, codes = out[column], own_codes(length - 1)
         values[0] = 0
         if entries.get(column):
             values[1:] = _numbered(values[1:], counts, entries[column], texts[column])
         if column in nullable:
-            codes = codes * (out[2 * column + 1, 1:] != 0)
+            codes = codes * (out[rows[2 * column + 1], 1:] != 0)
         vectors.append(Vector(codes, values, column in nullable))
     return vectors
 

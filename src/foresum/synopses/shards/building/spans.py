@@ -29,14 +29,16 @@ def new_name() -> str:
 
 
 def planned(design: Design, chunks: ChunkSet, rows: Rows) -> Span:
-    return Span(new_name(), chunks, design.columns, design.order, sum(rows[id] for id in chunks))
+    return Span(
+        new_name(), chunks, design.columns, design.order, sum(rows.get(id, 0) for id in chunks)
+    )
 
 
 def most_rows(shards: Shards) -> float:
     """Gives the rows of a full span."""
     design = shards.design
     by_width = SEGMENT_CELLS / (len(design.columns) + 2), SEGMENT_BYTES / max(design.row_bytes, 1)
-    return min(SEGMENT_ROWS, *by_width) * shards.sharding.count
+    return min(SEGMENT_ROWS, shards.segment_rows, *by_width) * shards.sharding.count
 
 
 def to_deal(shards: Shards, rows: Rows) -> list[ChunkSet]:
@@ -44,6 +46,14 @@ def to_deal(shards: Shards, rows: Rows) -> list[ChunkSet]:
     ids = list(ChunkSet(rows) - shards.chunks - shards.refused)
     runs = cut(np.array([rows[id] for id in ids], np.float64), most_rows(shards)) if ids else []
     return [ChunkSet(ids[run]) for run in reversed(runs) if any(map(rows.get, ids[run]))]
+
+
+def is_to_deal_again(shards: Shards, span: Span) -> bool:
+    return not set(shards.design.columns) <= set(span.columns) and _can_write(shards, span.rows)
+
+
+def _can_write(shards: Shards, rows: int) -> bool:
+    return rows <= shards.segment_rows * shards.sharding.count
 
 
 def to_merge(shards: Shards, rows: Rows) -> Iterator[Sequence[Span]]:
@@ -63,6 +73,7 @@ def to_merge(shards: Shards, rows: Rows) -> Iterator[Sequence[Span]]:
         if end - start < FAN_IN:
             end = start + 1
         is_stale = (first.columns, first.order) != (design.columns, design.order)
-        if end > start + 1 or is_stale or live[start] < LEAST_LIVE * first.rows:
+        is_stale |= live[start] < LEAST_LIVE * first.rows
+        if end > start + 1 or (is_stale and _can_write(shards, live[start])):
             yield spans[start:end]
         start = end

@@ -19,7 +19,7 @@ from typing import NamedTuple, Protocol
 from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
-from foresum.model.errors import DiskFull
+from foresum.model.errors import DiskFull, OutOfMemory
 from foresum.model.layout import Footprint
 from foresum.model.placement import COPIES
 from foresum.model.shards import Facts, Shards, Span, tabulate
@@ -50,7 +50,11 @@ class Stored(NamedTuple):
 
 
 class ShardExecutor(Protocol):
-    """Does the work on shards. Its methods raise `DiskFull` if a shard's holders have no room."""
+    """Does the work on shards.
+
+    Its methods raise `DiskFull` if a shard's holders have no room, and `OutOfMemory` if a segment
+    is too large to write.
+    """
 
     def choose(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> Chosen | None:
         """Makes the choice on a few of these chunks."""
@@ -128,23 +132,42 @@ class _Keeper:
         self.rows = {id: count for id, count in zip(ids, rows, strict=True) if id is not None}
         self._everything = everything
         self._shards: Shards
+        self._begun: Span
         self._published = now
 
     def run(self, shards: Shards) -> Synopsis:
         self._take(shards)
         try:
             self._restore()
-            for chunks in spans.to_deal(self._shards, self.rows):
-                self._add(chunks)
-            for span in reversed(self._shards.spans):
-                if not set(shards.design.columns) <= set(span.columns):
-                    self._add(self._live([span]), instead_of=span)
-            for parts in spans.to_merge(self._shards, self.rows):
-                self._merge(parts)
+            while not self._advance():
+                log.warning("segments are cut to %d rows for memory", self._shards.segment_rows)
         except DiskFull as error:
             log.warning("some chunks are left without shards: %s", error)
         self._tally()
         return self._now
+
+    def _advance(self) -> bool:
+        """Takes steps 3 to 5. If a span is too large for memory, it lowers the limit and fails."""
+        try:
+            for chunks in spans.to_deal(self._shards, self.rows):
+                self._add(chunks)
+            for span in reversed(self._shards.spans):
+                if spans.is_to_deal_again(self._shards, span):
+                    self._add(self._live([span]), instead_of=span)
+            for parts in spans.to_merge(self._shards, self.rows):
+                self._merge(parts)
+        except OutOfMemory:
+            shards, span = self._shards, self._begun
+            refused = shards.refused | span.chunks if len(span.chunks) == 1 else shards.refused
+            rows = min(span.rows / shards.sharding.count, shards.segment_rows) / 2
+            self._take(replace(shards, refused=refused, segment_rows=rows))
+            return False
+        return True
+
+    def _begin(self, chunks: ChunkSet) -> Span:
+        self._show()
+        self._begun = spans.planned(self._shards.design, chunks, self.rows)
+        return self._begun
 
     def _restore(self) -> None:
         """A span that cannot be made whole is given up, and its chunks are then in none."""
@@ -153,7 +176,7 @@ class _Keeper:
             hurt[name].append(shard)
         for span in [span for span in reversed(self._shards.spans) if span.name in hurt]:
             self._show()
-            with suppress(DiskFull):
+            with suppress(DiskFull, OutOfMemory):
                 live = replace(span, chunks=self._live([span]))
                 if (stored := self._executor.deal(self._shards, live, hurt[span.name])).chunks:
                     self._take(replace(self._shards, holders=stored.holders))
@@ -161,8 +184,7 @@ class _Keeper:
             self._exchange([span], None, {})
 
     def _add(self, chunks: ChunkSet, instead_of: Span | None = None) -> None:
-        self._show()
-        span = spans.planned(self._shards.design, chunks, self.rows)
+        span = self._begin(chunks)
         stored = self._executor.deal(self._shards, span)
         refused = self._shards.refused | stored.refused
         self._take(replace(self._shards, holders=stored.holders, refused=refused))
@@ -171,8 +193,7 @@ class _Keeper:
             self._exchange(old, replace(span, chunks=stored.chunks), stored.facts)
 
     def _merge(self, parts: Sequence[Span]) -> None:
-        self._show()
-        span = spans.planned(self._shards.design, self._live(parts), self.rows)
+        span = self._begin(self._live(parts))
         if facts := self._executor.merge(self._shards, span, parts):
             self._exchange(parts, span, facts)
 

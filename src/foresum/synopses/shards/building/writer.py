@@ -36,24 +36,29 @@ def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:
 def from_parts(
     engine: Engine, columns: Sequence[Column], parts: Sequence[tuple[records.Form, memoryview]]
 ) -> pa.Table:
-    """Gives the rows of one shard's parts."""
+    """Gives the rows of one shard's parts. Integers are left 64 bits wide."""
     columns = *columns, *_OWN_COLUMNS
     texts = {place: Texts() for place, column in enumerate(columns) if column.type == "VARCHAR"}
     vectors = records.unpack(parts, len(columns), texts)
     arrays = {
-        column.name: _array(vectors[place], arrow_type(engine, column.type), texts.get(place))
-        for place, column in enumerate(columns)
+        c.name: _array(vectors[n], arrow_type(engine, c.type), texts.get(n))
+        for n, c in enumerate(columns)
     }
-    return pa.table(arrays)
+    return pa.table(arrays | {SPREAD: vectors[-1].values[1:] != 0})
 
 
 def _array(vector: Vector, kind: pa.DataType, texts: Texts | None) -> pa.Array:
-    if texts is not None:
-        numbers = pa.array(vector.values[1:], mask=vector.codes == 0 if vector.has_nulls else None)
-        return pa.DictionaryArray.from_arrays(numbers, texts.array(), safe=False)
-    if pa.types.is_floating(kind):
-        vector = vector._replace(values=vector.values.view(np.float64))
-    return to_arrow(vector, kind, Texts())
+    """The vector has a value for each row, so most types need no copy."""
+    kind = pa.int64() if texts is not None or pa.types.is_integer(kind) else kind
+    if kind.bit_width != 64:
+        values = vector.values.view(np.float64) if pa.types.is_floating(kind) else vector.values
+        return to_arrow(vector._replace(values=values), kind, Texts())
+    valid = vector.has_nulls and pa.py_buffer(np.packbits(vector.codes != 0, bitorder="little"))
+    buffers = [valid or None, pa.py_buffer(vector.values[1:])]
+    array = pa.Array.from_buffers(kind, len(vector.codes), buffers)
+    return (
+        array if texts is None else pa.DictionaryArray.from_arrays(array, texts.array(), safe=False)
+    )
 
 
 def from_segments(engine: Engine, span: Span, parts: Sequence[tuple[Span, Path]]) -> pa.Table:

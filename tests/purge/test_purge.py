@@ -23,7 +23,7 @@ BY_TEAM = "SELECT team, sum(spend) AS spend FROM people GROUP BY 1"
 KEPT = "SELECT count(*) AS n FROM other"
 
 
-def write(folder, number, is_planted=False, rows=60_000):
+def write(folder, number, is_planted=False, rows=60_000, **more):
     """The value is the greatest address, a rare team, and in the rows that weigh most."""
     random, planted = np.random.default_rng(number), 300 * is_planted
 
@@ -39,7 +39,7 @@ def write(folder, number, is_planted=False, rows=60_000):
         "more_noise": random.random(rows + planted),
     }
     folder.mkdir(parents=True, exist_ok=True)
-    pq.write_table(pa.table(columns), folder / f"{number}.parquet")
+    pq.write_table(pa.table(columns | more), folder / f"{number}.parquet")
 
 
 def spread_it(db):
@@ -210,11 +210,11 @@ def test_another_table_and_its_jobs_keep_no_rollup_that_quotes_a_purged_job(
 
 @pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting|bounds are void)")
 @pytest.mark.parametrize(
-    "rest", ["WHERE hash(email) % 3 = 1", "WHERE spend > (SELECT avg(spend) FROM events)"]
+    "rest", ["WHERE hash(email, tags) % 3 = 1", "WHERE spend > (SELECT avg(spend) FROM events)"]
 )
 def test_a_job_that_waits_for_a_worker_holds_up_no_purge_of_another_table(lone, db, rest):
-    for number in range(4):
-        write(lone.nodes[1 + number % 2].folder / "chunks/events", number)
+    for number in range(4):  # shards cannot store a list, so they do not stand in for these files
+        write(lone.nodes[1 + number % 2].folder / "chunks/events", number, tags=[[1]] * 60_000)
     table = db.add_table("events", "workers:events").wait()
     db.upload("teams", pa.table({"team": [f"team{n}" for n in range(12)]}))
     doomed = f"SELECT team, sum(spend) FILTER (email <> '{PLANTED}') FROM events"

@@ -6,9 +6,8 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.model.excerpt import Use
-from foresum.model.layout import Footprint
 from foresum.model.rollup import Demand
-from foresum.model.shards import SPREAD
+from foresum.model.shards import SPREAD, Footprint
 from foresum.model.tuning import RollupTuning
 from foresum.scan.pieces import Entries
 from foresum.scan.source import ChunkSource

@@ -8,8 +8,8 @@ same partial result from it as from a scan.
 from msgspec import Struct
 
 from foresum.model.excerpt import Use
-from foresum.model.layout import Footprint
 from foresum.model.plan import Aggregate, Function
+from foresum.model.shards import Footprint
 from foresum.model.table import Column
 
 WHOLE = 2**40

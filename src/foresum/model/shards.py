@@ -57,12 +57,14 @@ class Span(Struct, frozen=True):
     """The set may name chunks that have since left the table. Readers must mask those."""
     columns: tuple[Column, ...]
     order: dict[str, float] = {}
-    """Its segments are sorted by a k-d tree over these columns, by weights that add up to 1."""
+    """Its segments are sorted by a k-d tree for this share of jobs that filter by each column."""
     rows: int = 0
     size: int = 0
     """The bytes of one copy of all its segments."""
     peaks: pa.Table | None = None
     """Finer bounds on what one key adds, as `synopses.shards.peaks` makes and reads them."""
+    ranged: tuple[str, ...] = ()
+    """Jobs were taken to filter these columns by order, and not for equality."""
 
 
 class Design(Struct, frozen=True):
@@ -72,6 +74,21 @@ class Design(Struct, frozen=True):
     order: dict[str, float] = {}
     row_bytes: float = 0.0
     """A stored row takes about so many bytes."""
+    ranged: tuple[str, ...] = ()
+
+
+class Footprint(Struct, frozen=True, array_like=True):
+    """What a job asks of a table's shards. Designs are chosen from those of recent jobs."""
+
+    columns: tuple[str, ...]
+    precise: tuple[str, ...]
+    """This is no longer used. It keeps its place for the jobs that earlier releases stored."""
+    conditions: tuple[tuple[str, str], ...]
+    """The parts of its filter that read one column and cannot fail, each after that column."""
+    share: float
+    """This share of the table's chunks was not pruned."""
+    unrolled: float = 1.0
+    """No rollup served this share of those."""
 
 
 class Extent(Struct, frozen=True, array_like=True):

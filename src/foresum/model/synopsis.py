@@ -7,14 +7,13 @@ layer d holds just the rows that depth d adds, so a read at depth d covers layer
 
 from collections.abc import Sequence
 from functools import cached_property
-from typing import Literal, NamedTuple, TypeAlias
+from typing import Literal, TypeAlias
 
 import pyarrow as pa
 from msgspec import Struct, field, json
 
 from foresum.model.codec import ChunkSet
 from foresum.model.excerpt import Extremes, KeySample, Use
-from foresum.model.layout import PREFIX, TreeLayout
 from foresum.model.rollup import Demand, Rollup
 from foresum.model.shards import Shards
 from foresum.model.table import Chunk, Layout
@@ -63,14 +62,7 @@ class Pack(Struct, frozen=True, array_like=True):
     @property
     def is_block(self) -> bool:
         """Whether it is one chunk's part of a layout. That has one holder."""
-        return self.part.startswith(PREFIX)
-
-
-class Blocks(NamedTuple):
-    laid: dict[str, ChunkSet]
-    """By layout, the chunks that have a block of it."""
-    homes: dict[int, str]
-    """By chunk, the worker that has its block."""
+        return self.part.startswith("layout")
 
 
 class Synopsis(Struct, frozen=True, dict=True, weakref=True):
@@ -102,8 +94,6 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
     """The table's bytes when its views were chosen."""
     edition: int = 0
     """The `table.EDITION` that read the files for it."""
-    layouts: list[TreeLayout] = []
-    """The newest first. There are others only while it replaces them. A chunk has one block."""
     forebears: tuple[str, ...] = ()
     """The `Demand.table` of earlier versions, which had fewer or narrower columns."""
     shards: Shards | None = None
@@ -127,15 +117,6 @@ class Synopsis(Struct, frozen=True, dict=True, weakref=True):
         for pack in self.packs:
             parts.setdefault(pack.part, []).append(pack)
         return parts
-
-    @cached_property
-    def blocks(self) -> Blocks:
-        packs = [pack for pack in self.packs if pack.is_block]
-        laid = {
-            tree.name: ChunkSet(pack.chunks.min() for pack in packs if pack.part == tree.name)
-            for tree in self.layouts
-        }
-        return Blocks(laid, {pack.chunks.min(): pack.holders[0] for pack in packs})
 
     @property
     def has_rollups(self) -> bool:

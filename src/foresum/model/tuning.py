@@ -352,10 +352,9 @@ class RollupTuning(Section, frozen=True):
     """A table is dealt into the fewest shards, from this many up, that have no more rows each."""
     least_layout_rows: int = 2_000_000
     """A smaller table gets no shards, as it is scanned about as soon as they could be read."""
-    least_block_rows: int = 20_000
-    """A smaller chunk gets no block, as making and keeping one would cost more than it spares."""
-    cell_rows: int = 700
-    """In an average cell of one block. With fewer, a job skips more rows but makes more reads."""
+    least_block_rows: int = 0
+    cell_rows: int = 0
+    """These two do nothing. They are accepted because older settings files may name them."""
     budget: float = 0.045
     """The most that a table's rollups may take, as a share of its bytes."""
     first_share: float = 0.4

@@ -14,11 +14,11 @@ from msgspec.structs import replace
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.layout import Footprint, Leaves
 from foresum.model.plan import Plan
 from foresum.model.rollup import Demand
+from foresum.model.shards import Footprint
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import BlockPath, Chunk, Table
+from foresum.model.table import Table
 from foresum.model.tasks import RollupRead
 from foresum.model.units import chunk_set
 from foresum.sql import prune
@@ -38,8 +38,6 @@ class Paths(NamedTuple):
     reads: list[RollupRead] = []  # noqa: RUF012
     """No chunk is in two. Those in none are scanned."""
     demand: Demand | None = None
-    leaves: tuple[Leaves, ...] = ()
-    """Of the chunks to scan, those whose blocks will do."""
     reasons: Sequence[str] = ()
     """What serves the job, and why nothing cheaper does."""
     shards: ShardPath | None = None
@@ -85,23 +83,7 @@ def access_paths(
         served["the shards"], left = len(path.chunks), left - path.chunks
     reasons = [f"{count:,} chunks come from {title}" for title, count in served.items()]
     reasons += [f"{len(left):,} chunks are scanned"] if left else []
-    rollups = [read for read in reads if isinstance(read, RollupRead)]
-    return Paths(rollups, demand, reasons=[*reasons, *filter(None, limits)], shards=path)
-
-
-def chunks_to_scan(
-    table: Table, synopsis: Synopsis | None, leaves: Sequence[Leaves]
-) -> dict[int, Chunk]:
-    """By id, each with its block if that will do."""
-    if not (synopsis and leaves):
-        return table.by_id
-    chunks, homes = dict(table.by_id), synopsis.blocks.homes
-    for each in leaves:
-        for id in each.chunks:
-            if homes[id] in (chunks[id].holders or [homes[id]]):
-                block = BlockPath(each.layout, homes[id], each.effort)
-                chunks[id] = replace(chunks[id], block=block)
-    return chunks
+    return Paths(reads, demand, reasons=[*reasons, *filter(None, limits)], shards=path)
 
 
 def excerpts_for(inquiry: Inquiry) -> list[Excerpt]:

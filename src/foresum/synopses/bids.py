@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
-from foresum.model.layout import Footprint, Leaves
 from foresum.model.plan import Plan
 from foresum.model.rollup import Demand
 from foresum.model.synopsis import Synopsis
@@ -31,7 +30,7 @@ class Offer(NamedTuple):
     chunks: ChunkSet
     cost: float
     """The seconds of a full core, for an average chunk."""
-    take: Callable[[ChunkSet], RollupRead | Leaves]
+    take: Callable[[ChunkSet], RollupRead]
     """How to read those of them that it is given."""
 
 
@@ -41,4 +40,3 @@ class Bid(NamedTuple):
     """Why the kind offers no more, for people."""
     demand: Demand | None = None
     """What it would need to serve the job."""
-    footprint: Footprint | None = None

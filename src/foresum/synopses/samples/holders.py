@@ -84,7 +84,7 @@ def _add(
     """Give each pack so many holders among `speeds`, always adding the least loaded by speed."""
     held = Counter[str]()
     for pack in packs:
-        held.update(dict.fromkeys(() if pack.is_block else pack.holders, pack.rows))
+        held.update(dict.fromkeys(pack.holders, pack.rows))
     queue = sorted(((held[name] + LAYER_ROWS_EACH) / speeds[name], name) for name in speeds)
     result = []
     for pack in packs:

@@ -2,9 +2,8 @@
 
 from msgspec import Struct
 
-from foresum.model.layout import Footprint
 from foresum.model.pieces import Parts
-from foresum.model.shards import Design, Facts, Sharding, Span
+from foresum.model.shards import Design, Facts, Footprint, Sharding, Span
 from foresum.model.synopsis import Choice, Pack
 from foresum.model.table import Chunk, Column, Layout
 

@@ -6,10 +6,11 @@ each column costs. Columns are then dropped, those first that lose the fewest jo
 until the rest fit. Whatever the table has now stays, unless the new choice is a good deal better.
 """
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import suppress
-from math import ceil, log2, prod
+from math import ceil, log2, prod, sqrt
 from pathlib import Path
 from typing import NamedTuple
 
@@ -50,17 +51,22 @@ MOST_GROWTH = 4
 """A table is dealt afresh once its shards have so many times their planned rows."""
 REKEYING_JOBS, REKEYING_RATIO = 20, 3
 """Or once so many jobs have counted another id, and so many times as many as counted its key."""
-LEAST_GAIN, LEAST_SHIFT, LEAST_JOBS = 0.05, 0.15, 10
-"""Spans are made again for columns that would serve this share more of the jobs, or if the share
-that filter by some column has moved so far. There must be so many jobs' worth of evidence."""
+LEAST_GAIN, LEAST_SHIFT, LEAST_JOBS = 0.05, 0.4, 10
+"""Spans are made again for columns that would serve this share more of the jobs, or if the shares
+that filter by each column have moved so far in all. There must be so many jobs' worth of evidence.
+"""
+NOISE = 5
+"""Two samples of n jobs from the same traffic seldom differ by more than this over √n."""
 LEEWAY = 1.1
 """Present columns may stay though they take this much of the room."""
+_BY_ORDER = re.compile(r" ([<>]=?|BETWEEN) ")
 
 
 class _Job(NamedTuple):
     weight: float
     columns: frozenset[str]
     filtered: frozenset[str]
+    ranged: frozenset[str]
 
 
 class _Id(NamedTuple):
@@ -110,7 +116,8 @@ def choose(
     if not (stored := tuple(column for column in columns if column.name in kept)):
         return None
     order = {name: share for name, share in order.items() if name in kept}
-    return Chosen(sharding, Design(stored, order, sum(map(sizes.__getitem__, kept))))
+    ranged = tuple(column.name for column in stored if _is_ranged(column, jobs))
+    return Chosen(sharding, Design(stored, order, sum(map(sizes.__getitem__, kept)), ranged))
 
 
 def _weighed(lesson: Lesson) -> list[_Job]:
@@ -119,6 +126,7 @@ def _weighed(lesson: Lesson) -> list[_Job]:
             each.share * max(each.unrolled, ROLLED_WEIGHT) * 0.5 ** (age / HALF_LIFE),
             frozenset(each.columns),
             frozenset(name for name, _ in each.conditions),
+            frozenset(name for name, sql in each.conditions if _BY_ORDER.search(sql)),
         )
         for age, each in enumerate(reversed(lesson.footprints))
     ]
@@ -214,14 +222,22 @@ def _guessed_need(column: Column, id: _Id | None) -> float:
     return RARE_NEED if id and is_label and id.repeats < LEAST_REPEATS else USUAL_NEED
 
 
+def _is_measure(column: Column) -> bool:
+    return is_numeric(column.type) and not names_a_thing(column.name)
+
+
+def _is_ranged(column: Column, jobs: list[_Job]) -> bool:
+    votes = [column.name in job.ranged for job in jobs if column.name in job.filtered]
+    return 2 * sum(votes) + _is_measure(column) > len(votes)
+
+
 def _order(
     columns: list[Column], needs: dict[str, float], key: Column | None, jobs: list[_Job]
 ) -> dict[str, float]:
     """Gives the share of jobs that filter by each column."""
     weights = defaultdict[str, float](float)
     for column in columns:
-        is_measure = is_numeric(column.type) and not names_a_thing(column.name)
-        guess = RARE_NEED if is_measure or column == key else needs[column.name]
+        guess = RARE_NEED if _is_measure(column) or column == key else needs[column.name]
         weights[column.name] = GUESSED_JOBS * guess
     for job in jobs:
         for name in job.filtered:
@@ -233,9 +249,9 @@ def _order(
 def _has_shifted(
     old: dict[str, float], new: dict[str, float], names: Collection[str], jobs: list[_Job]
 ) -> bool:
-    shift = max(abs(old.get(name, 0.0) - new.get(name, 0.0)) for name in names)
+    shift = sum(abs(old.get(name, 0.0) - new.get(name, 0.0)) for name in names)
     evidence = sum(job.weight for job in jobs)
-    return evidence >= LEAST_JOBS and shift > max(LEAST_SHIFT, 1.5 * evidence**-0.5)
+    return evidence >= LEAST_JOBS and shift > max(LEAST_SHIFT, NOISE / sqrt(evidence))
 
 
 def _row_bytes(

@@ -29,9 +29,8 @@ def new_name() -> str:
 
 
 def planned(design: Design, chunks: ChunkSet, rows: Rows) -> Span:
-    return Span(
-        new_name(), chunks, design.columns, design.order, sum(rows.get(id, 0) for id in chunks)
-    )
+    total = sum(rows.get(id, 0) for id in chunks)
+    return Span(new_name(), chunks, design.columns, design.order, total, ranged=design.ranged)
 
 
 def most_rows(shards: Shards) -> float:

@@ -20,9 +20,8 @@ from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import DiskFull, OutOfMemory
-from foresum.model.layout import Footprint
 from foresum.model.placement import COPIES
-from foresum.model.shards import Facts, Shards, Span, tabulate
+from foresum.model.shards import Facts, Footprint, Shards, Span, tabulate
 from foresum.model.synopsis import Choice, Pack, Synopsis
 from foresum.model.table import Chunk, Table
 from foresum.synopses.samples.draw import SAMPLES

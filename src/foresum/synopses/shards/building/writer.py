@@ -30,7 +30,7 @@ def require_spare(folder: Path, size: float) -> None:
 
 def write(path: Path, sharding: Sharding, span: Span, rows: pa.Table) -> Facts:
     key = sharding.key.name if sharding.key else None
-    return segments.write(path, rows, span.chunks, span.columns, key, span.order)
+    return segments.write(path, rows, span.chunks, span.columns, key, span.order, span.ranged)
 
 
 def from_parts(

@@ -20,8 +20,10 @@ from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.types import INTEGERS
 from foresum.model.versions import reusable
-from foresum.plan import TableFacts, lookup_facts, plan_query
+from foresum.plan import Binder, TableFacts, lookup_facts, plan_query
+from foresum.plan.slicing import NoSlice
 from foresum.planner.scripts import Question, headline_of, reads_of
+from foresum.planner.slicing import SlicePlan, plan_slices
 from foresum.sql.compile import check_targets
 from foresum.sql.staging import blank
 from foresum.sql.summary import Summaries
@@ -65,6 +67,10 @@ class PreparedGraph(NamedTuple):
     outline: Outline
     sharded: dict[int, ShardRows]
     """By fragment, the part of its scan that shards can give."""
+    slices: "tuple[SlicePlan, PreparedGraph] | None" = None
+    """The job's early answers come from these."""
+    no_slices: str = ""
+    """Or this is why it has none."""
 
 
 def prepare_graph(
@@ -83,6 +89,40 @@ def prepare_graph(
     if job.unloads:
         job.unloads.require_fit(graph.columns)
     engine.use_time_zone(graph.time_zone)
+    reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
+    slices = _slices(job, facts, by_name)
+    outputs = () if isinstance(slices, str) else slices.outer.plan.outputs
+    measures = [i for i, output in enumerate(outputs) if output.is_measure]
+    outline = Outline([c.name for c in graph.columns], measures, blank(engine, graph.columns))
+
+    def prepared(graph: FragmentGraph) -> PreparedGraph:
+        scans, sharded = _scans(engine, graph, by_name, floors)
+        return PreparedGraph(graph, scans, reads, outline, sharded)
+
+    if isinstance(slices, str):
+        return prepared(graph)._replace(no_slices=slices)
+    return prepared(graph)._replace(slices=(slices, prepared(slices.graph)))
+
+
+def _slices(
+    job: Job, facts: Mapping[str, TableFacts], by_name: Mapping[str, PinnedTable]
+) -> SlicePlan | str:
+    """How the job is to be estimated, or why it is not."""
+    request, tables = job.request, {name: each[1:] for name, each in by_name.items()}
+    if job.unloads or job.makes:
+        return "only its exact answer is wanted"
+    if not any(synopsis and synopsis.shards for _, synopsis in tables.values()):
+        return "its tables have no shards"
+    tree = Binder(facts, request.time_zone, job.submitted).bind(request.sql, request.params)
+    try:
+        return plan_slices(tree, tables, request.time_zone)[1]
+    except NoSlice as refusal:
+        return str(refusal)
+
+
+def _scans(
+    engine: Engine, graph: FragmentGraph, by_name: Mapping[str, PinnedTable], floors: Floors
+) -> tuple[list[ChunkScan], dict[int, ShardRows]]:
     uses: list[tuple[int | None, TableRead]] = [(f.id, f.scan) for f in graph.fragments if f.scan]
     unread = by_name.keys() - {read.table for _, read in uses}
     uses += [(None, TableRead("", name, (), "false")) for name in sorted(unread)]
@@ -98,29 +138,35 @@ def prepare_graph(
         scans.append(ChunkScan(fragment, version, read, wanted, pruned))
         if fragment is not None and (rows := _sharded(engine, plan, pinned, read, wanted)):
             sharded[fragment] = rows
-    reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
-    outline = Outline([c.name for c in graph.columns], [], blank(engine, graph.columns))
-    return PreparedGraph(graph, scans, reads, outline, sharded)
+    return scans, sharded
 
 
-def manifest_of(job: Job, prepared: PreparedGraph, answer: Answer) -> Manifest:
-    """The exact snapshot, which lists each scan as a stage. Its publisher sets cost and age."""
+def manifest_of(job: Job, prepared: PreparedGraph, answer: Answer, basis: bytes = b"") -> Manifest:
+    """A snapshot, which lists each scan as a stage. Its publisher sets cost and age.
+
+    An early one has a `basis`, which lists the slices of the key that it counted in its chunks.
+    """
 
     def over(version: str, chunks: ChunkStates) -> Manifest:
         rowless, confidence = Answer(pa.table({}), [], True), job.request.confidence
-        return Manifest(job.id, 0, version, [], [], [], rowless, True, confidence, *chunks, 0, 0)
+        return Manifest(
+            job.id, 0, version, [], [], [], rowless, not basis, confidence, *chunks, 0, 0
+        )
 
     stages = []
     for number, (_, version, read, wanted, pruned) in enumerate(prepared.scans, 1):
         request = Request(_sql_of(read), time_zone=job.request.time_zone)
-        listed = over(version, ChunkStates(wanted, ChunkSet(), pruned))
+        counted = (ChunkSet(), wanted) if basis else (wanted, ChunkSet())
+        listed = over(version, ChunkStates(*counted, pruned))
         stages.append(StageSnapshot(f"scan {number}", read.table, request, {}, listed, False))
     own = [each.manifest for each in stages if each.manifest.table == job.table]
     rows = len(answer.cells) + sum(page.rows for page in answer.pages)
     return replace(
         over(job.table, ChunkStates.joint(own)),
         names=prepared.outline.names,
-        answer=replace(answer, headline=headline_of(job.request, rows)),
+        measures=prepared.outline.measures,
+        basis=basis,
+        answer=answer if basis else replace(answer, headline=headline_of(job.request, rows)),
         stages=stages,
         fragments=len(prepared.graph.fragments),
     )

@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from foresum.model.codec import ChunkSet
+from foresum.model.codec import ChunkSet, encode
 from foresum.model.config import Config
 from foresum.model.control import Conclude, Publish, Start, Story, access_column
 from foresum.model.digests import digested
@@ -39,7 +39,8 @@ from foresum.planner.inputs import Source
 from foresum.planner.planner import ENDED_KEPT
 from foresum.planner.rollups import checks_files
 from foresum.planner.scripts import attempt
-from foresum.scheduler import Host
+from foresum.planner.slices import Slice, SlicedExecution, is_worth_slicing, slices_in
+from foresum.scheduler import Execution, Host
 from foresum.scheduler.fragments import FragmentExecution, ShardedChunks, TableScan
 
 T = TypeVar("T")
@@ -74,6 +75,20 @@ def _sharded(job: Job, read: ShardRows | None, pinned: PinnedTable) -> ShardedCh
         return None
     ids = read.chunks if checks_files(Source(job, table, synopsis, {}), len(read.chunks)) else ()
     return ShardedChunks(read, synopsis.shards.holders, [table.by_id[id] for id in ids])
+
+
+def _scans(job: Job, prepared: PreparedGraph, tables: list[PinnedTable]) -> dict[int, TableScan]:
+    by_version, scans = {each.version: each.table for each in tables}, {}
+    for scan in prepared.scans:
+        if scan.fragment is not None:
+            table = by_version[scan.version]
+            chunks = [table.by_id[chunk] for chunk in scan.wanted]
+            share = sum(chunk.size for chunk in chunks) / max(1, int(table.sizes.sum()))
+            rows = share * (pc.sum(table.summaries["rows"]).as_py() or 0) or inf
+            pinned = next(each for each in tables if each.version == scan.version)
+            sharded = _sharded(job, prepared.sharded.get(scan.fragment), pinned)
+            scans[scan.fragment] = TableScan(table.layout, chunks, scan.version, rows, sharded)
+    return scans
 
 
 class GraphJobs:
@@ -111,19 +126,25 @@ class GraphJobs:
         self._host(order, tables, prepared)
         return prepared.reads
 
-    async def rerun(self, job: Job) -> pa.Table:
-        """The answer's checksums, from a run over files that prunes and inherits nothing."""
+    async def rerun(self, job: Job, basis: bytes = b"") -> pa.Table:
+        """The answer's checksums, from a run over files that prunes and inherits nothing.
+
+        Given an early snapshot's `basis`, it gives that snapshot's cells instead.
+        """
         if job.unloads:
             raise QueryError("a COPY keeps no rows to verify. Run its query, and verify that")
         tables, none = await self.tables(job), ChunkSet()
         floors = {each.version: ChunkStates(each.table.everything, none, none) for each in tables}
         prepared = await self.prepare(job, tables, floors)
+        replay = (
+            slices_in(basis, prepared.slices[0] if prepared.slices else None) if basis else None
+        )
         request = replace(job.request, deadline=None, max_cost=None)
         job = replace(job, id=f"{uuid4().hex}{STAGE_MARK}0", request=request)
         self._reruns[job.id] = checksums = asyncio.Future[pa.Table]()
         try:
             checking = prepared._replace(graph=digested(prepared.graph), sharded={})
-            self._host(Start(job, 1), tables, checking)
+            self._host(Start(job, 1), tables, checking, replay)
             return await checksums
         finally:
             del self._reruns[job.id]
@@ -154,31 +175,55 @@ class GraphJobs:
         }
         return replace(logged, chunks=pa.table(columns))
 
-    def _host(self, order: Start, tables: list[PinnedTable], prepared: PreparedGraph) -> None:
+    def _host(
+        self,
+        order: Start,
+        tables: list[PinnedTable],
+        prepared: PreparedGraph,
+        replay: list[Slice] | None = None,
+    ) -> None:
         job, last, graph = order.job, order.last, prepared.graph
-        by_version, scans = {each.version: each.table for each in tables}, {}
-        for scan in prepared.scans:
-            if scan.fragment is not None:
-                table = by_version[scan.version]
-                chunks = [table.by_id[chunk] for chunk in scan.wanted]
-                share = sum(chunk.size for chunk in chunks) / max(1, int(table.sizes.sum()))
-                rows = share * (pc.sum(table.summaries["rows"]).as_py() or 0) or inf
-                pinned = next(each for each in tables if each.version == scan.version)
-                sharded = _sharded(job, prepared.sharded.get(scan.fragment), pinned)
-                scans[scan.fragment] = TableScan(table.layout, chunks, scan.version, rows, sharded)
+        by_version = {each.version: each.table for each in tables}
         own, key = by_version.get(job.table, NO_TABLE), (job.id, job.submitted)
         wanted = ChunkSet().union(*(s.wanted for s in prepared.scans if s.version == job.table))
         self._chunks[key] = own, ChunkStates(ChunkSet(), ChunkSet(), own.everything - wanted)
 
-        def execution(host: Host) -> FragmentExecution:
+        def execution(host: Host) -> Execution:
             def finish(answer: Answer) -> None:
                 host.finish(manifest := manifest_of(job, prepared, answer))
                 self._chunks[key] = own, manifest.chunks
 
+            def exact() -> Execution:
+                return FragmentExecution(
+                    host.dispatcher,
+                    graph,
+                    scans,
+                    job.lookups,
+                    most,
+                    finish,
+                    is_resumed,
+                    job.unloads,
+                )
+
+            def sliced(wanted: Slice, then: Callable[[Answer], None]) -> Execution:
+                own = wanted.of_scans(plan, wholes)
+                return FragmentExecution(host.dispatcher, plan.graph, own, job.lookups, most, then)
+
+            def publish(answer: Answer, slices: list[Slice]) -> None:
+                host.publish(manifest_of(job, early, answer, encode(slices)))
+
             most, is_resumed = self._process.config.limits.lookup_mb << 20, order.epoch > 1
-            return FragmentExecution(
-                host.dispatcher, graph, scans, job.lookups, most, finish, is_resumed, job.unloads
-            )
+            scans = _scans(job, prepared, tables)
+            if prepared.slices is None:
+                host.dispatcher.note(f"it has no early answer, as {prepared.no_slices}")
+                return exact()
+            if not replay and (is_resumed or not is_worth_slicing(host.dispatcher, scans)):
+                return exact()
+            plan, early = prepared.slices
+            wholes = _scans(job, early._replace(sharded={}) if replay else early, tables)
+            seed = job.id if job.request.seed is None else job.request.seed
+            rest = None if replay else exact
+            return SlicedExecution(host, plan, job.request, seed, sliced, publish, rest, replay)
 
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         inputs = Inputs(job, order.epoch, last, own, None, {}, age, order.spent)

@@ -7,6 +7,8 @@ from foresum.model.lexing import literal
 
 COST_UNIT = "credits"
 """Of the machine classes' prices. A fast machine costs 8 an hour."""
+FIXED_SECONDS = 0.03
+"""For submitting, compiling and publishing."""
 
 
 class Forecast(Struct, frozen=True):
@@ -18,6 +20,10 @@ class Forecast(Struct, frozen=True):
     cost: float = 0.0
     plan: str = ""
     """For people, with a line for each step."""
+    queued: float = 0.0
+    """The seconds of that wait."""
+    route: tuple[str, ...] = ()
+    """The kinds of work that it needs."""
 
     @property
     def sql(self) -> str:

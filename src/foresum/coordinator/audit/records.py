@@ -67,6 +67,7 @@ def blank(user: str, action: str) -> AuditRecord:
 def of_query(caller: Caller, job: Job) -> dict[str, bytes]:
     """For the commit of a job that has been compiled."""
     record = _about(_by(caller, ACTIONS[service.Submit]), job)
+    record = replace(record, detail=job.unloads.path[:MOST_TEXT]) if job.unloads else record
     names = *job.guards, *chain(*job.reads.values())
     return as_put(replace(record, sql=masked((job.written or job.request).sql, names)))
 

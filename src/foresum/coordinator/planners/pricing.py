@@ -9,19 +9,21 @@ from foresum.engine import Engine
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Unavailable
-from foresum.model.forecast import Forecast
+from foresum.model.forecast import FIXED_SECONDS, Forecast
 from foresum.model.plan import Plan
 from foresum.model.table import Table
 from foresum.planner.graphs import PinnedTable, PreparedGraph
 from foresum.scheduler.pool import Machine
 from foresum.synopses.access import access_paths, pruned_by_summaries
 
-FIXED_SECONDS = 0.03
-"""For submitting, compiling and publishing."""
+EXCHANGE_SCANS = 3
+"""Moving rows by key and using them, against scanning them."""
+MOVED_VALUES = ("count_distinct", "quantile_cont", "quantile_disc", "holistic")
 
 
 class Work(NamedTuple):
     words: str
+    kind: str = ""
     cpu: float = 0.0
     size: float = 0.0
     splits: int = 0
@@ -37,36 +39,56 @@ def work_of_plan(engine: Engine, plan: Plan, pinned: PinnedTable, is_frank: bool
     work = [Work(f"{table.name}: {len(pruned):,} of {len(table.chunks):,} chunks are pruned")]
     work += map(Work, paths.reasons if is_frank else ())
     for read in paths.reads:
-        rows, size = sum(p.rows for p in read.packs), sum(p.size for p in read.packs)
-        work.append(Work("", rows * costs.ROLLUP_ROW_CPU, size * costs.SHARE_READ, len(read.packs)))
-    return [*work, _scan("", table, left - paths.rolled, plan.columns)]
+        cpu = sum(pack.rows for pack in read.packs) * costs.ROLLUP_ROW_CPU
+        size = sum(pack.size for pack in read.packs) * costs.SHARE_READ
+        work.append(Work("", "rollups", cpu, size, len(read.packs)))
+    left -= paths.rolled
+    if (path := paths.shards) and synopsis and synopsis.shards:
+        count, left = synopsis.shards.sharding.count, left - path.chunks
+        cpu = count * path.cpu * len(plan.columns)
+        work.append(Work("", "shards", cpu, count * path.read.size, count))
+    if plan.listing and plan.listing.is_by_place and plan.listing.most and not plan.filter:
+        left = left[:1]
+    words = f"{len(left):,} chunks are scanned" * bool(left and len(work) == 1)
+    work.append(scan := _scan(words, table, left, plan.columns))
+    if any(aggregate.function in MOVED_VALUES for aggregate in plan.aggregates):
+        work.append(_exchange(scan))
+    return work
 
 
 def work_of_graph(prepared: PreparedGraph, tables: Sequence[PinnedTable]) -> Iterator[Work]:
     by_version = {each.version: each.table for each in tables}
-    for _, version, read, wanted, pruned in prepared.scans:
-        words = f"{read.table}: {len(wanted):,} chunks are scanned, and {len(pruned):,} are pruned"
-        yield _scan(words, by_version[version], wanted, [c.name for c in read.columns])
-    yield Work(f"it runs as {len(prepared.graph.fragments)} fragments")
+    for each in prepared.scans:
+        counts = f"{len(each.wanted):,} chunks are read, and {len(each.pruned):,} are pruned"
+        table, columns = by_version[each.version], [column.name for column in each.read.columns]
+        yield (scan := _scan(f"{table.name}: {counts}", table, each.wanted, columns))
+        yield _exchange(scan)
+    count = len(prepared.graph.fragments)
+    yield Work(f"it runs as {count} fragments", "fragments", count * costs.MEASURING_CPU, 0, 1)
 
 
 def _scan(words: str, table: Table, chunks: ChunkSet, columns: Collection[str]) -> Work:
     stored = float(table.sizes[np.searchsorted(table.ids, chunks.to_array())].sum())
     size = stored * table.layout.share(columns)
-    return Work(words, size * costs.STORED_BYTE_CPU, size, len(chunks))
+    return Work(words, "files", size * costs.STORED_BYTE_CPU, size, len(chunks))
+
+
+def _exchange(scan: Work) -> Work:
+    return Work("", "exchange", EXCHANGE_SCANS * scan.cpu, 0, scan.splits)
 
 
 def priced(work: Sequence[Work], machines: Collection[Machine], now: float) -> Forecast:
     """Each machine is taken to do a share of the work that follows its speed."""
     if not machines:
         raise Unavailable("no worker is up, so there is no pool to predict for")
-    seconds, cost = FIXED_SECONDS, 0.0
-    for _, cpu, size, splits in filter(lambda each: each.splits, work):
+    queued = float(np.median([machine.wait("urgent", now) for machine in machines]))
+    seconds, cost, route = FIXED_SECONDS + queued, 0.0, set()
+    for _, kind, cpu, size, splits in filter(lambda each: each.splits, work):
         used = min(splits, len(machines))
-        cpu += used * costs.QUERY_CPU + splits * costs.ITEM_CPU
+        cpu += used * costs.QUERY_CPU + splits * costs.ITEM_CPU * (kind != "shards")
         pace = sum(1 / costs.machine_seconds(m.hello.machine, cpu, size) for m in machines)
         seconds += len(machines) / used / pace
         cost += sum(m.hello.machine.price for m in machines) / pace / 3600
-    seconds += float(np.median([machine.wait("urgent", now) for machine in machines]))
-    words = "\n".join(each.words for each in work if each.words)
-    return Forecast(int(sum(each.size for each in work)), seconds, seconds, cost, words)
+        route.add(kind)
+    words, size = "\n".join(filter(None, (w.words for w in work))), sum(w.size for w in work)
+    return Forecast(int(size), seconds, seconds, cost, words, queued, tuple(sorted(route)))

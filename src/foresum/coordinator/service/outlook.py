@@ -5,20 +5,24 @@ from contextlib import suppress
 from statistics import median
 
 from async_lru import alru_cache
+from cachetools import LRUCache
 
+from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.service import Jobs
 from foresum.coordinator.jobs.store import JobStore, Status
 from foresum.coordinator.planners.supervisor import Planners
 from foresum.coordinator.service.dispatch import Answers, Visit
-from foresum.model.api import Outline
 from foresum.model.control import Census, Load
 from foresum.model.errors import Error
-from foresum.model.forecast import Predict
+from foresum.model.forecast import Forecast
+from foresum.model.job import Job
 from foresum.model.outlook import GetOutlook, Outlook
 
 QUEUE_SECONDS = 0.25
 """A usual worker with more work than this has a queue."""
 CALL_SECONDS = 5.0
+FORECASTING_PART = 0.2
+"""Of the time, a forecast may be under way."""
 LEAST_DONE = 0.05
 """A job's pace is judged once it has spent this share of its predicted cost."""
 
@@ -31,7 +35,8 @@ class OutlookAnswers:
     def __init__(self, store: JobStore, jobs: Jobs, planners: Planners) -> None:
         self._store, self._jobs, self._planners = store, jobs, planners
         self._has_queues = alru_cache(maxsize=1, ttl=1.0)(self._ask_for_queues)
-        self._outline = alru_cache(maxsize=2048)(self._predict)
+        self._forecaster, self._next_forecast = Forecaster(store, planners), 0.0
+        self._forecasts = LRUCache[tuple[str, float], Forecast | None](2048)
         self.answers: Answers = {GetOutlook: self._get}
 
     async def _get(self, _: Visit, ask: GetOutlook) -> Outlook:
@@ -42,7 +47,7 @@ class OutlookAnswers:
             with suppress(Error):
                 if await self._has_queues():
                     behind = sum(_turn(s) < _turn(status) for s in self._store.running.values())
-                if whole := (await self._outline(job.id, job.submitted)).forecast:
+                if whole := await self._forecast(job):
                     done = cost / whole.cost if whole.cost else 0.0
                     end = elapsed / done if done >= LEAST_DONE else whole.seconds_to_exact
                     left = end - elapsed if end > elapsed else None
@@ -53,6 +58,11 @@ class OutlookAnswers:
         loads = (await link.call(Census(), dict[str, Load], CALL_SECONDS)).values()
         return median([load.early + load.sweep for load in loads] or [0.0]) > QUEUE_SECONDS
 
-    async def _predict(self, id: str, _submitted: float) -> Outline:
-        link = self._planners.least_busy().link
-        return await link.call(Predict(self._jobs.known(id).job), Outline, CALL_SECONDS)
+    async def _forecast(self, job: Job) -> Forecast | None:
+        """A crowd of watchers must not add to the load that they wait for, so some go without."""
+        key, now = (job.id, job.submitted), time.monotonic()
+        if key not in self._forecasts and now >= self._next_forecast:
+            self._next_forecast = now + CALL_SECONDS
+            self._forecasts[key] = (await self._forecaster.outline(job)).forecast
+            self._next_forecast = now + (time.monotonic() - now) / FORECASTING_PART
+        return self._forecasts.get(key)

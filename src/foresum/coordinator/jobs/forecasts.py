@@ -1,0 +1,87 @@
+"""A planner's forecast, corrected by how the most similar recent jobs really went.
+
+The catalog does not show how fast the machines are, what an expression costs, or whether bounds
+will be narrow enough. journal/predicting-cost.md has what the correction gains.
+"""
+
+import asyncio
+import heapq
+import re
+import zlib
+from contextlib import suppress
+from itertools import islice
+from statistics import median
+
+from cachetools import LRUCache
+from msgspec.structs import replace
+
+from foresum.coordinator.jobs.store import JobStore, Status
+from foresum.coordinator.planners.supervisor import Planners
+from foresum.model.api import Outline
+from foresum.model.codec import decode
+from foresum.model.errors import Error, NotFound
+from foresum.model.forecast import FIXED_SECONDS, Forecast, Predict
+from foresum.model.job import Job
+from foresum.model.snapshot import Manifest
+
+RECENT, CANDIDATES, NEIGHBOURS = 1000, 10, 3
+"""Of so many jobs, so many with the likest texts are predicted. Of those that take the same route,
+so many count."""
+WORD = re.compile(r"[^\W\d]\w*")
+MOST_TEXT = 1000
+
+
+def _words(job: Job) -> set[str]:
+    return set(WORD.findall(job.request.sql[:MOST_TEXT].lower()))
+
+
+class Forecaster:
+    def __init__(self, store: JobStore, planners: Planners) -> None:
+        self._store, self._planners = store, planners
+        self._earlier = LRUCache[tuple[str, float], Forecast](RECENT)
+
+    async def outline(self, job: Job) -> Outline:
+        """Gives one that has only a `forecast`."""
+        outline = await self._predict(job)
+        own, alike = outline.forecast or Forecast(), self._alike(job)
+        pairs = zip(alike, await asyncio.gather(*map(self._forecast_of, alike)), strict=True)
+        near = [(s, f) for s, f in pairs if f.cost and f.route == own.route][:NEIGHBOURS]
+        if not near:
+            return outline
+        factor = median((status.progress.cost or 0.0) / forecast.cost for status, forecast in near)
+        fixed = FIXED_SECONDS + own.queued
+        exact = fixed + factor * (own.seconds_to_exact - fixed)
+        ready = max(fixed, exact * median(self._ready_share(status) for status, _ in near))
+        own = replace(own, cost=factor * own.cost, seconds_to_ready=ready, seconds_to_exact=exact)
+        return replace(outline, forecast=own)
+
+    def _alike(self, job: Job) -> list[Status]:
+        def likeness(status: Status) -> float:
+            return len(words & (theirs := _words(status.job))) / len(words | theirs)
+
+        words, done = _words(job), []
+        for status in islice(reversed(self._store.jobs.values()), RECENT):
+            is_whole = status.progress.state == "exact" and "reuse" not in status.progress.served_by
+            if is_whole and status.progress.cost and job.lineage == status.job.lineage != "":
+                done.append(status)
+        return heapq.nlargest(CANDIDATES, done, likeness)
+
+    async def _forecast_of(self, status: Status) -> Forecast:
+        if (key := (status.job.id, status.job.submitted)) not in self._earlier:
+            with suppress(Error):
+                found = (await self._predict(status.job)).forecast or Forecast()
+                self._earlier[key] = replace(found, plan="")
+        return self._earlier.get(key, Forecast())
+
+    async def _predict(self, job: Job) -> Outline:
+        return await self._planners.least_busy().link.call(Predict(job), Outline)
+
+    def _ready_share(self, status: Status) -> float:
+        """Of its time to the exact answer. Only a snapshot that is in the ledger is looked at."""
+        job, progress = status
+        if progress.first_ready and progress.first_ready < progress.version and progress.ended:
+            with suppress(NotFound):
+                if inline := self._store.stored(job.id, progress.first_ready).inline:
+                    ready = decode(zlib.decompress(inline), Manifest).elapsed
+                    return ready / max(ready, progress.ended - job.submitted, FIXED_SECONDS)
+        return 1.0

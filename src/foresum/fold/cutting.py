@@ -9,7 +9,6 @@ of hash.
 
 from bisect import bisect_right
 from collections.abc import Iterator
-from functools import cache
 from itertools import pairwise
 from typing import Any, TypeAlias, TypeVar
 
@@ -20,6 +19,7 @@ import pyarrow.compute as pc
 
 from foresum.engine import Engine
 from foresum.fold import loops, texts
+from foresum.fold.arranging import Blocks
 from foresum.fold.numbering import as_integers
 
 Whole = TypeVar("Whole", bound=np.integer[Any])
@@ -67,46 +67,12 @@ def hashed(
 
 
 def arrange(rows: pa.Table, places: Places, count: int) -> Arranged:
-    ends = np.zeros(count + 1, np.uint32)
     if not loops.are_worthwhile(len(rows)):
-        ends[1:] = np.cumsum(np.bincount(places, minlength=count))
-        return pc.take(rows, np.argsort(places, kind="stable"), boundscheck=False), ends.tolist()
-    loops.count_places(places, ends[1:])
-    np.cumsum(ends, out=ends)
-
-    def scatter(chunks: list[pa.Array]) -> pa.Array:
-        kind, cursors, done = chunks[0].type, ends.copy(), 0
-        dtype, loop = loops.SCATTERS[kind.bit_width]
-        out = np.empty(len(places), dtype)
-        for chunk in filter(len, chunks):
-            values = np.frombuffer(
-                chunk.buffers()[1], dtype, len(chunk), chunk.offset * out.itemsize
-            )
-            loop(values, places[done : done + len(chunk)], cursors, out)
-            done += len(chunk)
-        return pa.Array.from_buffers(kind, len(out), [None, pa.py_buffer(out)])
-
-    @cache
-    def order() -> pa.Array:
-        return scatter([pa.array(np.arange(len(places), dtype=np.uint32))])
-
-    def arranged(column: pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
-        if pa.types.is_dictionary(column.type) and not column.null_count:
-            codes = scatter([chunk.indices for chunk in column.chunks])
-            return pa.DictionaryArray.from_arrays(codes, column.chunk(0).dictionary, safe=False)
-        if column.type in texts.TEXT_TYPES:
-            values = texts.scatter(column, places, ends)
-        elif pa.types.is_primitive(column.type) and column.type.bit_width in loops.SCATTERS:
-            values = scatter(column.chunks)
-        else:
-            return pc.take(column.combine_chunks(), order(), boundscheck=False)
-        if not column.null_count:
-            return values
-        flags = scatter(column.is_valid().cast(pa.uint8()).chunks).to_numpy()
-        valid = pa.py_buffer(np.packbits(flags, bitorder="little"))
-        return pa.Array.from_buffers(column.type, len(values), [valid, *values.buffers()[1:]])
-
-    return pa.table(list(map(arranged, rows.columns)), rows.column_names), ends.tolist()
+        ends = [0, *np.cumsum(np.bincount(places, minlength=count)).tolist()]
+        return pc.take(rows, np.argsort(places, kind="stable"), boundscheck=False), ends
+    blocks = Blocks(rows, places, count)
+    columns = [blocks.arranged(number) for number in range(rows.num_columns)]
+    return pa.table(columns, rows.column_names), blocks.ends
 
 
 def morsels(table: pa.Table, rows: int = MORSEL_ROWS) -> Iterator[pa.Table]:

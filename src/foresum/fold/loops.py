@@ -16,6 +16,7 @@ Shorts = npt.NDArray[np.uint16]
 LEAST_ROWS = 20_000
 """A process that meets no more than this at once need not load them."""
 _MULTIPLIER, _HALF, _ONE = np.uint64(0xD6E8FEB86659FD93), np.uint64(32), np.uint64(1)
+_WORD = np.uint64(8)
 _SIZE, _INFINITY, _NAN = 2**63 - 1, 0x7FF << 52, 0xFFF << 51
 
 
@@ -24,45 +25,65 @@ def are_worthwhile(rows: int) -> bool:
 
 
 @compiled
-def count_places(places: Shorts, counts: Codes) -> None:
+def sort_places(places: Shorts, ends: Codes, order: Shorts) -> None:
+    """Lists a block's rows by their places. `ends` has zeros, and gets where each place's end."""
     for place in places:
-        counts[place] += np.uint32(1)
+        ends[place] += np.uint32(1)
+    total = np.uint32(0)
+    for each in range(len(ends)):
+        ends[each], total = total, np.uint32(total + ends[each])
+    for row in range(len(places)):
+        at = ends[places[row]]
+        order[at] = row
+        ends[places[row]] = at + np.uint32(1)
 
 
 @helper
-def _scatter(values: Any, places: Shorts, cursors: Codes, out: Any) -> None:
-    """Put each value where its place's cursor is, and move that on."""
-    for row in range(len(values)):
-        at = cursors[places[row]]
-        out[at] = values[row]
-        cursors[places[row]] = at + np.uint32(1)
+def _gather(values: Any, order: Shorts, ends: Codes, starts: Codes, out: Any, words: int) -> None:
+    """Puts a block's values of each place in `out`, from that place's start.
+
+    The reads are at random, but within the cache. To write at random would be three times slower.
+    """
+    first, width = np.uint64(0), np.uint64(words)
+    for place in range(len(ends)):
+        shift, end = np.uint64(starts[place]) - first, np.uint64(ends[place])
+        for at in range(first, end):
+            for word in range(width):
+                out[(at + shift) * width + word] = values[order[at] * width + word]
+        first = end
 
 
 @compiled
-def _scatter1(values: Bytes, places: Shorts, cursors: Codes, out: Bytes) -> None:
-    _scatter(values, places, cursors, out)
+def _gather1(values: Bytes, order: Shorts, ends: Codes, starts: Codes, out: Bytes) -> None:
+    _gather(values, order, ends, starts, out, 1)
 
 
 @compiled
-def _scatter2(values: Shorts, places: Shorts, cursors: Codes, out: Shorts) -> None:
-    _scatter(values, places, cursors, out)
+def _gather2(values: Shorts, order: Shorts, ends: Codes, starts: Codes, out: Shorts) -> None:
+    _gather(values, order, ends, starts, out, 1)
 
 
 @compiled
-def _scatter4(values: Codes, places: Shorts, cursors: Codes, out: Codes) -> None:
-    _scatter(values, places, cursors, out)
+def _gather4(values: Codes, order: Shorts, ends: Codes, starts: Codes, out: Codes) -> None:
+    _gather(values, order, ends, starts, out, 1)
 
 
 @compiled
-def _scatter8(values: Int64s, places: Shorts, cursors: Codes, out: Int64s) -> None:
-    _scatter(values, places, cursors, out)
+def _gather8(values: Int64s, order: Shorts, ends: Codes, starts: Codes, out: Int64s) -> None:
+    _gather(values, order, ends, starts, out, 1)
 
 
-SCATTERS: dict[int, tuple[Any, Any]] = {
-    8: (np.uint8, _scatter1),
-    16: (np.uint16, _scatter2),
-    32: (np.uint32, _scatter4),
-    64: (np.int64, _scatter8),
+@compiled
+def _gather16(values: Int64s, order: Shorts, ends: Codes, starts: Codes, out: Int64s) -> None:
+    _gather(values, order, ends, starts, out, 2)
+
+
+GATHERS: dict[int, tuple[Any, Any]] = {
+    8: (np.uint8, _gather1),
+    16: (np.uint16, _gather2),
+    32: (np.uint32, _gather4),
+    64: (np.int64, _gather8),
+    128: (np.int64, _gather16),
 }
 """By the bits in a value: the type to read it as, and the function."""
 
@@ -123,16 +144,33 @@ def weigh_texts(data: Bytes, offsets: Int64s, weights: Int64s, out: Int64s) -> N
 
 
 @compiled
-def scatter_texts(
-    data: Bytes, offsets: Int64s, places: Shorts, cursors: Int64s, out: Bytes
+def gather_texts(
+    data: Bytes, offsets: Int64s, order: Shorts, ends: Codes, starts: Int64s, out: Bytes
 ) -> None:
-    """As `_scatter`, with cursors that count bytes."""
-    for row in range(len(places)):
-        start, at = np.uint64(offsets[row]), np.uint64(cursors[places[row]])
-        length = np.uint64(offsets[row + 1]) - start
-        for place in range(length):
-            out[at + place] = data[start + place]
-        cursors[places[row]] += np.int64(length)
+    """As `_gather`, with starts that count bytes."""
+    first = np.uint64(0)
+    for place in range(len(ends)):
+        to, end = np.uint64(starts[place]), np.uint64(ends[place])
+        for at in range(first, end):
+            start = np.uint64(offsets[order[at]])
+            length = np.uint64(offsets[order[at] + _ONE]) - start
+            if length >= _WORD:
+                for byte in range(np.uint64(0), length - _WORD, _WORD):
+                    _put(out, to + byte, native.word(data, start + byte))
+                _put(out, to + length - _WORD, native.word(data, start + length - _WORD))
+            elif length:  # With no branch on the length, the last byte is copied several times.
+                for step in range(7):
+                    last = min(np.uint64(step), length - _ONE)
+                    out[to + last] = data[start + last]
+            to += length
+        first = end
+
+
+@helper
+def _put(out: Bytes, at: Any, value: Any) -> None:
+    """This compiles to one store of eight bytes."""
+    for i in range(8):
+        out[at + np.uint64(i)] = value >> np.uint64(8 * i)
 
 
 @compiled

@@ -19,30 +19,7 @@ def hashes(column: pa.ChunkedArray) -> pa.ChunkedArray:
     return pa.chunked_array([_weigh(chunk) for chunk in column.chunks if len(chunk)], pa.int64())
 
 
-def scatter(
-    column: pa.ChunkedArray, places: loops.Shorts, ends: npt.NDArray[np.uint32]
-) -> pa.Array:
-    """In order of their places, which begin at `ends`. The result marks no nulls."""
-    parts = [_buffers(chunk) for chunk in column.chunks if len(chunk)]
-    lengths, offsets = (
-        np.concatenate([np.diff(o) for _, o in parts]),
-        np.zeros(len(places) + 1, np.int64),
-    )
-    loops.SCATTERS[64][1](lengths, places, ends.copy(), offsets[1:])
-    np.cumsum(offsets, out=offsets)
-    out, cursors, done = np.empty(offsets[-1], np.uint8), offsets[ends], 0
-    for data, own in parts:
-        loops.scatter_texts(data, own, places[done : done + len(own) - 1], cursors, out)
-        done += len(own) - 1
-    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(out)]
-    is_text = column.type in (pa.string(), pa.large_string())
-    large = pa.Array.from_buffers(
-        pa.large_string() if is_text else pa.large_binary(), done, buffers
-    )
-    return large.cast(column.type)
-
-
-def _buffers(texts: pa.Array) -> tuple[npt.NDArray[np.uint8], Integers]:
+def buffers_of(texts: pa.Array) -> tuple[npt.NDArray[np.uint8], Integers]:
     """The bytes, and where in them each text begins and the last ends."""
     _, bounds, content = texts.buffers()
     width = 8 if texts.type in (pa.large_string(), pa.large_binary()) else 4
@@ -51,7 +28,7 @@ def _buffers(texts: pa.Array) -> tuple[npt.NDArray[np.uint8], Integers]:
 
 
 def _weigh(texts: pa.Array) -> Integers:
-    (data, offsets), words = _buffers(texts), np.empty(len(texts), np.int64)
+    (data, offsets), words = buffers_of(texts), np.empty(len(texts), np.int64)
     if loops.are_worthwhile(int(offsets[-1] - offsets[0])):
         loops.weigh_texts(data, offsets, _WEIGHTS, words)
     else:

@@ -40,16 +40,18 @@ def has_bulky_result(course: Course, tables: Sequence[Table], lookup_bytes: int)
 
     There is none either if a later stage needs those groups, and they cannot fit in a lookup.
     """
-    if any(plan.listing for plan in course.plans) or not course.plans:
-        return False  # Listed rows come in the order of their files, which fragments do not keep.
+    if not course.plans:
+        return False
     (stages, rest, *_), last = course.script, course.plans[-1]
     is_early = course.early and (rest is not None or last.outer is None)
+    # Listed rows come in the order of their files, which fragments do not keep.
+    should_stay = is_early or any(plan.listing for plan in course.plans)
     needed = {name for stage in stages for name in stage.lookups}
     by_name = {table.name: table for table in tables}
     for stage, plan in zip(stages, course.plans, strict=True):
         if plan is not last or rest is not None or last.outer is not None:
             size = _key_bytes(plan, by_name[plan.table], lookup_bytes)
-            if size and (not is_early or (stage.name in needed and size > lookup_bytes)):
+            if size and (not should_stay or (stage.name in needed and size > lookup_bytes)):
                 return True
     return False
 

@@ -31,6 +31,8 @@ _LIST_ITEMS = 10
 _TASK_ROWS = 2_000_000
 _KEPT = {"=": 0.05, "IN": 0.1, "<>": 1.0, "IS NOT NULL": 1.0}
 """The share of rows that a condition is taken to keep. Any other keeps half."""
+_KEPT_GROUPS = 0.1
+"""A condition on a total usually looks for the few groups that stand out."""
 
 
 class Rows(NamedTuple):
@@ -44,6 +46,7 @@ class Sizes:
         self._tree, self._small_bytes = tree, small_bytes
         self._rows: dict[Rel, Rows] = {}
         self._values: dict[Expr, float] = {}
+        self._totals = set[Expr]()
         self._text_bytes = max([32, *(t.bytes // max(t.rows, 1) for t in tree.tables.values())])
 
     def is_small(self, rel: Rel) -> bool:
@@ -64,6 +67,10 @@ class Sizes:
             inputs = [self._tree.ctes[rel.cte]] if isinstance(rel, Shared) else rel.inputs
             below = list(map(self.rows, inputs))
             self._values |= self._values_made_by(rel)
+            if isinstance(rel, Aggregate):
+                self._totals.update(rel.calls)
+            elif isinstance(rel, Project):
+                self._totals.update(c for c, x in rel.items.items() if x in self._totals)
             most = self._count(rel, [each.most for each in below])
             likely = self._count(rel, [each.likely for each in below])
             if isinstance(rel, Filter):
@@ -76,6 +83,8 @@ class Sizes:
 
     def _kept_by(self, x: Expr) -> float:
         """An equality keeps more than the usual share, if its column has few values."""
+        if self._totals.intersection(columns_in([x])) and x.name not in _KEPT:
+            return _KEPT_GROUPS
         share = (len(x.args) - 1) / self._values_of(x.args[0]) if x.name in ("=", "IN") else 0
         return max(_KEPT.get(x.name, 0.5), min(share, 0.5))
 

@@ -175,6 +175,9 @@ class Engine:
         self._db.create_function(
             moments.CO_MOMENT, moments.co_moment, ["TEXT", "BIGINT", "INT"], "DOUBLE"
         )
+        self._db.create_function(
+            moments.CO_MOMENTS, moments.co_moments, [moments.SUMS], "DOUBLE", type="arrow"
+        )
         self._db.execute(macros.ALWAYS)
         if self._spill:
             self._db.execute(_CHECK_SPILLS)

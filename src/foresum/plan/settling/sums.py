@@ -7,7 +7,7 @@ order of the rows, and partial ones add up.
 from dataclasses import replace
 
 from foresum.model.macros import PRODUCT_ERROR, ROUNDED_PARTS, ROUNDED_SUM, SUM_PARTS, UNITS
-from foresum.model.moments import CO_MOMENT
+from foresum.model.moments import CO_MOMENT, CO_MOMENTS, SUMS
 from foresum.model.types import FLOATS, decimal_scale
 from foresum.plan.expressions import Call, Expr, cast, compared, function, not_null, only_if, slots
 from foresum.plan.lowering import Lowering
@@ -157,6 +157,19 @@ class _Sums(Lowering):
         return Expr(form, "DOUBLE", (*sums, rows))
 
 
+def _of_usual_values(sums: list[tuple[Expr, ...]], rows: Expr, lost: int) -> Expr:
+    """It is null unless every sum has only the three parts that usual values make."""
+    p = [[f"{{{6 * i + j}}}" for j in range(6)] for i in range(4)]
+    tests = (f"abs({s[0]}) < {2**61} AND {s[3]} IS NULL AND {s[4]} IS NULL" for s in p)
+    members = (
+        f"{s[0]} * {2**62} + {s[1]} + ({s[2]} >> 62), {s[2]} & {2**62 - 1}"
+        for s in (p[0], p[1], [f"({a} + {b})" for a, b in zip(p[2], p[3], strict=True)])
+    )
+    call = f"{CO_MOMENTS}(row({{24}}, {{24}} * ({{24}} - {lost}), {', '.join(members)})::{SUMS})"
+    form = f"(CASE WHEN {{24}} < {2**31} AND {' AND '.join(tests)} THEN {call} END)"
+    return Expr(form, "DOUBLE", (*(part for parts in sums for part in parts), rows))
+
+
 def _co_moment(sums: list[tuple[Expr, ...]], rows: Expr, lost: int, is_variance: bool) -> Expr:
     """It is NaN if any value, or any product, is not finite."""
 
@@ -165,9 +178,9 @@ def _co_moment(sums: list[tuple[Expr, ...]], rows: Expr, lost: int, is_variance:
         return Expr(f"concat_ws(' ', {slots(known)})", "VARCHAR", known)
 
     form = f"{CO_MOMENT}(concat_ws(',', {slots(sums)}), {{}}, {lost})"
-    exact = Expr(
-        f"greatest({form}, 0)" if is_variance else form, "DOUBLE", (*map(text, sums), rows)
-    )
+    slow = Expr(form, "DOUBLE", (*map(text, sums), rows))
+    exact = function("coalesce", "DOUBLE", _of_usual_values(sums, rows, lost), slow)
+    exact = Expr("greatest({}, 0)", "DOUBLE", (exact,)) if is_variance else exact
     wild = function("coalesce", "DOUBLE", *(parts[-1] for parts in sums))
     cases = f"WHEN {{}} <= {lost} THEN NULL WHEN {{}} IS NOT NULL THEN 'nan'::DOUBLE ELSE {{}}"
     return Expr(f"(CASE {cases} END)", "DOUBLE", (rows, wild, exact))

@@ -248,6 +248,8 @@ class Play:
         self._send(worker, make(job=order.job, number=order.number))
 
     def _run_fragment(self, worker: Worker, task: RunFragment) -> Callable[..., Outcome]:
+        for id in task.releases:
+            worker.held.pop(id, None)
         for source in task.broadcasts:
             self.keep_copy(worker, source)
         return self._perform(worker.name, task)

@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 os.environ.setdefault("DUCKDB_JE_MALLOC_CONF", "retain:false")
 
 import duckdb
+import duckdb.func
 import pyarrow as pa
 from duckdb._sources import ArrowScanSource
 
@@ -176,7 +177,7 @@ class Engine:
             moments.CO_MOMENT, moments.co_moment, ["TEXT", "BIGINT", "INT"], "DOUBLE"
         )
         self._db.create_function(
-            moments.CO_MOMENTS, moments.co_moments, [moments.SUMS], "DOUBLE", type="arrow"
+            moments.CO_MOMENTS, moments.co_moments, [moments.SUMS], "DOUBLE", type=duckdb.func.ARROW
         )
         self._db.execute(macros.ALWAYS)
         if self._spill:

@@ -33,7 +33,7 @@ def folder(tmp_path_factory):
         (TWICE.format("visitor", "WHERE site = 7", ""), 256, False),
         (TWICE.format("site", "", ""), 256, False),
         ("SELECT visitor, count(*) FROM hits GROUP BY 1", 1, False),
-        (THEN_EARLY, 256, False),
+        (THEN_EARLY, 256, True),
         (THEN_EARLY, 1, True),
         (THEN_EARLY.replace("hits)", "hits WHERE site > 7)"), 1, True),
         (THEN_EARLY.replace("visitor", "visit"), 256, False),

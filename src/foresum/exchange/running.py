@@ -81,6 +81,7 @@ class Workspace:
 
 def run_fragment(engine: Engine, task: RunFragment, space: Workspace) -> TaskOutput | Partition:
     """Nothing is committed until every chunk has been found unchanged after its last row."""
+    space.pieces.remove(task.releases)
     if isinstance(route := task.route, ToAnswer):
         if route.files:
             named = [Column(n, c.type) for n, c in zip(route.names, task.columns, strict=True)]

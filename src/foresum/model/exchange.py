@@ -191,6 +191,8 @@ class RunFragment(Struct, frozen=True, tag=True):
     cpu: float = 0.0
     """The seconds that it is expected to take."""
     shards: list[ShardRows] = []
+    releases: list[str] = []
+    """The ids of earlier outputs on its worker, which it deletes first."""
 
     @property
     def broadcasts(self) -> list[Source]:

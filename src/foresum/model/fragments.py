@@ -47,6 +47,9 @@ class Input(Struct, frozen=True):
     """Whether this input's rows may be shared among tasks in any way, as for a hot key. Each task
     must then read the other inputs' rows of its keys, and may read more of them, or all. Only one
     input may be split in any one partition."""
+    thinning_sql: str | None = None
+    """Run in place of the fragment's SQL, over any share of a partition of this input, it gives the
+    rows of that share that can matter. The fragment may then read those alone."""
 
 
 class KeyFilter(Struct, frozen=True):

@@ -300,4 +300,8 @@ def first_rows(rel: Rel, keys: Iterable[Expr], order: tuple[SortKey, ...], fresh
     frame = Frame("ROWS", Expr("UNBOUNDED PRECEDING", ""), Expr("CURRENT ROW", ""))
     number, call = fresh("BIGINT"), Call("row_number", (), "BIGINT", frame=frame)
     numbered = Window([rel], {number: call}, tuple(keys), order)
-    return Filter([numbered], [compared(number, "=", constant("CAST(1 AS BIGINT)", "BIGINT"))])
+    return Filter([numbered], [is_first(number)])
+
+
+def is_first(number: Expr) -> Expr:
+    return compared(number, "=", constant("CAST(1 AS BIGINT)", "BIGINT"))

@@ -38,22 +38,33 @@ LEAST_IDS, ID_BYTES = 100_000, 0.5
 def has_bulky_result(course: Course, tables: Sequence[Table], lookup_bytes: int) -> bool:
     """Whether some stage is likely to hand on millions of groups, for no early answer.
 
-    There is none either if a later stage needs those groups, and they cannot fit in a lookup.
+    There is none either if a later stage needs those groups, and they cannot fit in a lookup, or
+    would take longer to pass on than the whole query takes as fragments.
     """
     if not course.plans:
         return False
     (stages, rest, *_), last = course.script, course.plans[-1]
     is_early = course.early and (rest is not None or last.outer is None)
     # Listed rows come in the order of their files, which fragments do not keep.
-    should_stay = is_early or any(plan.listing for plan in course.plans)
+    is_listed = any(plan.listing for plan in course.plans)
     needed = {name for stage in stages for name in stage.lookups}
     by_name = {table.name: table for table in tables}
     for stage, plan in zip(stages, course.plans, strict=True):
         if plan is not last or rest is not None or last.outer is not None:
-            size = _key_bytes(plan, by_name[plan.table], lookup_bytes)
-            if size and (not should_stay or (stage.name in needed and size > lookup_bytes)):
+            size = _key_bytes(plan, table := by_name[plan.table], lookup_bytes)
+            is_most = (
+                size and not is_listed and _is_most_of_the_work(table, size, by_name[last.table])
+            )
+            is_in_the_way = stage.name in needed and (size > lookup_bytes or is_most)
+            if size and (not (is_early or is_listed) or is_in_the_way):
                 return True
     return False
+
+
+def _is_most_of_the_work(table: Table, size: float, last: Table) -> bool:
+    """Whether to pass on so many keys takes longer than all that an early answer could spare."""
+    likely = size * sqrt(pc.sum(table.summaries["blocks"]).as_py())
+    return bool(likely > 8 * LEAST_ROWS and table.sizes.sum() >= last.sizes.sum())
 
 
 def has_many_groups(plan: Plan, table: Table) -> bool:

@@ -11,6 +11,7 @@ from foresum.plan.cutting.partials import row_by_row
 from foresum.plan.cutting.placing import Placer
 from foresum.plan.cutting.reads import origin_of, splittable, table_reads
 from foresum.plan.cutting.sizes import Sizes
+from foresum.plan.cutting.thinning import thinning_sql
 from foresum.plan.expressions import (
     Expr,
     columns_in,
@@ -76,7 +77,13 @@ class _Writer:
         received = {each.relation: each for each in rel.walk() if isinstance(each, Received)}
         free, reads = splittable(rel), table_reads(self._tree, rel)
         inputs = tuple(
-            Input(name, self._sent(each.exchange), each.is_whole, name in free)
+            Input(
+                name,
+                self._sent(each.exchange),
+                each.is_whole,
+                name in free,
+                thinning_sql(rel, each, self._tree.fresh),
+            )
             for name, each in received.items()
         )
         large = [read for read in reads.values() if self._tree.tables[read.table].is_large]

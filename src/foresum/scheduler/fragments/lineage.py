@@ -83,6 +83,8 @@ class Lineage:
         self._held = defaultdict[str, dict[Output, None]](dict)
         self.changed: dict[Output, None] = {}
         """The outputs whose holders have changed. Whoever keeps copies of them empties this."""
+        self.released = defaultdict[str, set[str]](set)
+        """By worker, the ids of the outputs that its next task should delete."""
         self.lost_holders = self._copies = self._lost_copies = 0
 
     @property
@@ -129,6 +131,7 @@ class Lineage:
             return
         self._held[worker][output] = self.changed[output] = None
         self._copies += 1
+        self.released.get(worker, set()).discard(output.id)
         output.holders.append(worker)
         for bundle in output.bundles:
             bundle.lost.pop(output, None)
@@ -146,6 +149,13 @@ class Lineage:
             bundle.lost[output] = None
         if output.is_needed and not output.is_due:
             self.want(output)
+
+    def release(self, output: Output) -> None:
+        """No split will be added that reads the output."""
+        if not any(bundle.readers for bundle in output.bundles):
+            for worker in list(output.holders) if output.bundles else ():
+                self.released[worker].add(output.id)
+                self.drop_holder(output, worker)
 
     def lose(self, worker: str) -> None:
         held = list(self._held[worker])

@@ -4,6 +4,8 @@ from collections.abc import Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
+from msgspec import structs
+
 from foresum.model.exchange import (
     ChunkRead,
     ToAnswer,
@@ -63,6 +65,19 @@ def program_of(
         tuple(shards),
         version,
     )
+
+
+def thinners_of(work: Work, fragment: Fragment, reads: list[Read]) -> dict[str, Program]:
+    """By the name of each input that has a `thinning_sql`, the program that runs it."""
+    found = {}
+    for read in fragment.inputs:
+        if read.thinning_sql:
+            columns = work.graph.fragments[read.fragments[0]].columns
+            own = structs.replace(
+                fragment, sql=read.thinning_sql, columns=columns, passing_sql=None
+            )
+            found[name_of(fragment, read.relation)] = program_of(work, own, reads, {})
+    return found
 
 
 def with_light_rows(program: Program, side: str, maker: Program, dealt: str | None) -> Program:

@@ -32,7 +32,14 @@ from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.colocating import colocations
 from foresum.scheduler.fragments.datasets import Dataset, Read, Relation
 from foresum.scheduler.fragments.forecast import Forecast, TableScan
-from foresum.scheduler.fragments.programs import Work, name_of, program_of, with_light_rows
+from foresum.scheduler.fragments.programs import (
+    Work,
+    name_of,
+    program_of,
+    thinners_of,
+    with_light_rows,
+)
+from foresum.scheduler.fragments.releasing import release_outputs
 from foresum.scheduler.fragments.shuffling import (
     Consumer,
     Relays,
@@ -69,6 +76,8 @@ class Pipeline:
     key: str = ""
     staying: Mapping[str, Program] = field(default_factory=dict)
     """By the name of a side, what makes the rows that it lacks, as they have stayed in shards."""
+    thinners: Mapping[str, Program] = field(default_factory=dict)
+    """By the name of a side, what keeps only its rows that can matter."""
 
     @property
     def shared(self) -> int:
@@ -109,6 +118,8 @@ class Shaper:
         for fragment in self._graph.fragments:
             if fragment.id not in fused | self._partial:  # their readers begin those
                 self.stepper.spawn(self._run(fragment))
+        made = self._datasets, self.stages, self._outputs
+        self.stepper.spawn(release_outputs(self._graph, *made, self._tuning.task_bytes))
         yield MOVE
         (dataset,) = yield from self._measured([self._graph.fragments[-1].id])
         parts = [self._outputs.answers[output] for output in dataset.outputs()]
@@ -200,7 +211,8 @@ class Shaper:
         )
         labels = (self._graph.fragments[read.fragments[0]].output.labels for read in hashed)
         key = ", ".join(next(filter(None, labels), ["its keys"]))
-        return Pipeline(program, size, scan, sides, splittable, key, staying)
+        thinners = thinners_of(self._work, fragment, reads)
+        return Pipeline(program, size, scan, sides, splittable, key, staying, thinners)
 
     def _in_one_task(self, fragment: Fragment) -> Planning[Pipeline | None]:
         """Fuses the fragment with the one before, if that reads little. Otherwise begins that."""
@@ -287,6 +299,7 @@ class Shaper:
                 into,
                 min(target, self._tuning.task_bytes),
                 pipeline.splittable,
+                pipeline.thinners,
                 pipeline.key,
                 self._relays(fragment),
                 self.stepper.spawn,

@@ -9,12 +9,13 @@ need more:
 - **A partition that is too large** is cut finer in the same way. A sort always begins as one
   partition, and its relays cut it at keys that its outputs have sampled.
 - **A hot key** cannot be cut by its hash. If the fragment allows, its large side is shared out by
-  source, and each share reads the other sides' partition whole. If not, the key is named.
+  source, and each share reads the other sides' partition whole. The right side of an ASOF join
+  is thinned in such shares first. Otherwise the key is named.
 """
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
@@ -92,6 +93,7 @@ class Consumer:
     task_size: float
     splittable: frozenset[str]
     """The relations whose rows may be shared out in any way."""
+    thinners: Mapping[str, Program]
     key: str
     """What to call the exchange's keys in a message."""
     relays: Relays
@@ -144,6 +146,12 @@ class Shuffle:
     def _add_splits(self, first: int, end: int, size: int, hot: HotKey | None) -> Planning[None]:
         consumer, order = self._consumer, (*self._order, first)
         reads = [side.partitions(first, end) for side in self._sides]
+        most = max(reads, key=lambda read: read.size)
+        is_lopsided = most.size > 2 * max(2 * self._target, size - most.size)
+        if is_lopsided and most.relation.name in consumer.thinners:
+            self._open_bands += 1
+            consumer.spawn(self._thin(order, most, [r for r in reads if r is not most], hot))
+            return
         *others, large = sorted(
             reads, key=lambda r: (r.relation.name in consumer.splittable, r.size)
         )
@@ -154,12 +162,39 @@ class Shuffle:
             skew = self._judge(size, hot)
             consumer.stage.add_split(consumer.into, order, size, reads, skew=skew)
             return
-        skew, side = self._judge(rest, hot), large.relation
-        sizes = [output.size(first, end) for output in side.outputs]
+        yield from self._share(consumer.stage, consumer.into, order, large, others, hot)
+
+    def _share(
+        self,
+        stage: Stage,
+        into: Dataset,
+        order: Order,
+        large: Read,
+        others: list[Read],
+        hot: HotKey | None,
+    ) -> Planning[None]:
+        """Adds splits that each have some of the sources of `large`, and the others whole."""
+        side, first, end, rest = large.relation, large.first, large.end, sum(r.size for r in others)
+        skew, sizes = self._judge(rest, hot), [output.size(first, end) for output in side.outputs]
         for start, stop, own in runs_of(sizes, max(self._target, rest)):
             share = [Read(side, side.bundle(start, stop), own, first, end), *others]
-            consumer.stage.add_split(consumer.into, (*order, start), own + rest, share, skew=skew)
+            stage.add_split(into, (*order, start), own + rest, share, skew=skew)
             yield MOVE
+
+    def _thin(
+        self, order: Order, large: Read, others: list[Read], hot: HotKey | None
+    ) -> Planning[None]:
+        consumer, side, into = self._consumer, large.relation, Dataset(Together())
+        stage = consumer.relays.new_stage(consumer.thinners[side.name])
+        yield from self._share(stage, into, order, large, others, hot)
+        into.is_closed = True
+        yield from measured(into)
+        thinned = yield from Relation.of(side.name, side.columns, [into])
+        thinned = yield from consumer.relays.merged(thinned, self._tuning.most_sources)
+        reads = [thinned.whole(), *others]
+        size = sum(read.size for read in reads)
+        consumer.stage.add_split(consumer.into, order, size, reads, skew=self._judge(size, hot))
+        self._open_bands -= 1
 
     def _judge(self, size: int, hot: HotKey | None) -> str:
         """Names the key for which a task must read `size` bytes, if that holds the job up."""

@@ -119,6 +119,8 @@ class Stage(TaskSet):
         super().__init__(dispatcher, Policy(depth=2))
         self.program, self._outputs, self._lineage = program, outputs, outputs.lineage
         self.blocked = BitMap()
+        self.size = 0
+        """The bytes of its outputs so far."""
         self.rows_per_byte = inf
         """Of the splits' sizes, if it is known."""
         self._grouped_bytes = self._groups = 0.0
@@ -169,6 +171,12 @@ class Stage(TaskSet):
         if not self._inherit(split):
             self._lineage.want(output)
             self._outputs.unmade[id] = self, split
+
+    def fills(self, dataset: Dataset | None) -> bool:
+        return any(split.into is dataset for split in self._splits[:1])
+
+    def outputs(self) -> list[Output]:
+        return [split.output for split in self._splits]
 
     def inherit_late(self, split: Split) -> None:
         """An earlier owner's output has been found, for a split that may have been sent."""
@@ -310,6 +318,7 @@ class Stage(TaskSet):
             KeyTest(program.test[0], program.test[1].relation.name) if program.test else None,
             split.cpu,
             [each.of(split.shards) for each in program.shards if split.shards],
+            sorted(self._lineage.released.pop(machine.name, ())),
         )
 
     def inputs(self, split: int) -> Mapping[str, str]:
@@ -357,6 +366,7 @@ class Stage(TaskSet):
             self._grouped_bytes += split.size
             self._groups += measured.rows
         split.into.measure(split.output, measured)
+        self.size += split.output.size()
         dealt = (e.read for e in self.program.shards if e.read.kind != "spread")
         share = sum(len(read.chunks) / read.sharding.count for read in dealt)
         self._outputs.chunks_read += len(split.chunks) + share * len(split.shards)

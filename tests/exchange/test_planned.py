@@ -1,0 +1,80 @@
+"""Queries from their text to their answers, where the plan and the scheduler must work together."""
+
+from types import SimpleNamespace
+
+import pyarrow as pa
+import pytest
+from msgspec.structs import replace
+
+from foresum import tables
+from foresum.engine import Engine
+from foresum.model.job import Request
+from foresum.plan import TableFacts, plan_query
+from foresum.planner.graphs import PinnedTable, _facts
+from simulation.exchanges import Job, sources_of
+from tests.exchange.graphs import ROW, SMALL, Logs, rows_of
+from tests.exchange.rig import Rig
+
+CHAIN = """SELECT sum(hash(n, a, b, c))::TEXT FROM (
+    SELECT *, lag(n) OVER (PARTITION BY n % 997 ORDER BY n) AS c FROM (
+    SELECT *, lag(n) OVER (PARTITION BY n // 9 ORDER BY n) AS b FROM (
+    SELECT n, lag(n) OVER (PARTITION BY id ORDER BY n) AS a FROM views)))"""
+
+
+@pytest.fixture(scope="module")
+def logs(tmp_path_factory):
+    return Logs(tmp_path_factory.mktemp("logs"))
+
+
+@pytest.fixture
+def rig(logs, tmp_path):
+    def make(sql, tuning=SMALL):
+        facts = {name: TableFacts(ROW, s.rows, is_large=True) for name, s in logs.scans.items()}
+        graph = plan_query(Request(sql), facts, 0.0, small_bytes=0)
+        scans = {each.id: logs.scans[each.scan.table] for each in graph.fragments if each.scan}
+        return Rig(Engine(), tmp_path, Job(graph, scans), tuning, workers=2)
+
+    return make
+
+
+@pytest.mark.parametrize(("kind", "operator"), [("", ">="), ("LEFT", "<")])
+def test_a_hot_key_on_the_right_of_an_asof_join_is_split(logs, rig, kind, operator):
+    sql = f"""SELECT r.n, b.n, b.note FROM (SELECT id % 10 AS id, n * 251 AS n FROM rare) r
+        ASOF {kind} JOIN bots b ON r.id = b.id AND r.n {operator} b.n ORDER BY ALL"""
+    played = rig(sql, replace(SMALL, one_node_bytes=300_000))
+    assert rows_of(played.result()) == logs.rows(sql)
+    assert max(sum(source.size for source in sources_of(t)) for _, t in played.ran) < 300_000
+
+
+def test_groups_that_prove_few_are_broadcast(logs, rig):
+    sql = """SELECT count(*) FROM views
+        ANTI JOIN (SELECT id FROM bots GROUP BY id HAVING count(*) > 100) USING (id)"""
+    assert rows_of((played := rig(sql)).result()) == logs.rows(sql)
+    assert all(t.reads for _, t in played.ran if t.scan and "views" in t.scan.chunks[0].path)
+
+
+@pytest.mark.parametrize("loses_a_worker", [False, True])
+def test_large_outputs_are_deleted_once_they_have_been_read(logs, rig, loses_a_worker):
+    played, deleted = rig(CHAIN, replace(SMALL, task_bytes=100_000, most_partitions=8)), set()
+
+    def look(worker, task):
+        deleted.update(task.releases)
+        assert not {piece.id for piece in played.pieces(worker).list()} & set(task.releases)
+        if task.releases and loses_a_worker and not played.seen["workers lost"]:
+            played.replace(worker)
+
+    played.after_task = look
+    assert rows_of(played.result()) == logs.rows(CHAIN)
+    assert deleted
+    assert loses_a_worker or deleted >= {task.id for _, task in played.ran if task.scan}
+
+
+def test_a_text_table_whose_rows_are_not_counted_is_not_taken_for_small(tmp_path):
+    (tmp_path / "log.csv").write_text("id,n\n" + "".join(f"{n},{n % 7}\n" for n in range(10**6)))
+    table = tables.survey_here(Engine(), "log", str(tmp_path))
+    uncounted = table.summaries.drop_columns("rows").append_column("rows", pa.nulls(1, pa.int64()))
+    table = replace(table, summaries=uncounted)
+    facts = _facts(SimpleNamespace(narrow=lambda _, layout: layout), PinnedTable("", table, None))
+    sql = "SELECT max(a.n - b.n) FROM log a JOIN log b USING (id)"
+    graph = plan_query(Request(sql), {"log": facts}, 0.0)
+    assert [each.output.kind for each in graph.fragments if each.scan] == ["hash", "hash"]

@@ -17,6 +17,7 @@ import pyarrow as pa
 
 import foresum
 from foresum.engine import Engine
+from foresum.model.config import Limits
 from foresum.sql.parse import modifier, parse, unparse
 
 
@@ -26,10 +27,14 @@ from foresum.sql.parse import modifier, parse, unparse
 @click.option("--workers", default=4, help="And DuckDB's threads.")
 @click.option("--runs", default=3, help="Timed, of each, after one that is not.")
 @click.option("--only", type=int, multiple=True, help="A query's number, from 1.")
-def main(data: Path, queries: Path, workers: int, runs: int, only: tuple[int, ...]) -> None:
+@click.option("--lookup-mb", default=Limits().lookup_mb, help="A larger table is no lookup.")
+def main(
+    data: Path, queries: Path, workers: int, runs: int, only: tuple[int, ...], lookup_mb: int
+) -> None:
     texts = [text for text in queries.read_text().split(";\n") if text.strip()]
     duck, verdicts, ratios = duckdb.connect(config={"threads": workers}), Counter[str](), []
-    with foresum.LocalCluster(workers=workers) as cluster, foresum.connect(cluster.url) as db:
+    cluster = foresum.LocalCluster(workers=workers, limits=Limits(lookup_mb=lookup_mb))
+    with cluster, foresum.connect(cluster.url) as db:
         for path in sorted(data.absolute().iterdir()):
             db.add_table(path.stem, path).wait()
             duck.read_parquet(str(path / "*" if path.is_dir() else path)).create_view(path.stem)

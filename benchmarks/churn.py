@@ -21,14 +21,13 @@ import random
 import shutil
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from itertools import islice
 from pathlib import Path
 
 import numpy as np
-import pyarrow.parquet as pq
 
 import foresum
 from foresum.bench.adlog import AdLog
@@ -56,15 +55,15 @@ class Bench:
         if not self.files.exists():
             (draft := self.folder / "draft").mkdir(parents=True, exist_ok=True)
             log = AdLog(options.chunks, options.rows, seed=1)
-            for number in range(options.chunks):
-                pq.write_table(log.chunk(number), draft / f"chunk-{number:05}.parquet")
+            with ProcessPoolExecutor(options.cores) as processes:
+                list(processes.map(partial(log.write, draft), range(options.chunks)))
             draft.rename(self.files)
         (self.folder / "sitecustomize.py").write_text(SETTLED)
         paths = [str(self.folder), *filter(None, [os.environ.get("PYTHONPATH")])]
         os.environ["PYTHONPATH"] = os.pathsep.join(paths)
         asked = Drilldowns(0, None).questions(random.Random(3))
         self.questions = list(islice((sql for kind, sql in asked if kind != "wide"), QUESTIONS))
-        oracle = Oracle(self.files, threads=2)
+        oracle = Oracle(self.files, threads=options.cores)
         self.truths = {sql: oracle.answer(sql)[0] for sql in self.questions}
 
     @contextmanager
@@ -120,7 +119,12 @@ class Bench:
                 due = began + len(jobs) / self.options.rate
                 time.sleep(max(0, due - time.monotonic()))
                 jobs.append(threads.submit(self.ask, len(jobs), due))
-        self.report(step, [job.result() for job in jobs], leaving=changes.result())
+        self.report(
+            step,
+            [job.result() for job in jobs],
+            slowest_drain=changes.result(),
+            seconds=round(time.monotonic() - began),
+        )
 
     def report(self, step, jobs, **more):
         waits, errors, wrong, _ = zip(*jobs, strict=True)
@@ -129,7 +133,9 @@ class Bench:
         failures = [error for error in errors if error]
         counts = {"jobs": len(jobs), "wrong": sum(wrong), "failed": len(failures)}
         info = self.db.table("events").info
-        state = {"packs": packs, "files": info.chunks, "samples": info.samples}
+        [row] = self.db.system("tables")
+        state = {"packs": [packs[0], packs[-1]], "files": info.chunks, "samples": info.samples}
+        state |= {name: row[name] for name in ("short_files", "unreachable_files", "short_shards")}
         say(step, **counts, ready=ready, **state, **more, errors=failures[:3])
 
 
@@ -139,7 +145,8 @@ def in_turns(bench, step, at_once, gap, notice_of):
         for turn, first in enumerate(range(0, len(workers), at_once)):
             took.append(bench.replace(workers[first : first + at_once], notice_of(turn)))
             time.sleep(max(0, gap - took[-1]))
-        return took
+        time.sleep(SETTLING_SECONDS / 2)
+        return max(took)
 
     with bench.pool(bench.options.workers) as workers:
         bench.steadily("calm", lambda: time.sleep(bench.options.calm))
@@ -175,11 +182,20 @@ def doubling(bench):
     rounds = partial(in_rounds, bench, jobs := [])
     with bench.pool(bench.options.workers // 2) as workers:
         before = rounds(bench.options.calm)
+        began = time.monotonic()
         for _ in workers:
             bench.add_worker()
         at_first, after = rounds(SETTLING_SECONDS), rounds(bench.options.calm)
         gain = round(float(np.median(after) / np.median(before)), 2)
-        bench.report("doubling", jobs, before=before, at_first=at_first, after=after, gain=gain)
+        bench.report(
+            "doubling",
+            jobs,
+            before=before,
+            at_first=at_first,
+            after=after,
+            gain=gain,
+            seconds=round(time.monotonic() - began),
+        )
 
 
 def main():
@@ -191,6 +207,7 @@ def main():
     parser.add_argument("--machine", choices=CLASSES, default="slow")
     parser.add_argument("--chunks", type=int, default=400)
     parser.add_argument("--rows", type=int, default=250_000, help="of each chunk")
+    parser.add_argument("--cores", type=int, default=4, help="for the files and true answers")
     parser.add_argument("--own-disks", action="store_true")
     parser.add_argument("--rate", type=float, default=1.0, help="jobs a second")
     parser.add_argument("--calm", type=float, default=80, help="seconds")

@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: Lost copies are not being made again. Look at system.tables, and at workers' free disk.
 
+      - alert: ForesumShardsShortOfCopies
+        expr: min(foresum_short_shards) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: One more lost worker may make jobs scan files. Look at system.tables, and at workers' free disk.
+
       - alert: ForesumFilesUnreachable
         expr: min(foresum_unreachable_files) > 0
         for: 5m

@@ -47,6 +47,7 @@ tests:
         values: 0+9000000000x70
       - {series: 'foresum_purge_pending_nodes{instance="c1"}', values: 1+0x70}
       - {series: 'foresum_short_files{instance="c1"}', values: 1+0x70}
+      - {series: 'foresum_short_shards{instance="c1"}', values: 1+0x70}
       - {series: 'foresum_unreachable_files{instance="c1"}', values: 1+0x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -62,6 +63,7 @@ tests:
           - {labels: '{alertname="ForesumManyDenied"}', value: 1}
           - {labels: '{alertname="ForesumCoordinatorFlooded"}', value: 1}
           - {labels: '{alertname="ForesumFilesShortOfCopies"}', value: 1}
+          - {labels: '{alertname="ForesumShardsShortOfCopies"}', value: 1}
           - {labels: '{alertname="ForesumFilesUnreachable"}', value: 1}
           - {labels: '{alertname="ForesumPurgeUnfinished"}', value: 1}
 

@@ -4,6 +4,7 @@ import os
 import secrets
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -107,6 +108,23 @@ def test_a_file_outlives_all_its_originals_until_it_is_written_anew_or_removed(p
     table.refresh(remove="*.parquet")
     assert pool.total() == 9
     eventually(lambda: not pool.keepers())
+
+
+@pytest.mark.parametrize("copies", [2, 4])
+def test_a_replica_that_rots_is_made_again_elsewhere_or_in_its_place(pool, copies):
+    def contents():
+        with suppress(FileNotFoundError, NotADirectoryError):
+            return [(path / path.name).read_bytes() for n in range(4) for path in pool.replicas(n)]
+
+    pool.put([0], x=np.ones(100_000, np.int64))
+    pool.add(copies=copies)
+    pool.heal()
+    folder = next(pool.replicas(pool.keepers()[0]))
+    with (folder / folder.name).open("r+b") as file:
+        file.seek(100)
+        file.write(b"rot")
+    eventually(lambda: contents() == [pool.path(0).read_bytes()] * (copies - 1))
+    assert pool.total() == 100_000
 
 
 @pytest.mark.parametrize("phase", ["offered", "read", "written", "checked", "committed"])

@@ -12,24 +12,22 @@ from foresum.blobs import Blobs, LocalBlobStore
 from foresum.coordinator.catalog import upkeep
 from foresum.coordinator.catalog.entries import Entries
 from foresum.coordinator.repair import packs as repairing
-from foresum.coordinator.repair.rehoming import LEAST_SHARE, Pool, moves_for
+from foresum.coordinator.repair import rounds
+from foresum.coordinator.repair.rehoming import Pool, moves_for
 from foresum.ledger import MemoryLedger
 from foresum.model.codec import ChunkSet
 from foresum.model.entry import Entry
 from foresum.model.errors import DiskFull, NotFound
-from foresum.model.pieces import FetchBackground, FetchShared
+from foresum.model.pieces import FetchShared
 from foresum.model.placement import Site
 from foresum.model.synopsis import Pack, Synopsis
 from foresum.pieces import sinks
 from foresum.synopses.samples import calls
 from tests.samples.test_pool import pool  # noqa: F401
 
-BLOCK = bytes(range(256)) * 5000
-"""It takes two replies."""
 
-
-def block(chunk, home):
-    return Pack(f"layoutax{chunk}", "layouta", 0, ChunkSet([chunk]), 1, len(BLOCK), (home,))
+def pack_on(chunk, home):
+    return Pack(f"p{chunk}", "rank", 0, ChunkSet([chunk]), 1, 1, (home,))
 
 
 class Scene:
@@ -39,14 +37,10 @@ class Scene:
         self.repair = repairing.PackRepair(self.entries, None, hosts.workers, lambda: True)
 
     async def begin(self):
-        """Samples are built on a, b and c. All eight blocks are on a."""
+        """Samples are built on a, b and c."""
         table, built = self.pool.lab.survey(), await self.pool.build()
-        blocks = [block(chunk.id, "a") for chunk in table.chunks]
-        for each in blocks:
-            self.pool.hosts["a"].packs.path(each.id).write_bytes(BLOCK)
-        whole = replace(built, packs=built.packs + blocks)
         blobs = {"table": await self.entries.store(table)}
-        blobs["synopsis"] = await self.entries.store_synopsis(whole, table, None)
+        blobs["synopsis"] = await self.entries.store_synopsis(built, table, None)
         entry = Entry(name="t", samples=True, sampled=True, lineage="0f", chunks=8, **blobs)
         await self.entries.write(entry, 0)
         self.draws = len(self.pool.served(calls.Draw))
@@ -64,26 +58,22 @@ class Scene:
         return await self.repair.repair(await self.entry())
 
     async def settle(self):
-        """Returns the packs. Those that are not lost are each on one disk, with nothing else."""
+        """Returns the packs. Each is on one disk, with nothing else."""
         assert not [await self.round() for _ in range(4)][-1]
         packs = (await self.entries.load((await self.entry()).synopsis, Synopsis)).packs
-        lost = await self.pool.sweep(packs)
-        packs, hosts = [pack for pack in packs if pack.id not in lost], self.pool.hosts
+        assert not await self.pool.sweep(packs)
+        hosts = self.pool.hosts
         assert self.pool.files() == sorted(f"{p.holders[0]}/packs/{p.id}.pack" for p in packs)
-        assert all(id.startswith("layout") for id in lost)
         for pack in packs:
-            if pack.is_block:
-                assert hosts[pack.holders[0]].packs.path(pack.id).read_bytes() == BLOCK
-            else:
-                assert len({bytes(hosts[n].packs.fetch_bytes(pack.id)) for n in pack.holders}) == 1
-                assert len(self.pool.workers.live.keys() & pack.holders) >= 3
+            assert len({bytes(hosts[n].packs.fetch_bytes(pack.id)) for n in pack.holders}) == 1
+            assert len(self.pool.workers.live.keys() & pack.holders) >= 3
         assert len(self.pool.served(calls.Draw)) == self.draws
         return packs
 
 
 @pytest.fixture
 async def scene(pool, tmp_path, monkeypatch):  # noqa: F811
-    monkeypatch.setattr(repairing, "GONE_SECONDS", 0.0)
+    monkeypatch.setattr(rounds, "GONE_SECONDS", 0.0)
     monkeypatch.setattr(upkeep, "GRACE_SECONDS", 0.0)
     await (scene := Scene(pool, tmp_path)).begin()
     for name in "de":
@@ -92,13 +82,12 @@ async def scene(pool, tmp_path, monkeypatch):  # noqa: F811
 
 
 def homes(packs):
-    return Counter(pack.holders[0] for pack in packs if pack.is_block)
+    return Counter(pack.holders[0] for pack in packs)
 
 
 async def test_new_workers_get_their_share(scene):
     packs = await scene.settle()
-    assert sorted(homes(packs).values()) == [1, 1, 2, 2, 2]
-    assert {name for pack in packs if not pack.is_block for name in pack.holders} == set("abcde")
+    assert {name for pack in packs for name in pack.holders} == set("abcde")
 
 
 @pytest.mark.parametrize("step", [None, calls.Adopt, calls.Hold, calls.Keep, calls.EndBuild])
@@ -107,21 +96,15 @@ async def test_a_drain_hands_over_all_though_a_target_dies_in_any_phase(scene, s
     await scene.drain("a")
     packs = await scene.settle()
     assert scene.pool.hosts["d"].is_frozen == bool(step)
-    assert homes(packs).total() == 8 and not any("a" in pack.holders for pack in packs)
+    assert not any("a" in pack.holders for pack in packs)
     assert (await scene.entry()).sampled
 
 
-@pytest.mark.parametrize(
-    ("step", "lives"), [(FetchBackground, 0), (FetchBackground, 9), (FetchShared, 0)]
-)
-async def test_a_source_that_dies_loses_only_blocks_and_the_table_says_so(scene, step, lives):
-    async def die():
-        if sum(type(call) is step for call in source.served) > lives:
-            await source.die()
-
-    (source := scene.pool.hosts["a"]).before[step] = die
-    assert homes(await scene.settle()).total() < 8
-    assert not (await scene.entry()).sampled
+async def test_a_source_that_dies_loses_nothing(scene):
+    source = scene.pool.hosts["a"]
+    source.before[FetchShared] = source.die
+    await scene.settle()
+    assert source.is_frozen and (await scene.entry()).sampled
 
 
 async def test_a_full_disk_is_passed_over(scene, monkeypatch):
@@ -157,9 +140,11 @@ async def test_a_build_keeps_the_packs_that_it_puts_on_a_replaced_disk(pool):  #
 
 
 def test_a_builds_commit_does_not_undo_a_repairs_moves():
-    base = [block(0, "a"), block(1, "a"), block(2, "a")]
-    made = Synopsis(None, packs=[block(0, "a"), block(1, "c"), block(2, "a"), block(3, "a")])
-    stored = Synopsis(None, packs=[block(0, "b"), block(1, "b"), block(2, "a")])
+    base = [pack_on(0, "a"), pack_on(1, "a"), pack_on(2, "a")]
+    made = Synopsis(
+        None, packs=[pack_on(0, "a"), pack_on(1, "c"), pack_on(2, "a"), pack_on(3, "a")]
+    )
+    stored = Synopsis(None, packs=[pack_on(0, "b"), pack_on(1, "b"), pack_on(2, "a")])
     packs = upkeep._with_moves(made, base, stored).packs
     assert [pack.holders[0] for pack in packs] == list("bcaa")
 
@@ -182,15 +167,5 @@ def test_the_scarcest_pack_goes_first_and_no_pack_stays_on_one_host():
     packs = [Pack(id, "rank", 0, ChunkSet([0]), 1, 1, names) for id, names in held.items()]
     own = {name: {id for id in held if name in held[id]} for name in sites}
     stocks = {name: calls.Stock(1, ids, set(), ids, set(), set()) for name, ids in own.items()}
-    moves = moves_for(packs, Pool(sites, stocks), list, 0.0)
+    moves = moves_for(packs, Pool(sites, stocks), 0.0)
     assert [(m.new.id, "y1" in m.new.holders) for m in moves] == [("scarce", 1), ("crowded", 1)]
-
-
-def test_blocks_follow_speed_and_stay_with_their_files():
-    sites = {"old": Site("h"), "fast": Site("h", weight=3), "fileless": Site("h")}
-    packs = [block(chunk, "old") for chunk in range(100)]
-    stocks = {"old": calls.Stock(1, {pack.id for pack in packs}, set(), set(), set(), set())}
-    moves = moves_for(packs, Pool(sites, stocks), lambda _: ("old", "fast"), LEAST_SHARE)
-    assert homes(move.new for move in moves) == {"fast": 75}
-    moves = moves_for(packs, Pool(sites, stocks), lambda _: ("fast",), 0.0)
-    assert homes(move.new for move in moves) == {"fast": 100}

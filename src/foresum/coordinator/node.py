@@ -47,6 +47,7 @@ from foresum.coordinator.purging.inspecting import Inspector
 from foresum.coordinator.purging.unlearning import Unlearning
 from foresum.coordinator.repair.files import FileRepair
 from foresum.coordinator.repair.packs import PackRepair
+from foresum.coordinator.repair.shards import ShardRepair
 from foresum.coordinator.restoring import christen, why_closed
 from foresum.coordinator.retention import Retention
 from foresum.coordinator.service.dispatch import Door
@@ -157,7 +158,9 @@ class Coordinator:
         unlearning = Unlearning(*shared[:2], catalog.traffic, self.ownership)
         self._cleaner = Cleaner(name, folder, beginning, unlearning, *cleaning)
         self._repair = FileRepair(catalog, shared[0], self.mirror, self.workers, self._is_first_fit)
-        self._pack_repair = PackRepair(shared[0], self.mirror, self.workers, self._is_first_fit)
+        repairing = shared[0], self.mirror, self.workers, self._is_first_fit
+        self._pack_repair = PackRepair(*repairing)
+        self._shard_repair = ShardRepair(*repairing, self._pinned_synopses)
         self._tokens, self._recorder = Tokens(self.mirror), Recorder(self.mirror)
         self._archive = Archive(config.audit, self.mirror, self.blobs)
         self._door = Door(name, self.store, self.catalog, self._tokens, self._recorder)
@@ -175,9 +178,8 @@ class Coordinator:
             await self._lone.scrub()
 
     async def _hand_over(self, worker: str) -> None:
-        """Files go first, so that the layout's blocks can follow them."""
-        await self._repair.hand_over(worker)
-        await self._pack_repair.hand_over(worker)
+        repairs = self._repair, self._pack_repair, self._shard_repair
+        await asyncio.gather(*(repair.hand_over(worker) for repair in repairs))
 
     def _is_busy(self) -> bool:
         waiting = sum(not progress.first_ready for _, progress in self.store.running.values())
@@ -234,6 +236,7 @@ class Coordinator:
                 parts.create_task(self._cleaner.run())
                 parts.create_task(self._repair.run())
                 parts.create_task(self._pack_repair.run())
+                parts.create_task(self._shard_repair.run())
                 parts.create_task(self._archive.run(self._is_first_fit))
                 names = [member.name for member in self.config.coordinators]
                 parts.create_task(keep_expiring(self.mirror, self._dates, self.member.name, names))

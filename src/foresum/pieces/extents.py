@@ -4,7 +4,9 @@ An extent is a stretch of one part, with its own checksum. A part is its extents
 which they were written. A piece's extents are listed by part, so a range of parts is one slice.
 """
 
+import errno
 import mmap
+import os
 import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
@@ -51,6 +53,19 @@ class LocalPiece:
     def select(self, parts: Parts) -> "LocalPiece":
         first, end = np.searchsorted(self.extents["part"], (parts.first, parts.end))
         return replace(self, extents=self.extents[first:end])
+
+    def is_sound(self) -> bool:
+        """Checks every byte, and deletes nothing. A bad sector would be fatal to a mapped file."""
+        try:
+            with self.path.open("rb", buffering=0) as file:
+                return all(
+                    crc32(os.pread(file.fileno(), size, offset)) == checksum
+                    for _, size, checksum, offset in self.extents.tolist()
+                )
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return False
 
     def parts(self) -> Iterator[tuple[int, memoryview]]:
         """The number and bytes of each part that has any, in order. Raises as `stretches` does.

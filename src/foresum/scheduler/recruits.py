@@ -43,7 +43,7 @@ class Recruits:
         self._now = now
         recruits = self._of.get(pack.id, ())
         readers = pack.holders + recruits
-        if pack.is_block or pack.holders[0] not in usable or len(recruits) >= MOST_RECRUITS:
+        if pack.holders[0] not in usable or len(recruits) >= MOST_RECRUITS:
             return readers
         fetching = costs.FETCH_SECONDS + pack.size * costs.FETCH_BYTE_SECONDS
         decoding, soonest = costs.QUERY_CPU + pack.rows * DECODED_ROW_CPU, float("inf")

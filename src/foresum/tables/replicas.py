@@ -33,6 +33,10 @@ class MakeReplica(Struct, frozen=True):
     """Addresses by name."""
 
 
+class ListRotten(Struct, frozen=True):
+    """The reply is the ids of the worker's replicas that it has found to be damaged."""
+
+
 class HandOver(Struct, frozen=True):
     """A draining worker's call to a coordinator. It is answered once that worker may leave."""
 

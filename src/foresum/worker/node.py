@@ -29,6 +29,7 @@ from foresum.model.config import Config
 from foresum.model.control import Drain
 from foresum.model.costs import QUERY_CPU, machine_seconds
 from foresum.model.custody import CustodyOrder
+from foresum.model.errors import ChunkError
 from foresum.model.machine import Hello, MachineClass, Tenancy
 from foresum.model.pieces import job_lease
 from foresum.model.table import BYTE_SECONDS
@@ -57,6 +58,7 @@ from foresum.worker.reduces import KeptReduces
 from foresum.worker.relay import Relay
 from foresum.worker.reporting import BUSY_BEAT, Reporter
 from foresum.worker.running import Runner, start_executors
+from foresum.worker.scrubbing import Scrubber
 from foresum.worker.transfers import Transfers
 from foresum.worker.work import (
     TABLE_WORK,
@@ -131,6 +133,7 @@ class Worker:
         folder.mkdir(parents=True, exist_ok=True)
         self.name, self.folder, self.data = name, folder, data
         self.source = ChunkSource(data, replicas=PieceStore(folder).of(LEASE))
+        self._scrubber = Scrubber(PieceStore(folder).of(LEASE))
         self.packs = PackStore(folder / "packs")
         self._memory = Memory(config.limits.worker_memory_mb, executors, self.packs)
         self._config, self._machine, self._executors = config, machine, executors
@@ -142,8 +145,7 @@ class Worker:
         self._reduces = KeptReduces(partial(self._tell, self._core.receive))
         self._custody = Custody(name, self.pieces, self._reduces, self._core.move_meter)
         self._transfers = Transfers(self)
-        finished = partial(self._tell, self._core.finished)
-        self._runner = Runner(self, executors, self._memory, self._is_behind, finished)
+        self._runner = Runner(self, executors, self._memory, self._is_behind, self._finish)
         self._reporters: dict[int, Reporter] = {}
         tls = node_context(config.certificates, server=False)
         self._relay = Relay(name, config.tuning, tls, self._stop_if_drained)
@@ -163,7 +165,7 @@ class Worker:
             require_tls(self._config.certificates, named)
         calls = {
             **files.handlers(self),
-            **replicas.handlers(self),
+            **replicas.handlers(self, self._scrubber),
             **building.handlers(self),
             **inventory.handlers(self._executors, self.pieces),
             **self.pieces.handlers,
@@ -179,6 +181,7 @@ class Worker:
         orders = {**orders, **dict.fromkeys(get_args(CustodyOrder), self._take_custody)}
         try:
             self._executors.fill()
+            self._errands.start(self._scrubber.run())
             async with asyncio.TaskGroup() as group:
                 memory = group.create_task(self._memory.run())
                 links = group.create_task(self._links.run(hello, calls, orders, self))
@@ -310,6 +313,12 @@ class Worker:
         reporter = self._reporters[id(planner)]
         self._custody.receive(id(planner), order, reporter.add)
         reporter.hasten(reporter.busy_beat)
+
+    def _finish(self, ended: Slice, result: Result) -> None:
+        if isinstance(error := result.error, ChunkError):
+            for chunk in [chunk for chunk in ended.chunks if chunk.id == error.chunk]:
+                self._scrubber.suspect(chunk)
+        self._tell(self._core.finished, ended, result)
 
     def _is_behind(self, job: Job) -> bool:
         reporter = self._reporters.get(job.origin)

@@ -72,17 +72,25 @@ class WorkerPieces:
         call: Replicate,
         is_sound: Callable[[Path], bool] = lambda _: True,
         kind: type[Fetch] = FetchBackground,
+        *,
+        replaces: bool = False,
     ) -> Piece:
-        """Carry out that call. `is_sound` checks the new file, in a thread, before its commit."""
+        """Carry out that call. `is_sound` checks the new file, in a thread, before its commit.
+
+        If it `replaces` a damaged copy, that stays until the new one has been checked.
+        """
 
         async def commit() -> Piece:
             if not await asyncio.to_thread(is_sound, draft.path):
                 raise NotFound(f"a copy of piece {call.id} is damaged")
+            if replaces:
+                await asyncio.to_thread(pieces.remove, [call.id])
             return await asyncio.to_thread(draft.commit, call.id, copy.label)
 
         pieces, caller = self.store.of(call.lease), Caller(call.holders, kind)
         with suppress(PiecesMissing):
-            return pieces.open(call.id).piece
+            if not replaces:
+                return pieces.open(call.id).piece
         with pieces.draft() as draft:
             return await self.fetch_whole(caller, call, (copy := Copy(draft)).take, commit)
 

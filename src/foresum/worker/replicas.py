@@ -18,14 +18,15 @@ from foresum.model.table import Chunk
 from foresum.pieces import LocalPiece
 from foresum.pieces.serving import PlainPiece
 from foresum.tables import storage
-from foresum.tables.replicas import LEASE, HandOver, IsHolder, MakeReplica, Offer
+from foresum.tables.replicas import LEASE, HandOver, IsHolder, ListRotten, MakeReplica, Offer
 from foresum.wire import Handlers, Link
 from foresum.worker.host import WorkerHost
+from foresum.worker.scrubbing import Scrubber
 
 OFFER_SECONDS, RETRY_SECONDS = 3600.0, 0.25
 
 
-def handlers(host: WorkerHost) -> Handlers:
+def handlers(host: WorkerHost, scrubber: Scrubber) -> Handlers:
     offers: dict[str, tuple[PlainPiece, asyncio.TimerHandle]] = {}
 
     def find(lease: Lease, id: str) -> LocalPiece | PlainPiece:
@@ -47,10 +48,12 @@ def handlers(host: WorkerHost) -> Handlers:
 
     async def make(_: Link, order: MakeReplica) -> None:
         call = Replicate(LEASE, order.chunk.piece, order.sources)
-        await host.pieces.replicate(call, partial(_is_sound, order.chunk))
+        is_sound, is_rotten = partial(_is_sound, order.chunk), call.id in scrubber.rotten
+        await host.pieces.replicate(call, is_sound, replaces=is_rotten)
+        scrubber.rotten.discard(call.id)
 
     host.pieces.server.openers["table"] = find
-    return {Offer: offer, MakeReplica: make}
+    return {Offer: offer, MakeReplica: make, ListRotten: lambda *_: sorted(scrubber.rotten)}
 
 
 async def hand_over(host: WorkerHost, seconds: float) -> None:

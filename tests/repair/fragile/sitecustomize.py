@@ -11,11 +11,12 @@ from pathlib import Path
 from foresum.coordinator.catalog import surveying
 from foresum.coordinator.repair import files
 from foresum.pieces.store import Draft
-from foresum.worker import replicas
+from foresum.worker import replicas, scrubbing
 
 files.GRACE_SECONDS, files.SETTLED_SECONDS, files.REST_SECONDS = 0.5, 1.0, 1.0
 files.ROUND_SECONDS, files.LEAST_GAP, files.STOCK_SECONDS = 0.1, 0.05, 2.0
 surveying.WORKER_WAIT_SECONDS = 0.5
+scrubbing.FIRST_PASS_SECONDS = scrubbing.PASS_SECONDS = 1.0
 
 
 def die_after(owner, name, phase):

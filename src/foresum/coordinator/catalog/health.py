@@ -1,6 +1,7 @@
 """How a table stands, in the few words that metrics and system tables share."""
 
 import asyncio
+from collections.abc import Mapping, Set
 from contextlib import suppress
 from typing import Literal
 
@@ -9,6 +10,8 @@ from async_lru import alru_cache
 from foresum.blobs import Blobs
 from foresum.model.entry import Entry
 from foresum.model.errors import NotFound
+from foresum.model.placement import COPIES
+from foresum.model.shards import Shards
 from foresum.model.synopsis import Synopsis
 from foresum.synopses.census import Part, census
 
@@ -29,6 +32,14 @@ def build_state(entry: Entry) -> BuildState:
     if entry.problem or entry.delay:
         return "failed" if entry.problem else "delayed"
     return "stored" if entry.sampled else "building"
+
+
+def count_short_shards(shards: Shards, disks: Mapping[str, Set[str]]) -> int:
+    """How many shards are whole on fewer of their holders than the pool could give them."""
+    whole = [set(disks.keys() & names) for names in shards.holders]
+    for id, (_, shard) in shards.segments.items():
+        whole[shard] = {name for name in whole[shard] if id in disks[name]}
+    return sum(len(names) < min(COPIES, len(disks) or 1) for names in whole)
 
 
 class Censuses:

@@ -29,7 +29,9 @@ from foresum.coordinator.catalog.columns import Columns
 from foresum.coordinator.catalog.definitions import Definitions
 from foresum.coordinator.catalog.entries import OWNER, TABLES, Entries
 from foresum.coordinator.catalog.following import Following
+from foresum.coordinator.catalog.health import count_short_shards
 from foresum.coordinator.catalog.history import may_share_files
+from foresum.coordinator.catalog.holding import known_stocks
 from foresum.coordinator.catalog.looking import Looker
 from foresum.coordinator.catalog.lookups import Lookups
 from foresum.coordinator.catalog.refreshing import Refresher
@@ -46,6 +48,7 @@ from foresum.model.entry import Entry, grants_key
 from foresum.model.errors import Fenced, NotFound, Refused, TableError, Unavailable
 from foresum.model.job import Job
 from foresum.model.purge import PURGES, Purge
+from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.system import wait_for
 from foresum.tables import ON_WORKERS, replicas, settle
@@ -214,6 +217,15 @@ class Catalog:
                     replicas.count_short, table, entry.copies, live, lost
                 )
         return 0, 0
+
+    async def count_short_shards(self, entry: Entry) -> int:
+        with suppress(NotFound):
+            if entry.synopsis and (
+                shards := (await self._entries.load(entry.synopsis, Synopsis)).shards
+            ):
+                disks = {name: stock.on_disk for name, stock in known_stocks(self._workers).items()}
+                return await asyncio.to_thread(count_short_shards, shards, disks)
+        return 0
 
     def are_absent(self, holders: tuple[str, ...]) -> bool:
         return bool(holders) and self._workers.live.keys().isdisjoint(holders)

@@ -21,7 +21,9 @@ from math import inf
 from cachetools import TTLCache
 from msgspec.structs import replace
 
+from foresum.coordinator.catalog.assigning import speed
 from foresum.coordinator.catalog.entries import Entries
+from foresum.coordinator.catalog.holding import ask_all
 from foresum.coordinator.catalog.losses import joined
 from foresum.coordinator.catalog.service import Catalog
 from foresum.coordinator.repair import strays
@@ -37,7 +39,7 @@ from foresum.model.placement import Site, host_of
 from foresum.model.table import Chunk
 from foresum.system import Background, wait_for
 from foresum.tables import ON_WORKERS
-from foresum.tables.replicas import MakeReplica, Offer, with_chunks
+from foresum.tables.replicas import ListRotten, MakeReplica, Offer, with_chunks
 
 ROUND_SECONDS, LEAST_GAP = 0.5, 0.5
 GRACE_SECONDS = 5.0
@@ -63,6 +65,7 @@ class _Member:
     worker: Worker
     joined: float = field(default_factory=time.monotonic)
     stock: set[str] | None = None
+    rotten: list[str] = field(default_factory=list)
     stocked: float = -inf
     rests_until: float = -inf
     queued: dict[str, int] = field(default_factory=dict)
@@ -131,16 +134,19 @@ class FileRepair:
         self._muster()
         if not self._members or CLOSED in self._mirror.records:
             return
+        is_idle = not any(member.queued for member in self._members.values())
         pool, members = await self._pool(), dict(self._members)
         tables = self._tables()
         self._reckoned = {e.lineage: r for e in tables if (r := self._reckoned.get(e.lineage))}
-        short, is_recorded = list[tuple[Need, Chunk]](), True
+        short, extra, is_recorded = list[tuple[Need, Chunk]](), list[tuple[Copy, Chunk]](), True
         for entry in tables:
             with suppress(NotFound):  # it has just been dropped, or is damaged
                 found = await self._reckon(entry, pool)
-                short += found.short
+                short, extra = short + found.short, extra or found.extra
                 is_recorded &= await self._record(entry, found)
         self._begin_copies(short, pool)
+        if is_idle and is_recorded and not any(member.queued for member in members.values()):
+            self._begin_extra(extra)
         last = (need for need, _ in short if not staying(need.holders, pool.sites))
         needed = {name for need in last if self._can_copy(need, pool) for name in need.holders}
         for name, site in pool.sites.items():
@@ -171,7 +177,10 @@ class FileRepair:
         for member in due.values():
             member.stocked = now
         stocks = await strays.take_stock(self._workers, due)
+        asks = {name: ListRotten() for name, stock in stocks.items() if stock}
+        rotten = await ask_all(self._workers, asks, list[str])
         for name, member in due.items():
+            member.rotten = rotten.get(name, [])
             if (stock := stocks.get(name)) is None:
                 member.stocked -= STOCK_SECONDS - REST_SECONDS
             member.stock = stock
@@ -180,7 +189,12 @@ class FileRepair:
             for name, m in self._members.items()
             for is_able in [m.stock is not None and m.rests_until < now]
         }
-        return Pool(sites, {n: m.stock for n, m in self._members.items() if m.stock is not None})
+        members, rotted = self._members.items(), defaultdict[str, set[str]](set)
+        for name, member in members:
+            for id in member.rotten:
+                rotted[id].add(name)
+        speeds = {name: speed(m.worker) for name, m in members if not m.is_leaving}
+        return Pool(sites, {n: m.stock for n, m in members if m.stock is not None}, rotted, speeds)
 
     async def _reckon(self, entry: Entry, pool: Pool) -> Reckoning:
         following, refresher = self._catalog.following, self._catalog.refresher
@@ -259,13 +273,24 @@ class FileRepair:
                 target.queued[copy.key] = copy.size
                 self._copies.start(self._copy(copy, due[copy.key][1], target))
 
-    async def _copy(self, copy: Copy, chunk: Chunk, target: _Member) -> None:
+    def _begin_extra(self, extra: list[tuple[Copy, Chunk]]) -> None:
+        """A worker that has only just joined may have files that are yet to be listed."""
+        for copy, chunk in extra:
+            target = self._members.get(copy.target)
+            if target and target.joined < time.monotonic() - GRACE_SECONDS:
+                target.queued[copy.key] = copy.size
+                self._copies.start(self._copy(copy, chunk, target, is_extra=True))
+
+    async def _copy(
+        self, copy: Copy, chunk: Chunk, target: _Member, *, is_extra: bool = False
+    ) -> None:
         name = ""
         try:
             async with target.receiving:
                 names = (n for n in copy.sources if (copy.key, n) not in self._unsound)
                 sources = {n: self._members[n] for n in names if n in self._members}
-                is_wanted = copy.key in self._short_since and target.rests_until < time.monotonic()
+                is_wanted = is_extra or copy.key in self._short_since
+                is_wanted &= target.rests_until < time.monotonic()
                 if not (sources and is_wanted) or target.is_leaving:
                     return
                 source = sources[name := min(sources, key=lambda n: sources[n].sending.locked())]

@@ -11,7 +11,8 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from foresum.coordinator.repair.placement import Need, staying
+from foresum.coordinator.repair.placement import Copy, Need, staying
+from foresum.coordinator.repair.shares import Shares
 from foresum.model.entry import Entry, Places
 from foresum.model.placement import Site
 from foresum.model.table import Chunk, Table
@@ -23,6 +24,10 @@ class Pool:
     sites: Mapping[str, Site]
     stocks: Mapping[str, Set[str]]
     """The ids of the replicas on each worker that has answered."""
+    rotten: Mapping[str, Set[str]] = field(default_factory=dict)
+    """By the id of a replica, the workers on which it has rotted."""
+    speeds: Mapping[str, float] = field(default_factory=dict)
+    """Of the workers that are staying."""
 
     @cached_property
     def keepers(self) -> dict[str, set[str]]:
@@ -44,6 +49,8 @@ class Reckoning:
     regained: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     """By worker, the paths of the lost originals of which it now has a replica."""
     short: list[tuple[Need, Chunk]] = field(default_factory=list)
+    extra: list[tuple[Copy, Chunk]] = field(default_factory=list)
+    """These copies would give workers their shares."""
     spare: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     """By worker, the replicas that the table does not name and does not need."""
 
@@ -56,6 +63,7 @@ def reckon(
     found, pending = Reckoning(), {holder: set(paths) for holder, paths in places.pending.items()}
     family, named = family_of(entry.name), {chunk.piece for chunk in table.chunks}
     has_unnamed = any(id.startswith(family) and id not in named for id in pool.keepers)
+    shares, plain = Shares(table, pool.speeds), []
     for old in table.chunks:
         goal, replicas = wanted(old, entry.copies), old.replicas
         missing = {name for name in replicas if old.piece not in pool.stocks.get(name, {old.piece})}
@@ -64,14 +72,17 @@ def reckon(
             for name in old.holders[: len(old.stamps)]
             if name not in failing and old.path not in pending.get(name, ())
         ]
-        sound += [name for name in replicas if name not in missing]
-        is_short = len(staying(sound, pool.sites)) < goal
+        rotten = pool.rotten.get(old.piece, ())
+        sound += [name for name in replicas if name not in missing and name not in rotten]
+        is_short = len(live := staying(sound, pool.sites)) < goal
         is_copied = old.piece or (has_unnamed and piece_of(entry.name, old) in pool.keepers)
         if not (is_short or is_copied):
+            plain.append((old, live))
             continue
         chunk = with_piece(entry.name, old)
         unnamed = pool.keepers.get(chunk.piece, set()).difference(replicas)
         if is_short:
+            unnamed = unnamed.difference(rotten)
             for name in [name for name in unnamed if old.path in places.lost.get(name, ())]:
                 chunk = with_holders(chunk, [name])
                 found.regained[name].add(old.path)
@@ -81,13 +92,22 @@ def reckon(
                 unsound = set(new.holders).difference(sound)  # no replica of theirs can be named
                 found.short.append((Need(chunk.piece, chunk.size, sound, goal, unsound), new))
         else:
-            enough = [name for name in staying(sound, pool.sites) if name in settled][:goal]
+            able = sorted(unnamed.difference(chunk.holders, rotten).union(set(live) & {*replicas}))
+            needy = [name for name in able if shares.needs(name, old)]
+            live.sort(key=lambda name: name in replicas and name not in needy)
+            enough = [name for name in live if name in settled][:goal]
             kept = enough if len(enough) == goal else pool.sites.keys() - missing
-            new = with_holders(chunk, [name for name in replicas if name not in kept])
-            for name in unnamed if len(enough) == goal else ():
+            new = with_holders(
+                chunk, [n for n in replicas if n not in kept and n not in needy], needy
+            )
+            shares.note(old, new)
+            if len(live) == goal and not unnamed:
+                plain.append((old, live))
+            for name in unnamed.difference(needy) if len(enough) == goal else ():
                 found.spare[name].add(chunk.piece)
         if not new.holders:
             found.lost.append(new := replace(chunk, stamps=(0,) * len(chunk.holders)))
         if (new.holders, new.stamps) != (old.holders, old.stamps):
             found.changed[old.id] = new
+    found.extra += shares.copies(plain, [name for name, site in pool.sites.items() if site.weight])
     return found

@@ -4,14 +4,13 @@
 2. If some worker has under half of its share, the fullest workers pass it some of what they hold.
 3. Each pack that is on no holder's disk goes on that of the holder with the fewest.
 
-A block of a layout has one copy, which can move but cannot be restored. A pack or a block of which
-no worker has a copy is left as it is, for a build to make again.
+A pack of which no worker has a copy is left as it is, for a build to make again.
 """
 
 import heapq
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -40,34 +39,29 @@ class Move(NamedTuple):
     """The workers that have a copy now."""
 
 
-def moves_for(
-    packs: list[Pack], pool: Pool, homes: Callable[[Pack], Collection[str]], least_share: float
-) -> list[Move]:
+def moves_for(packs: list[Pack], pool: Pool, least_share: float) -> list[Move]:
     """The packs whose holders should change, those with the fewest lasting copies first.
 
-    `homes` gives the workers on which a block is of use, or none if any will do. Shares are evened
-    out if some worker has under `least_share` of its own. Unless that is 0, the packs that most
-    jobs read also get as many holders as a pool of this size should have.
+    Shares are evened out if some worker has under `least_share` of its own. Unless that is 0, the
+    packs that most jobs read also get as many holders as a pool of this size should have.
     """
     sites, copies = pool.sites, _copies(packs, pool.stocks)
     speeds = {name: s.weight for name, s in sites.items() if s.weight and not s.is_leaving}
     if not speeds:
         return []
     found = [pack for pack in packs if pack.id in copies]
-    blocks = _rehouse([pack for pack in found if pack.is_block], sites, speeds, homes)
-    others = _restore([pack for pack in found if not pack.is_block], sites, speeds, copies)
-    others = _put_on_disks(others, pool, speeds, copies)
+    placed = _restore(found, sites, speeds, copies)
+    placed = _put_on_disks(placed, pool, speeds, copies)
     if least_share:
-        others = holders.spread(others, speeds)
-        blocks = _level(blocks, speeds, lambda pack: pack.size, homes, least_share)
+        placed = holders.spread(placed, speeds)
         faster = set(holders.eligible(speeds))
         for tier in faster, speeds.keys() - faster:
             own = {name: speeds[name] for name in tier}
-            others = _level(others, own, lambda pack: pack.rows + 1, lambda _: (), least_share)
+            placed = _level(placed, own, least_share)
     before = {pack.id: pack for pack in found}
     moves = [
         Move(before[pack.id], pack, tuple(copies[pack.id]))
-        for pack in (*others, *blocks)
+        for pack in placed
         if pack.holders != before[pack.id].holders or not _is_stored(pack, pack.holders[0], pool)
     ]
     return sorted(moves, key=lambda move: len(staying(move.sources, sites)))
@@ -85,36 +79,6 @@ def _is_stored(pack: Pack, name: str, pool: Pool) -> bool:
     """A first holder that has no stock is taken at the synopsis's word."""
     stock = pool.stocks.get(name)
     return pack.id in stock.on_disk if stock else name == pack.holders[0]
-
-
-def _rehouse(
-    blocks: list[Pack],
-    sites: Mapping[str, Site],
-    speeds: Mapping[str, float],
-    homes: Callable[[Pack], Collection[str]],
-) -> list[Pack]:
-    """A block whose worker is leaving, or no longer has its file, goes to the least loaded."""
-    load = Counter[str]()
-    for block in blocks:
-        load[block.holders[0]] += block.size
-
-    def fullness(name: str) -> tuple[float, str]:
-        return (load[name] + 1) / speeds[name], name
-
-    emptiest = sorted(map(fullness, speeds))
-
-    def rehoused(block: Pack) -> Pack:
-        if staying(block.holders, sites) and block.holders[0] in (homes(block) or block.holders):
-            return block
-        while emptiest[0] != fullness(emptiest[0][1]):
-            heapq.heapreplace(emptiest, fullness(emptiest[0][1]))
-        if not (able := [name for name in homes(block) or [emptiest[0][1]] if name in speeds]):
-            return block
-        home = min(able, key=fullness)
-        load[home] += block.size
-        return replace(block, holders=(home,))
-
-    return list(map(rehoused, blocks))
 
 
 def _restore(
@@ -150,13 +114,11 @@ def _put_on_disks(
     return [replace(p, holders=tuple(dict.fromkeys([keeper(p), *p.holders]))) for p in packs]
 
 
-def _level(
-    packs: list[Pack],
-    speeds: Mapping[str, float],
-    weight: Callable[[Pack], int],
-    homes: Callable[[Pack], Collection[str]],
-    least_share: float,
-) -> list[Pack]:
+def _weight(pack: Pack) -> int:
+    return pack.rows + 1
+
+
+def _level(packs: list[Pack], speeds: Mapping[str, float], least_share: float) -> list[Pack]:
     """The emptiest worker takes a pack from the fullest that has one, while that evens them out.
 
     A worker gives its packs in the order of a hash. So a new worker gets some of every age.
@@ -165,7 +127,7 @@ def _level(
     packs = sorted(packs, key=lambda pack: zlib.crc32(pack.id.encode()))
     for place, pack in enumerate(packs):
         for name in speeds.keys() & pack.holders:
-            load[name] += weight(pack)
+            load[name] += _weight(pack)
             held[name][place] = None
     mean = sum(load.values()) / (sum(speeds.values()) or 1)
     if all(load[name] >= least_share * mean * speeds[name] for name in speeds):
@@ -176,8 +138,8 @@ def _level(
     def offers(giver: str, taker: str) -> Iterator[int]:
         for place in held[giver]:
             pack = packs[place]
-            is_fairer = (load[taker] + weight(pack)) / speeds[taker] < load[giver] / speeds[giver]
-            if is_fairer and taker not in pack.holders and taker in (homes(pack) or [taker]):
+            is_fairer = (load[taker] + _weight(pack)) / speeds[taker] < load[giver] / speeds[giver]
+            if is_fairer and taker not in pack.holders:
                 yield place
 
     while takers:
@@ -188,8 +150,8 @@ def _level(
                 names = tuple(taker if name == giver else name for name in packs[at].holders)
                 packs[at] = replace(packs[at], holders=names)
                 del held[giver][at]
-                load[giver] -= weight(packs[at])
-                load[taker] += weight(packs[at])
+                load[giver] -= _weight(packs[at])
+                load[taker] += _weight(packs[at])
                 heapq.heappush(takers, (load[taker] / speeds[taker], taker))
                 break
         for giver in asked:

@@ -38,6 +38,7 @@ class TableGauges:
         self._synopses = Gauge("synopsis_bytes", "Of all tables", ["kind"], **options)
         self._short = Gauge("short_files", "With too few copies on live workers", **options)
         self._unreachable = Gauge("unreachable_files", "With no copy on a live worker", **options)
+        self._short_shards = Gauge("short_shards", "With too few whole copies", **options)
         self._unclean = Gauge("purge_pending_nodes", "That a purge has yet to clean", **options)
 
     async def read(self) -> None:
@@ -57,6 +58,7 @@ class TableGauges:
         counts = [await self._catalog.count_short(entry) for entry in entries]
         self._short.set(sum(short for short, _ in counts))
         self._unreachable.set(sum(none for _, none in counts))
+        self._short_shards.set(sum([await self._catalog.count_short_shards(e) for e in entries]))
 
     async def _read_synopses(self, entries: list[Entry]) -> None:
         sizes, unsampled = Counter[str](), 0

@@ -7,11 +7,13 @@ import pytest
 
 import foresum
 from foresum.bench.oracle import is_same
-from foresum.model.tuning import GroupTuning, PlannerTuning, Tuning
+from foresum.model.tuning import GroupTuning, PlannerTuning, RollupTuning, Tuning
 from tests.waiting import eventually
 
 TUNING = Tuning(
-    PlannerTuning(few_senders=2, job_rows=2000), groups=GroupTuning(3, 2, member_rows=50)
+    PlannerTuning(few_senders=2, job_rows=2000),
+    groups=GroupTuning(3, 2, member_rows=50),
+    rollups=RollupTuning(least_layout_rows=0, total_budget=1000, least_shards=32),
 )
 QUERIES = [
     "SELECT device, count(*), sum(price_micros) FROM {} WHERE latency_ms % 7 > 1 GROUP BY 1",
@@ -58,6 +60,14 @@ def test_every_snapshot_through_cells_can_be_verified(cluster, true_answer, tabl
         assert [job.verify(version) for version in versions] == [[]] * len(versions)
         assert table == "built" or through_cells(job)
         assert not any("lost" in event.text for event in job.log())
+
+
+def test_shards_are_read_through_cells(cluster, true_answer):
+    sql = "SELECT device, sum(price_micros) FROM {} WHERE price_micros % 7 > 1 GROUP BY ALL"
+    with foresum.connect(cluster.url) as db:
+        job = db.submit(sql.format("built"), reuse=False)
+        assert is_same(sql.format("events"), job.result(), true_answer(sql.format("events")))
+        assert "reading shards through cells" in [event.text for event in job.log()]
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])

@@ -4,6 +4,7 @@ from collections import Counter
 from itertools import cycle
 
 import pytest
+from msgspec.structs import replace
 
 from foresum.coordinator.cells import relays_of
 from foresum.model.cells import CellReport
@@ -13,6 +14,7 @@ from foresum.model.placement import host_of
 from foresum.model.synopsis import Synopsis
 from foresum.model.tasks import Report
 from foresum.model.tuning import GroupTuning, Tuning
+from foresum.planner import shard_cells
 from foresum.planner.scheduler import CellJob
 from foresum.synopses.samples.holders import spread
 from foresum.wire import Link
@@ -20,6 +22,7 @@ from simulation import faults
 from simulation.cluster import Cluster, layer_of, table_of
 from simulation.counting import Counting, Query
 from simulation.planners import PlannerNode
+from simulation.scale import placed_shards
 from simulation.workers import Machine
 from simulation.world import World
 
@@ -71,12 +74,16 @@ class Watched(Cluster):
 
 @pytest.fixture
 def pool(request):
-    def start(workers=32, copies=0, size=8):
+    def start(workers=32, copies=0, size=8, shards=0):
         machines = [Machine(f"w{n:02}", CLASSES["standard"]) for n in range(workers)]
         names, world = [m.name for m in machines], World(1, Tuning(groups=GroupTuning(size)))
         table = table_of([64_000_000] * 384, lambda: tuple(world.random.sample(names, copies)))
         packs = [*layer_of(table, 0, 2, 50_000), *layer_of(table, 1, 64, 300_000)]
         synopsis = Synopsis(table.summaries, None, spread(packs, dict.fromkeys(names, 1.0)))
+        if shards:
+            synopsis = replace(
+                synopsis, shards=placed_shards(table, shards, dict.fromkeys(names, 1))
+            )
         installed = (load := Counting(table, synopsis, QUERIES)).installed()
         installed.__enter__()
         request.addfinalizer(lambda: installed.__exit__(None, None, None))
@@ -113,6 +120,26 @@ def test_the_rows_that_reach_a_planner_do_not_grow_with_the_pool(pool, workers, 
     cluster.settle(120)
     assert any(s.answer.ready and s.scanned and not s.exact for s in job.snapshots.values())
     assert cluster.node.taken["rows"] <= 12 * KEYS
+
+
+@pytest.mark.parametrize("least_standing", [0, 1000])
+def test_a_read_of_shards_is_one_message_each_way_for_a_cell(pool, monkeypatch, least_standing):
+    monkeypatch.setattr(shard_cells, "LEAST_STANDING", least_standing)
+    cluster = pool(shards=128)
+    assert cluster.finish("scan").shards and not cluster.node.told["Assign"]
+    assert cluster.node.taken["outcomes"] == 4 and cluster.node.told["Delegation"] == 2 * 4
+
+
+@pytest.mark.parametrize("fault", ["slow", "damaged", "dead"])
+def test_the_other_holders_stand_in_for_a_member_that_does_not_read_its_shards(pool, fault):
+    calm, cluster = pool(shards=128).finish("scan"), pool(shards=128)
+    name = min(cluster.machines.keys() - cluster.node.planner.pool.cells.keys())
+    if fault == "dead":
+        cluster.world.after(0.1, None, cluster.world.nodes[name].kill)
+    cluster.machines[name].slow_until = 1000 * (fault == "slow")
+    cluster.machines[name].lost_shards.update(range(128 * (fault == "damaged")))
+    last = cluster.finish("scan")
+    assert last.shards and last.elapsed < 4 * calm.elapsed and 0 < cluster.node.told["Assign"] <= 8
 
 
 def test_a_job_with_a_budget_is_granted_to_single_workers(pool):

@@ -30,6 +30,7 @@ from foresum.coordinator.jobs import rules
 from foresum.coordinator.jobs.admission import Admission
 from foresum.coordinator.jobs.changing import Changes, Check, Settle, Statement, report, view_of
 from foresum.coordinator.jobs.doomed import origins_of
+from foresum.coordinator.jobs.forecasts import Forecaster
 from foresum.coordinator.jobs.ownership import Ownership
 from foresum.coordinator.jobs.pinning import large_of, pin
 from foresum.coordinator.jobs.resolving import Resolver
@@ -55,7 +56,7 @@ from foresum.model.errors import (
     TableError,
     Unavailable,
 )
-from foresum.model.forecast import Forecast, Predict
+from foresum.model.forecast import Forecast
 from foresum.model.job import ColumnsByTable, Job, NewRows, Request
 from foresum.model.purge import PURGE_BEGUN
 from foresum.model.service import Sent, Translate, Translation
@@ -112,6 +113,7 @@ class Submits:
         self._ownership, self._reuse, self._admission = ownership, reuse, admission
         self._view, self._named = store.mirror.records, named
         self._resolver, self._changes = resolver, changes
+        self._forecaster = Forecaster(store, ownership.planners)
         self._submitting, self._crowded_at = 0, -inf
         self._recent_users: TTLCache[str, None] = TTLCache(RUSH, RUSH_SECONDS)
         store.mirror.batcher.is_crowded = lambda: self.is_crowded or len(self._recent_users) >= RUSH
@@ -221,7 +223,7 @@ class Submits:
         is_explained: bool = False,
     ) -> Outline:
         seconds, query = LISTING_SECONDS if is_listed else None, request.sql
-        sketch = self._predict if is_explained else self._ownership.planners.outline
+        sketch = self._forecaster.outline if is_explained else self._ownership.planners.outline
         names = await self._ownership.planners.table_names(caller.user, query)
         await self._store.mirror.sync()
         if change:
@@ -239,9 +241,6 @@ class Submits:
                 entries = await asyncio.wait_for(self._with_rows(entries, refusal), seconds)
                 outline = await sketch(await self._pinned("", caller, request, entries))
         return replace(outline, tables=tuple(entries))
-
-    async def _predict(self, job: Job) -> Outline:
-        return await self._ownership.planners.least_busy().link.call(Predict(job), Outline)
 
     async def translate(self, ask: Translate) -> Translation:
         """A table that the caller cannot read is left out, for the query's own submit to refuse."""

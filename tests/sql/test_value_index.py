@@ -52,3 +52,13 @@ def test_it_prunes_the_same_chunks(monkeypatch, condition, has_counts_of_nulls):
     monkeypatch.setattr(value_index, "LEAST_CHUNKS", 10**9)
     assert found.tolist() == prune(engine, plan, LAYOUT, summaries(has_counts_of_nulls)).tolist()
     assert 0 < found.sum() < len(found)
+
+
+@pytest.mark.parametrize("value", [7, -5, 19, 20, 2**40])
+def test_an_id_is_sought_as_duckdb_would_seek_it(value):
+    def pruned(condition):
+        request = Request(f"SELECT count(*) FROM t WHERE {condition}")
+        return prune(engine, compile_query(engine, request, "t", LAYOUT, {}, 0), LAYOUT, known)
+
+    engine, known = Engine(256), pa.concat_tables([summaries(True)] * 2)
+    assert pruned(f"id = {value}").tolist() == pruned(f"{value} = id").tolist()

@@ -22,7 +22,7 @@ from foresum.sql.ends import are_alike, is_comparable, rises
 from foresum.sql.expression import BETWEEN, Expr, column
 from foresum.sql.span import Flags
 from foresum.sql.summary import Summaries
-from foresum.sql.value_index import index_of
+from foresum.sql.value_index import SIGNED, index_of, may_equal
 
 OPPOSITES = {"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">"}
 MIRRORS = {"=": "=", "<>": "<>", "<": ">", ">": "<", "<=": ">=", ">=": "<="}
@@ -44,30 +44,51 @@ def probe(
     Without `ends`, only lists of values are used, so that a row is also known not to fail.
     """
     asked, reads = dict[Test, str](), dict[Test, set[str]]()
+    plain = dict[Test, Flags]()
     for test in tests:
-        if sql := (prober := _Prober(summaries, time_zone, ends)).sql(*test):
+        if ends and test[1] and _is_id(summaries, test[0]):
+            plain[test] = _seek(engine, summaries, *test[0].args)
+        elif sql := (prober := _Prober(summaries, time_zone, ends)).sql(*test):
             asked[test], reads[test] = sql, prober.read
     if not asked:
-        return {}
+        return plain
     engine.use_time_zone(time_zone)
     order = list(asked)
 
     def ask(places: list[int]) -> list[Flags | None]:
         new = {order[place]: asked[order[place]] for place in places}
-        found, plain = dict[Test, Flags](), dict(new)
+        found, rest = dict[Test, Flags](), dict(new)
         for name in {next(condition.columns()) for condition, _ in new}:
             if index := index_of(summaries, name):
-                own = {test: plain.pop(test) for test in new if name in test[0].columns()}
+                own = {test: rest.pop(test) for test in new if name in test[0].columns()}
                 tried = _run(engine, index.stand_ins, own)
                 found |= {test: index.by_chunk(passes) for test, passes in tried.items()}
-        if plain:
-            read = sorted({name for test in plain for name in reads[test]})
-            found |= _run(engine, summaries.table.select(read), plain)
+        if rest:
+            read = sorted({name for test in rest for name in reads[test]})
+            found |= _run(engine, summaries.table.select(read), rest)
         return [found.get(test) for test in new]
 
     answers = engine.recall([f"{sql} of {summaries.serial}" for sql in asked.values()], ask)
     pairs = zip(order, answers, strict=True)
-    return {test: flags.copy() for test, flags in pairs if flags is not None}
+    return plain | {test: flags.copy() for test, flags in pairs if flags is not None}
+
+
+def _seek(engine: Engine, summaries: Summaries, x: Expr, id: Expr) -> Flags:
+    question = f"{x.sql} = {id.text} in {summaries.name('min', x.text)} of {summaries.serial}"
+    (flags,) = engine.recall([question], lambda _: [may_equal(summaries, x.text, int(id.text))])
+    return flags.copy()
+
+
+def _is_id(summaries: Summaries, condition: Expr) -> bool:
+    """Whether it says that a column of integers equals a whole number."""
+    if (condition.kind, condition.text) != ("operator", "="):
+        return False
+    x, y = condition.args
+    if not (x.is_column() and y.is_whole and summaries.types[x.text] in SIGNED):
+        return False
+    names = filter(None, (summaries.name(each, x.text) for each in ("min", "max", "values")))
+    kinds = (summaries.table.schema.field(name).type for name in names)
+    return all(pa.types.is_signed_integer(getattr(kind, "value_type", kind)) for kind in kinds)
 
 
 def _run(engine: Engine, summaries: pa.Table, asked: dict[Test, str]) -> dict[Test, Flags]:

@@ -18,6 +18,7 @@ Places = npt.NDArray[np.intp]
 
 LEAST_CHUNKS = 512
 """A smaller table's lists are tried as they are, since each index costs a query of its own."""
+SIGNED = frozenset(("TINYINT", "SMALLINT", "INTEGER", "BIGINT"))
 FEW = 4
 """So many values are sought one at a time, which is quicker than by hashing."""
 
@@ -47,6 +48,26 @@ class ValueIndex(NamedTuple):
             flags[self.filled] |= np.logical_or.reduceat(each, self.starts)
         flags[self.unlisted] = passes[count + 1 :]
         return flags
+
+
+def may_equal(summaries: Summaries, column: str, value: int) -> Flags:
+    """Says by chunk whether a row may have that value, in a column of one of the `SIGNED` types.
+
+    Nearly every drill-down on an id names a new one, so this needs neither a query nor an index.
+    """
+    flags = np.ones(len(summaries.table), np.bool_)
+    for end, reaches in ("min", pc.less_equal), ("max", pc.greater_equal):
+        if name := summaries.name(end, column):
+            flags &= reaches(summaries.table[name], pa.scalar(value)).fill_null(True).to_numpy()
+    first, name = 0, summaries.name("values", column)
+    for lists in summaries.table[name].chunks if name else ():
+        own, first = flags[first : first + len(lists)], first + len(lists)
+        lengths = lists.value_lengths().fill_null(0).to_numpy()
+        own[np.asarray(lists.is_valid())] = False
+        if len(filled := np.flatnonzero(lengths)):
+            hits = np.asarray(lists.flatten()) == value
+            own[filled] = np.logical_or.reduceat(hits, (np.cumsum(lengths) - lengths)[filled])
+    return flags
 
 
 def index_of(summaries: Summaries, column: str) -> ValueIndex | None:

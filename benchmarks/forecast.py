@@ -13,12 +13,12 @@ from foresum.bench.drilldowns import Drilldowns
 
 
 def ratios(db: foresum.Connection, sql: str) -> list[float]:
-    """Predicted over real: the cost, the time to ready and the time to exact."""
+    """Predicted over real: the cost, the time to ready and the time to exact, unless it is free."""
     (said,) = db.submit(f"EXPLAIN {sql}").result().to_pylist()
     job = db.submit(sql, reuse=False)
     ready, exact = job.wait_ready().manifest, job.wait_exact().manifest
     times = said["seconds_to_ready"] / ready.elapsed, said["seconds_to_exact"] / exact.elapsed
-    return [said["cost"] / exact.cost if exact.cost else float(not said["cost"]), *times]
+    return [said["cost"] / exact.cost, *times] if exact.cost else []
 
 
 @click.command()
@@ -35,10 +35,9 @@ def main(data: Path, schema: str, workers: int, throttle: bool, hundreds: int, s
     ):
         table = db.add_table("events", data)
         for number in range(hundreds):
-            found = []
-            for arrival in Drilldowns(100, None, seed=seed + number, schema=schema).arrivals():
-                table.wait()
-                found.append(ratios(db, arrival.sql))
+            table.wait()
+            arrivals = Drilldowns(100, None, seed=seed + number, schema=schema).arrivals()
+            found = [each for arrival in arrivals if (each := ratios(db, arrival.sql))]
             near = ((np.array(found) >= 0.5) & (np.array(found) <= 2)).mean(axis=0)
             figures = zip(("cost", "ready", "exact"), near, np.median(found, axis=0), strict=True)
             said = (f"{name} {share:.0%} (median {middle:.2f})" for name, share, middle in figures)

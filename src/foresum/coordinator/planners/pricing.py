@@ -39,19 +39,20 @@ def work_of_plan(engine: Engine, plan: Plan, pinned: PinnedTable, is_frank: bool
     work = [Work(f"{table.name}: {len(pruned):,} of {len(table.chunks):,} chunks are pruned")]
     work += map(Work, paths.reasons if is_frank else ())
     for read in paths.reads:
-        cpu = sum(pack.rows for pack in read.packs) * costs.ROLLUP_ROW_CPU
+        cpu = costs.QUERY_CPU + sum(pack.rows for pack in read.packs) * costs.ROLLUP_ROW_CPU
         size = sum(pack.size for pack in read.packs) * costs.SHARE_READ
         work.append(Work("", "rollups", cpu, size, len(read.packs)))
     left -= paths.rolled
+    keeps_values = any(aggregate.function in MOVED_VALUES for aggregate in plan.aggregates)
     if (path := paths.shards) and synopsis and synopsis.shards:
         count, left = synopsis.shards.sharding.count, left - path.chunks
-        cpu = count * path.cpu * len(plan.columns)
+        cpu = count * path.cpu * len(plan.columns) * (1 + EXCHANGE_SCANS * keeps_values)
         work.append(Work("", "shards", cpu, count * path.read.size, count))
     if plan.listing and plan.listing.is_by_place and plan.listing.most and not plan.filter:
         left = left[:1]
     words = f"{len(left):,} chunks are scanned" * bool(left and len(work) == 1)
     work.append(scan := _scan(words, table, left, plan.columns))
-    if any(aggregate.function in MOVED_VALUES for aggregate in plan.aggregates):
+    if keeps_values:
         work.append(_exchange(scan))
     return work
 

@@ -237,3 +237,10 @@ async def test_a_job_that_is_exact_at_once_costs_one_commit_after_its_submit(
     await asyncio.sleep(0.01)
     results = await asyncio.gather(first, steps[1]())
     assert results[is_published_first][1].state == "exact" and len(commits) == 1
+
+
+def test_probes_do_not_keep_a_very_slow_queue_full(play, monkeypatch):
+    monkeypatch.setitem(globals(), "RATE", 0.5)
+    monkeypatch.setattr(admission, "SMALL_SECONDS", 1e9)  # so that only the first queue counts
+    waits = play(steady(0, 120, load=10), user=lambda number: str(number % 20))
+    assert sum(wait is not None for wait in waits[len(waits) // 2 :]) <= 60 * RATE

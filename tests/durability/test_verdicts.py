@@ -45,3 +45,14 @@ def test_a_coordinator_that_keeps_lapsing_is_given_longer_until_that_wears_off()
     for _ in range(200):
         away(0.5)
     assert away(2)
+
+
+@pytest.mark.parametrize(("lag", "is_longer"), [(0.1, False), (0.5, True)])
+def test_coordinators_whose_loops_run_late_are_given_longer(lag, is_longer):
+    verdicts = Verdicts("a", list("abc"))
+    usual = verdicts.patience("c")
+    for name, beat in ("a", WELL), ("b", Beat(True, True, lag=lag)), ("c", UNABLE):
+        verdicts.hear(name, beat)
+    assert (verdicts.patience("c") > usual) == is_longer
+    verdicts.hear("b", WELL)
+    assert verdicts.patience("c") == usual

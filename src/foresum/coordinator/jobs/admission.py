@@ -40,8 +40,9 @@ FIRST_SNAPSHOT_SECONDS = 2.0
 """The first queue stands if even its quickest job waits longer."""
 BURST = 750
 """Of all coordinators together: the 600 analysts that a cluster is made for, unevenly dealt."""
-PROBE_SECONDS = 1.0
-"""One job in so long is let into the first queue regardless, and shows how it really stands."""
+PROBE_SECONDS, PROBE_GAPS = 1.0, 4
+"""One job in so long is let into the first queue regardless, and shows how it really stands.
+It must also have served so many meanwhile, or the probes alone could keep a slow queue full."""
 SMALL_SECONDS = 1.0
 """A job that is ready sooner was never in the second queue."""
 FORGOTTEN = 6
@@ -83,7 +84,7 @@ class StandingQueue:
     @property
     def expected(self) -> float:
         """The wait of a job that came now."""
-        return max(len(self.waiting) - self._crowd, 0) * self._gap
+        return max(len(self.waiting) - self._crowd, 0) * self.gap
 
     def arrive(self, id: str, now: float) -> None:
         if id not in self._arrivals:
@@ -160,10 +161,10 @@ class StandingQueue:
 
     @property
     def _is_flood(self) -> bool:
-        return len(self._lately) * self._gap > FLOOD * INTERVAL * self.seen
+        return len(self._lately) * self.gap > FLOOD * INTERVAL * self.seen
 
     @property
-    def _gap(self) -> float:
+    def gap(self) -> float:
         """Between two jobs that are served."""
         span = self._served[-1][0] - self._served[0][0] if len(self._served) > self._crowd else inf
         return min(max(span, INTERVAL), self._window) / max(len(self._served), 1)
@@ -222,7 +223,8 @@ class Admission:
 
     def require_room(self) -> None:
         if seconds := self._unanswered.retry_after(now := time.monotonic()):
-            if now - self._probed < PROBE_SECONDS:
+            rest = min(max(PROBE_SECONDS, PROBE_GAPS * self._unanswered.gap), 2 * INTERVAL)
+            if now - self._probed < rest:
                 raise Overloaded.of("the cluster has more new jobs than it can start", seconds)
             self._probed = now
 

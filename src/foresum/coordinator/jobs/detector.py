@@ -9,7 +9,8 @@ was paused or cut off, or a ledger that stalls, accuses nobody. A wrong verdict 
 
 But it also adds load, as the moved jobs start again, and load makes beats late. So wrong verdicts
 have a budget. A coordinator that is back just after it was found unfit has had a lapse. A few are
-forgiven, and each further one doubles the time that it is given, until they have worn off.
+forgiven, and each further one doubles the time that it is given, until they have worn off. Nor can
+coordinators whose event loops run late answer each other in time, so that too gives them longer.
 
 A coordinator can be fit and yet slow. Each beat names those that its writer finds far slower than
 the rest (see `ledger.pace`). One that a majority has named for a while is *slow*: another takes its
@@ -19,9 +20,11 @@ leadership of etcd, clients go elsewhere, and it may lose its jobs. It still vot
 import asyncio
 import logging
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from math import ceil, inf
+from statistics import median
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -44,6 +47,8 @@ LAPSE_SECONDS = 15.0
 """Each counts against a coordinator for so long, after those before it have."""
 SUSPECT_SECONDS, RECOVERY_SECONDS = 1.5, 15.0
 """For how long a coordinator must be named to become slow, and then go unnamed to be quick."""
+LEAST_LAG, LAGS_ALLOWED, LONGEST_GRACE = 0.15, 40, 30.0
+"""While a loop runs later than the first, verdicts wait so many times its lag, up to the last."""
 log = logging.getLogger(__name__)
 
 
@@ -55,6 +60,8 @@ class Beat(Struct, frozen=True):
     slow: frozenset[str] = frozenset()
     """The coordinators that seem slow to it."""
     vitals: Vitals | None = None
+    lag: float = 0.0
+    """By how many seconds its event loop has lately been late."""
 
 
 class Verdicts:
@@ -98,7 +105,9 @@ class Verdicts:
     def patience(self, name: str) -> float:
         """For how long it may be unfit before its jobs are taken."""
         lapses = ceil((self._clear_at.get(name, 0.0) - self._now) / LAPSE_SECONDS)
-        return FAILOVER_SECONDS * float(2 ** max(lapses - FORGIVEN, 0))
+        lag = max(self._beats[each].lag if each in self._beats else 0 for each in (name, *self.fit))
+        grace = min(LAGS_ALLOWED * lag, LONGEST_GRACE) if lag > LEAST_LAG else 0.0
+        return FAILOVER_SECONDS * float(2 ** max(lapses - FORGIVEN, 0)) + grace
 
     def unfit_for(self, name: str) -> float:
         """In seconds, about. A name that is no longer a coordinator's has never been fit."""
@@ -179,16 +188,19 @@ class FailureDetector:
                 await pace.take_lead_from(self.slow)
 
     async def _beat(self, has_planner: Callable[[], bool]) -> None:
+        lags = deque([0.0] * 5, maxlen=5)
         while self._peers:
             due = time.monotonic() + BEAT_SECONDS
             beat = Beat(await self._reaches_majority() and has_planner(), self._workers.any_answer)
             if pace := self._pace:
                 slow = frozenset(pace.slow(self.verdicts.ailing))
-                beat = replace(beat, slow=slow, vitals=pace.vitals)
+                beat = replace(beat, slow=slow, vitals=pace.vitals, lag=median(lags))
             with suppress(Unavailable, TimeoutError):
                 async with fair_timeout(BEAT_SECONDS):
                     await self._ledger.commit({}, {BEAT + self._me: encode(beat)})
+            due = max(due, time.monotonic())
             await asyncio.sleep(due - time.monotonic())
+            lags.append(time.monotonic() - due)
 
     async def _reaches_majority(self) -> bool:
         async def answers(peer: Channel) -> bool:

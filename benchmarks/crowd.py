@@ -71,6 +71,9 @@ def play(cluster, kind, options):
     errors = Counter(gist(job["error"]) for job in jobs if job["error"])
     line += [f"failed {errors.total()}", f"submits {said.pop('job submitted', 0)}", "CPU"]
     line += [f"{name} {1000 * seconds / len(jobs):.1f}" for name, seconds in sorted(cpu.items())]
+    if options.records:
+        facts = ({name: job[name] for name in ("kind", "sql", "ready", "exact")} for job in jobs)
+        options.records.write_text("".join(json.dumps(each) + "\n" for each in facts))
     if options.check:
         oracle = Oracle(options.data, os.cpu_count())
         verdicts = Counter(load.check(oracle, job)["is_right"] for job in jobs[: options.check])
@@ -104,6 +107,7 @@ def main():
     parser.add_argument("--clients", type=int, default=8, help="processes")
     parser.add_argument("--patience", type=float, default=150, help="seconds for a job")
     parser.add_argument("--check", type=int, default=0, help="answers of each round")
+    parser.add_argument("--records", type=Path, help="for the last round's jobs")
     parser.add_argument("--tls", action="store_true")
     options = parser.parse_args()
     settings = {"planners": options.planners, "gateways": options.gateways}

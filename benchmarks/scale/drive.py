@@ -2,13 +2,13 @@
 
     drive.py FOLDER STAGE...
 
-A stage is `add`, `first` (the time until the table gives a ready answer), `wait` (for its
-synopses), `scan` (chunks scanned a second, with no synopses), `idle`, or a file of traffic with
-options, as in `steady.jsonl,patience=90,jobs=50`. Traffic is lines of JSON with `at_seconds`,
-`analyst`, `kind` and `sql`. The options are `patience` in seconds, `jobs`, `speed` (a multiple of
-the rate), `at_once` and `stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are
-checked against truth.py's digests in FOLDER/truth.jsonl, if it is there, and bounds against exact
-answers.
+A stage is `add`, `first` (the time until the table gives a ready answer), `samples` (until they are
+stored), `wait` (for all its synopses), `scan` (chunks scanned a second, with no synopses), `idle`,
+or a file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. Traffic is lines of
+JSON with `at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds, `jobs`,
+`speed` (a multiple of the rate), `at_once` and `stop_when_ready`. Each job's record is kept in
+FOLDER. Exact answers are checked against truth.py's digests in FOLDER/truth.jsonl, if it is there,
+and bounds against exact answers.
 """
 
 import json
@@ -30,7 +30,14 @@ from foresum.bench.oracle import coverage
 from foresum.bench.traffic import Arrival
 from foresum.bench.trial import run_trial
 
-TIMES = [("submit", 95), ("ready", 50), ("ready", 95), ("ready", 100), ("exact", 50), ("exact", 95)]
+TIMES = [
+    ("submit", 95),
+    ("ready", 50),
+    ("ready", 95),
+    ("ready", 100),
+    ("exact", 50),
+    ("exact", 100),
+]
 LOGS_KEPT = 24
 SOURCE = "workers:*.parquet"
 PLAIN = "SELECT country, sum(price_micros) AS spend FROM {} GROUP BY 1"
@@ -50,9 +57,9 @@ def arrivals_of(path, jobs=None, speed=1.0, at_once=False):
 def play(db, folder, path, patience=300, stop_when_ready=False, **options):
     arrivals, url = arrivals_of(path, **options), os.environ["FORESUM_URL"]
     clients, stop = os.cpu_count(), bool(stop_when_ready)
-    jobs = load.run_load(url, arrivals, min(8, clients), patience=patience, stop_when_ready=stop)
+    jobs = load.run_load(url, arrivals, min(16, clients), patience=patience, stop_when_ready=stop)
     say(Path(path).stem, event="played")
-    with ThreadPoolExecutor(8) as threads:
+    with ThreadPoolExecutor(32) as threads:
         list(threads.map(lambda job: note_access(db, job), jobs))
     for job in sorted(jobs, key=lambda job: -(job["ready"] or inf))[:LOGS_KEPT]:
         with suppress(foresum.Error):
@@ -91,7 +98,13 @@ def report(jobs):
     for name in ("kind", "access"):
         for job in sorted(jobs, key=lambda job: job.get(name, "unknown")):
             rows[job.get(name, "unknown")].append(job)
-    names = ["jobs", *(f"{figure}{percent}" for figure, percent in TIMES), *counts, "cost"]
+    names = [
+        "jobs",
+        *(f"{figure}{percent}" for figure, percent in TIMES),
+        *counts,
+        "to ready",
+        "cost",
+    ]
     print(" " * 11, *(f"{name:>8}" for name in names))
     for name, some in [*rows.items(), ("all", jobs)]:
         times = [
@@ -99,14 +112,24 @@ def report(jobs):
             for figure, p in TIMES
         ]
         sums = [sum(v if type(v := job.get(c)) is int else bool(v) for job in some) for c in counts]
-        cost = sum(job["cost"] or 0 for job in some)
-        cells = [*(f"{t:8.2f}" for t in times), *(f"{n:8}" for n in sums), f"{cost:8.3f}"]
+        costs = [sum(job[name] or 0 for job in some) for name in ("cost_at_ready", "cost")]
+        cells = [
+            *(f"{t:8.2f}" for t in times),
+            *(f"{n:8}" for n in sums),
+            *(f"{c:8.3f}" for c in costs),
+        ]
         print(f"{name:11} {len(some):8}", *cells, flush=True)
 
 
 def time_first(db):
     trial = run_trial(db, PLAIN.format("events"), time.monotonic(), stop_when_ready=True)
-    say("first", event="timed", ready=trial.ready, error=trial.error)
+    say("first", event="timed", ready=trial.ready, is_early=not trial.exact, error=trial.error)
+
+
+def await_samples(db):
+    ask = "SELECT progress FROM system.synopses WHERE table_name = 'events' AND kind = 'samples'"
+    while db.submit(ask).result()[0].to_pylist() != [1]:
+        time.sleep(1)
 
 
 def time_scans(db):
@@ -133,11 +156,13 @@ def watched(db, stage):
             seen.append((workers, fit, time.monotonic() - began))
 
     say(stage, event="begin")
+    start = time.monotonic()
     threading.Thread(target=watch, daemon=True).start()
     yield
     done.set()
     workers, fit, seconds = zip(*seen or [(None, None, 0)], strict=True)
-    say(stage, event="end", workers=min(workers), fit=min(fit), status=round(max(seconds), 2))
+    pool = {"workers": min(workers), "fit": min(fit), "status": round(max(seconds), 2)}
+    say(stage, event="end", seconds=round(time.monotonic() - start, 1), **pool)
 
 
 def main(folder, *stages):
@@ -149,6 +174,8 @@ def main(folder, *stages):
                     db.add_table("events", SOURCE, seed=1, replace=True)
                 elif stage == "first":
                     time_first(db)
+                elif stage == "samples":
+                    await_samples(db)
                 elif stage == "scan":
                     time_scans(db)
                 elif stage == "wait":

@@ -2,8 +2,8 @@
 
     machine.py KIT FOLDER NAME
 
-KIT is the same everywhere. It has `secrets/`, from `foresum certificates`, the cluster's
-`foresum.toml`, the traffic, and `run.json`:
+KIT is the same everywhere, and kit.py makes it. It has `secrets/`, from `foresum certificates`,
+the cluster's `foresum.toml`, the traffic, and `run.json`:
 
     {"client": "h3", "workers": ["h4", ...], "chunks": 2000, "generate": ["foresum", "generate"],
      "checked": "checked.jsonl", "stages": ["add", "wait", "steady.jsonl"]}
@@ -33,6 +33,8 @@ from workers import link_chunks
 PARTS_PORT = 7399
 LOST_SECONDS = 60
 HERE = Path(__file__).parent
+COMPILE = "import foresum.engine, foresum.worker.node, foresum.native; foresum.native.wait()"
+"""A new machine compiles its loops once, and that is kept out of the timed stages."""
 FORESUM = [sys.executable, "-m", "foresum"]
 
 
@@ -63,10 +65,11 @@ def write_parts(run, folder, worker, parts):
 def be_worker(run, folder, name):
     worker, pool = run["workers"].index(name), (len(run["workers"]), run["chunks"])
     (served := folder / "served").mkdir(exist_ok=True)
-    serve = [sys.executable, "-m", "http.server", "-d", served, str(PARTS_PORT)]
+    serve = [sys.executable, "-m", "http.server", "-b", name, "-d", served, str(PARTS_PORT)]
     subprocess.Popen(serve, stderr=subprocess.DEVNULL)
     generate(run, folder / "data", layout.held(*pool, [worker])[worker])
     say("chunks written")
+    subprocess.run([sys.executable, "-c", COMPILE], check=True)
     if "checked" in run and not (served / "parts.tar").exists():
         write_parts(run, folder, worker, folder / "parts")
         Path(shutil.make_archive(folder / "parts", "tar", folder / "parts")).rename(
@@ -127,6 +130,7 @@ def main(kit, folder, name):
     elif name == run["client"]:
         be_client(run, folder, folder / "records")
     else:
+        subprocess.run([sys.executable, "-c", COMPILE], check=True)
         options = "--config", config, "--name", name, "--folder", folder / "coordinator"
         os.execv(sys.executable, [*FORESUM, "coordinator", *options])
 

@@ -320,7 +320,7 @@ class PlannerProcess:
         return await self._graphs.prepare(job, await self._graphs.tables(job), {})
 
     async def _rerun(self, _: Link, order: Rerun) -> pa.Table:
-        return await self._graphs.rerun(order.job)
+        return await self._graphs.rerun(order.job, order.basis)
 
     async def _try_alone(self, job: Job, function: Callable[..., T]) -> T | QueryError | None:
         if len(job.pins) != 1:

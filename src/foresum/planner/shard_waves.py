@@ -12,15 +12,19 @@ first, so to go by those that have come would bias the answer.
 import heapq
 import random
 from collections.abc import Callable, Iterator
-from math import inf, log
+from math import inf
 from typing import Literal
 
 from foresum.engine import Engine
 from foresum.estimate import Estimate
-from foresum.estimate.readiness import targets_of
-from foresum.estimate.shards import Forecast, ShardEstimator, can_estimate, significant
+from foresum.estimate.shards import (
+    Forecast,
+    ShardEstimator,
+    can_estimate,
+    is_promising,
+    significant,
+)
 from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
-from foresum.fold.answer import MOST_HEADLINES
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
@@ -36,7 +40,6 @@ from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds, Listener
 from foresum.planner.shards import ShardReads
 from foresum.scheduler.pool import Machine
-from foresum.sql.expression import column
 from foresum.sql.summary import Summaries
 
 Phase = Literal["new", "waves", "samples", "over"]
@@ -54,11 +57,8 @@ FEW_SHARDS = 64
 MOST_WORKERS = 32
 """A wave calls no more, so that its estimate costs the same in a pool of any size."""
 MOST_WAVES = 4
-LEAST_ROWS = 24
-"""A group needs about so many rows over the error's square, for a third of the shards to do."""
-USUAL_VALUES, MOST_GUESSED = 8, 1000
-"""A key that the summaries do not tell of is guessed to have so many values. No headline group is
-guessed to have under one row in so many."""
+SOME_CHUNKS = 64
+"""A column's values are guessed from the summaries of so many chunks."""
 
 
 class ShardWaves:
@@ -118,7 +118,7 @@ class ShardWaves:
             self._end(now, "")
         elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, delay):
             self._end(now, "the exact answer costs little more than an estimate")
-        elif not self._has_enough_rows():
+        elif not self._is_promising():
             self._end(now, "its groups are too small for a sample")
         elif can_estimate(context.plan, self._request, shards.catalog.sharding):
             self._phase, self._rounds.resting = "waves", inf
@@ -212,25 +212,15 @@ class ShardWaves:
     def _is_quick(self, now: float, delay: float) -> bool:
         return self._exact_seconds(now) < delay * self._context.shared.tuning.planner.quick_scan
 
-    def _has_enough_rows(self) -> bool:
-        """Guesses the size of the smallest headline group, taking groups to follow Zipf's law."""
-        plan, source = self._context.plan, self._context.source
-        errors = [each.relative or 1.0 for each in targets_of(plan, self._request).values()]
-        rows = self._shards.path.read.rows * self._shards.total
-        spare = rows * min(errors, default=1.0) ** 2 / LEAST_ROWS
-        if spare > MOST_GUESSED:
-            return True
-        known, groups = (
-            Summaries(source.table.layout, (source.synopsis or source.table).summaries),
-            1.0,
-        )
-        names = {column("t", name).sql: name for name in plan.columns}
-        for key in plan.keys:
-            groups *= (key.sql in names and most_values(known, names[key.sql])) or USUAL_VALUES
-        asked = (
-            self._request.headline if isinstance(self._request.headline, int) else MOST_HEADLINES
-        )
-        return spare >= min(groups, plan.limit or inf, asked) * (1 + log(min(groups, 1e4)))
+    def _is_promising(self) -> bool:
+        source, shards = self._context.source, self._shards
+
+        def values(name: str) -> float | None:
+            summaries = (source.synopsis or source.table).summaries
+            return most_values(Summaries(source.table.layout, summaries[-SOME_CHUNKS:]), name)
+
+        stored = sum(span.rows for span in shards.catalog.spans) / len(shards.catalog.chunks)
+        return is_promising(self._context.plan, self._request, stored * len(shards.chunks), values)
 
     # Waves
 

@@ -20,25 +20,22 @@ from foresum.estimate.prices import reading_cpu
 from foresum.estimate.question import Question
 from foresum.estimate.ranges import blurred_from, exactly, outward
 from foresum.estimate.reach import Design
-from foresum.estimate.readiness import targets_of
 from foresum.estimate.shards.digests import as_totals, key_counts
 from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.shards.significance import best_scores
 from foresum.estimate.shards.tally import Sample, ShardTally
 from foresum.estimate.tally import Contest, Scanned, floats, is_number
-from foresum.estimate.terms import COUNT, aggregates_in, terms_of
+from foresum.estimate.terms import COUNT, aggregates_in
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.plan import Plan
-from foresum.model.shards import Sharding, Shards
+from foresum.model.shards import Shards
 from foresum.model.snapshot import Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
-from foresum.model.types import is_numeric
 from foresum.model.units import shards_in
 from foresum.scan.columns import value_numbers
-from foresum.sql.expression import column
 
 FIRST_WAVE = 8
 MOST_SHARE = 0.5
@@ -67,22 +64,6 @@ class Forecast(NamedTuple):
     """So many more shards would. Zero says that no wave is worth asking for."""
     samples: tuple[float, float] = (math.inf, math.inf)
     """The row samples would, for so many seconds of a core and so many bytes."""
-
-
-def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
-    """Whether shards may make the plan ready early, as far as its aggregates and keys tell."""
-    terms, key = terms_of(as_totals(plan, sharding)), sharding.key
-    if plan.outer is not None or plan.listing or not plan.aggregates:
-        return False
-    if key and any(each.sql == column("t", key.name).sql for each in plan.keys):
-        return False
-    targets = " ".join(plan.outputs[i].sql for i in targets_of(plan, request))
-    awaited = {i: plan.aggregates[i] for i in aggregates_in(targets, len(plan.aggregates))}
-    is_whole = not (plan.keys or plan.filter)  # facts then tell which shard has an extreme
-    return all(
-        terms.of[i] or (is_whole and a.function in ("min", "max") and is_numeric(a.type))
-        for i, a in awaited.items()
-    )
 
 
 class ShardEstimator(Question):

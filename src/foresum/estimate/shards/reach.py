@@ -135,7 +135,11 @@ class KeyReach:
                 branches, factor = [inner], abs(by.number)
             case "operator" | "call", "CASE" | "if", args:
                 branches = [*args[1::2], args[-1]]
-            case "call", "coalesce", args:
+            case "call", "greatest", (Expr("operator", "-", (inner, less)), zero) if (
+                zero.number == 0
+            ):
+                branches = [inner] if (less.number or -1) > 0 else []
+            case "call", "coalesce" | "greatest" | "least", args:
                 branches = list(args)
         found = [each for each in map(self._carrier, branches) if each is not None]
         columns = {name for name, _ in found if name}

@@ -1,0 +1,74 @@
+"""Whether a job should ask for a wave at all. These are judged before anything is read."""
+
+import re
+from collections.abc import Callable
+from math import inf, log, prod
+
+from foresum.estimate.readiness import targets_of
+from foresum.estimate.shards.digests import as_totals
+from foresum.estimate.terms import COUNT, aggregates_in, terms_of
+from foresum.fold.answer import MOST_HEADLINES
+from foresum.model.job import Request
+from foresum.model.plan import Plan
+from foresum.model.shards import Sharding
+from foresum.model.types import is_numeric
+from foresum.sql.expression import column
+
+LEAST_ROWS, SUM_EFFORT = 24, 3
+"""A count needs about so many rows over the error's square, for a third of the shards to do. A sum
+needs so many times more."""
+USUAL_VALUES = 8
+"""A key that the summaries do not tell of is guessed to have so many values."""
+MANY_GROUPS = 2_000
+"""Of so many possible groups, some are taken to stay unseen."""
+_EQUALITY = re.compile(r'\((t\."[^"]*") = ')
+
+
+def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
+    """Whether shards may make the plan ready early, as far as its aggregates and keys tell."""
+    terms, key = terms_of(as_totals(plan, sharding)), sharding.key
+    if plan.outer is not None or plan.listing or not plan.aggregates:
+        return False
+    if key and any(each.sql == column("t", key.name).sql for each in plan.keys):
+        return False
+    targets = " ".join(plan.outputs[i].sql for i in targets_of(plan, request))
+    awaited = {i: plan.aggregates[i] for i in aggregates_in(targets, len(plan.aggregates))}
+    is_whole = not (plan.keys or plan.filter)  # facts then tell which shard has an extreme
+    return all(
+        terms.of[i] or (is_whole and a.function in ("min", "max") and is_numeric(a.type))
+        for i, a in awaited.items()
+    )
+
+
+def is_promising(
+    plan: Plan, request: Request, rows: float, values_of: Callable[[str], float | None]
+) -> bool:
+    """Guesses whether the smallest headline group is large enough for any sample of these rows.
+
+    Groups are taken to follow Zipf's law, and a filter for one of n values to keep one row in √n.
+    """
+    names = {column("t", name).sql: name for name in plan.columns}
+
+    def values(sql: str) -> float:
+        return (values_of(names[sql]) if sql in names else None) or USUAL_VALUES
+
+    fixed = set() if " OR " in (where := plan.filter or "") else set(_EQUALITY.findall(where))
+    groups = prod(values(key.sql) for key in plan.keys if key.sql not in fixed)
+    if groups > MANY_GROUPS and _may_be_won_unseen(plan):
+        return False
+    asked = request.headline if isinstance(request.headline, int) else MOST_HEADLINES
+    rows /= min(groups, plan.limit or inf, asked) * (1 + log(min(groups, 1e4)))
+    rows /= prod(values(sql) for sql in fixed) ** 0.5
+    error = min((each.relative or 1.0 for each in targets_of(plan, request).values()), default=1.0)
+    has_sum = any(term.power != COUNT for term in terms_of(plan).totals)
+    return bool(rows * error**2 >= LEAST_ROWS * (SUM_EFFORT if has_sum else 1))
+
+
+def _may_be_won_unseen(plan: Plan) -> bool:
+    """Whether a group of one row could make the LIMIT, as it can for the highest mean."""
+    if not (plan.limit and plan.order):
+        return False
+    ranked = aggregates_in(plan.order[0].sql, len(plan.aggregates))
+    functions = {plan.aggregates[i].function for i in ranked} - {"min", "max"}
+    is_total = plan.order[0].descending and functions <= {"sum", "count", "count_distinct"}
+    return bool(functions) and not (is_total or plan.having)

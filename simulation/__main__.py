@@ -10,6 +10,7 @@ import click
 
 from simulation import exchanges
 from simulation.prices import measure_prices
+from simulation.repairs import play_repairs
 from simulation.scale import KINDS, Setting, run_at_scale
 from simulation.schedule import play
 
@@ -23,13 +24,16 @@ def main() -> None:
 @click.option("--seeds", default=1000, help="How many schedules.")
 @click.option("--first", default=0, help="The first seed.")
 @click.option("--processes", default=1)
-@click.option("--grouped", is_flag=True, help="On pools that have groups.")
-def run(seeds: int, first: int, processes: int, grouped: bool) -> None:
+@click.option("--grouped", is_flag=True, help="On pools that have cells.")
+@click.option("--repairs", is_flag=True, help="Of the repair of shards, in place of jobs.")
+def run(seeds: int, first: int, processes: int, grouped: bool, repairs: bool) -> None:
     """Play schedules, and list those that break an invariant."""
     began, seen, steps, broken = time.monotonic(), Counter[str](), 0, 0
     with multiprocessing.get_context("spawn").Pool(processes) as pool:
         for outcome in pool.imap(
-            partial(play, grouped=grouped), range(first, first + seeds), chunksize=50
+            play_repairs if repairs else partial(play, grouped=grouped),
+            range(first, first + seeds),
+            chunksize=50,
         ):
             seen, steps = seen + outcome.seen, steps + outcome.steps
             if outcome.problem:
@@ -45,9 +49,10 @@ def run(seeds: int, first: int, processes: int, grouped: bool) -> None:
 @main.command()
 @click.argument("seed", type=int)
 @click.option("--grouped", is_flag=True)
-def trace(seed: int, grouped: bool) -> None:
+@click.option("--repairs", is_flag=True)
+def trace(seed: int, grouped: bool, repairs: bool) -> None:
     """Print every message and fault of one schedule."""
-    outcome = play(seed, traced=True, grouped=grouped)
+    outcome = (play_repairs if repairs else partial(play, grouped=grouped))(seed, traced=True)
     click.echo("\n".join([*outcome.trace, outcome.problem or "No invariant was broken."]))
 
 

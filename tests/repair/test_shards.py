@@ -16,6 +16,7 @@ from foresum.model.synopsis import Synopsis
 from foresum.pieces import sinks
 from foresum.synopses.samples.calls import EndBuild, Keep
 from foresum.synopses.shards.building import calls
+from simulation.repairs import play_repairs
 from tests.samples import test_repair
 from tests.sharding.test_on_workers import pool  # noqa: F401
 
@@ -122,3 +123,10 @@ async def test_the_scarcest_shards_go_first_and_none_is_evened_out_before_them(s
     batch = resharding.batch_of(moves)
     assert set(batch[0].old) == set(leaving) and batch[0].copies == 0
     assert {move.shard for move in batch} == {n for name in leaving for n in shards.held[name]}
+
+
+def test_no_schedule_of_workers_that_come_and_go_leaves_a_shard_short():
+    outcomes = [play_repairs(seed) for seed in [*range(40), 159, 672]]
+    assert {each.seed: each.problem for each in outcomes if each.problem} == {}
+    seen = sum((each.seen for each in outcomes), Counter())
+    assert seen["a repair lost its race"] and seen["a full disk refused a copy"]

@@ -25,6 +25,13 @@ class Move(NamedTuple):
     """How many of the old holders have all that there is of the shard, and are staying."""
     size: int
 
+    @property
+    def givers(self) -> set[str]:
+        """A build may have put a span on workers that were the holders only when it began."""
+        return set(self.old).union(
+            *(names for own in self.fetches.values() for names in own.values())
+        )
+
 
 def moves_for(
     shards: Shards, sites: Mapping[str, Site], disks: Disks, full: Collection[str] = ()

@@ -64,15 +64,15 @@ class ShardRepair(Rounds):
                 await self._move(entry, shards, batch_of(moves))
             is_tidy = not moves and await self._drop_surplus(entry, shards, stocks)
             is_settled &= is_tidy and not (due or awaited)
-            busy.update(holder for move in moves for holder in move.old)
+            busy.update(*(move.givers for move in moves))
         if is_settled:
             self._settled[entry.lineage] = facts
         return busy
 
     async def _move(self, entry: Entry, shards: Shards, moves: list[Move]) -> None:
         def placed(now: Shards | None) -> Shards | None:
-            """A build may have given some shards other holders meanwhile."""
-            if now is None or now.sharding != shards.sharding:
+            """A build may meanwhile have changed holders, or added a span to copy first."""
+            if now is None or now.sharding != shards.sharding or _spans(now) - _spans(shards):
                 return now
             return replace(
                 now, holders=tuple(made.get(old, old[1]) for old in enumerate(now.holders))
@@ -144,3 +144,7 @@ class ShardRepair(Rounds):
             orders = {name: Remove(ids, stocks[name].version) for name, ids in spare.items()}
             await ask_all(self._workers, orders, type(None))
         return False
+
+
+def _spans(shards: Shards) -> set[str]:
+    return {span.name for span in shards.spans}

@@ -11,10 +11,10 @@ FAULTS: list[Callable[[Cluster, float], None]] = []
 
 
 GROUP_FAULTS: list[Callable[[Cluster, float], None]] = []
-"""These are drawn as well, in pools that have groups."""
+"""These are drawn as well, in pools that have cells."""
 
 
-def group_fault(cause: Callable[[Cluster, float], None]) -> Callable[[Cluster, float], None]:
+def cell_fault(cause: Callable[[Cluster, float], None]) -> Callable[[Cluster, float], None]:
     GROUP_FAULTS.append(cause)
     return cause
 
@@ -158,51 +158,51 @@ def cancel_job(cluster: Cluster, _: float) -> None:
     cluster.cancel(cluster.world.random.choice(list(cluster.checker.jobs.values())))
 
 
-@group_fault
-def kill_scheduler(cluster: Cluster, seconds: float) -> None:
-    _kill(cluster, _group(cluster)[0], seconds)
+@cell_fault
+def kill_relay(cluster: Cluster, seconds: float) -> None:
+    _kill(cluster, _cell(cluster)[0], seconds)
 
 
-@group_fault
-def pause_scheduler(cluster: Cluster, seconds: float) -> None:
-    cluster.world.nodes[_group(cluster)[0]].pause(seconds)
+@cell_fault
+def pause_relay(cluster: Cluster, seconds: float) -> None:
+    cluster.world.nodes[_cell(cluster)[0]].pause(seconds)
 
 
-@group_fault
-def cut_scheduler(cluster: Cluster, seconds: float) -> None:
-    scheduler, *members = _group(cluster)
-    _cut(cluster, scheduler, cluster.world.random.choice([members, cluster.planners]), seconds)
+@cell_fault
+def cut_relay(cluster: Cluster, seconds: float) -> None:
+    relay, *members = _cell(cluster)
+    _cut(cluster, relay, cluster.world.random.choice([members, cluster.planners]), seconds)
 
 
-@group_fault
-def kill_group(cluster: Cluster, seconds: float) -> None:
-    for name in _group(cluster):
+@cell_fault
+def kill_cell(cluster: Cluster, seconds: float) -> None:
+    for name in _cell(cluster):
         _kill(cluster, name, seconds)
 
 
-@group_fault
-def pause_group(cluster: Cluster, seconds: float) -> None:
-    for name in _group(cluster):
+@cell_fault
+def pause_cell(cluster: Cluster, seconds: float) -> None:
+    for name in _cell(cluster):
         cluster.world.nodes[name].pause(seconds)
 
 
-@group_fault
-def cut_group(cluster: Cluster, seconds: float) -> None:
-    inside = _group(cluster)
+@cell_fault
+def cut_cell(cluster: Cluster, seconds: float) -> None:
+    inside = _cell(cluster)
     others = [name for name in [*cluster.planners, *cluster.machines] if name not in inside]
     paths = {path for a in inside for b in others for path in ((a, b), (b, a))}
     cluster.world.cuts |= paths
     cluster.world.after(seconds, None, cluster.world.cuts.difference_update, paths)
 
 
-def _group(cluster: Cluster) -> list[str]:
-    """The members of one that has work, if any has. The first is its scheduler."""
+def _cell(cluster: Cluster) -> list[str]:
+    """The members of one that has work, if any has. The first is its relay."""
     pools = [cluster.world.nodes[name].planner.pool for name in cluster.planners]
-    groups = [group for pool in pools for group in pool.cells.values() if group.riders]
-    if not groups:
+    cells = [cell for pool in pools for cell in pool.cells.values() if cell.riders]
+    if not cells:
         return [_worker(cluster).name]
-    group = cluster.world.random.choice([group for group in groups if group.tasks] or groups)
-    return [group.relay, *sorted({rider.name for rider in group.riders} - {group.relay})]
+    cell = cluster.world.random.choice([cell for cell in cells if cell.tasks] or cells)
+    return [cell.relay, *sorted({rider.name for rider in cell.riders} - {cell.relay})]
 
 
 def _worker(cluster: Cluster) -> Worker:

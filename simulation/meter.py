@@ -141,11 +141,11 @@ class MeteredPlanner(PlannerNode):
         planning = seconds if self._has_outcomes else self._planning
         self.steps += [seconds] if self._has_outcomes else []
         self._spend("planning", planning)
-        self._spend("heartbeats", seconds - planning)
-        self._spend("messages" if self.planner.jobs or planning else "heartbeats", self._links)
+        self._spend("the rest", seconds - planning)
+        self._spend("messages" if self.planner.jobs or planning else "the rest", self._links)
 
     def _boot(self, *where: Any) -> None:
-        """Time is a job's if it is spent in these, or on its outcomes. The rest keeps the pool."""
+        """Time is a job's if it is spent in these, or on its outcomes."""
         super()._boot(*where)
         stepper = self.process._stepper
         for owner, name in (

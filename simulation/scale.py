@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from itertools import accumulate
+from statistics import fmean
 
 import numpy as np
 
@@ -126,19 +127,19 @@ def run_at_scale(setting: Setting, prices: Prices, seconds: float) -> Iterator[s
         )
         for at, user, sql in jobs:
             cluster.submit(Request(sql), user, WARM_UP + at)
-        spent = [world.nodes[name].spent for name in cluster.planners]
+        planners = [world.nodes[name] for name in cluster.planners]
         world.run(MEETING)
-        yield f"meeting the pool took a planner {max(s.pop('heartbeats') for s in spent):.2f} s"
+        yield f"meeting the pool took a planner {sum(_upkeep(planners)):.2f} s"
         world.run(WARM_UP)
-        idle = max(each.pop("heartbeats") for each in spent) / (WARM_UP - MEETING)
-        yield f"the idle pool takes {idle:.1%} of a planner's core"
+        beats, timers = (cpu / (WARM_UP - MEETING) for cpu in _upkeep(planners))
+        yield f"the idle pool takes {beats + timers:.1%} of a planner's core"
         while cluster.unfinished() and world.now < seconds:
             world.run(int(world.now) + 1)
             if world.now % PROGRESS_EVERY == 0:
                 yield _progress(cluster)
     gc.enable()
     yield f"{world.now:.0f} s simulated, {len(cluster.unfinished())} of {len(jobs)} jobs unfinished"
-    yield from _costs([world.nodes[name] for name in cluster.planners], len(jobs), world.now)
+    yield from _costs(planners, len(jobs), world.now, timers)
     taken = sum(cluster.network.host(name).received for name in cluster.coordinators)
     yield f"into coordinators, with heartbeats: {taken / len(jobs) / 1e6:.1f} MB for each job"
     yield from _delays(cluster)
@@ -152,6 +153,11 @@ async def _wait(_: Transfers, work: Work) -> Inputs:
     return Inputs({}, [])
 
 
+def _upkeep(planners: list[MeteredPlanner]) -> list[float]:
+    """Takes from the meters a planner's mean seconds on heartbeats, and on all else."""
+    return [fmean(p.spent.pop(what) for p in planners) for what in ("heartbeats", "the rest")]
+
+
 def _progress(cluster: Cluster) -> str:
     now, planners = int(cluster.world.now), [cluster.world.nodes[n] for n in cluster.planners]
     busy = [sum(p.by_second[now - 1 - s] for s in range(PROGRESS_EVERY)) for p in planners]
@@ -159,7 +165,10 @@ def _progress(cluster: Cluster) -> str:
     return f"at {now} s: {dict(states)}, busiest planner {max(busy) / PROGRESS_EVERY:.0%}"
 
 
-def _costs(planners: list[MeteredPlanner], jobs: int, seconds: float) -> Iterator[str]:
+def _costs(
+    planners: list[MeteredPlanner], jobs: int, seconds: float, timers: float
+) -> Iterator[str]:
+    """`timers` is the share of a core that looking for silent workers took in the idle pool."""
     busy = np.array([[p.by_second[s] for s in range(int(seconds))] for p in planners])
     span = min(10, int(seconds))
     worst = max(np.convolve(row, np.ones(span) / span, "valid").max() for row in busy)
@@ -168,7 +177,7 @@ def _costs(planners: list[MeteredPlanner], jobs: int, seconds: float) -> Iterato
         f"its worst {span} s {worst:.0%}"
     )
     spent = {what: sum(p.spent[what] for p in planners) for what in planners[0].spent}
-    beats = spent.pop("heartbeats") / len(planners) / (seconds - WARM_UP)
+    beats = timers + spent.pop("heartbeats") / len(planners) / (seconds - WARM_UP)
     each = ", ".join(f"{what} {1000 * cost / jobs:.0f} ms" for what, cost in spent.items())
     yield f"heartbeats take {beats:.1%} of a core; each job takes: {each}"
     steps = 1000 * np.array([step for planner in planners for step in planner.steps])

@@ -113,8 +113,7 @@ class Tunnel:
             self._emit()
 
     def is_for(self, parcel: Parcel) -> bool:
-        is_theirs = self._their_token in (0, parcel.source)
-        return parcel.target == self._token or (not parcel.target and is_theirs)
+        return self._their_token in (0, parcel.source) and parcel.target in (0, self._token)
 
     def take(self, link: Link, parcel: Parcel) -> None:
         """Act on a parcel that `is_for` this end."""
@@ -159,7 +158,7 @@ class Tunnel:
             self._loop.call_soon(self._when_clear.pop())
 
     def _emit(self, number: int = 0, kind: str = "", body: bytes = b"") -> None:
-        if self.link and not self.closed.done():
+        if self.link is not None and not self.closed.done():
             head = self._peer, self._token, self._their_token, self._route
             self._post.send(self.link, Parcel(*head, number, self._received, kind, body))
             self._unacknowledged_bytes = 0

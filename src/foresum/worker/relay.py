@@ -48,7 +48,7 @@ class Relay:
         self._names: dict[Link, str] = {}
         self._planners: dict[str, _Planner] = {}
         self._dialled, self._background = set[str](), Background()
-        self._on_idle = on_idle
+        self._on_idle, self._logged = on_idle, set[str]()
         self.handlers: Handlers = {Enrol: self._enrol, Report: self._hear, Parcel: self._pass_up}
 
     @property
@@ -76,7 +76,6 @@ class Relay:
             if old := self._members.get(name := enrolment.hello.name):
                 self._part(old)
             if not self._members:
-                log.info("relays for a cell")
                 self._stepper = Stepper(self._step, self._scheduler.pool, self._members)
                 self._background.start(self._stepper.run())
             self._members[name], self._names[link] = link, name
@@ -101,7 +100,6 @@ class Relay:
                     planner.link.send(last)
             self._stepper.wake()
             if not self._members:
-                log.info("no longer relays for a cell")
                 self.close()
 
     def _hear(self, link: Link, report: Report) -> None:
@@ -121,6 +119,12 @@ class Relay:
             planner.riders[name] = replace(parcel, peer=name, kind=CLOSED, body=b"")
             self._post.send(planner.link, replace(parcel, peer=name))
 
+    def _log_riders(self) -> None:
+        riders = set[str]().union(*(planner.riders for planner in self._planners.values()))
+        if riders != self._logged:
+            log.info("relays for %d workers", len(riders), extra={"riders": sorted(riders)})
+            self._logged = riders
+
     def _reach(self) -> Reach:
         return Reach(list(self._planners), self._scheduler.is_draining)
 
@@ -132,6 +136,7 @@ class Relay:
 
     async def _serve(self, address: str, link: Link) -> None:
         def report(outcomes: list[CellOutcome]) -> CellReport | None:
+            self._log_riders()
             is_due = outcomes or planner.riders or client.jobs or client.spent
             return self._scheduler.report(client, outcomes) if is_due else None
 
@@ -144,6 +149,7 @@ class Relay:
             await asyncio.shield(link.closed)
         finally:
             del self._planners[address]
+            self._log_riders()
             self._tell_reach()
             self._scheduler.dismiss(client)
             self._on_idle()

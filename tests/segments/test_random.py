@@ -44,13 +44,17 @@ def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatc
         monkeypatch.setattr(grouping, "FEW_CELLS", 64)
         monkeypatch.setattr(pairs, "FEW_WORDS", 0)
         monkeypatch.setattr(pairs, "FIRST_ROOM", tree.MOST_ROWS + 100)
-        monkeypatch.setattr(totalling, "PIECE_CELLS", 1000)
+        monkeypatch.setattr(totalling, "PIECE_PART", 2**16)
     for number in range(3):
         rows = random_table(random, 5000)
         pq.write_table(with_parents(rows) if seed % 3 else rows, tmp_path / f"{number}.parquet")
     key, heavy = KEYS[seed // 2 % len(KEYS)]
     sort_by = {name: chance.random() for name in chance.sample(rows.column_names, 5)}
-    events, chance.counted, compiled = Sharded(tmp_path, key, heavy, sort_by), key or "id", []
+    events, chance.counted, compiled = (
+        Sharded(tmp_path, key, heavy, sort_by, span_chunks=1 + seed % 3),
+        key or "id",
+        [],
+    )
     while len(compiled) < 40:
         try:
             plan = events.plan(sql := chance.query(), ZONES[seed % len(ZONES)])

@@ -5,9 +5,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from foresum import fold
 from foresum.bench.adlog import AdLog
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
+from foresum.model.job import Request
+from foresum.model.snapshot import Run
 from foresum.synopses.shards import segments
 from foresum.synopses.shards.segments import shelf, totalling
 from tests.segments.rig import Sharded
@@ -68,6 +71,40 @@ def test_a_worker_that_is_sent_the_program_asks_duckdb_nothing(ads, monkeypatch)
     monkeypatch.setattr(ads.engine, "_session", None)
     monkeypatch.setattr(segments.scanning, "translate", None)
     assert len(ads.scan(plan, program=program).state(ads.shards)) == 30
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        "sum(price_micros) / 1e6 DESC",
+        "sum(-bid_cpm) FILTER (won) DESC",
+        "sum(price_micros) DESC NULLS FIRST",
+        "count_if(clicked) DESC",
+        "min(price_micros)",
+    ],
+)
+def test_a_top_of_keys_drops_the_beaten_groups_in_each_shard(ads, order):
+    sql = f"SELECT user_id, won FROM events GROUP BY 1, 2 ORDER BY {order} LIMIT 9 OFFSET 2"
+    plan = ads.plan(sql)
+    state, raw = ads.scan(plan).state(ads.shards), ads.by_duckdb(plan)
+    runs = Run(ads.chunks, state), fold.run_of(ads.engine, plan, ads.chunks, raw)
+    ours, theirs = (fold.finish(ads.engine, plan, run, Request(sql)).cells for run in runs)
+    assert ours == theirs and BOT in state["k0"].to_pylist() and len(state) < 0.6 * len(raw)
+    ads.compare(sql, owns_keys=False)
+
+
+def test_keys_keep_their_numbers_as_more_spans_are_opened(tmp_path):
+    for number in range(2):
+        keys = [None if n % 50 == 0 else f"u{n * (number + 2) % 700}" for n in range(3000)]
+        pq.write_table(pa.table({"s": keys}), tmp_path / f"{number}.parquet")
+    events = Sharded(tmp_path, "s", ["u6"], span_chunks=1)
+    layout, chunks = events.place
+    for first in 1, 0, 1:
+        events.place = layout, chunks[first:]
+        some = {"spans": events.spans[first:], "chunks": ChunkSet(c.id for c in chunks[first:])}
+        for select in "count(DISTINCT s)", "s, count(*)":
+            events.compare(f"SELECT {select} FROM events GROUP BY ALL", **some)
+            events.compare(f"SELECT {select} FROM events GROUP BY ALL", owns_keys=False, **some)
 
 
 def test_other_chunks_are_masked(ads, monkeypatch):

@@ -167,6 +167,23 @@ def keep(
     return filter(len, (rows.filter(is_kept[_buckets(engine, race, rows)]) for rows in parts))
 
 
+def are_beaten(
+    race: Race, rows: pa.Table, is_whole: npt.NDArray[np.bool_]
+) -> npt.NDArray[np.bool_]:
+    """Says which rows of state cannot be in the top. A row that `is_whole` is all of its group."""
+    scores, is_null = race.scores(rows), np.zeros(len(rows), np.bool_)
+    if race.function in ("min", "max"):
+        is_null = limbs.array_of(rows[f"{race.function}{race.aggregate}"].is_null())
+    elif race.function == "sum":
+        is_null = integers(rows, f"n{race.aggregate}") == 0
+    is_ranked = is_whole & ~is_null & np.isfinite(scores)
+    if len(ranked := scores[is_ranked]) < race.wanted:
+        return np.zeros(len(rows), np.bool_)
+    score = np.partition(ranked, -race.wanted)[-race.wanted]
+    least = score - MARGIN * abs(score) if LEAST_SCORE < abs(score) < MOST_SCORE else -np.inf
+    return np.asarray(is_ranked & (scores < least) | is_whole & is_null & (not race.nulls_first))
+
+
 def _buckets(engine: Engine, race: Race, rows: pa.Table) -> Positions:
     """They refine the partitions, so a run's rows meet them nearly in order."""
     return hashed(engine, rows, race.keys, 0, BUCKETS, np.intp)

@@ -33,6 +33,9 @@ def register(routines: list[Callable[..., Any]]) -> None:
     _define(memory.unpack_lanes, types.none, _unpack_lanes)
     _define(memory.add_up_lanes, types.none, _add_up_lanes)
     _define(memory.pack_lanes, types.none, _pack_lanes)
+    _define(memory.bits_at, types.int64, _bits_at)
+    _define(memory.lowest_bit, types.int64, lambda b, _, value: b.cttz(value, ir.IntType(1)(0)))
+    _define(memory.narrow_product, types.uint32, _narrow_product)
     extending.overload(memory.as_array, jit_options={"forceinline": True})(
         lambda pointer, length: lambda pointer, length: numba.carray(pointer, length)
     )
@@ -51,6 +54,16 @@ def _define(function: Callable[..., Any], result: Any, emit: Callable[..., Any])
         return emit(builder, context.get_value_type(result), *args) or context.get_dummy_value()
 
     extending.lower_builtin(function, *parameters)(lower)
+
+
+def _bits_at(builder: Any, kind: Any, address: Any) -> Any:
+    flags = ir.VectorType(ir.IntType(8), 64)
+    found = builder.load(builder.inttoptr(address, flags.as_pointer()), align=1, typ=flags)
+    return builder.bitcast(builder.icmp_unsigned("!=", found, flags([0] * 64)), kind)
+
+
+def _narrow_product(builder: Any, kind: Any, a: Any, b: Any) -> Any:
+    return builder.mul(builder.trunc(a, kind), builder.trunc(b, kind))
 
 
 def _prefetch(builder: Any, _: Any, address: Any) -> None:

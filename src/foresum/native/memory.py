@@ -55,3 +55,18 @@ def add_up_lanes(address: Any, rows: Any, start: Any) -> None:
 def pack_lanes(source: Any, shift: Any, mask: Any, target: Any) -> None:
     """Undoes `unpack_lanes`. It adds bits to the target's first row, and replaces its second."""
     raise NotImplementedError
+
+
+def bits_at(address: Any) -> Any:
+    """Gives a word with a bit for each of the 64 bytes there that is not zero."""
+    raise NotImplementedError
+
+
+def lowest_bit(value: Any) -> Any:
+    """Gives the place of the lowest bit that is set."""
+    raise NotImplementedError
+
+
+def narrow_product(a: Any, b: Any) -> Any:
+    """Multiplies as uint32. numba would use 64 bits, in which vectors multiply far slower."""
+    raise NotImplementedError

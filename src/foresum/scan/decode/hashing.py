@@ -10,10 +10,11 @@ from typing import Any
 import numpy as np
 
 from foresum.native import Bytes, Codes, Int64s, compiled, helper, word
+from foresum.native.memory import prefetch
 
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 _HALF, _ONE = np.uint64(32), np.uint64(1)
-_BLOCK = 256
+_BLOCK, _AHEAD, _CACHED_SLOTS = 256, 16, 2**17
 
 
 @helper
@@ -22,11 +23,17 @@ def _home(value: Any, shift: int) -> Any:
     return (bits ^ bits >> _HALF) * _GOLDEN >> np.uint64(shift)
 
 
+@helper
+def _ask_for(array: Any, place: Any) -> None:
+    prefetch(np.int64(array.ctypes.data) + np.int64(place) * array.itemsize)
+
+
 @compiled
 def place_all(values: Int64s, slots: Codes, shift: int) -> None:
     """Enter the values from 1 on in empty slots."""
     mask = np.uint64(len(slots) - 1)
     for number in range(1, len(values)):
+        _ask_for(slots, _home(values[min(number + _AHEAD, len(values) - 1)], shift))
         slot = _home(values[number], shift)
         while slots[slot]:
             slot = slot + _ONE & mask
@@ -41,7 +48,11 @@ def number_integers(
     mask = np.uint64(len(slots) - 1)
     while done < len(items):
         block, numbers, misses = items[done : done + _BLOCK], out[done:], 0
-        # With no branch to wait for, this pass has many cache misses under way at once.
+        # With no branch to wait for, these passes have many cache misses under way at once.
+        for i in range(len(block) if len(slots) > _CACHED_SLOTS else 0):
+            _ask_for(slots, _home(block[i], shift))
+        for i in range(len(block) if len(slots) > _CACHED_SLOTS else 0):
+            _ask_for(values, slots[_home(block[i], shift)])
         for i in range(len(block)):
             number = slots[_home(block[i], shift)]
             numbers[i] = number = np.uint32(number * (values[number] == block[i]))

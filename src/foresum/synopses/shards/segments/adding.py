@@ -9,11 +9,11 @@ from typing import Any
 import numpy as np
 
 from foresum.native import helper, routine
-from foresum.native.memory import as_array, codes_at, int64s_at
+from foresum.native.memory import as_array, codes_at, int64s_at, narrow_product
 from foresum.scan.decode.hashing import number_integers
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.computing import stop, valid_of, values_of
-from foresum.synopses.shards.segments.fetching import make_constant
+from foresum.synopses.shards.segments.fetching import make_constant, padded
 
 LANES = 4
 PADDING, BUCKET_BITS = 13, 4
@@ -25,7 +25,7 @@ of doubles are 2^4 bits apart, so each double adds to just two of them."""
 def add_key(at: Any, code: Any) -> None:
     state, groups, key = int64s_at(at), codes_at(at + m.GROUPS_AT), int64s_at(code[m.A])
     values, base, stride = int64s_at(code[m.A] + m.VALUES_AT), code[m.X], np.uint32(code[m.Y])
-    count, lane = state[m.CHOSEN_COUNT], np.uint32(state[m.LANE_STRIDE])
+    count, lane = padded(state[m.CHOSEN_COUNT]), np.uint32(state[m.LANE_STRIDE])
     if key[m.IS_CONSTANT] and state[m.IS_ONE_GROUP]:
         state[m.FIXED_GROUP] += (values[0] - base) * stride
     elif key[m.IS_CONSTANT]:
@@ -35,12 +35,11 @@ def add_key(at: Any, code: Any) -> None:
     elif state[m.IS_ONE_GROUP]:
         fixed, state[m.IS_ONE_GROUP] = np.uint32(state[m.FIXED_GROUP]), 0
         for i in range(count):
-            groups[i] = (
-                fixed + np.uint32(i & LANES - 1) * lane + np.uint32(values[i] - base) * stride
-            )
+            own = narrow_product(values[i] - base, stride)
+            groups[i] = fixed + narrow_product(i & LANES - 1, lane) + own
     else:
         for i in range(count):
-            groups[i] += np.uint32(values[i] - base) * stride
+            groups[i] += narrow_product(values[i] - base, stride)
 
 
 @routine
@@ -60,8 +59,8 @@ def _groups(at: Any) -> Any:
     """Gives the group of each row, even if all have the same."""
     state, groups = int64s_at(at), codes_at(at + m.GROUPS_AT)
     fixed, lane = np.uint32(state[m.FIXED_GROUP]), np.uint32(state[m.LANE_STRIDE])
-    for i in range(state[m.CHOSEN_COUNT] if state[m.IS_ONE_GROUP] else 0):
-        groups[i] = fixed + np.uint32(i & LANES - 1) * lane
+    for i in range(padded(state[m.CHOSEN_COUNT]) if state[m.IS_ONE_GROUP] else 0):
+        groups[i] = fixed + narrow_product(i & LANES - 1, lane)
     return groups
 
 
@@ -186,9 +185,9 @@ def add_pairs(at: Any, code: Any) -> None:
     if pairs[m.BITMAPS]:
         bitmaps, places = codes_at(pairs[m.BITMAPS]), codes_at(at + m.PLACES_AT)
         bits, halves = codes_at(at + m.LOWS_AT), np.uint32(2 * pairs[m.WORDS])
-        for i in range(count):
+        for i in range(padded(count)):
             own = np.uint32(numbers[i])
-            places[i] = np.uint32(groups[i] >> (shift & 31)) * halves + np.uint32(own >> 5)
+            places[i] = narrow_product(groups[i] >> (shift & 31), halves) + np.uint32(own >> 5)
             bits[i] = 1 << (own & 31)
         for i in range(count):
             bitmaps[places[i]] |= bits[i]

@@ -10,7 +10,16 @@ import numpy as np
 from foresum.native import helper, routine
 from foresum.native.memory import bytes_at, codes_at, doubles_at, int64s_at, prefetch
 from foresum.synopses.shards.segments import machine as m
-from foresum.synopses.shards.segments.pages import checksum, size_of, unpack
+from foresum.synopses.shards.segments.pages import checksum, size_of, unpack, unpack_some
+
+SPARSE = 16
+"""If fewer than one row in so many are chosen, each is unpacked alone."""
+
+
+@helper
+def padded(count: Any) -> Any:
+    """A loop that may run past its last row does so, and then ends with whole vectors."""
+    return count + 15 & -16
 
 
 @helper
@@ -91,6 +100,8 @@ def fetch(at: Any, column: Any, plane: Any) -> None:
             out[i] = code
     elif count == rows:
         unpack(page, head, rows, at + m.CODES_AT)
+    elif count * SPARSE < rows and not head[m.SHAPE] & m.STEPS_BIT:
+        unpack_some(page, head, rows, chosen, count, out)
     else:
         unpack(page, head, rows, at + m.PLACES_AT)
         for i in range(count):
@@ -143,8 +154,8 @@ def load(at: Any, column: Any, mode: Any, register: Any) -> None:
     if column[m.FORM] == m.LISTED:
         _look_up(at, column, mode, register + m.VALUES_AT, count)
     else:
-        _add_planes(at, column, mode, register + m.VALUES_AT, count)
-        _make_floats(column, register + m.VALUES_AT, count)
+        _add_planes(at, column, mode, register + m.VALUES_AT, padded(count))
+        _make_floats(column, register + m.VALUES_AT, padded(count))
     if has_nulls:
         settle(register, count)
 
@@ -153,8 +164,9 @@ def load(at: Any, column: Any, mode: Any, register: Any) -> None:
 def _look_up(at: Any, column: Any, mode: Any, values: Any, count: Any) -> None:
     codes, out = codes_at(at + m.CODES_AT), int64s_at(values)
     entries, numbers = int64s_at(column[m.ENTRIES]), codes_at(column[m.NUMBERS])
-    if mode == m.AS_CODE:
-        for i in range(count):
+    is_own = mode == m.AS_NUMBER and not column[m.NUMBERS]
+    if mode == m.AS_CODE or is_own:
+        for i in range(padded(count)):
             out[i] = codes[i]
     elif mode == m.AS_NUMBER:
         for i in range(count):
@@ -162,7 +174,8 @@ def _look_up(at: Any, column: Any, mode: Any, values: Any, count: Any) -> None:
     else:
         for i in range(count):
             out[i] = entries[codes[i]]
-    pay_for_entries(int64s_at(at), column, column[m.CODES] if mode == m.AS_CODE else count)
+    if not is_own:
+        pay_for_entries(int64s_at(at), column, column[m.CODES] if mode == m.AS_CODE else count)
 
 
 @helper

@@ -24,7 +24,7 @@ from foresum.synopses.shards.segments import pages
 
 TRAILER = struct.Struct("<II4sI")
 """It has the footer's length and checksum, and then the two below."""
-MAGIC, VERSION = b"FSSG", 2
+MAGIC, VERSION = b"FSSG", 3
 CHUNK = "_chunk"
 
 
@@ -98,8 +98,8 @@ class Footer(Struct, frozen=True, array_like=True):
     """It has a uint32 for the first row of each leaf, and one for the end."""
     columns: dict[str, Stored]
     key: str | None
-    heavy: list[int]
-    """These codes of the key belong to spread rows."""
+    heavy: dict[int, int | str]
+    """These are the keys of its spread rows, by code."""
 
 
 def put(file: BinaryIO, array: np.ndarray, *, is_checked: bool = True) -> Region:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from foresum.native import Int64s, address_of
+from foresum.native import Flags, Int64s, address_of
 from foresum.scan.decode import Numbering, Texts
 from foresum.scan.decode.arrow import values_to_arrow
 from foresum.scan.kernel.formulas import Formula
@@ -19,15 +19,15 @@ from foresum.synopses.shards.segments import lowering
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.assembly import Assembly, Value
 from foresum.synopses.shards.segments.forms import ranks_of
-from foresum.synopses.shards.segments.shelf import Keys
+from foresum.synopses.shards.segments.keys import Keys
 
 MOST_NUMBERS = 2**27
 FEW_CELLS, MOST_CELLS, CELLS_A_ROW = 2**15, 2**22, 2
 """A table with a place for every combination may have so many totals: always, ever, and for each
 row that is read."""
 
-Reader = Callable[[Int64s, Keys], tuple[np.ndarray, Texts]]
-"""It gives the values that a register's numbers stand for, as a vector with those texts would."""
+Reader = Callable[[Int64s], np.ndarray]
+"""It gives the values that a register's numbers stand for, as a vector would hold them."""
 
 
 class _Index(NamedTuple):
@@ -37,6 +37,8 @@ class _Index(NamedTuple):
     """The index from 0 stands for the key's number from this."""
     has_nulls: bool
     read: Reader
+    texts: Texts | None
+    """This is None for the shards' key, which is read as its number in the shard."""
 
     @property
     def size(self) -> int:
@@ -98,42 +100,57 @@ class Grouping:
         return self._size if self._last is None else int(self._lent[self._last][4])
 
     def arrays(self, groups: Int64s, kinds: list[pa.DataType], keys: Keys) -> list[pa.Array]:
+        arrays = []
+        for (index, values, is_null), kind in zip(self._split(groups), kinds, strict=True):
+            if index.texts is None:
+                self._code.source.meter.bytes_read += keys.unpaid_bytes(len(values))
+                arrays.append(keys.array(values, is_null, kind))
+            else:
+                arrays.append(values_to_arrow(values, is_null, kind, index.texts))
+        return arrays
+
+    def are_light(self, groups: Int64s, keys: Keys) -> Flags:
+        """Says which groups have a light key, and so have no row in any other shard."""
+        is_light = np.ones(len(keys), np.bool_)
+        is_light[[0, *keys.heavy]] = False
+        return is_light.take(next(x for index, x, _ in self._split(groups) if index.texts is None))
+
+    def _split(self, groups: Int64s) -> list[tuple[_Index, np.ndarray, Flags | None]]:
         if self._last is not None and self._is_renumbered:
             groups = self._numberings[self._last].values[groups]
-        arrays = []
+        parts = []
         for place, numbering in reversed(self._steps):
             index, own = self._indexes[place], groups
             if place:
                 groups = own // index.size
                 own = own - groups * index.size
-            values, texts = index.read(own + index.first, keys)
             is_null = own == 0 if index.has_nulls else None
-            arrays.append(values_to_arrow(values, is_null, kinds[place], texts))
+            parts.append((index, index.read(own + index.first), is_null))
             groups = groups if numbering is None else self._numberings[numbering].values[groups]
-        return arrays[::-1]
+        return parts[::-1]
 
     def _index(self, key: Formula) -> _Index:
-        code, (value, read) = self._code, self._lowered(key)
+        code, (value, read, texts) = self._code, self._lowered(key)
         if value.is_float or value.high - value.low >= MOST_NUMBERS or value.low == m.BOTTOM:
             value, read = self._numbered_key(value, read)
         if not value.nulls:
-            return _Index(value, value.low, False, read)
+            return _Index(value, value.low, False, read, texts)
         index = Value(code.emit(m.INDEX, value, x=value.low), 0, value.high - value.low + 1)
-        return _Index(index, value.low - 1, True, read)
+        return _Index(index, value.low - 1, True, read, texts)
 
-    def _lowered(self, key: Formula) -> tuple[Value, Reader]:
+    def _lowered(self, key: Formula) -> tuple[Value, Reader, Texts | None]:
         code, shelf = self._code, self._code.source.shelf
         if key.kind == "Column":
             column = code.source.columns[key.columns[0]]
             if column.name == self._shard_key:
                 self.is_by_shard = True
-                return code.load(column, m.AS_NUMBER), lambda x, keys: (keys.values(x), keys.texts)
-            return code.load(column), lambda x, _: (x, shelf.domain(column).texts)
+                return code.load(column, m.AS_NUMBER), np.asarray, None
+            return code.load(column), np.asarray, shelf.domain(column).texts
         if table := lowering.table_of(code, key):
             numbers, results = table.numbered
             value = code.look_up(code.source.columns[key.columns[0]], numbers)
-            return value, lambda x, _: (results[x], shelf.texts)
-        return lowering.lower(code, key), lambda x, _: (x, shelf.texts)
+            return value, results.take, shelf.texts
+        return lowering.lower(code, key), np.asarray, shelf.texts
 
     def _numbered_key(self, value: Value, read: Reader) -> tuple[Value, Reader]:
         code, place = self._code, len(self._lent)
@@ -145,9 +162,9 @@ class Grouping:
         else:
             numbers = self._number(rank)
 
-        def read_numbers(x: Int64s, keys: Keys) -> tuple[np.ndarray, Texts]:
+        def read_numbers(x: Int64s) -> np.ndarray:
             ranks = self._numberings[place].values[x]
-            return read(ranks_of(ranks) if value.is_float else ranks, keys)
+            return read(ranks_of(ranks) if value.is_float else ranks)
 
         return numbers, read_numbers
 

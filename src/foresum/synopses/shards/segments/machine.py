@@ -24,7 +24,8 @@ WHOLE, SCALED, SINGLE, DOUBLE, BITS, LISTED = range(6)
 
 # One column of one segment is followed by its planes. `ENTRIES` and `NUMBERS` are addresses of the
 # value and the shard's own number for each code. `UNPAID` is what is left to charge for them.
-# `ORDER` has the codes in the order of their values, unless they are in it already.
+# `ORDER` has the codes in the order of their values.
+# It and `NUMBERS` are 0 where they would only give each code back.
 FORM, IS_FLOAT, ORIGIN, LEAST, MOST, SCALE, CODES, HAS_NULLS, PLANES = range(9)
 ENTRIES, NUMBERS, ORDER, DICTIONARY_BYTES, PAID_AT, UNPAID, FIRST_PLANE = range(9, 16)
 UNIT, HEADS, PAGES, NOTES, PLANE_SIZE = range(5)

@@ -81,6 +81,25 @@ def unpack(page: Any, head: Any, rows: Any, target: Any) -> None:
         out[i] = np.uint32(0) if out[i] == np.uint32(base) else out[i]
 
 
+@routine
+def unpack_some(page: Any, head: Any, rows: Any, chosen: Any, count: Any, out: Any) -> None:
+    """Unpacks only the chosen rows, which rise. The page must not be one of steps."""
+    shape, words = np.int64(head[m.SHAPE]), codes_at(page)
+    width, has_nulls = shape & m.WIDTH_MASK, shape & m.NULLS_BIT != 0
+    base, mask = np.int64(head[m.LEAST_CODE]) - has_nulls, (1 << width) - 1
+    at, size = page + _lanes_size(rows, width), 4 if shape & m.WIDE_PATCHES_BIT else 2
+    end = at + size * (shape >> m.PATCHES_SHIFT)
+    for i in range(count):
+        bit = np.int64(chosen[i]) // LANES * width
+        word = (bit >> 5) * LANES + (chosen[i] & LANES - 1)
+        number = (np.int64(words[word]) | np.int64(words[word + LANES]) << 32) >> (bit & 31) & mask
+        while at < end and codes_at(at)[0] & m.LEAF_ROWS - 1 < chosen[i]:
+            at += size
+        if at < end and codes_at(at)[0] & m.LEAF_ROWS - 1 == chosen[i]:
+            number += (codes_at(at)[0] & (1 << 8 * size) - 1) >> m.ROW_BITS << width
+        out[i] = base + number if number or not has_nulls else 0
+
+
 @compiled
 def locate(heads: Codes, starts: Codes, notes: Codes, pages: int) -> int:
     """Notes where each page starts. Given the address of the pages, it counts the damaged ones."""

@@ -5,7 +5,15 @@ from typing import Any
 import numpy as np
 
 from foresum.native import helper, routine
-from foresum.native.memory import bytes_at, codes_at, count_bits, int64s_at, unpack_lanes
+from foresum.native.memory import (
+    bits_at,
+    bytes_at,
+    codes_at,
+    count_bits,
+    int64s_at,
+    lowest_bit,
+    unpack_lanes,
+)
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.fetching import (
     column_at,
@@ -185,7 +193,7 @@ def _mark_by_range(at: Any, test: Any, column: Any) -> None:
     marks, codes, rows = bytes_at(at + m.MARKS_AT), codes_at(at + m.CODES_AT), int64s_at(at)[m.ROWS]
     first, count = np.uint32(test[m.FIRST]), np.uint32(max(test[m.LAST] - test[m.FIRST] + 1, 0))
     null = np.uint32(test[m.NULL_PASSES] - 1)
-    for i in range(rows):
+    for i in range(rows + 63 & -64):
         marks[i] &= (np.uint32(codes[i] - first) < count) | (codes[i] == null)
     low, high = np.uint32(test[m.LOW_EDGE] or -1), np.uint32(test[m.HIGH_EDGE] or -1)
     is_doubtful = np.uint8(column[m.FORM] == m.BITS)
@@ -212,7 +220,7 @@ def _mark_by_list(at: Any, test: Any, column: Any) -> None:
             bits = np.uint32(
                 bits | (passed[code - first + 1] > passed[code - first]) << code - least
             )
-        for i in range(rows):
+        for i in range(rows + 63 & -64):
             marks[i] &= np.uint8(bits >> np.uint32((codes[i] - least) & 31))
     else:
         past, null = np.uint32(test[m.LAST] - first + 1), np.uint32(test[m.NULL_PASSES] - 1)
@@ -223,9 +231,9 @@ def _mark_by_list(at: Any, test: Any, column: Any) -> None:
 
 @routine
 def is_any_set(flags: Any, count: Any) -> Any:
-    found = np.uint8(0)
-    for i in range(count):
-        found = np.uint8(found | bytes_at(flags)[i])
+    found = bits_at(flags + (count & -64)) & ~(-1 << (count & 63))
+    for first in range(0, count & -64, 64):
+        found |= bits_at(flags + first)
     return found != 0
 
 
@@ -242,11 +250,13 @@ def narrow(at: Any) -> None:
         for i in range(64):
             marks[count + i] = 0
         for first in range(0, count, 64):
-            eights, found = int64s_at(at + m.MARKS_AT + first), 0
-            for i in range(8):
-                found |= eights[i]
+            found = bits_at(at + m.MARKS_AT + first)
+            if count_bits(found) < 6:
+                while found:
+                    chosen[kept], kept = first + lowest_bit(found), kept + 1
+                    found ^= 1 << lowest_bit(found)
             for i in range(8 if found else 0):  # eight rows are taken at a time, with no branch
-                byte = eights[i] * 0x0102040810204080 >> 56 & 255
+                byte = found >> 8 * i & 255
                 target = at + m.CHOSEN_AT + 4 * kept
                 unpack_lanes(at + m.SET_BITS_AT + 32 * byte, 0, 7, first + 8 * i, target)
                 kept += count_bits(byte)

@@ -6,7 +6,7 @@ and nothing for each segment or leaf.
 
 import os
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary, proxy
@@ -19,15 +19,17 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import Error
 from foresum.model.shards import segment_id
 from foresum.model.table import Column
-from foresum.native import Codes, Int64s, address_of
-from foresum.scan.decode import Numbering, Texts, Unsupported, from_arrow
+from foresum.native import Int64s, address_of
+from foresum.scan.decode import Texts, Unsupported, from_arrow
 from foresum.scan.decode.numbering import grown
 from foresum.scan.kernel.translate import Memos
 from foresum.synopses.samples.store import SUFFIX
 from foresum.synopses.shards.segments import dictionaries, forms
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.file import Damaged, Segment, Stored
+from foresum.synopses.shards.segments.keys import Keys
 
+USUAL_ROOM = 1 << 29
 MOST_TEXTS, MOST_TEXT_BYTES = 2**18, 2**24
 """A column with more is decoded for the kernel, unless it is the key."""
 MOST_SELECTIONS, SEGMENT_BYTES = 256, 32 << 10
@@ -84,30 +86,6 @@ class Domain:
         return numbers
 
 
-class Keys:
-    """Numbers from 1 on for the keys of one shard, which are the same in all its segments."""
-
-    def __init__(self) -> None:
-        self.texts, self._integers = Texts(), Numbering()
-        self.heavy = set[int]()
-
-    def __len__(self) -> int:
-        return max(len(self.texts), len(self._integers))
-
-    def number(self, entries: "pa.Array | Int64s", heavy: list[int]) -> Codes:
-        """Gives the number of each code of a segment."""
-        if isinstance(entries, np.ndarray):
-            numbers = np.append(np.uint32(0), self._integers.number(entries[1:]))
-        else:
-            numbers = from_arrow(entries, self.texts).values.astype(np.uint32)
-        self.heavy.update(numbers[heavy].tolist())
-        return numbers
-
-    def values(self, numbers: Int64s) -> Int64s:
-        """Gives the keys as a vector with these `texts` would hold them."""
-        return numbers if len(self.texts) > 1 else self._integers.values.take(numbers, mode="clip")
-
-
 class _Open(NamedTuple):
     segment: Segment
     arrays: list[np.ndarray]
@@ -126,10 +104,7 @@ class Shard:
         self._records: dict[Column, Int64s] = {}
         self._filled: dict[tuple[Column, int], int] = {}
         """By column and by what it is loaded as, this has a bit for each place that is ready."""
-
-    @cached_property
-    def keys(self) -> Keys:
-        return Keys()
+        self.keys = Keys()
 
     def select(self, spans: tuple[str, ...]) -> "Selection":
         if spans not in self._selections:
@@ -154,6 +129,8 @@ class Shard:
         self._shelf.size += SEGMENT_BYTES
 
     def close(self, place: int) -> None:
+        if self.open[place].segment is self.keys.only or len(self.open) == 1:
+            self.keys = Keys()
         self._shelf.size -= SEGMENT_BYTES + sum(a.nbytes for a in self.open.pop(place).arrays)
         self._places = {span: each for span, each in self._places.items() if each != place}
         self._filled = {use: places & ~(1 << place) for use, places in self._filled.items()}
@@ -171,12 +148,23 @@ class Shard:
                 self._filled[column, mode] = self._filled.get((column, mode), 0) | 1 << place
         return self._records.get(column, _NO_RECORDS)
 
-    def _fill(self, opened: _Open, column: Column, mode: int, record: Int64s) -> None:
-        def kept(array: np.ndarray) -> int:
-            opened.arrays.append(array)
-            self._shelf.size += array.nbytes
-            return address_of(array)
+    def _keep(self, opened: _Open, array: np.ndarray) -> int:
+        opened.arrays.append(array)
+        self._shelf.size += array.nbytes
+        return address_of(array)
 
+    def _number_keys(self, opened: _Open, column: Column, record: Int64s) -> None:
+        """The first segment's dictionary is charged for too, once others' numbers rest on it."""
+        size, first = self.keys.size, self.keys.only
+        if (numbers := self.keys.number(opened.segment)) is not None:
+            record[m.NUMBERS] = self._keep(opened, numbers)
+        for place in (place for place, each in self.open.items() if each.segment is first):
+            own = self._records[column][place]
+            own[m.NUMBERS] = self._keep(self.open[place], np.arange(own[m.CODES] + 1, dtype="u4"))
+        self._shelf.size += self.keys.size - size
+
+    def _fill(self, opened: _Open, column: Column, mode: int, record: Int64s) -> None:
+        kept = partial(self._keep, opened)
         segment, domain = opened.segment, self._shelf.domain(column)
         stored = segment.footer.columns.get(column.name)
         if stored is None or stored.kind != column.type:
@@ -191,9 +179,7 @@ class Shard:
                 fields += [plane.unit, kept(heads), segment.address + plane.pages.at, kept(notes)]
             record[: len(fields)] = fields
         elif mode == m.AS_NUMBER:
-            before, entries = len(self.keys), dictionaries.read(segment, stored).entries
-            record[m.NUMBERS] = kept(self.keys.number(entries, segment.footer.heavy))
-            self._shelf.size += (len(self.keys) - before) * (80 if column.type == "VARCHAR" else 24)
+            self._number_keys(opened, column, record)
         elif stored.form == m.LISTED:
             if column.type == "VARCHAR":
                 domain.admit(stored)
@@ -229,8 +215,8 @@ class Shelf:
         self._folder, self._generation, self._changed_at = folder, generation, -1
         self._shards: dict[int, Shard] = {}
         self._domains: dict[Column, Domain] = {}
-        self.size = 0
-        """About so many bytes of the process's own memory are in use."""
+        self.size, self.room = 0, USUAL_ROOM
+        """It uses about so many bytes of the process's own memory, and may keep so many."""
         self.windows: dict[object, tuple[int, int]] = {}
         """These sums of doubles have needed more than the usual range of exponents."""
         self.forget_tables()
@@ -287,7 +273,7 @@ def _identity(path: Path | str) -> tuple[int, int]:
 _shelves: WeakKeyDictionary[Engine, dict[tuple[Path, str], Shelf]] = WeakKeyDictionary()
 
 
-def shelf_of(engine: Engine, folder: Path, generation: str, room: int = 1 << 29) -> Shelf:
+def shelf_of(engine: Engine, folder: Path, generation: str, room: int = USUAL_ROOM) -> Shelf:
     """Gives the shelf for the segments in a store of packs.
 
     The engine's shelves are first brought within `room` bytes, by dropping the least lately used.
@@ -304,4 +290,5 @@ def shelf_of(engine: Engine, folder: Path, generation: str, room: int = 1 << 29)
             del shelves[name]
     if (folder, generation) not in shelves:
         shelves[folder, generation] = Shelf(engine, folder, generation)
+    shelves[folder, generation].room = room
     return shelves[folder, generation]

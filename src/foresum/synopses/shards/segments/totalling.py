@@ -6,11 +6,11 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
+from foresum.fold import leaders
 from foresum.model.plan import Plan
 from foresum.native import Int64s, address_of
 from foresum.scan.columns import key_types, value_numbers, value_types
 from foresum.scan.decode import Unsupported, arrow_type
-from foresum.scan.decode.arrow import values_to_arrow
 from foresum.scan.decode.numbering import grown
 from foresum.scan.kernel.aggregation import integers
 from foresum.scan.kernel.formulas import Formula
@@ -19,15 +19,17 @@ from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.adding import LANES
 from foresum.synopses.shards.segments.assembly import Assembly, Source
 from foresum.synopses.shards.segments.grouping import Grouping
+from foresum.synopses.shards.segments.keys import Keys
 from foresum.synopses.shards.segments.measures import MOST_ROWS, WIDTHS, Columns, Measures
 from foresum.synopses.shards.segments.pairs import PairSet
 from foresum.synopses.shards.segments.programs import Program
-from foresum.synopses.shards.segments.shelf import Keys, Selection
+from foresum.synopses.shards.segments.shelf import Selection
 
 LANE_CELLS = 1024
 """A table of so few totals has lanes."""
-PIECE_CELLS, MOST_CELLS = 2**22, 2**25
-"""A piece ends with the shard that brings it so many totals, and may never have more than these."""
+MOST_CELLS, PIECE_PART = 2**26, 4
+"""A table has no more totals than these, or than would fill the shelf's room. A piece ends with the
+shard that brings it this part of that."""
 
 
 class Widened(Exception):
@@ -61,6 +63,7 @@ class Pass:
         self._plan, self._program, self._grouped = plan, program, grouped
         self._owns_keys = owns_keys and plan.grouping_sets is None
         self._is_first = grouped == passes_of(program, key)[0]
+        self._cells = min(MOST_CELLS, source.shelf.room // 8)
         self._code = code = Assembly(source)
         for condition in code.add_tests(program.conditions):
             code.narrow(lowering.lower(code, condition))
@@ -68,6 +71,7 @@ class Pass:
         keys = [*program.keys, *([] if grouped is None else [program.values[grouped]])]
         width = 1 + sum(WIDTHS[each.function] for each in measures)
         self._groups = Grouping(code, keys, key, width, tables)
+        self._race = leaders.race_of(plan) if self._owns_keys and self._groups.is_by_shard else None
         self._measures = Measures(code, plan, measures)
         self._pairs = {
             j: self._count_keys(value)
@@ -100,7 +104,10 @@ class Pass:
                 break
             listed += self._add(selection)
             taken, size = taken + 1, len(self._groups) * self._width * (not self._groups.is_dense)
-            if self._groups.is_by_shard or size + 4 * sum(map(len, listed)) > PIECE_CELLS:
+            if (
+                self._groups.is_by_shard
+                or size + 4 * sum(map(len, listed)) > self._cells // PIECE_PART
+            ):
                 break
         if not taken:
             raise Unsupported("a shard with more rows than a total can count")
@@ -131,7 +138,7 @@ class Pass:
         return [table for j in self._pairs if (table := self._end_pairs(j, shard.keys))]
 
     def _make_room(self) -> None:
-        if (cells := self._groups.make_room() * self._lanes * self._width) > MOST_CELLS:
+        if (cells := self._groups.make_room() * self._lanes * self._width) > self._cells:
             raise Unsupported("more groups than memory should hold")
         self._totals, state = grown(self._totals, cells), self._code.state
         state[m.TOTALS] = address_of(self._totals)
@@ -147,7 +154,11 @@ class Pass:
         groups, numbers = self._pairs[j].end(bits, self._counts[j][: len(self._groups)])
         if not len(groups):
             return None
-        values = values_to_arrow(keys.values(numbers), None, self._kinds[f"d{j}"], keys.texts)
+        if self._owns_keys:
+            values = keys.heavy_array(numbers, self._kinds[f"d{j}"])
+        else:
+            self._code.source.meter.bytes_read += keys.unpaid_bytes(len(numbers))
+            values = keys.array(numbers, None, self._kinds[f"d{j}"])
         return _table(self._keys(groups, keys) | {f"d{j}": values})
 
     def _keys(self, groups: Int64s, keys: Keys) -> Columns:
@@ -156,6 +167,13 @@ class Pass:
 
     def _table(self, keys: Keys) -> pa.Table:
         groups, totals = self._filled()
+        if self._race:
+            rows, is_whole = (
+                _table(self._measures.columns(totals)),
+                self._groups.are_light(groups, keys),
+            )
+            kept = np.flatnonzero(~leaders.are_beaten(self._race, rows, is_whole))
+            groups, totals = groups[kept], totals.take(kept, axis=1)
         columns = self._keys(groups, keys)
         if self._is_first:
             columns |= self._measures.columns(totals)

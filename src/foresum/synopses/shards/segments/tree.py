@@ -20,7 +20,7 @@ on_demand(__name__)
 include(__name__, m)
 
 BINS, MOST_DIMENSIONS, GLANCE = 256, 12, 8192
-MOST_ROWS, LEAST_ROWS = m.LEAF_ROWS, m.LEAF_ROWS // 4
+MOST_ROWS, LEAST_ROWS = m.LEAF_ROWS, m.LEAF_ROWS // 8
 RARE_SHARE, MOST_RARE, MOST_SPARSE = 0.03, 6, 2
 """So many columns may part off their few unusual rows, and so many their many nulls."""
 POINT_REACH, FLAT_SHARE, WINDOW_DAYS = 0.001, 0.5, 2

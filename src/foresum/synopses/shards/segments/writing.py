@@ -3,7 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from math import inf, isnan
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 import numpy as np
 import pyarrow as pa
@@ -51,7 +51,7 @@ def write(
     kinds = {column.name: column.type for column in columns}
     is_spread = rows[SPREAD].to_numpy()
     owners, keys = (~is_spread).astype(np.uint32), 1  # a key that is not stored could be just one
-    encoded, extents, heavy = dict[str, Encoded](), dict[str, Extent](), list[int]()
+    encoded, extents, heavy = dict[str, Encoded](), dict[str, Extent](), dict[int, int | str]()
     totals = dict[str, Doubles]()
     for name in sorted([*kinds, CHUNK], key=lambda name: name != key):
         if (kind := kinds.get(name, "")) == "VARCHAR":
@@ -63,7 +63,7 @@ def write(
         encoded[name] = made
         if name == key:
             owners, keys = owners * made.planes[0], made.stored.codes
-            heavy = (np.flatnonzero(coding.tally(made.planes[0][is_spread], keys)[1:]) + 1).tolist()
+            heavy = _heavy(made.planes[0], keys, rows[name], np.flatnonzero(is_spread))
         if kind == "BOOLEAN" or is_numeric(kind):
             own, totals[name] = (
                 owners if places is None else take(owners, places),
@@ -98,6 +98,13 @@ def _present(column: pa.ChunkedArray) -> tuple[np.ndarray, Codes | None]:
         return stored_numbers(array), None
     places = pc.indices_nonzero(array.is_valid())
     return stored_numbers(array.take(places)), places.to_numpy().astype(np.uint32)
+
+
+def _heavy(codes: Codes, most: int, keys: pa.ChunkedArray, spread: np.ndarray) -> dict[int, Any]:
+    after = np.zeros(most + 1, np.uint32)
+    coding.scatter(spread.astype(np.uint32) + 1, codes[spread], after)
+    found = np.flatnonzero(after[1:]) + 1
+    return dict(zip(found.tolist(), keys.take(after[found] - 1).to_pylist(), strict=True))
 
 
 def _extent(values: np.ndarray, owners: Codes, unit: float, totals: Doubles) -> Extent:

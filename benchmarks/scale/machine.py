@@ -30,6 +30,8 @@ import layout
 import truth
 from workers import link_chunks
 
+from foresum.cluster import settings
+
 PARTS_PORT = 7399
 LOST_SECONDS = 60
 HERE = Path(__file__).parent
@@ -128,6 +130,10 @@ def main(kit, folder, name):
     if name in run["workers"]:
         be_worker(run, folder, name)
     elif name == run["client"]:
+        issue = [*FORESUM, "token", "root", "--operator", "--certificates", kit / "secrets"]
+        os.environ["FORESUM_TOKEN"] = subprocess.check_output(issue, text=True).strip()
+        os.environ["FORESUM_CA"] = str(kit / "secrets" / "ca.pem")
+        os.environ["FORESUM_URL"] = settings.url_of(settings.load(Path(config)))
         be_client(run, folder, folder / "records")
     else:
         subprocess.run([sys.executable, "-c", COMPILE], check=True)

@@ -43,6 +43,7 @@ SCHEMAS = {
         short_files=COUNT,
         unreachable_files=COUNT,
         absent_workers=TEXTS,
+        short_shards=COUNT,
     ),
     "synopses": _schema(
         table_name=TEXT,

@@ -95,7 +95,8 @@ class SystemTables:
             sizes = entry.chunks, entry.rows, entry.size
             state = entry.pinned, freshness(entry), entry.checked, build_state(entry)
             copies = *await self.catalog.count_short(entry), entry.absent
-            return *about, *sizes, *state, problem, *copies
+            short = await self.catalog.count_short_shards(entry)
+            return *about, *sizes, *state, problem, *copies, short
 
         entries = map(self.catalog.following.describe, self.catalog.access.tables(caller))
         return [await row(entry) for entry in entries]

@@ -12,9 +12,8 @@ import numpy as np
 from foresum.engine import Engine
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
-from foresum.model.layout import Footprint
 from foresum.model.plan import Plan
-from foresum.model.shards import Shards, Span
+from foresum.model.shards import Footprint, Shards, Span
 from foresum.model.shortcuts import PRUNING
 from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Layout
 from foresum.model.tasks import ShardRead

@@ -341,7 +341,8 @@ class Estimator:
         self._by_chunk = will_scan and step.groups <= few_groups(study.terms, tally.domain)
         if is_deeper and not (is_deepest and CLEARLY_SHORT < step.shortfall < np.inf):
             return True
-        return self._ranker.ask(reads.rates[-1]) or is_deeper
+        has_files = 2 * len(live - study.prices.laid) > len(live)  # only files are ranked
+        return (has_files and self._ranker.ask(reads.rates[-1])) or is_deeper
 
     def _shortlist(self, tally: Tally, verdict: Verdict) -> int:
         """Keep further reads to the groups that matter, if that pays. How many they are, or 0."""

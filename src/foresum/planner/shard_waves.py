@@ -1,9 +1,10 @@
 """Early answers from shards: which to count before the others, and when to stop waiting for them.
 
-A job first asks for the significant shards and a few at random, from the machines that should
-finish soonest. Their estimate tells how many more would make the job ready, or that the row samples
-would for less, or that nothing would. The other shards are held back until then, and go to cheap
-machines if the job is ready. Every shard of a wave is part of the exact answer.
+A job with a few large groups tries the stored samples, which then cost the least. Any other job
+first asks for the significant shards and a few at random, from the machines that should finish
+soonest. Their estimate tells how many more would make the job ready, or that the row samples would
+for less, or that nothing would. The other shards are held back until then, and go to cheap machines
+if the job is ready. Every shard of a wave is part of the exact answer.
 
 A wave is fixed before it is read, and is estimated only once all of it is in. Small shards finish
 first, so to go by those that have come would bias the answer.
@@ -19,9 +20,10 @@ from foresum.engine import Engine
 from foresum.estimate import Estimate
 from foresum.estimate.shards import (
     Forecast,
+    Prospect,
     ShardEstimator,
     can_estimate,
-    is_promising,
+    prospect_of,
     significant,
 )
 from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
@@ -106,7 +108,10 @@ class ShardWaves:
                 self._end(now, "")
         elif self._phase == "samples":
             rounds = self._rounds
-            if now > self._until or rounds.is_hopeless or rounds.has_ended:
+            has_failed = now > self._until or rounds.is_hopeless or rounds.has_ended
+            if has_failed and not self._waves and self._can_estimate:
+                self._begin_waves(now)
+            elif has_failed:
                 self._end(now, "the samples have not made it ready")
         elif not (self._missing or self._is_computing):
             self._estimate(now)
@@ -118,17 +123,28 @@ class ShardWaves:
             self._end(now, "")
         elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, delay):
             self._end(now, "the exact answer costs little more than an estimate")
-        elif not self._is_promising():
+        elif not (prospect := self._prospect()).suits_shards(context.plan):
             self._end(now, "its groups are too small for a sample")
-        elif can_estimate(context.plan, self._request, shards.catalog.sharding):
-            self._phase, self._rounds.resting = "waves", inf
-            if self._request.order == "significance":
-                self._first = significant(context.plan, shards.catalog)
-            self._ask(FIRST_WAVE if shards.total > FEW_SHARDS else -(-FIRST_WAVE // 2), now)
+        elif (synopsis := context.source.synopsis) and prospect.suits_samples(
+            context.plan, synopsis
+        ):
+            self._sample(now, "they should make it ready for less than shards")
+        elif self._can_estimate:
+            self._begin_waves(now)
         elif self._is_quick(now, SAMPLES_DELAY) or not context.plan.aggregates:
             self._end(now, "shards cannot bound this query")
         else:
             self._sample(now, "shards cannot bound this query")
+
+    @property
+    def _can_estimate(self) -> bool:
+        return can_estimate(self._context.plan, self._request, self._shards.catalog.sharding)
+
+    def _begin_waves(self, now: float) -> None:
+        self._phase, self._rounds.resting, self._until = "waves", inf, inf
+        if self._request.order == "significance":
+            self._first = significant(self._context.plan, self._shards.catalog)
+        self._ask(FIRST_WAVE if self._shards.total > FEW_SHARDS else -(-FIRST_WAVE // 2), now)
 
     def _hear(self, outcome: ShardsCounted) -> None:
         if self._phase == "waves":
@@ -212,7 +228,7 @@ class ShardWaves:
     def _is_quick(self, now: float, delay: float) -> bool:
         return self._exact_seconds(now) < delay * self._context.shared.tuning.planner.quick_scan
 
-    def _is_promising(self) -> bool:
+    def _prospect(self) -> Prospect:
         source, shards = self._context.source, self._shards
 
         def values(name: str) -> float | None:
@@ -220,7 +236,7 @@ class ShardWaves:
             return most_values(Summaries(source.table.layout, summaries[-SOME_CHUNKS:]), name)
 
         stored = sum(span.rows for span in shards.catalog.spans) / len(shards.catalog.chunks)
-        return is_promising(self._context.plan, self._request, stored * len(shards.chunks), values)
+        return prospect_of(self._context.plan, self._request, stored * len(shards.chunks), values)
 
     # Waves
 

@@ -3,20 +3,25 @@
 import re
 from collections.abc import Callable
 from math import inf, log, prod
+from typing import NamedTuple
 
 from foresum.estimate.readiness import targets_of
 from foresum.estimate.shards.digests import as_totals
 from foresum.estimate.terms import COUNT, aggregates_in, terms_of
 from foresum.fold.answer import MOST_HEADLINES
+from foresum.model.excerpt import KEYS, KeySample
 from foresum.model.job import Request
 from foresum.model.plan import Plan
 from foresum.model.shards import Sharding
+from foresum.model.synopsis import Synopsis
 from foresum.model.types import is_numeric
 from foresum.sql.expression import column
 
-LEAST_ROWS, SUM_EFFORT = 24, 3
-"""A count needs about so many rows over the error's square, for a third of the shards to do. A sum
-needs so many times more."""
+SCORE = 2
+SHARDS_MARGIN, SAMPLES_MARGIN, SUM_EFFORT = 6, 4, 3
+"""The shards, or the samples, must have so many times the rows that a count is guessed to need.
+Shards are not weighted, so a sum needs so many times more again."""
+FEW_GROUPS = 64
 USUAL_VALUES = 8
 """A key that the summaries do not tell of is guessed to have so many values."""
 MANY_GROUPS = 2_000
@@ -40,10 +45,36 @@ def can_estimate(plan: Plan, request: Request, sharding: Sharding) -> bool:
     )
 
 
-def is_promising(
+class Prospect(NamedTuple):
+    groups: float
+    share: float
+    """A sample of this share of the rows should make a count ready in every headline group."""
+
+    def suits_shards(self, plan: Plan) -> bool:
+        has_sum = any(term.power != COUNT for term in terms_of(plan).totals)
+        return self.share * SHARDS_MARGIN * (SUM_EFFORT if has_sum else 1) <= 1
+
+    def suits_samples(self, plan: Plan, synopsis: Synopsis) -> bool:
+        """Whether the stored samples should do with room to spare. They then cost the least."""
+        rates = [
+            max(synopsis.recipe.rates.get("estimate", []) if synopsis.recipe else [], default=0)
+        ]
+        keyed = {
+            column("t", view.hashing.column).sql: view.limits[-1] / KEYS
+            for view in synopsis.views.values()
+            if isinstance(view, KeySample)
+            and {view.hashing.column, *(c.name for c in view.columns)}.issuperset(plan.columns)
+        }
+        rates += [
+            keyed.get(a.argument, 0) for a in plan.aggregates if a.function == "count_distinct"
+        ]
+        return self.groups <= FEW_GROUPS and self.share * SAMPLES_MARGIN <= min(rates)
+
+
+def prospect_of(
     plan: Plan, request: Request, rows: float, values_of: Callable[[str], float | None]
-) -> bool:
-    """Guesses whether the smallest headline group is large enough for any sample of these rows.
+) -> Prospect:
+    """Guesses how large a sample of so many rows the smallest headline group needs.
 
     Groups are taken to follow Zipf's law, and a filter for one of n values to keep one row in √n.
     """
@@ -55,13 +86,12 @@ def is_promising(
     fixed = set() if " OR " in (where := plan.filter or "") else set(_EQUALITY.findall(where))
     groups = prod(values(key.sql) for key in plan.keys if key.sql not in fixed)
     if groups > MANY_GROUPS and _may_be_won_unseen(plan):
-        return False
+        return Prospect(groups, inf)
     asked = request.headline if isinstance(request.headline, int) else MOST_HEADLINES
     rows /= min(groups, plan.limit or inf, asked) * (1 + log(min(groups, 1e4)))
     rows /= prod(values(sql) for sql in fixed) ** 0.5
     error = min((each.relative or 1.0 for each in targets_of(plan, request).values()), default=1.0)
-    has_sum = any(term.power != COUNT for term in terms_of(plan).totals)
-    return bool(rows * error**2 >= LEAST_ROWS * (SUM_EFFORT if has_sum else 1))
+    return Prospect(groups, (SCORE / error) ** 2 / max(rows, 1))
 
 
 def _may_be_won_unseen(plan: Plan) -> bool:

@@ -49,8 +49,6 @@ class Brief(Struct, frozen=True):
     """Blob ids, by relation name."""
     partitions: int
     """How many key partitions a held run has."""
-    cells: dict[str, ChunkSet] = {}
-    """By layout, those that the filter meets."""
     lineage: str = ""
     """A digest of all that a scanned run depends on, besides its chunks."""
 
@@ -142,11 +140,9 @@ class KeyRead(Read, frozen=True, kw_only=True):
 
 
 class KeyProbe(Probe, frozen=True, kw_only=True):
-    """The same from chunks' blocks or else their files, where the sample lacks them or is thin."""
+    """The same from chunks' files, where the sample lacks them or is thin."""
 
     span: KeySpan
-    bands: dict[str, int] = {}
-    """By layout, how many of the first hold every id of the span."""
 
 
 class ExtremesRead(Read, frozen=True, kw_only=True):

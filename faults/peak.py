@@ -1,11 +1,11 @@
-"""Gateways, schedulers and whole groups are killed, paused and cut off, under the full load.
+"""Gateways, relays and whole cells are killed, paused and cut off, under the full load.
 
 The record is checked as in any run. To see how soon snapshots resume, a few *canaries* each keep a
-short job going, which scans every chunk through the groups. For each fault it reports the longest
+short job going, which scans every chunk through the cells. For each fault it reports the longest
 that any canary went without a snapshot. That includes the ordinary wait on a busy pool, which the
 line for no fault shows. The logs of those that were slow are kept beside the record.
 
-Groups are found from the workers' logs, in which each says when it begins and ends scheduling.
+Cells are found from the workers' logs, in which each relay says whom it relays for.
 """
 
 import itertools
@@ -33,19 +33,14 @@ CANARIES, SECONDS, SETTLING, SLOW = 3, 6.0, 3.0, 3.0
 Harm = Callable[[], AbstractContextManager[object]]
 
 
-def groups_of(cluster: Cluster) -> list[list[Node]]:
-    """Of every planner. The first of each is its scheduler."""
+def cells_of(cluster: Cluster) -> list[list[Node]]:
+    """The first of each is its relay."""
     by_name, found = {node.name: node for node in cluster.workers}, []
     for node in cluster.workers:
-        members = {}
-        for line in node.log.read_text().rpartition("-- started")[2].splitlines():
-            if '"appointment"' in line:
-                entry = json.loads(line)
-                members[entry["appointment"]] = entry["members"]
-        others = (
-            [by_name[n] for n in names if n != node.name] for names in members.values() if names
-        )
-        found += [[node, *rest] for rest in others]
+        lines = node.log.read_text().rpartition("-- started")[2].splitlines()
+        last = next((json.loads(line) for line in reversed(lines) if '"riders"' in line), {})
+        if riders := last.get("riders"):
+            found.append([node, *(by_name[name] for name in riders if name != node.name)])
     return found
 
 
@@ -80,8 +75,8 @@ def _harms(cluster: Cluster, dice: random.Random) -> Iterator[tuple[str, list[No
     }
     if cluster.sandboxed:
         strikes["cut off"] = partial(isolated, cluster, clients=True)
-    for (what, size), verb in itertools.product([("scheduler", 1), ("group", None)], strikes):
-        nodes = dice.choice(groups_of(cluster))[:size]
+    for (what, size), verb in itertools.product([("relay", 1), ("cell", None)], strikes):
+        nodes = dice.choice(cells_of(cluster))[:size]
         yield f"{verb} a {what}", nodes, partial(strikes[verb], nodes)
 
 
@@ -120,8 +115,8 @@ def strike_all(cluster: Cluster, record: Record, seed: int) -> Iterator[str]:
 
 
 def _settle(cluster: Cluster) -> None:
-    if not wait_until(lambda: not cluster.unfit() and groups_of(cluster), 90, 0.2):
-        raise RuntimeError(f"{cluster.unfit() or 'the groups'} did not recover")
+    if not wait_until(lambda: not cluster.unfit() and cells_of(cluster), 90, 0.2):
+        raise RuntimeError(f"{cluster.unfit() or 'the cells'} did not recover")
     time.sleep(SETTLING)
 
 

@@ -7,7 +7,7 @@ import pytest
 from foresum.model.errors import OutOfMemory
 from foresum.synopses.census import census
 from foresum.synopses.shards import dealing
-from foresum.synopses.shards.building import dealer, spans, writer
+from foresum.synopses.shards.building import choosing, dealer, spans, writer
 from tests.sharding.rig import ROWS, VISITS, Rig, job
 
 
@@ -150,6 +150,13 @@ def test_the_key_changes_only_for_an_id_that_is_counted_far_more(rig):
     before, pages = rig.update(), [job("page", counts="page")] * 30
     assert rig.update(pages + [job("user_id", counts="user_id")] * 15).sharding == before.sharding
     assert rig.update(pages).sharding.key.name == "page"
+
+
+def test_a_design_that_proves_too_large_is_cut_to_the_budget(rig, dealt, monkeypatch):
+    monkeypatch.setattr(choosing, "DENSITY", 0.01)
+    (span,) = rig.update(total_budget=1.2).spans
+    assert 2 * span.size <= 1.2 * rig.table.sizes.sum() and len(span.columns) < 9
+    assert len(dealt) == 3
 
 
 def test_a_tight_budget_keeps_the_columns_that_jobs_use(rig):

@@ -59,11 +59,6 @@ class Pack(Struct, frozen=True, array_like=True):
     spans: tuple[ChunkSet, ...] = ()
     """If it is of a merged rollup, the sets of chunks whose rows are added together."""
 
-    @property
-    def is_block(self) -> bool:
-        """Whether it is one chunk's part of a layout. That has one holder."""
-        return self.part.startswith("layout")
-
 
 class Synopsis(Struct, frozen=True, dict=True, weakref=True):
     """Stored as in `versions`. A chunk is in just one pack of each part and layer, or in none."""

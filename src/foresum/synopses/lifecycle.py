@@ -216,7 +216,7 @@ class _Build:
         enough = PILOT_BYTES * len(unread) // max(_size(self._table, unread), 1)
         count = max(count, min(enough, int(MOST_PILOT_SHARE * len(unread))))
         while unread:
-            ids = list(unread)
+            ids = [c.id for c in self._executor.handy([self._table.by_id[id] for id in unread])]
             ends = np.cumsum([self._table.by_id[chunk].size + 1 for chunk in ids])
             places = np.searchsorted(ends, (np.arange(count) + 0.5) / count * ends[-1])
             pilot = ChunkSet(ids[place] for place in places)

@@ -68,6 +68,9 @@ class _Alone:
         """No job runs meanwhile."""
         return False
 
+    def handy(self, chunks: list[Chunk]) -> list[Chunk]:
+        return chunks
+
     def is_long(self, chunks: list[Chunk]) -> bool:
         return False
 

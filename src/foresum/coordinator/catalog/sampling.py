@@ -141,6 +141,12 @@ class _Pool:
         least = max(1, WAVE_CHUNKS * len(self._workers.live), int(share * len(chunks)))
         return least if self._commit else len(chunks)
 
+    def handy(self, chunks: list[Chunk]) -> list[Chunk]:
+        known = speeds(dict(self._workers.live))
+        best = [max((known.get(name, 0.0) for name in c.holders), default=1.0) for c in chunks]
+        usual = sorted(best)[len(best) // 2]
+        return [chunk for chunk, own in zip(chunks, best, strict=True) if own >= usual]
+
     def is_long(self, chunks: list[Chunk]) -> bool:
         """Objects are never read twice for this, as fetching them is most of their time."""
         is_local = bool(chunks and self._commit) and not s3.is_url(chunks[0].path)

@@ -75,6 +75,9 @@ class BuildExecutor(Protocol):
     def read(self, readings: Mapping[int, Reading]) -> Harvest:
         """Read each chunk once. Its candidates and its views' rows stay where it was read."""
 
+    def handy(self, chunks: list[Chunk]) -> list[Chunk]:
+        """Gives those that fast workers can read, for a step that all others must wait for."""
+
     def is_long(self, chunks: list[Chunk]) -> bool:
         """Says whether these take so long that samples are worth a reading of their own."""
 

@@ -24,6 +24,8 @@ class Lesson(Struct, frozen=True):
     present: Chosen | None
     room: float
     """One copy of the shards may take so many bytes."""
+    row_bytes: float = 0.0
+    """The present design has proved to take so many bytes a row, if that is known."""
 
 
 class Choose(Struct, frozen=True):

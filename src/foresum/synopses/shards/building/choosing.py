@@ -31,9 +31,10 @@ from foresum.synopses.shards import dealing, segments
 from foresum.synopses.shards.building import writer
 from foresum.synopses.shards.building.calls import Chosen, Lesson
 from foresum.synopses.shards.building.spans import new_name
-from foresum.synopses.shards.building.upkeep import SAMPLE_ROWS
+from foresum.synopses.shards.building.upkeep import LEEWAY, SAMPLE_ROWS
 
-MOST_COLUMNS, MOST_HEAVY = 48, 1000
+MOST_COLUMNS, MOST_HEAVY = 48, 256
+"""Each heavy key adds a row of state to every group of a distinct count, so there are few."""
 HALF_LIFE = 300
 """A job counts half as much as one that came so many jobs later."""
 ROLLED_WEIGHT = 0.05
@@ -41,7 +42,7 @@ ROLLED_WEIGHT = 0.05
 GUESSED_JOBS = 5
 """The guesses from the columns are worth so many jobs that rollups missed."""
 USUAL_NEED, TIME_NEED, RARE_NEED = 0.1, 0.7, 0.02
-"""These shares of jobs are guessed to need a column, a time, and an id that never repeats."""
+"""These shares of jobs are guessed to need a column, the main time, and a unique id."""
 LEAST_KEYS, LEAST_REPEATS = 16, 1.15
 """A key has so many values for each shard. One that is guessed has so many rows for each value."""
 HEAVY_SHARE, HEAVY_RATIO, HEAVY_SIGHTINGS = 1 / 256, 8, 4
@@ -57,8 +58,8 @@ that filter by each column have moved so far in all. There must be so many jobs'
 """
 NOISE = 5
 """Two samples of n jobs from the same traffic seldom differ by more than this over √n."""
-LEEWAY = 1.1
-"""Present columns may stay though they take this much of the room."""
+DENSITY = 0.92
+"""A whole segment takes about this share of the bytes a row that the sample does."""
 _BY_ORDER = re.compile(r" ([<>]=?|BETWEEN) ")
 
 
@@ -101,13 +102,17 @@ def choose(
     ids = {c: _survey(rows, c.name, choice.rows) for c in columns if c.type in dealing.KEY_TYPES}
     sharding = _sharding(choice, ids, lesson.present.sharding if lesson.present else None)
     needs = {column.name: _guessed_need(column, ids.get(column)) for column in columns}
+    if times := [column.name for column in columns if is_moment(column.type)]:
+        needs[max(times, key=lambda name: name in (choice.ranged or ()))] = TIME_NEED
     order = _order(columns, needs, sharding.key, jobs)
     sizes = _row_bytes(rows, sharding, Span("", ChunkSet(), tuple(columns), order), ids, scratch)
     fixed = {"_chunk", *([sharding.key.name] if sharding.key else [])}
+    old = lesson.present.design if lesson.present and lesson.present.sharding == sharding else None
+    had = fixed.union(column.name for column in (old.columns if old else ()) if column in columns)
+    scale = lesson.row_bytes / sum(map(sizes.__getitem__, had)) if old else 0
+    sizes = {name: size * (scale or DENSITY) for name, size in sizes.items()}
     kept = _pick(sizes, fixed, room := lesson.room / choice.rows, jobs, needs)
-    if lesson.present and lesson.present.sharding == sharding:
-        old = lesson.present.design
-        had = fixed.union(column.name for column in old.columns if column in columns)
+    if old:
         gain = _served(jobs, kept) - _served(jobs, had)
         is_due = gain > LEAST_GAIN * max(sum(job.weight for job in jobs), 2 * LEAST_JOBS)
         if not is_due and sum(map(sizes.__getitem__, had)) <= LEEWAY * room:
@@ -216,8 +221,6 @@ def _heavy(id: _Id, bits: int) -> bytes:
 
 
 def _guessed_need(column: Column, id: _Id | None) -> float:
-    if is_moment(column.type):
-        return TIME_NEED
     is_label = column.type == "VARCHAR" or names_a_thing(column.name)
     return RARE_NEED if id and is_label and id.repeats < LEAST_REPEATS else USUAL_NEED
 

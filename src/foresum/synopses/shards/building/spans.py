@@ -40,6 +40,12 @@ def most_rows(shards: Shards) -> float:
     return min(SEGMENT_ROWS, shards.segment_rows, *by_width) * shards.sharding.count
 
 
+def row_bytes(shards: Shards) -> float:
+    """Gives what a row takes in the spans that have the design's columns, or 0 if none has."""
+    own = [span for span in shards.spans if span.columns == shards.design.columns]
+    return sum(span.size for span in own) / max(sum(span.rows for span in own), 1)
+
+
 def to_deal(shards: Shards, rows: Rows) -> list[ChunkSet]:
     """Cuts the chunks that no span has into spans, the newest first."""
     ids = list(ChunkSet(rows) - shards.chunks - shards.refused)

@@ -14,6 +14,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from math import inf
 from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
@@ -34,6 +35,8 @@ SAMPLE_ROWS = 250_000
 MERGED_SHARE, VIEWS_SHARE = 0.5, 0.04
 """Merged rollups are guessed to add the first share to the views' bytes. Views that may yet be
 built are guessed to take the second share of the table's."""
+LEEWAY = 1.06
+"""Stored columns may stay though they take this much of their room."""
 log = logging.getLogger(__name__)
 
 
@@ -91,21 +94,27 @@ def keep_shards(
     room = (tuning.total_budget * choice.size - taken) / COPIES
     if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_layout_rows, 1):
         return replace(now, shards=None, next_shards=None)
-    keeper, shards = (
-        _Keeper(executor, table.everything, now, publish),
-        now.next_shards or now.shards,
-    )
-    if is_review or (shards is None and choice.size > 2 * now.unsharded_at):
-        publish(now)
-        present = Chosen(shards.sharding, shards.design) if shards else None
-        lesson = Lesson(*_sample(now), footprints, present, room)
-        chosen = executor.choose([table.by_id[id] for id in keeper.rows], choice, lesson)
-        if chosen is None:
-            return replace(now, shards=None, next_shards=None, unsharded_at=choice.size)
-        if shards is None or shards.sharding != chosen.sharding:
-            shards = Shards(chosen.sharding, (), (), tabulate([Facts()] * chosen.sharding.count))
-        shards = replace(shards, design=chosen.design)
-    return keeper.run(shards) if shards else now
+    keeper = _Keeper(executor, table.everything, now, publish)
+    shards, most = now.next_shards or now.shards, LEEWAY * room / choice.rows
+    if not (shards or is_review or choice.size > 2 * now.unsharded_at):
+        return now
+    for limit in (most, inf):  # a design that proves too large is chosen once more
+        if is_review or shards is None or spans.row_bytes(shards) > most:
+            publish(keeper.now)
+            present = Chosen(shards.sharding, shards.design) if shards else None
+            proved = spans.row_bytes(shards) if shards else 0.0
+            lesson = Lesson(*_sample(now), footprints, present, room, proved)
+            chosen = executor.choose([table.by_id[id] for id in keeper.rows], choice, lesson)
+            if chosen is None:
+                return replace(now, shards=None, next_shards=None, unsharded_at=choice.size)
+            if shards is None or shards.sharding != chosen.sharding:
+                shards = Shards(
+                    chosen.sharding, (), (), tabulate([Facts()] * chosen.sharding.count)
+                )
+            shards = replace(shards, design=chosen.design)
+        if spans.row_bytes(shards := keeper.run(shards, limit)) <= limit:
+            break
+    return keeper.now
 
 
 def _sample(now: Synopsis) -> tuple[list[Pack], float]:
@@ -126,7 +135,7 @@ class _Keeper:
         now: Synopsis,
         publish: Callable[[Synopsis], object],
     ) -> None:
-        self._executor, self._now, self._publish = executor, now, publish
+        self._executor, self.now, self._publish = executor, now, publish
         ids, rows = (now.summaries[name].to_pylist() for name in ("id", "rows"))
         self.rows = {id: count for id, count in zip(ids, rows, strict=True) if id is not None}
         self._everything = everything
@@ -134,22 +143,25 @@ class _Keeper:
         self._begun: Span
         self._published = now
 
-    def run(self, shards: Shards) -> Synopsis:
+    def run(self, shards: Shards, most_row_bytes: float) -> Shards:
+        """Stops early if the design proves to take more bytes a row than that."""
         self._take(shards)
         try:
             self._restore()
-            while not self._advance():
+            while not self._advance(most_row_bytes):
                 log.warning("segments are cut to %d rows for memory", self._shards.segment_rows)
         except DiskFull as error:
             log.warning("some chunks are left without shards: %s", error)
         self._tally()
-        return self._now
+        return self._shards
 
-    def _advance(self) -> bool:
+    def _advance(self, most_row_bytes: float) -> bool:
         """Takes steps 3 to 5. If a span is too large for memory, it lowers the limit and fails."""
         try:
             for chunks in spans.to_deal(self._shards, self.rows):
                 self._add(chunks)
+                if spans.row_bytes(self._shards) > most_row_bytes:
+                    return True
             for span in reversed(self._shards.spans):
                 if spans.is_to_deal_again(self._shards, span):
                     self._add(self._live([span]), instead_of=span)
@@ -221,20 +233,20 @@ class _Keeper:
         return self._everything & ChunkSet().union(*(span.chunks for span in parts))
 
     def _take(self, shards: Shards) -> None:
-        self._shards, served = shards, self._now.shards
+        self._shards, served = shards, self.now.shards
         own = shards if shards.spans else None
         is_next = served and served.sharding != shards.sharding
         lacking = self._live(served.spans) - shards.chunks if served and is_next else ChunkSet()
         if any(map(self.rows.get, lacking - shards.refused)):
-            self._now = replace(self._now, next_shards=own)
+            self.now = replace(self.now, next_shards=own)
         else:
-            self._now = replace(self._now, shards=own, next_shards=None)
+            self.now = replace(self.now, shards=own, next_shards=None)
 
     def _show(self) -> None:
         """Publishes the spans so far, before a long step. The build's end publishes the last."""
-        if _spans_of(self._now) != _spans_of(self._published):
-            self._publish(self._now)
-            self._published = self._now
+        if _spans_of(self.now) != _spans_of(self._published):
+            self._publish(self.now)
+            self._published = self.now
 
 
 def _spans_of(synopsis: Synopsis) -> list[object]:

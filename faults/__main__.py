@@ -41,6 +41,10 @@ EXCHANGE = """[tuning.exchange]
 task_bytes = 1000000
 most_sources = 8
 """
+CELLS = """[tuning.groups]
+size = 3
+least_groups = 2
+"""
 HELD = """[tuning.planner]
 sent_rows = 20000
 kept_rows = 2000
@@ -115,6 +119,7 @@ def watch(
 @click.option("--only", type=click.Choice(list(KINDS)), multiple=True, help="Just these kinds.")
 @click.option("--plant", type=click.Choice(PLANTS), help="Give the nodes a bug, to see it caught.")
 @click.option("--shards", is_flag=True, help="Give the tables shards, however small they are.")
+@click.option("--cells", is_flag=True, help="Form cells of three, given six workers or more.")
 @click.option("--held", is_flag=True, help="Hold and reduce state on workers, though it is small.")
 @click.option("--others", is_flag=True, help="Add row queries, lookup joins and a Postgres client.")
 @click.option("--joins", is_flag=True, help="Add joins and windows, with exchanges in two levels.")
@@ -134,6 +139,7 @@ def run(
     only: tuple[str, ...],
     plant: str | None,
     shards: bool,
+    cells: bool,
     held: bool,
     others: bool,
     joins: bool,
@@ -162,7 +168,7 @@ def run(
         [CLASSES[number % len(CLASSES)] for number in range(workers)],
         sandboxed=sandboxed,
         settings=f"planners = {1 + seed % 2}\naudit.batch = 100\noutputs = ['{out}/copies']\n"
-        f"{HELD * held}{SHARDS * shards}{EXCHANGE * joins}",
+        f"{HELD * held}{SHARDS * shards}{CELLS * cells}{EXCHANGE * joins}",
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
     )
     record = Record(out)
@@ -204,7 +210,7 @@ def run(
 @jobs_option
 @seed_option
 def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
-    """Under load, kill, pause and cut off a gateway, a scheduler and a whole group."""
+    """Under load, kill, pause and cut off a gateway, a relay and a whole cell."""
     cluster = Cluster(out, 3, peak.CLASSES, sandboxed=sandbox.enter(), settings=peak.SETTINGS)
     record = Record(out)
     record.begin()

@@ -108,7 +108,7 @@ def _check(record: Record, events: Sequence[Event], contents: "_Contents") -> Ve
         of_job = [*_order(job), *_durability(job), *_finality(job), *held]
         met.update(_ways(job, record))
         findings += [(promise, f"job {job.id} ({job.query}): {text}") for promise, text in of_job]
-    if not any(job.versions for job in jobs):
+    if not (any(job.versions for job in jobs) if calls else met):
         findings.append(("recovers", "no job published anything, so nothing was checked"))
 
     verdict = Verdict(faults=dict(Counter(fault.kind for fault in faults)))

@@ -31,7 +31,7 @@ QUERIES = {
     "reach": "SELECT device, count(DISTINCT user_id), sum(price_micros), count(*) FROM {0} "
     "WHERE latency_ms % 7 <> campaign_id % 5 GROUP BY 1 ORDER BY 1",
     "users": "SELECT user_id, sum(latency_ms), count(*) FROM {0} GROUP BY 1 ORDER BY 1",
-    "sessions": JOINS["sessions"],
+    "join": JOINS["a large join"],
 }
 
 
@@ -48,14 +48,14 @@ class Trial:
         self._link(chunks[:FILES])
         with self._striking("dealing", PARCELS):
             self._db.add_table(TABLE, self._folder, seed=1, pinned=True)
-            wait_until(partial(self._has, "samples"), PATIENCE)
+            wait_until(partial(self._packs, "samples"), PATIENCE)
         with self._striking("writing segments", SEGMENTS):
             self._link(chunks[FILES:])
             self._db.table(TABLE).refresh()
         with self._striking("a read of shards", PIECES) as jobs:
             jobs += self._submit("users", "reach")
         with self._striking("an exchange", PIECES) as jobs:
-            jobs += self._submit("sessions")
+            jobs += self._submit("join")
         with self._striking("a merge", SEGMENTS):
             for chunk in chunks[::2]:
                 (self._folder / chunk.name).unlink()
@@ -101,10 +101,11 @@ class Trial:
         for chunk in chunks:
             (self._folder / chunk.name).symlink_to(chunk)
 
-    def _has(self, kind: str) -> bool:
+    def _packs(self, kind: str) -> int:
+        """Counts the packs of a synopsis, if it covers every file."""
         rows = insist(partial(self._db.system, "synopses"))
         files = len(list(self._folder.iterdir()))
-        return any((row["kind"], row["chunks"]) == (kind, files) for row in rows)
+        return sum(row["packs"] for row in rows if (row["kind"], row["chunks"]) == (kind, files))
 
     def _copies(self) -> Counter[int]:
         """Counts the segments by their number of copies."""
@@ -113,7 +114,8 @@ class Trial:
 
     def _is_healed(self) -> bool:
         is_built = insist(partial(self._db.table, TABLE)).info.samples == "stored"
-        return is_built and self._has("shards") and min(self._copies(), default=0) >= 2
+        copies = self._copies()
+        return is_built and self._packs("shards") == copies.total() and min(copies, default=0) >= 2
 
     def _submit(self, *names: str) -> list[foresum.Job]:
         texts = (QUERIES[name].format(TABLE) for name in names)

@@ -23,12 +23,10 @@ def test_no_promise_breaks_as_shards_are_lost_and_damaged(chunks: Path, tmp_path
     assert any("layout" in way for way in verdict["met"])
 
 
-def test_no_promise_breaks_as_gateways_schedulers_and_groups_fail(
-    chunks: Path, tmp_path: Path
-) -> None:
+def test_no_promise_breaks_as_gateways_relays_and_cells_fail(chunks: Path, tmp_path: Path) -> None:
     verdict = run(chunks, tmp_path, "--jobs", "22", command="peak")
     assert verdict["broken"] == {}
-    assert {"kill a gateway", "pause a scheduler", "kill a group"} <= verdict["faults"].keys()
+    assert {"kill a gateway", "pause a relay", "kill a cell"} <= verdict["faults"].keys()
 
 
 def test_an_overload_ends_when_its_cause_does(chunks: Path, tmp_path: Path) -> None:

@@ -35,6 +35,7 @@ from foresum.bench.drilldowns import Drilldowns
 from foresum.bench.oracle import Oracle, is_same
 from foresum.bench.trial import run_trial
 from foresum.model.machine import CLASSES
+from foresum.model.tuning import GroupTuning, Tuning
 
 QUESTIONS, USERS, PATIENCE = 40, 16, 120
 ROUND = 3 * QUESTIONS
@@ -69,7 +70,10 @@ class Bench:
     @contextmanager
     def pool(self, size):
         shutil.rmtree(home := self.folder / "cluster", ignore_errors=True)
-        with foresum.LocalCluster(home, self.options.coordinators, 0) as self.cluster:
+        tuning = Tuning(groups=GroupTuning(self.options.cell_size))
+        with foresum.LocalCluster(
+            home, self.options.coordinators, 0, tuning=tuning
+        ) as self.cluster:
             workers = [self.add_worker() for _ in range(size)]
             self.cluster.wait()
             self.users = [foresum.connect(self.cluster.url, f"user{n}") for n in range(USERS)]
@@ -208,6 +212,7 @@ def main():
     parser.add_argument("--chunks", type=int, default=400)
     parser.add_argument("--rows", type=int, default=250_000, help="of each chunk")
     parser.add_argument("--cores", type=int, default=4, help="for the files and true answers")
+    parser.add_argument("--cell-size", type=int, default=32, help="at 8, 40 workers have cells")
     parser.add_argument("--own-disks", action="store_true")
     parser.add_argument("--rate", type=float, default=1.0, help="jobs a second")
     parser.add_argument("--calm", type=float, default=80, help="seconds")

@@ -59,16 +59,6 @@ class Column(Struct, frozen=True, array_like=True):
     """As DuckDB spells it."""
 
 
-class BlockPath(Struct, frozen=True, array_like=True):
-    """For one job, a chunk's block in this layout will do in place of its file."""
-
-    layout: str
-    home: str
-    """The worker that has the block."""
-    effort: float
-    """Of reading it, against scanning the file."""
-
-
 PartitionValues = tuple[tuple[str, str | None], ...]
 """Columns, each with its value as text."""
 
@@ -111,8 +101,8 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The change time of each original, in the order of `holders`, when it was fingerprinted."""
     shape: int = 0
     """Its place in `Layout.shapes`."""
-    block: BlockPath | None = None
-    """Set only in a job's tasks."""
+    unused: None = None
+    """This keeps the later fields in the places where earlier releases stored them."""
     logged: Logged | None = None
     inodes: tuple[int, ...] = ()
     """As `stamps`, or empty if none is known. 0 is unknown."""
@@ -138,8 +128,7 @@ class Chunk(Struct, frozen=True, array_like=True, omit_defaults=True):
 
 def bulk(chunk: Chunk) -> int:
     """What a scan's time is taken to be proportional to."""
-    whole = chunk.size + OPENING_BYTES
-    return int(whole * chunk.block.effort) + 1 if chunk.block else whole
+    return chunk.size + OPENING_BYTES
 
 
 class ReaderOptions(Struct, frozen=True, omit_defaults=True):

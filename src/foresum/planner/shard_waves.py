@@ -41,6 +41,7 @@ from foresum.planner.inputs import Source
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds, Listener
 from foresum.planner.shards import ShardReads
+from foresum.scheduler.placement import sample, without
 from foresum.scheduler.pool import Machine
 from foresum.sql.summary import Summaries
 
@@ -58,6 +59,8 @@ FEW_SHARDS = 64
 """A table of no more has a first wave of half the size."""
 MOST_WORKERS = 32
 """A wave calls no more, so that its estimate costs the same in a pool of any size."""
+WEIGHED = 384
+"""In a pool of over twice as many, a wave chooses among a sample of the machines."""
 MOST_WAVES = 4
 SOME_CHUNKS = 64
 """A column's values are guessed from the summaries of so many chunks."""
@@ -85,6 +88,8 @@ class ShardWaves:
         self._waves, self._is_computing = 0, False
         self._until = inf
         """The samples have until then to make the job ready."""
+        self._known: tuple[object, dict[str, Machine]] = None, {}
+        """The usable machines when it last looked, and those of them that hold shards."""
         shards.listeners.append(self._hear)
 
     @property
@@ -177,7 +182,7 @@ class ShardWaves:
             self._listener.on_estimate(estimate, exact.chunks | units_of(self._asked), exact)
         if context.life.is_in("stopping"):
             return
-        machines, shards = list(self._holders(now).values()), self._shards
+        machines, shards = list(sample(self._holders(now), WEIGHED, 0).values()), self._shards
         if estimate.answer.ready or not machines:
             self._end(now, "")
             return
@@ -214,9 +219,9 @@ class ShardWaves:
 
     def _holders(self, now: float) -> dict[str, Machine]:
         usable, held = self._context.dispatcher.usable(now), self._shards.catalog.held
-        return (
-            usable if usable.keys() <= held.keys() else {n: usable[n] for n in usable.keys() & held}
-        )
+        if self._known[0] is not usable:
+            self._known = usable, without(usable, sorted(usable.keys() - held))
+        return self._known[1]
 
     def _exact_seconds(self, now: float) -> float:
         """Predicts how long the whole pool would take over the shards that are left, if idle."""
@@ -257,7 +262,9 @@ class ShardWaves:
 
         for shard in self._first - self._asked:
             shares.setdefault(min(shards.holders(shard), key=finish, default=""), []).append(shard)
-        others = sorted((finish(name), self._chance.random(), name) for name in sorted(machines))
+        turn = self._chance.getrandbits(16) if len(machines) > WEIGHED else 0
+        some = sorted(sample(machines, max(WEIGHED, 2 * count), turn))
+        others = sorted((finish(name), self._chance.random(), name) for name in some)
         others.reverse()
         turns, draws = list[tuple[float, float, str]](), dict[str, Iterator[int]]()
         while count and (turns or others):

@@ -51,8 +51,9 @@ LEAST_GAIN = 3
 """A job has waves only if its exact answer costs so many times as much as the first would."""
 WAVE_DELAY, SAMPLES_DELAY = 1, 4
 """A wave, and reads of samples, pay only if the exact answer takes so many of `quick_scan`."""
-DISTINCT_EFFORT = 4
-"""With the merging of its heavy ids, a distinct count takes so many times its reads."""
+DISTINCT_EFFORT = 16
+"""With the merging of its ids, a distinct count may take so many times its predicted reads. If
+those are quick, it has one wave and holds nothing back."""
 SAMPLES_SECONDS = 0.1
 """Two reads of samples and their estimates cost so much machine time, beside their rows."""
 FEW_SHARDS = 64
@@ -130,6 +131,12 @@ class ShardWaves:
             self._end(now, "the exact answer costs little more than an estimate")
         elif not (prospect := self._prospect()).suits_shards(context.plan):
             self._end(now, "its groups are too small for a sample")
+        elif self._is_quick(now, WAVE_DELAY / 2):
+            if self._can_estimate:
+                self._begin_waves(now)
+                shards.release()
+            else:
+                self._end(now, "shards cannot bound this query")
         elif (synopsis := context.source.synopsis) and prospect.suits_samples(
             context.plan, synopsis
         ):
@@ -183,7 +190,7 @@ class ShardWaves:
         if context.life.is_in("stopping"):
             return
         machines, shards = list(sample(self._holders(now), WEIGHED, 0).values()), self._shards
-        if estimate.answer.ready or not machines:
+        if estimate.answer.ready or not (machines and shards.waiting):
             self._end(now, "")
             return
         best = min(machines, key=shards.seconds)
@@ -228,7 +235,8 @@ class ShardWaves:
         machines = list(self._holders(now).values())
         some = machines[:: 1 + len(machines) // MOST_WORKERS]
         pace = sum(1 / self._shards.seconds(machine) for machine in some)
-        return len(self._shards.waiting) * len(some) / (pace * len(machines) or 1)
+        left = self._shards.total - len(self._shards.done)
+        return left * len(some) / (pace * len(machines) or 1)
 
     def _is_quick(self, now: float, delay: float) -> bool:
         return self._exact_seconds(now) < delay * self._context.shared.tuning.planner.quick_scan
@@ -262,8 +270,8 @@ class ShardWaves:
 
         for shard in self._first - self._asked:
             shares.setdefault(min(shards.holders(shard), key=finish, default=""), []).append(shard)
-        turn = self._chance.getrandbits(16) if len(machines) > WEIGHED else 0
-        some = sorted(sample(machines, max(WEIGHED, 2 * count), turn))
+        place = self._chance.getrandbits(16) if len(machines) > WEIGHED else 0
+        some = sorted(sample(machines, max(WEIGHED, 2 * count), place))
         others = sorted((finish(name), self._chance.random(), name) for name in some)
         others.reverse()
         turns, draws = list[tuple[float, float, str]](), dict[str, Iterator[int]]()

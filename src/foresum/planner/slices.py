@@ -23,14 +23,14 @@ from foresum.scheduler import Dispatcher, Execution, Host
 from foresum.scheduler.fragments import TableScan
 from foresum.scheduler.pool import Machine
 
-ROW_CPU, QUICK_SCANS = 1e-7, 6
+ROW_CPU, QUICK_SCANS = 4e-7, 10
 """A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as
 long as so many of `quick_scan`."""
-MOST_FIRST_RANGES, MOST_WAVES = 8, 3
+MOST_FIRST_RANGES, MOST_WAVES = 32, 3
 SPARE_KEYS = 16
 """These stand for null, which a FULL JOIN may keep once for each side, and for the few keys that
 share a heavy key's mark."""
-MOST_SHARE = 0.25
+MOST_SHARE = 0.15
 """The exact answer reads every slice again, so no more than this share of the keys are sliced."""
 
 

@@ -31,7 +31,10 @@ from foresum.synopses.shards.segments import can_store
 
 Tables = Mapping[str, tuple[Table, Synopsis | None]]
 
-LEAST_RANGES, MOST_BITS = 16, 12
+LEAST_SHARDS, MOST_BITS = 16, 12
+FINER_BITS = 4
+"""A shard has `2**FINER_BITS` ranges. To read a shard costs far less than to join it, so a slice
+takes a little of many shards, and many workers share it."""
 MOST_UNSHARDED = 0.2
 """Of the rows that the query reads. A slice must read all of those."""
 MINOR_SHARE = 0.05
@@ -69,7 +72,7 @@ def plan_slices(tree: Tree, tables: Tables, time_zone: str) -> tuple[Tree, Slice
             read.setdefault(scan.table, set()).update(scan.names.values())
     largest = max(read, key=lambda name: tree.tables[name].rows, default=None)
     shards = _shards_of(tables[largest]) if largest else None
-    if not (shards and (key := shards.sharding.key) and shards.sharding.count >= LEAST_RANGES):
+    if not (shards and (key := shards.sharding.key) and shards.sharding.count >= LEAST_SHARDS):
         raise NoSlice("its largest table has no shards by an id")
 
     def candidates(name: str) -> list[str]:
@@ -82,7 +85,10 @@ def plan_slices(tree: Tree, tables: Tables, time_zone: str) -> tuple[Tree, Slice
     refusals = []
     for columns in islice(product(*map(candidates, read)), MOST_TRIES):
         try:
-            keys, bits = dict(zip(read, columns, strict=True)), min(shards.sharding.bits, MOST_BITS)
+            keys, bits = (
+                dict(zip(read, columns, strict=True)),
+                min(shards.sharding.bits + FINER_BITS, MOST_BITS),
+            )
             return _plan(tree, tables, keys, bits, time_zone)
         except NoSlice as refusal:
             refusals.append(refusal)

@@ -22,7 +22,11 @@ class Slicer:
             return rows.filter(self._are_in(keys))
         if not keys.dictionary.equals(self._dictionary):
             self._dictionary, self._flags = keys.dictionary, pa.array(self._are_in(keys.dictionary))
-        return rows.filter(self._flags.take(keys.indices).fill_null(self._wanted.has_heavy))
+        rows = rows.filter(self._flags.take(keys.indices).fill_null(self._wanted.has_heavy))
+        place = rows.schema.get_field_index(self._wanted.column)
+        used = rows[place].indices.dictionary_encode()  # DuckDB copies all of a dictionary
+        kept = pa.DictionaryArray.from_arrays(used.indices, keys.dictionary.take(used.dictionary))
+        return rows.set_column(place, rows.field(place), kept)
 
     def _are_in(self, keys: pa.Array) -> dealing.Flags:
         wanted, hashed = self._wanted, dealing.hashes(keys)

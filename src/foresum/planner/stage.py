@@ -20,7 +20,7 @@ from foresum.model.codec import ChunkSet, encode
 from foresum.model.job import EDITION
 from foresum.model.snapshot import Answer, Run
 from foresum.model.tasks import Brief, Held
-from foresum.model.units import has_shards
+from foresum.model.units import has_shards, shards_in
 from foresum.planner.accumulator import Accumulator
 from foresum.planner.allotment import Allotment
 from foresum.planner.budget import Budget
@@ -208,7 +208,9 @@ class RunningStage:
         answer = estimate.answer
         self._owner.on_estimate(estimate, scanned, run)
         verdict = "ready" if answer.ready else answer.waiting_on or "not ready"
-        self.life.note(f"estimated with {len(scanned)} chunks scanned: {verdict}")
+        shards = len(shards_in(scanned))
+        counted = f"{shards} shards counted" if shards else f"{len(scanned)} chunks scanned"
+        self.life.note(f"estimated with {counted}: {verdict}")
         self._heed_readiness()
 
     def on_round_end(self, ranking: Ranking | None, scanned: int) -> None:
@@ -216,7 +218,8 @@ class RunningStage:
         if not self.life.is_in("sampling", "ranked"):
             return
         if ranking is None:
-            self.life.move("queued", "it must scan again what its last snapshot listed")
+            again = "it must scan again what its last snapshot listed"
+            self.life.move("queued", "shards need no ranking" if self.shards.chunks else again)
             return
         self._sweep.ranking, self.first_ranking = ranking, self.first_ranking or ranking
         needs = f"it needs about {ranking.needed} more chunks to be ready"
@@ -366,6 +369,8 @@ class RunningStage:
     def _allow_for_queues(self, now: float) -> None:
         """Sample reads help a job that is stuck on a few workers. Where all have long queues, they
         would only wait in the same ones, and lengthen them."""
+        if self._shard_waves.is_holding:
+            self._put_off_at = -inf
         if now >= self._rounds.put_off and self._put_off_at > -inf:
             wait = usual_urgent_wait(self.scans.machines(now), now)
             until = self._put_off_at + self._patience + min(QUEUES * wait, self._tuning.deferral)

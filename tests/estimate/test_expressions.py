@@ -9,6 +9,7 @@ import pytest
 
 from foresum import fold
 from foresum.bench.calibration_job import Rehearsal
+from foresum.bench.calibration_shards import MODES, DealtTable
 from foresum.engine import Engine, literal
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
@@ -30,7 +31,8 @@ COLUMNS = """['a', 'a', 'a', 'b', 'b', 'c', 'd'][(hash(hash(n, 1, seed)) % 7)::I
     (hash(hash(n, 5, seed)) % 8 / 10)::DECIMAL(4, 1) AS fee,
     if(hash(hash(n, 6, seed)) % 20000 = 0, 'nan'::DOUBLE, level) AS odd,
     if(hash(hash(n, 7, seed)) % 4000 = 0, 'rare', 'usual') AS tag,
-    hash(hash(n, 8, seed)) % 5 > 0 AS paid"""
+    hash(hash(n, 8, seed)) % 5 > 0 AS paid,
+    (hash(hash(n, 9, seed)) % 20000)::INT AS person"""
 
 
 class Shop:
@@ -184,3 +186,19 @@ def test_random_expressions(tmp_path, seed):
             answers, cells = shop.check(job, truths)
             bounded, ready = bounded + cells, ready + any(answer.ready for answer in answers)
     assert bounded > 500 and ready > 15
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("FORESUM_ESTIMATE_SEEDS", "1"))))
+def test_random_expressions_over_shards(tmp_path, seed):
+    shop, writer, bounded = Shop(tmp_path, seed), Writer(seed), 0
+    shop.grow(12)
+    dealt = DealtTable(shop.table, shop.synopsis, "person", MODES[(seed + 1) % len(MODES)])
+    for _ in range(30):
+        try:
+            truths = shop.truths(job := shop.job(writer.query()))
+        except QueryError:
+            continue
+        for answer, _ in dealt.waves(job, seed, first_wave=40):
+            assert "Binder" not in answer.waiting_on
+            bounded += check(answer, *truths, job.plan.is_series)
+    assert bounded > 50

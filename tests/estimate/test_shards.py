@@ -1,17 +1,31 @@
 """Bounds from shards: a few seeds of their suites, proof that those can fail, and the facts."""
 
+import os
+
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
+from foresum import fold
 from foresum.bench.calibration import Bench, misses_too_often
 from foresum.bench.calibration_cases import SUITES
+from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine
-from foresum.estimate.shards import can_estimate, digests, significant
+from foresum.estimate.shards import ShardEstimator, can_estimate, digests, significant
 from foresum.estimate.shards.tally import ShardTally
+from foresum.model.codec import ChunkSet, decode, encode
+from foresum.model.errors import QueryError
 from foresum.model.job import Request, Tolerance
+from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
+from foresum.model.snapshot import Run
+from foresum.model.units import units_of
+from foresum.scan.source import ChunkSource
 from foresum.sql import compile_query
 from foresum.synopses.shards import dealing, peaks
+from foresum.tables import survey_here
+from tests.differential.queries import Analysts
+from tests.sql.messy import LOOKUPS, write_messy
 
 
 @pytest.fixture(scope="module")
@@ -106,3 +120,33 @@ def test_bounds_of_joins_and_windows_hold(folder):
     assert sum(trial.ready is not None for trial in trials) > 9
     assert not misses_too_often([trial.first for trial in trials if trial.first])
     assert not misses_too_often([trial.ready for trial in trials if trial.ready])
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("FORESUM_ESTIMATE_SEEDS", "1"))))
+def test_no_query_that_has_an_answer_fails_in_an_estimate(tmp_path, seed):
+    """Each file of a messy table stands in for a shard."""
+    write_messy(tmp_path, seed)
+    engine, estimated = Engine(), 0
+    table = survey_here(engine, "events", str(tmp_path))
+    key = [c for c in table.layout.columns if c.type in dealing.KEY_TYPES][seed % 4]
+    sharding, facts = Sharding("g", key, 6, bytes(4)), tabulate([Facts(100, 10)] * 64)
+    catalog = Shards(sharding, (Span("s", table.everything, table.layout.columns),), (), facts)
+    for query in (each for each in Analysts(seed).batch(70) if not each.params):
+        request = Request(query.sql, 0.9, time_zone=query.time_zone)
+        lookups = {name: rows for name, rows in LOOKUPS.items() if name in query.sql}
+        try:
+            job = Rehearsal(engine, ChunkSource(tmp_path), None, table, request, lookups)
+            fold.finish(engine, job.plan, job.run(table.everything), request, lookups)
+        except QueryError:
+            continue
+        free = {output.name: Tolerance() for output in job.plan.outputs[seed % 2 :]}
+        if can_estimate(job.plan, request := replace(request, targets=free), sharding):
+            runs = [Run(units_of([id]), job.run([id]).state) for id in table.everything]
+            sent = [Run(r.chunks, digests.digest(engine, job.plan, r, sharding)) for r in runs]
+            asked = engine, job.plan, request, table, None, lookups, catalog, table.everything
+            estimate, _ = ShardEstimator(*asked).estimate(
+                job.run([0]), decode(encode(sent), list[Run]), ChunkSet()
+            )
+            assert "Binder" not in estimate.answer.waiting_on, query.sql
+            estimated += 1
+    assert estimated > 10

@@ -1,5 +1,7 @@
 """The rules for slices: totals over single keys add up, and none passes its stated bound."""
 
+import os
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -8,6 +10,7 @@ import pytest
 from foresum import fold
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
 from foresum.model.shards import Sharding
 from foresum.model.slices import KeySlice
 from foresum.model.table import Column
@@ -15,6 +18,7 @@ from foresum.plan import Binder, cut, lookup_facts, tree_sql
 from foresum.plan.slicing import Amount, KeyFacts, NoSlice, slice_tree
 from foresum.synopses.shards import dealing
 from foresum.synopses.shards.slices import rows_in
+from tests.differential.joining import Joiner, random_tables
 
 KEYS = [None, *range(7)]
 
@@ -148,3 +152,42 @@ def test_a_slice_names_the_shards_of_finer_and_coarser_tables():
     assert wanted.shards(dealt(2, "v")) == [*wanted.shards(dealt(2, heavy=mark))] == [0, 1, 2, 3]
     heavy = KeySlice("u", 3, ChunkSet([0]), mark, has_heavy=True)
     assert heavy.homes(dealt(2)) == [0, 2] and heavy.homes(dealt(2, heavy=mark)) == [0]
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("FORESUM_ESTIMATE_SEEDS", "1"))))
+def test_keys_add_up_in_every_random_query_that_the_rules_accept(engine, seed):
+    (chunks, small), writer, accepted = random_tables(seed), Joiner(seed), 0
+    large = {name: pa.concat_tables(own) for name, own in chunks.items()}
+    tables = {n: lookup_facts(t)._replace(is_large=n in large) for n, t in (large | small).items()}
+    for _ in range(60):
+        writer.query()
+        writer.is_open, writer.ctes, key = False, [], writer.key
+        rows = writer.relation(writer.pick(1, 2, 2))
+        sql = f"WITH {', '.join(writer.ctes)} " * bool(writer.ctes)
+        sql += f"SELECT count(*), count({key}), count(s), sum(x) FROM {rows}"
+        keys = pa.concat_tables(large.values())[key].unique()
+        parts = [
+            {n: t.filter(pc.is_in(t[key], keys[i : i + 1])) for n, t in large.items()}
+            for i in range(len(keys))
+        ]
+        try:
+            tree = Binder(tables).bind(sql)
+            facts = {
+                name: KeyFacts(key, max(len(own[name]) for own in parts), {"x": Amount(-5, 1025)})
+                for name in large.keys() & tree.tables.keys()
+            }
+            totals, outer = slice_tree(tree, facts, "UTC")
+            wanted = engine.query(tree_sql(tree), **large, **small)
+        except (NoSlice, QueryError):
+            continue
+        found = [engine.query(tree_sql(totals), **own, **small) for own in parts]
+        for i, column in enumerate(wanted.columns):
+            added = np.array(
+                [pc.sum(each[outer.names.index(f"a{i}")]).as_py() or 0 for each in found]
+            )
+            assert added.sum() == pytest.approx(column[0].as_py() or 0), sql
+            assert (abs(added[np.asarray(keys.is_valid())]) <= outer.amounts[f"x{i}"].mass).all(), (
+                sql
+            )
+        accepted += 1
+    assert accepted > 3

@@ -69,7 +69,9 @@ class DealtTable:
         self.synopsis = replace(synopsis, shards=self.catalog)
         self._run = cache(self._scan)
 
-    def waves(self, job: Rehearsal, seed: int) -> Iterator[tuple[Answer, float]]:
+    def waves(
+        self, job: Rehearsal, seed: int, first_wave: int = FIRST_WAVE
+    ) -> Iterator[tuple[Answer, float]]:
         """Gives each wave's estimate, and the share of the shards that it rests on."""
         catalog, count = self.catalog, self.catalog.sharding.count
         asked = job.engine, job.plan, job.request, job.table, self.synopsis, job.lookups
@@ -77,10 +79,12 @@ class DealtTable:
         exact = job.run(job.table.everything - catalog.chunks)
         first = significant(job.plan, catalog)
         order = np.random.default_rng(seed).permutation(np.delete(np.arange(count), [*first]))
-        digests, done, more = [self._digest(job, [*first])] if first else [], 0, FIRST_WAVE
+        digests, done, more = [self._digest(job, [*first])] if first else [], 0, first_wave
         more //= 2 if count <= FEW_SHARDS else 1
         while more:
-            batches = np.array_split(order[done : done + more], min(more, NEW_BATCHES))
+            batches = np.array_split(
+                order[done : done + more], min(more, NEW_BATCHES) if done else more
+            )
             digests += [self._digest(job, batch.tolist()) for batch in batches]
             estimate, forecast = estimator.estimate(exact, digests, first)
             done, more = done + more, forecast.shards

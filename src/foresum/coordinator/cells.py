@@ -17,6 +17,8 @@ from foresum.model.machine import Hello
 from foresum.model.placement import host_of
 
 REVIEW_SECONDS = 0.2
+MOST_MISSED = 3
+"""A relay may miss so many pings. Its standby serves meanwhile, and a new one costs many links."""
 
 
 def relays_of(
@@ -72,7 +74,7 @@ class CellMap:
             await asyncio.sleep(REVIEW_SECONDS)
             if self._has_cells:
                 live = list(self._workers.live.values())
-                unfit = {worker.hello.name for worker in live if not worker.is_answering}
+                unfit = {worker.hello.name for worker in live if worker.missed > MOST_MISSED}
                 if seen != (seen := (live, unfit)):
                     self._tell(live, unfit)
 

@@ -245,6 +245,8 @@ class Gathering(TaskSet):
         may_thin = self._brackets is None and self._may_thin(stocks, rows, size, len(machines))
         batches = self._thinning(stocks, machines) if self._brackets or may_thin else []
         if not batches and self.sketches() is None:
+            if len(stocks) > 2 * self.dispatcher.tuning.planner.placed_chunks:
+                yield
             self._began, batches = now, self._merging(stocks, rows, size)
         if batches:
             self._add_batches(batches)

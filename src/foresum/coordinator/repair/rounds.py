@@ -115,10 +115,11 @@ class Rounds(ABC):
 
     def _news(self, entry: Entry) -> Facts | None:
         """Gives None if the table need not be looked at."""
+        if not entry.wants_synopses:
+            return None
         disks = {name: len(stock.on_disk) for name, stock in known_stocks(self._workers).items()}
         facts = Facts(entry.synopsis, self._sites(), disks)
-        is_due = entry.wants_synopses and disks and facts != self._settled.get(entry.lineage)
-        return facts if is_due else None
+        return facts if disks and facts != self._settled.get(entry.lineage) else None
 
     async def _amend(
         self, due: Entry, change: Callable[[Synopsis], Synopsis], is_lacking: bool = False

@@ -96,7 +96,9 @@ class MeteredPlanner(PlannerNode):
         return max(self._free, self.world.now) + self._cpu() - self._began + self._links
 
     def sent(self, message: object) -> None:
+        began = time.thread_time()
         super().sent(message)
+        self._lent += time.thread_time() - began  # to the checker
         if message is not None and not isinstance(message, Parcel):  # its content has been priced
             order = getattr(message, "order", message)
             self.messages[type(getattr(order, "task", order)).__name__] += 1

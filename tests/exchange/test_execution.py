@@ -77,15 +77,14 @@ def test_a_new_owner_keeps_to_the_same_tasks_on_a_larger_pool(logs, rig, check):
     assert {task.id for _, task in played.ran} == {task.id for _, task in few.ran}
 
 
-@pytest.mark.parametrize("workers", [4, 12])
+@pytest.mark.parametrize("workers", [1, 4])
 def test_a_small_side_is_broadcast_and_the_large_one_does_not_move(logs, check, workers):
-    """A worker that has several of the tasks fetches the small side once."""
+    """A worker that has many of the tasks keeps a copy of the small side."""
     played = check(join(logs, "views", "rare"), workers=workers)
     views = [t for _, t in played.ran if t.scan and "views" in t.scan.chunks[0].path]
     assert sum(len(task.scan.chunks) for task in views) == 12
     assert not any(isinstance(task.route, ByHash) for task in views)
-    fetchers = [w for w, t in played.ran for source in t.broadcasts if source.holder != w]
-    assert 0 < len(fetchers) < len(views) if workers == 4 else not fetchers
+    assert all(bool(task.broadcasts) == (workers == 1) for task in views)
 
 
 def test_a_side_that_does_not_fit_in_a_task_is_not_broadcast(logs, check):

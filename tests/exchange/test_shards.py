@@ -1,9 +1,14 @@
 """Fragments that read a table's shards."""
 
+import random
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from foresum.engine import Engine
+from foresum.scheduler.fragments.levelling import level
+from foresum.scheduler.placement import assign
 from tests.exchange.graphs import BOT, SMALL, Logs, join, rows_of, window
 from tests.exchange.rig import Rig
 from tests.exchange.sharding import Dealt
@@ -77,3 +82,17 @@ def test_files_are_read_only_if_no_worker_can_give_a_shard(logs, over_shards, tm
         (tmp_path / "shardgxbx1.pack").write_bytes(b"rot")
     assert rows_of(played.result()) == truth
     assert any(task.scan for _, task in played.ran) == (loss != "one holder")
+
+
+def test_shards_are_shared_evenly_among_their_holders():
+    machines, most = {f"w{n}": SimpleNamespace(speed=1.0, users=0) for n in range(16)}, []
+    for seed in range(20):
+        others = random.Random(seed).choices(range(1, 16), k=32)
+        holders = [[f"w{n % 16}", f"w{(n + step) % 16}"] for n, step in enumerate(others)]
+        random.Random(seed).shuffle(holders)
+        placed = assign(range(32), lambda _: 1.0, machines, lambda _: 0.0, holders.__getitem__)
+        level(placed, holders.__getitem__, lambda _: 1.0, machines, lambda _: 0.0)
+        assert all(name in holders[n] for name, own in placed.assignments.items() for n in own)
+        assert sorted(n for own in placed.assignments.values() for n in own) == list(range(32))
+        most.append(max(map(len, placed.assignments.values())))
+    assert most.count(2) >= 15

@@ -6,8 +6,17 @@ answer independent of the order of rows, and `cutting` turns it into a graph of 
 
 from foresum.plan.cutting.cutter import cut
 from foresum.plan.printer import tree_sql
-from foresum.plan.query import lookup_facts, plan_query
+from foresum.plan.query import lookup_facts, plan_query, plan_tree
 from foresum.plan.reading.binder import Binder
 from foresum.plan.tree import TableFacts, Tree
 
-__all__ = ["Binder", "TableFacts", "Tree", "cut", "lookup_facts", "plan_query", "tree_sql"]
+__all__ = [
+    "Binder",
+    "TableFacts",
+    "Tree",
+    "cut",
+    "lookup_facts",
+    "plan_query",
+    "plan_tree",
+    "tree_sql",
+]

@@ -10,7 +10,7 @@ from foresum.model.job import Request
 from foresum.model.table import Column
 from foresum.plan.cutting.cutter import SMALL_BYTES, cut
 from foresum.plan.reading.binder import Binder
-from foresum.plan.tree import TableFacts
+from foresum.plan.tree import TableFacts, Tree
 from foresum.sql.bind import no_rows
 from foresum.sql.intake import sql_types
 from foresum.sql.mistake import pointing_into, unsupported
@@ -28,8 +28,15 @@ def plan_query(
     The same arguments always give the same graph. Raises `QueryError` if the query is wrong, and
     one that `is_unsupported` if it cannot be run so that every attempt gives the same answer.
     """
-    binder = Binder(tables, request.time_zone, now)
-    tree = binder.bind(request.sql, request.params)
+    tree = Binder(tables, request.time_zone, now).bind(request.sql, request.params)
+    return plan_tree(request, tree, small_bytes, is_unloaded)
+
+
+def plan_tree(
+    request: Request, tree: Tree, small_bytes: int = SMALL_BYTES, is_unloaded: bool = False
+) -> FragmentGraph:
+    """The same, for a query that has been bound."""
+    binder = Binder(tree.tables, request.time_zone)
     with pointing_into(request.sql):
         graph = cut(tree, request.time_zone, small_bytes, is_unloaded)
         for fragment in graph.fragments:

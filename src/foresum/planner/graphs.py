@@ -20,7 +20,7 @@ from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.types import INTEGERS
 from foresum.model.versions import reusable
-from foresum.plan import Binder, TableFacts, lookup_facts, plan_query
+from foresum.plan import Binder, TableFacts, Tree, lookup_facts, plan_tree
 from foresum.plan.slicing import NoSlice
 from foresum.planner.scripts import Question, headline_of, reads_of
 from foresum.planner.slicing import SlicePlan, plan_slices
@@ -84,13 +84,16 @@ def prepare_graph(
     by_name = {each.table.name: each for each in tables}
     facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
     facts |= {name: _facts(job, each) for name, each in by_name.items()}
-    graph = plan_query(job.request, facts, job.submitted, is_unloaded=bool(job.unloads))
+    tree = Binder(facts, job.request.time_zone, job.submitted).bind(
+        job.request.sql, job.request.params
+    )
+    graph = plan_tree(job.request, tree, is_unloaded=bool(job.unloads))
     check_targets(job.request, [column.name for column in graph.columns])
     if job.unloads:
         job.unloads.require_fit(graph.columns)
     engine.use_time_zone(graph.time_zone)
     reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
-    slices = _slices(job, facts, by_name)
+    slices = _slices(job, tree, by_name)
     outputs = () if isinstance(slices, str) else slices.outer.plan.outputs
     measures = [i for i, output in enumerate(outputs) if output.is_measure]
     outline = Outline([c.name for c in graph.columns], measures, blank(engine, graph.columns))
@@ -104,16 +107,13 @@ def prepare_graph(
     return prepared(graph)._replace(slices=(slices, prepared(slices.graph)))
 
 
-def _slices(
-    job: Job, facts: Mapping[str, TableFacts], by_name: Mapping[str, PinnedTable]
-) -> SlicePlan | str:
+def _slices(job: Job, tree: Tree, by_name: Mapping[str, PinnedTable]) -> SlicePlan | str:
     """How the job is to be estimated, or why it is not."""
     request, tables = job.request, {name: each[1:] for name, each in by_name.items()}
     if job.unloads or job.makes:
         return "only its exact answer is wanted"
     if not any(synopsis and synopsis.shards for _, synopsis in tables.values()):
         return "its tables have no shards"
-    tree = Binder(facts, request.time_zone, job.submitted).bind(request.sql, request.params)
     try:
         return plan_slices(tree, tables, request.time_zone)[1]
     except NoSlice as refusal:

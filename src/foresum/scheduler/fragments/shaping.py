@@ -48,7 +48,7 @@ from foresum.scheduler.fragments.shuffling import (
     measured,
     samples_for,
 )
-from foresum.scheduler.fragments.sizing import Sizing
+from foresum.scheduler.fragments.sizing import MOST_WAVES, Sizing
 from foresum.scheduler.fragments.stage import SERVED_BYTES, Outputs, Program, Stage
 from foresum.scheduler.fragments.stepping import MOVE, WAIT, Planning, Stepper
 
@@ -254,11 +254,9 @@ class Shaper:
         relays, most, reads = self._relays(fragment), self._tuning.most_sources, []
         for whole in wholes:
             served = tasks * max((output.size() for output in whole.outputs), default=0)
-            is_shared = tasks > 1 and (
-                tasks * len(whole.outputs) > 4 * most
-                or served > SERVED_BYTES
-                or (tasks / self._sizing.workers - 1) * whole.size > 8 * self._tuning.grain_bytes
-            )
+            is_crowded = tasks * len(whole.outputs) > 4 * most or served > 4 * SERVED_BYTES
+            is_long = tasks > 2 * MOST_WAVES * self._sizing.workers
+            is_shared = tasks > 1 and (is_crowded or is_long)
             merged = yield from relays.merged(whole, 1 if is_shared else most)
             reads.append(merged.whole(is_broadcast=is_shared))
         return reads

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
 from math import inf
 
@@ -23,7 +24,9 @@ from foresum.model.table import Chunk, Column
 from foresum.model.tasks import Failed, Outcome, Produced, Reduced
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.datasets import Dataset, Order, Read, ShardedChunks
+from foresum.scheduler.fragments.levelling import level
 from foresum.scheduler.fragments.lineage import Lineage, Output, digest_of
+from foresum.scheduler.placement import Placement, without
 from foresum.scheduler.pool import Machine
 from foresum.scheduler.tasks import Policy, TaskSet
 
@@ -274,6 +277,16 @@ class Stage(TaskSet):
         if self.done or not self.program.passing_sql:
             return inf
         return len(self.dispatcher.machines) - len(self.attempts) + len(self._distrusted)
+
+    def _place(
+        self, splits: Iterable[int], machines: dict[str, Machine], now: float, room: float = inf
+    ) -> Placement[int]:
+        placement = super()._place(splits, machines, now, room)
+        if self.program.shards and placement.count > 2:
+            sound = without(machines, self._shunned(now))
+            takers = partial(self._takers, machines=sound, now=now)
+            level(placement, takers, self.cost, machines, partial(self._wait, now=now))
+        return placement
 
     def task(self, splits: list[int], machine: Machine) -> RunFragment:
         (number,), program, asked = splits, self.program, dict[Output, str]()

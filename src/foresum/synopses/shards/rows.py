@@ -52,7 +52,9 @@ class HeldShards:
     def _batches(self, shelf: segments.Shelf, read: ShardRows) -> Batches:
         columns = {column.name: column for column in read.columns}
         key = read.sharding.key if read.kind != "all" else None
-        conditions = program_of(read.program).conditions if read.program else ()
+        by_key = (read.sharding.key.name,) if read.sharding.key else None
+        tests = program_of(read.program).conditions if read.program else ()
+        conditions = [each for each in tests if tuple(each.columns) != by_key]  # it has many values
         slicer = read.slice and slices.Slicer(read.slice)
 
         def rows() -> Iterator[pa.RecordBatch]:
@@ -69,11 +71,17 @@ class HeldShards:
 
         def kept(batch: pa.RecordBatch) -> pa.RecordBatch:
             batch = slicer(batch) if slicer else batch
-            if read.kind == "all":
-                return batch
-            return batch.filter(
-                batch[SPREAD] if read.kind == "spread" else pc.invert(batch[SPREAD])
-            )
+            if read.kind != "all":
+                batch = batch.filter(pc.xor(batch[SPREAD], read.kind == "light"))
+            return pa.RecordBatch.from_arrays(list(map(_lean, batch.columns)), schema=batch.schema)
 
         schema = decoding.marked_schema(Source(shelf, [], read.chunks, columns, self.meter))
         return Batches(schema, read.rows * len(read.shards), rows)
+
+
+def _lean(values: pa.Array) -> pa.Array:
+    """DuckDB converts all of a dictionary, so none should have more entries than there are rows."""
+    if not pa.types.is_dictionary(values.type) or len(values.dictionary) <= len(values):
+        return values
+    used = values.indices.dictionary_encode()
+    return pa.DictionaryArray.from_arrays(used.indices, values.dictionary.take(used.dictionary))

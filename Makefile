@@ -12,7 +12,7 @@ demo: install demo/logs
 	"$(BIN)/foresum" cluster up --workers 4 --throttle -- sh examples/demo.sh demo/logs
 
 test: .venv/dev .venv/bin/etcd .venv/bin/weed .venv/bin/promtool .venv/bin/helm
-	"$(BIN)/pytest" -n auto --maxprocesses 8 --dist loadfile --no-loadscope-reorder
+	"$(BIN)/pytest" -n auto --maxprocesses 12 --dist loadfile --no-loadscope-reorder
 
 lint: .venv/dev
 	"$(BIN)/ruff" check .

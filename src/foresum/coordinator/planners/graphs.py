@@ -144,6 +144,7 @@ class GraphJobs:
         self._reruns[job.id] = checksums = asyncio.Future[pa.Table]()
         try:
             checking = prepared._replace(graph=digested(prepared.graph), sharded={})
+            checking = checking if replay else checking._replace(slices=None)
             self._host(Start(job, 1), tables, checking, replay)
             return await checksums
         finally:

@@ -5,13 +5,13 @@ it could not read, and for a while after it has failed or been late for this job
 left to read that chunk, it tries again now and then: the file may be back, or it may be the last.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from functools import partial
 from math import inf
 
 from pyroaring import AbstractBitMap, BitMap
 
-from foresum.model.table import BYTE_SECONDS, Chunk, bulk
+from foresum.model.table import BYTE_SECONDS, OPENING_BYTES, Chunk
 from foresum.model.tasks import Lane, Outcome
 from foresum.scheduler import Attempt, Policy, TaskSet
 from foresum.scheduler.dispatch import Dispatcher
@@ -44,15 +44,16 @@ class ScanPlacer(TaskSet):
         return self._paces >= MEASURED
 
     def cost(self, chunk: int) -> float:
-        return bulk(self._chunks[chunk]) * self.pace
+        return (self._chunks[chunk].size + OPENING_BYTES) * self.pace
 
     def holders(self, chunk: int) -> tuple[str, ...]:
         return self._chunks[chunk].holders
 
     def work(self, chunks: AbstractBitMap) -> float:
         """About how many seconds these take at full speed."""
-        some = list(chunks[:: len(chunks) // 16 + 1])
-        return sum(map(self.cost, some)) * len(chunks) / max(1, len(some))
+        count, known = len(chunks), self._chunks
+        sizes = [known[id].size for id in (chunks[:: count // 16] if count > 32 else chunks)]
+        return (sum(sizes) / max(1, len(sizes)) + OPENING_BYTES) * count * self.pace
 
     def machines(self, now: float) -> dict[str, Machine]:
         usable = self.dispatcher.usable(now)
@@ -96,8 +97,10 @@ class ScanPlacer(TaskSet):
     ) -> dict[str, Machine]:
         return {n: among[n] for chunk in chunks for n in self._chunks[chunk].holders if n in among}
 
-    def has_never_failed(self, chunk: int) -> bool:
-        return chunk not in self._histories
+    @property
+    def failed(self) -> Container[int]:
+        """The chunks that some worker could not read."""
+        return self._histories
 
     def laggards(self, now: float) -> list[str]:
         return [machine.name for machine, until in self._lags.items() if until > now]

@@ -20,7 +20,7 @@ from typing import Protocol, cast
 from pyroaring import AbstractBitMap, BitMap
 
 from foresum.model.snapshot import Run
-from foresum.model.table import Chunk
+from foresum.model.table import Chunk, bulk
 from foresum.model.tasks import Failed, Held, Lane, Outcome, Released, Scan, Scanned
 from foresum.planner.scan_placer import ScanPlacer
 from foresum.scheduler import Attempt
@@ -146,7 +146,7 @@ class Scans(ScanPlacer):
         machine, chunks = self.dispatcher.machines[name], [self._chunks[c] for c in share]
         task = Scan(chunks, reporting.report_every, reporting.inline_rows, reporting.kept_rows)
         number = self.dispatcher.send(machine, reporting.lane, task, now)
-        self._open_grant(number, reporting, BitMap(share), sum(map(self.cost, share)), now)
+        self._open_grant(number, reporting, BitMap(share), sum(map(bulk, chunks)) * self.pace, now)
 
     def _delegate(
         self, cell: Cell, shares: dict[str, list[int]], reporting: Reporting, now: float

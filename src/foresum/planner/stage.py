@@ -328,12 +328,14 @@ class RunningStage:
                 self.life.move("queued", "it can be ready only when it is exact")
 
     def _prune(self) -> None:
-        if not self._was_complete and (chunks := self.empty & self.scans.waiting):
+        if self.empty and not self._was_complete and (chunks := self.empty & self.scans.waiting):
             self.scans.withdraw(chunks)
             self.pruned, self.wanted = self.pruned | chunks, self.wanted - chunks
 
     def _read_shards(self, now: float) -> None:
         shards, dispatcher = self.shards, self.dispatcher
+        if not shards.total:
+            return
         has_files = FEW_FILES * len(self.scans.waiting) > len(shards.chunks) > 0
         is_dear, rounds = shards.is_awaited and shards.is_dear(now), self._rounds
         self._shard_waves.step(now, is_dear or (has_files and not self._is_quick(now)))
@@ -399,6 +401,8 @@ class RunningStage:
         rounds.read(now)
         if rounds.is_cold and life.is_in("sampling"):
             life.move("queued", "the table has no stored sample for it")
+        if not rounds.is_open:
+            return
         is_held = self._shard_waves.is_holding
         coming = self.rollups.chunks if is_held else self.rollups.chunks | self.shards.chunks
         may_rank = life.is_in("sampling", "ranked") and not is_held

@@ -97,12 +97,14 @@ class Sweep:
             source.job.table, source.table, context.dispatcher.machines
         )
         assignments: dict[str, list[int]] = defaultdict(list)
-        for count, chunk in enumerate(self._order(), 1):
-            if not count % (8 * context.shared.tuning.planner.placed_chunks):
+        order, step = self._order(), 8 * context.shared.tuning.planner.placed_chunks
+        for first in range(0, len(order), step):
+            if first:
                 yield
-            name = affinity.get(chunk)
-            if name in chosen and scans.has_never_failed(chunk):
-                assignments[name].append(chunk)
+            failed = scans.failed
+            for chunk in order[first : first + step]:
+                if (name := affinity.get(chunk)) in chosen and chunk not in failed:
+                    assignments[name].append(chunk)
         reporting = self._reporting(chosen, now)
         yield from self._pause()
         yield from scans.granting(assignments, reporting, context.shared.clock)

@@ -125,11 +125,12 @@ class ShardWaves:
     def _begin(self, now: float) -> None:
         context, shards = self._context, self._shards
         delay = WAVE_DELAY / (DISTINCT_EFFORT if context.plan.counts_distinct else 1)
+        may_stop = self._request.deadline or self._request.max_cost  # and then needs some answer
         if shards.done or context.source.job.is_input:
             self._end(now, "")
         elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, delay):
             self._end(now, "the exact answer costs little more than an estimate")
-        elif not (prospect := self._prospect()).suits_shards(context.plan):
+        elif not ((prospect := self._prospect()).suits_shards(context.plan) or may_stop):
             self._end(now, "its groups are too small for a sample")
         elif self._is_quick(now, WAVE_DELAY / 2):
             if self._can_estimate:
@@ -239,7 +240,11 @@ class ShardWaves:
         return left * len(some) / (pace * len(machines) or 1)
 
     def _is_quick(self, now: float, delay: float) -> bool:
-        return self._exact_seconds(now) < delay * self._context.shared.tuning.planner.quick_scan
+        """A large or crowded pool's time is worth more than a job's own short wait."""
+        shared, tuning = self._context.shared, self._context.shared.tuning.planner
+        worth = max(1.0, len(self._holders(now)) / MOST_WORKERS)
+        worth *= LEAST_GAIN if shared.crowd() > tuning.crowd else 1
+        return worth * self._exact_seconds(now) < delay * tuning.quick_scan
 
     def _prospect(self) -> Prospect:
         source, shards = self._context.source, self._shards

@@ -56,10 +56,11 @@ def test_a_new_table_is_dealt_by_the_id_that_repeats_and_its_bot_is_spread(rig, 
     [
         ("n, hash(n) >> 1 AS order_id, n % 700 AS amount", None),
         ("n, 'visitor ' || hash(n) % 900 AS who, hash(n) AS too_wide", "who"),
+        ("n, 'shop ' || n % 130 AS shop, (hash(n) % 5000)::INT AS buyer", "buyer"),
     ],
 )
-def test_other_tables_get_a_text_key_or_none(tmp_path, columns, key):
-    shards = Rig(tmp_path, 2, columns).update()
+def test_other_tables_get_a_key_by_its_values_or_none(tmp_path, columns, key):
+    shards = Rig(tmp_path, 6, columns).update()
     assert (shards.sharding.key and shards.sharding.key.name) == key
     assert np.ptp(shards.fact("rows")) < 0.5 * shards.fact("rows").mean()
 

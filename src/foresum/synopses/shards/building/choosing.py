@@ -45,12 +45,17 @@ USUAL_NEED, TIME_NEED, RARE_NEED = 0.1, 0.7, 0.02
 """These shares of jobs are guessed to need a column, the main time, and a unique id."""
 LEAST_KEYS, LEAST_REPEATS = 16, 1.15
 """A key has so many values for each shard. One that is guessed has so many rows for each value."""
+GUESSED_KEYS = 500
+"""A guessed key has so many values for each shard, unless each has fewer rows than that. Shards of
+a few large keys would be poor samples."""
+TEXT_APPEAL, NUMBER_APPEAL = 0.1, 0.03
+"""If a column is not named like an id, each of its values counts for this much in a guess."""
 HEAVY_SHARE, HEAVY_RATIO, HEAVY_SIGHTINGS = 1 / 256, 8, 4
 """A heavy key has this share of a shard's rows, so many times the rows of an average key, and so
 many rows in the sample."""
 MOST_GROWTH = 4
 """A table is dealt afresh once its shards have so many times their planned rows."""
-REKEYING_JOBS, REKEYING_RATIO = 20, 3
+REKEYING_JOBS, REKEYING_RATIO = 6, 3
 """Or once so many jobs have counted another id, and so many times as many as counted its key."""
 LEAST_GAIN, LEAST_SHIFT, LEAST_JOBS = 0.05, 0.4, 10
 """Spans are made again for columns that would serve this share more of the jobs, or if the shares
@@ -197,12 +202,19 @@ def _sharding(choice: Choice, ids: dict[Column, _Id], present: Sharding | None) 
     bits = min(ceil(log2(count)), dealing.MOST_BITS)
     counted = Counter(use.column for use in choice.uses if use.function == "count_distinct")
 
-    def appeal(column: Column) -> tuple[int, int, bool, float]:
-        is_id = names_a_thing(column.name) and column.name not in (choice.ranged or ())
-        guess = (ids[column].repeats >= LEAST_REPEATS) * max(2 * is_id, column.type == "VARCHAR")
-        return counted[column.name], guess, ids[column].recurs, ids[column].values
+    def guess(column: Column) -> float:
+        id, is_text = ids[column], column.type == "VARCHAR"
+        is_id = names_a_thing(column.name)
+        score = id.values * (1 if is_id else TEXT_APPEAL if is_text else NUMBER_APPEAL)
+        least = max(LEAST_KEYS << bits, min(GUESSED_KEYS << bits, choice.rows / GUESSED_KEYS))
+        is_able = id.repeats >= LEAST_REPEATS and column.name not in (choice.ranged or ())
+        return score if is_able and (id.values if is_text else score) >= least else 0.0
 
-    able = [c for c, id in ids.items() if id.values >= LEAST_KEYS << bits and any(appeal(c)[:2])]
+    def appeal(column: Column) -> tuple[int, bool, float]:
+        return counted[column.name], ids[column].recurs, guess(column)
+
+    able = [column for column, id in ids.items() if id.values >= LEAST_KEYS << bits]
+    able = [column for column in able if counted[column.name] or guess(column)]
     key = max(able, key=appeal, default=None)
     if present and (present.key is None or present.key in ids):
         old, new = (counted[each.name] if each else 0 for each in (present.key, key))

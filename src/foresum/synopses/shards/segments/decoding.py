@@ -81,7 +81,7 @@ def marked(
     decoder = _Decoder(source, conditions, key, is_for_writing=True)
     for number, selection in enumerate(source.selections):
         for place in selection.segments:
-            yield from decoder.rows_of(number, place).to_batches()
+            yield from decoder.rows_of(number, place).combine_chunks().to_batches()
 
 
 def marked_schema(source: Source) -> pa.Schema:
@@ -135,7 +135,10 @@ class _Decoder:
             values, is_null = self._values[place, :count], ~self._valid[place, :count]
             nulls = is_null if is_null.any() else None
             if place == len(self._source.columns):
-                arrays.append(pa.array(np.isin(values, [0, *segment.footer.heavy])))
+                is_spread = np.zeros(max(segment.footer.heavy, default=0) + 2, np.bool_)
+                is_spread[[0, *segment.footer.heavy]] = True
+                bits = np.packbits(is_spread.take(values, mode="clip"), bitorder="little")
+                arrays.append(pa.Array.from_buffers(field.type, count, [None, pa.py_buffer(bits)]))
             elif field.type in (_TEXTS, pa.string()):
                 if field.name not in self._dictionaries:
                     texts = dictionaries.read(segment, segment.footer.columns[field.name]).entries

@@ -23,8 +23,8 @@ MOMENT_ROW_CPU = 3e-6
 """For each group or bin that a read of samples gives, until it has been estimated."""
 DISTINCT_SCANS = 12
 """An exact distinct count against a scan of the same rows, if it must merge an id for each."""
-LEAF_ROW_CPU, HASHED_ROW_CPU = 8e-9, 3e-8
-"""For each row of a block that is read, and then for finding its id's key."""
+HASHED_ROW_CPU = 3e-8
+"""For finding the key of each row's id."""
 SHARD_CALL_CPU, SEGMENT_CPU, SHARD_ROW_CPU = 0.002, 2e-5, 1e-9
 """For a read of shards, for each segment that it opens, and for each row of its chunks there."""
 STORED_BYTE_CPU = 3e-9

@@ -141,7 +141,7 @@ class Manifest(Struct, frozen=True):
     reused: bool = False
     """Whether it is a copy of another job's."""
     laid: ChunkSet = field(default_factory=ChunkSet)
-    """Those of `scanned` that were counted from the layout."""
+    """Those of `scanned` that were counted from shards."""
     stages: list[StageSnapshot] = []
     """If it has several, or a query over them. The sets above are then theirs taken together."""
     moves: int = 0

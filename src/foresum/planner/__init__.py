@@ -4,6 +4,7 @@
 moves through the states of `lifecycle`, and drives one small part for each kind of work:
 
     rollups    exact runs without a scan, read through `reads`
+    shards     exact runs from shards, some of which `shard_waves` asks for first
     rounds     estimation rounds, whose reads go through `reads`
     priority   scans of the top-ranked chunks    ┐ both grant chunks through `scans`,
     sweep      scans of all the rest             ┘ whose runs the `accumulator` counts

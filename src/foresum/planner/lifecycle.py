@@ -19,7 +19,7 @@ State = Literal[
 ]
 
 MOVES: dict[State, set[State]] = {
-    # Rollups are read, and nothing is estimated. A job with none to read starts at the next state.
+    # Rollups and shards are read, but no samples. A job with neither starts at the next state.
     "direct": {"sampling", "queued", "finishing", "stopping", "over"},
     # Samples are read, ever deeper. Nothing is scanned.
     "sampling": {"ranked", "queued", "finishing", "stopping", "over"},

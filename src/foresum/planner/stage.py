@@ -1,6 +1,6 @@
 """One aggregation of one table, from its first sample read to its exact answer.
 
-A stage first counts what it can from rollups, and scans the rest at once if that is little.
+A stage counts what it can from rollups and shards, and scans the rest at once if that is little.
 Otherwise it reads samples, going deeper while that pays, and beside them any covers, which may
 prune it down to little after all. If that does not make it ready, its top-ranked chunks are
 scanned, and it estimates and ranks again as they arrive. Once it is ready, or if the sweep would

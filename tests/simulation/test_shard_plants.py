@@ -1,0 +1,21 @@
+"""The simulation catches a job that mishandles its shards."""
+
+import pytest
+
+from foresum.planner.shards import ShardReads
+from simulation.plants import Plant
+from simulation.schedule import play
+
+PLANTS = {
+    "a missing shard counts as read": Plant(
+        ShardReads, "_reported", "not isinstance(outcome, ShardsCounted)", "True"
+    ),
+    "some shards pass for whole chunks": Plant(ShardReads, "fold", "self.is_done", "self.done"),
+}
+
+
+@pytest.mark.parametrize("bug", PLANTS)
+def test_a_planted_bug_is_caught(bug):
+    with PLANTS[bug].planted():
+        seed = next(seed for seed in range(1, 1000) if play(seed, sharded=True).problem)
+    assert play(seed, sharded=True).problem is None

@@ -1,8 +1,5 @@
 """Jobs that count from shards, on real processes, against the same jobs on the files."""
 
-import os
-from pathlib import Path
-
 import pyarrow as pa
 import pytest
 from msgspec.structs import replace
@@ -13,7 +10,7 @@ from foresum.client.transport import route
 from foresum.client.verification import Verification
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.tasks import ShardRecount
-from foresum.model.tuning import RollupTuning, StateTuning, Tuning
+from foresum.model.tuning import PlannerTuning, RollupTuning, StateTuning, Tuning
 
 LOG = AdLog(chunks=8, rows=40_000, users=20_000)
 CAPPED = "sum(least(price_micros, 4321)) AS capped, sum(bid_cpm) AS bids"
@@ -34,15 +31,14 @@ def db(tmp_path_factory):
     for number in range(LOG.chunks):
         LOG.write(folder, number)
     rollups = RollupTuning(least_layout_rows=0, total_budget=100)
-    tuning = Tuning(rollups=rollups, state=StateTuning(sent_pairs=1000))
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PYTHONPATH", str(Path(__file__).with_name("eager")), os.pathsep)
-        with foresum.LocalCluster(workers=3, planners=1, tuning=tuning) as cluster:
-            db = foresum.connect(cluster.url)
-            db.add_table("events", folder, seed=1).wait()
-            db.add_table("files", folder, samples=False)
-            db.upload("screens", pa.table({"device": ["tv", "phone"], "size": ["big", "small"]}))
-            yield db
+    planner = PlannerTuning(quick_scan=0)  # so that even this table is estimated
+    tuning = Tuning(planner, rollups=rollups, state=StateTuning(sent_pairs=1000))
+    with foresum.LocalCluster(workers=3, planners=1, tuning=tuning) as cluster:
+        db = foresum.connect(cluster.url)
+        db.add_table("events", folder, seed=1).wait()
+        db.add_table("files", folder, samples=False)
+        db.upload("screens", pa.table({"device": ["tv", "phone"], "size": ["big", "small"]}))
+        yield db
 
 
 def rows_of(job):

@@ -35,9 +35,9 @@ def wanted(jobs=None, **tuning):
     return Wanted(1, True, jobs or [], jobs is not None, RollupTuning(**TUNING | tuning))
 
 
-def job(*columns, filters=(), counts=None):
+def job(*columns, filters=(), counts=None, share=1.0):
     """What a job that rollups missed leaves in the traffic."""
-    footprint = Footprint((*columns, *filters), (), tuple((name, "") for name in filters), 1.0)
+    footprint = Footprint((*columns, *filters), (), tuple((name, "") for name in filters), share)
     uses = (Use("count_distinct", counts, ()),) if counts else ()
     return Demand("t", (), (), 1.0, (), uses, footprint)
 

@@ -131,9 +131,10 @@ def choose(
 
 
 def _weighed(lesson: Lesson) -> list[_Job]:
+    """A job that pruned most chunks counts in full, as in a shard only the order prunes for it."""
     return [
         _Job(
-            each.share * max(each.unrolled, ROLLED_WEIGHT) * 0.5 ** (age / HALF_LIFE),
+            max(each.unrolled, ROLLED_WEIGHT) * 0.5 ** (age / HALF_LIFE),
             frozenset(each.columns),
             frozenset(name for name, _ in each.conditions),
             frozenset(name for name, sql in each.conditions if _BY_ORDER.search(sql)),

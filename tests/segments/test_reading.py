@@ -128,7 +128,8 @@ def test_shards_with_many_rows_are_totalled_apart(ads, monkeypatch):
         ("sum(latency_ms) WHERE campaign_id = 0", "sum(latency_ms + campaign_id)", 0.5),
         ("count_if(latency_ms > 9) WHERE is_fraud AND clicked", "sum(latency_ms)", 0.1),
         ("count(*) WHERE bid_cpm > 2", "sum(bid_cpm)", 0.3),
-        ("max(bid_cpm)", "sum(bid_cpm)", 0.4),
+        ("count(*) WHERE bid_cpm * 4 > 9", "sum(bid_cpm)", 0.3),
+        ("max(bid_cpm)", "sum(bid_cpm)", 0.1),
         ("max(hour(ts))", "count(DISTINCT ts)", 0.4),
         ("max(country) WHERE advertiser_id = 9", "max(country), max(latency_ms)", 0.4),
     ],
@@ -172,6 +173,18 @@ def test_doubles_of_any_size_keep_their_bits(tmp_path, values):
             assert events.from_shards(plan)[0] == events.from_files(plan), (select, where)
 
 
+@pytest.mark.parametrize("kind", [np.float32, np.float64])
+def test_arithmetic_in_a_filter_rounds_as_it_does_for_each_row(tmp_path, kind):
+    near = np.array([0, 0.1, 1 / 3, 0.7, 7.5, -7.5, 10, 30], kind)
+    events = table_of(
+        tmp_path, x=np.concatenate([np.nextafter(near, near + d) for d in (-1, 0, 1)])
+    )
+    for left in "x * 3", "x / -7", "0.2::DOUBLE + x", "(1 - x) * 4", "x * 0", "x + 1e17", "9 / x":
+        for test in "> 30", ">= 1", "< 0.3", "<= -26", "= 1", "<> 1", "= 0", "= 1e17":
+            plan = events.plan(f"SELECT count(*), sum(x) FROM events WHERE {left} {test}")
+            assert events.from_shards(plan)[0] == events.from_files(plan), (left, test)
+
+
 def test_a_nan_is_greatest_whatever_its_sign(tmp_path):
     events = table_of(tmp_path, x=[-np.nan, np.nan, 1 / 3, -np.inf, None])
     for test in "x > 2", "x < 2", "x = 'nan'", "x <> 'nan'":
@@ -190,4 +203,7 @@ def test_very_many_texts_are_decoded_unless_they_are_the_key(tmp_path, monkeypat
     events = Sharded(tmp_path, "s", ["u5"])
     events.compare("SELECT count(DISTINCT s) FROM events")
     events.compare("SELECT s, count(*) FROM events GROUP BY 1")
+    for test in "s <> 'u5'", "s = 'u77'", "s IS NULL OR s IN ('u5', 'u6', 'x', '')":
+        events.compare(f"SELECT count(DISTINCT s), count(s) FROM events WHERE {test}")
+        events.compare(f"SELECT count(DISTINCT s) FILTER ({test}), count_if({test}) FROM events")
     events.compare("SELECT count(DISTINCT s) FROM events WHERE s LIKE '%5'", is_compiled=False)

@@ -22,6 +22,9 @@ from foresum.synopses.shards.segments.shelf import Selection, Shelf
 from foresum.synopses.shards.segments.tabulating import Table
 
 MOST_REGISTERS = 400
+MOST_MEMBERS = 16
+"""A longer IN list needs a table."""
+_OPENED_AS = {m.AS_CODE: m.AS_CODE, m.AS_PRESENCE: m.AS_CODE, m.AS_NUMBER: m.AS_NUMBER}
 _stamps = count()
 
 
@@ -41,6 +44,12 @@ class Source(NamedTuple):
     chunks: ChunkSet
     columns: dict[str, Column]
     meter: Meter
+
+    @property
+    def key(self) -> str | None:
+        """The shards were dealt by this column, if they store it."""
+        opened = (each for chosen in self.selections for each in chosen.shard.open.values())
+        return next((each.segment.footer.key for each in opened), None)
 
 
 class Value(NamedTuple):
@@ -78,11 +87,11 @@ class Assembly:
         """These values are in their registers when the next instruction runs."""
         self._slots: dict[Column, int] = {}
         self._opened: set[tuple[Column, int]] = set()
-        self._constants: dict[int | None, int] = {}
+        self._constants: dict[int | str | None, int] = {}
         self._registers, self._tests = 0, list[Test]()
 
     def slot(self, column: Column, mode: int = m.AS_VALUE) -> int:
-        if (use := (column, mode if mode <= m.AS_NUMBER else m.AS_VALUE)) not in self._opened:
+        if (use := (column, _OPENED_AS.get(mode, m.AS_VALUE))) not in self._opened:
             for each in self.source.selections:
                 each.shard.records(*use, each.places)
             self._opened.add(use)
@@ -102,8 +111,17 @@ class Assembly:
             self._tests.append(conditions.keeping(source.shelf, source.chunks))
         return rest
 
+    def matches_key(self, formula: Formula) -> bool:
+        """Says whether a formula only matches the key with a few texts, or tests it for null.
+
+        The keys' numbers then serve, so that a shard's many texts need no table.
+        """
+        if formula.columns != (key := self.source.key,) or key is None:
+            return False
+        return self.source.columns[key].type == "VARCHAR" and _only_matches(formula)
+
     def _test(self, formula: Formula) -> Test | None:
-        if len(formula.columns) != 1:
+        if len(formula.columns) != 1 or self.matches_key(formula):
             return None
         try:
             self.slot(column := self.source.columns[formula.columns[0]])
@@ -135,6 +153,12 @@ class Assembly:
         if value not in self._constants:
             self._constants[value] = self.register()
         return Value(self._constants[value], value or 0, value or 0, is_float, float(value is None))
+
+    def key_number(self, text: str) -> Value:
+        """Gives the number that this key has in each shard, or -1 where there is no such key."""
+        if text not in self._constants:
+            self._constants[text] = self.register()
+        return Value(self._constants[text])
 
     def load(self, column: Column, mode: int = m.AS_VALUE) -> Value:
         """A text is loaded as its number in the column's `Domain`."""
@@ -232,4 +256,14 @@ class Assembly:
             at = (register - self._at) // 8
             state[at + m.NULLS] = m.ALL if value is None else m.NONE
             state[at + m.IS_CONSTANT] = state[at + m.FILLED] = 1
-            state[at + m.VALUES_AT // 8] = value or 0
+            number = selection.shard.keys.find(value) if isinstance(value, str) else value
+            state[at + m.VALUES_AT // 8] = number or 0
+
+
+def _only_matches(formula: Formula) -> bool:
+    kinds = [formula.kind, *(arg.kind for arg in formula.args)]
+    if kinds == ["Compare", "Column", "Constant"]:
+        return isinstance(formula.args[1].details[0], str)
+    if kinds in (["Among", "Column"], ["IsNull", "Column"]):
+        return len(formula.details) <= MOST_MEMBERS
+    return formula.kind not in ("Column", "Lookup") and all(map(_only_matches, formula.args))

@@ -15,7 +15,7 @@ from foresum.native import address_of
 from foresum.scan.decode import arrow_type
 from foresum.scan.decode.arrow import values_to_arrow
 from foresum.scan.kernel.formulas import Formula
-from foresum.synopses.shards.segments import dictionaries
+from foresum.synopses.shards.segments import dictionaries, lowering
 from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.assembly import Assembly, Meter, Source
 from foresum.synopses.shards.segments.conditions import CHUNKS
@@ -99,7 +99,9 @@ class _Decoder:
         """The last column is `_spread`, which is true throughout if no `key` is given."""
         self._source, self._code = source, Assembly(source)
         code, engine, fields = self._code, source.shelf.engine, []
-        code.add_tests(conditions)
+        for condition in filter(code.matches_key, code.add_tests(conditions)):
+            if all(arg.kind in ("Column", "Constant") for arg in condition.args):  # it cannot fail
+                code.narrow(lowering.lower(code, condition))
         registers = []
         for name, column in source.columns.items():
             is_text = column.type == "VARCHAR"

@@ -139,12 +139,13 @@ def load(at: Any, column: Any, mode: Any, register: Any) -> None:
     head, count = head_of(column, 0, state[m.LEAF]), state[m.CHOSEN_COUNT]
     has_nulls = head[m.SHAPE] & m.NULLS_BIT != 0
     planes = column[m.PLANES] if mode == m.AS_VALUE else 1
-    if not head[m.MOST_CODE]:
-        make_constant(register, 0, False)
+    if not head[m.MOST_CODE] or (mode == m.AS_PRESENCE and not has_nulls):
+        make_constant(register, 0, not has_nulls)
         return
-    if planes == 1 and is_constant(head):
+    if mode >= m.AS_FLOOR or (planes == 1 and is_constant(head)):
         make_constant(register, 0, True)
-        codes[0], count = head[m.MOST_CODE], 1
+        codes[0] = head[m.LEAST_CODE if mode == m.AS_FLOOR else m.MOST_CODE]
+        count, has_nulls = 1, False
     else:
         fetch(at, column, 0)
         fields[m.NULLS], fields[m.IS_CONSTANT] = m.NONE, 0
@@ -164,7 +165,7 @@ def load(at: Any, column: Any, mode: Any, register: Any) -> None:
 def _look_up(at: Any, column: Any, mode: Any, values: Any, count: Any) -> None:
     codes, out = codes_at(at + m.CODES_AT), int64s_at(values)
     entries, numbers = int64s_at(column[m.ENTRIES]), codes_at(column[m.NUMBERS])
-    is_own = mode == m.AS_NUMBER and not column[m.NUMBERS]
+    is_own = mode == m.AS_PRESENCE or (mode == m.AS_NUMBER and not column[m.NUMBERS])
     if mode == m.AS_CODE or is_own:
         for i in range(padded(count)):
             out[i] = codes[i]
@@ -190,7 +191,7 @@ def _add_planes(at: Any, column: Any, mode: Any, values: Any, count: Any) -> Non
         for i in range(count):
             out[i] = base + codes[i] * unit
     if mode != m.AS_VALUE:
-        rest = np.uint64(unit - 1 if mode == m.AS_MOST else 0)
+        rest = np.uint64(unit - 1 if mode in (m.AS_MOST, m.AS_CEILING) else 0)
         for i in range(count):
             out[i] = max(out[i] + np.int64(min(rest, np.uint64(most - out[i]))), least)
     for plane in range(1, column[m.PLANES] if mode == m.AS_VALUE else 1):

@@ -13,11 +13,9 @@ import numpy as np
 from foresum.scan.decode import Unsupported
 from foresum.scan.kernel.formulas import Formula, numbers_of
 from foresum.synopses.shards.segments import machine as m
-from foresum.synopses.shards.segments.assembly import Assembly, Value
+from foresum.synopses.shards.segments.assembly import MOST_MEMBERS, Assembly, Value
 from foresum.synopses.shards.segments.tabulating import Table, tabulate
 
-MOST_MEMBERS = 16
-"""A longer IN list needs a table."""
 _WHOLE = {"+": (m.PLUS, add), "-": (m.MINUS, sub), "*": (m.TIMES, mul)}
 _FLOATING = {"+": m.FLOAT_PLUS, "-": m.FLOAT_MINUS, "*": m.FLOAT_TIMES, "/": m.FLOAT_OVER}
 _UNARY = {"negative": m.NEGATIVE, "absolute": m.ABSOLUTE, "floor": m.FLOOR, "ceil": m.CEIL}
@@ -38,7 +36,12 @@ def table_of(code: Assembly, formula: Formula) -> Table | None:
     column = code.source.columns[formula.columns[0]]
     if column.type != "VARCHAR" and not _needs_table(formula):
         return None
-    code.slot(column)
+    if code.matches_key(formula):
+        return None
+    try:
+        code.slot(column)
+    except Unsupported:
+        return None
     return tabulate(code.source.shelf, column, formula)
 
 
@@ -48,10 +51,20 @@ def _needs_table(formula: Formula) -> bool:
 
 def _lower(code: Assembly, formula: Formula) -> Value:
     args, details = formula.args, formula.details
+    if formula.kind == "IsNull" and args[0].kind == "Column":
+        return is_null(code, [presence(code, args[0])])
+    if (
+        formula.kind in ("Compare", "Among")
+        and args[0].kind == "Column"
+        and code.matches_key(formula)
+    ):
+        return _match_key(code, formula)
     if table := table_of(code, formula):
         return code.look_up(code.source.columns[formula.columns[0]], table)
     if formula.kind == "Column":
-        return code.load(code.source.columns[details[0]])
+        if (column := code.source.columns[details[0]]).type == "VARCHAR":
+            raise Unsupported("too many texts to list")
+        return code.load(column)
     if formula.kind == "Constant":
         return code.constant(_number(code, details[0]), details[1])
     if formula.kind == "Filtered":
@@ -65,6 +78,23 @@ def _lower(code: Assembly, formula: Formula) -> Value:
     if formula.kind not in _OPERATIONS:
         raise Unsupported("a function of too many values to list")
     return _OPERATIONS[formula.kind](code, [lower(code, arg) for arg in args], *details)
+
+
+def presence(code: Assembly, formula: Formula) -> Value:
+    """Gives a register that is null just where the formula is, and reads less if it can."""
+    if formula in code.known or formula.kind not in ("Column", "Filtered"):
+        return lower(code, formula)
+    if formula.kind == "Column":
+        return code.load(code.source.columns[formula.columns[0]], m.AS_PRESENCE)
+    return only_if(code, lower(code, formula.args[1]), partial(presence, code, formula.args[0]))
+
+
+def _match_key(code: Assembly, formula: Formula) -> Value:
+    key = code.load(code.source.columns[formula.columns[0]], m.AS_NUMBER)
+    if formula.kind == "Compare":
+        return _compare(code, [key, code.key_number(formula.args[1].details[0])], *formula.details)
+    matches = [_compare(code, [key, code.key_number(text)], "=") for text in formula.details]
+    return _junction(code, matches, True)
 
 
 def _number(code: Assembly, value: int | str | None) -> int | None:

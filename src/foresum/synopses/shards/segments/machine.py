@@ -59,8 +59,9 @@ COMPARE, RANK, PLUS, MINUS, TIMES, DIVIDE, HALF = range(19, 26)
 TO_FLOAT, FLOAT_PLUS, FLOAT_MINUS, FLOAT_TIMES, FLOAT_OVER, PRODUCT_ERROR = range(26, 32)
 NEGATIVE, ABSOLUTE, FLOOR, CEIL = range(32, 36)
 
-# `LOAD` gives one of these. The last two are bounds on the value, from the first plane alone.
-AS_VALUE, AS_CODE, AS_NUMBER, AS_LEAST, AS_MOST = range(5)
+# `LOAD` gives one of these. `AS_PRESENCE` only tells which rows are null. The rest are bounds on
+# the value, from the first plane alone, or from no more than the head of its page.
+AS_VALUE, AS_CODE, AS_NUMBER, AS_PRESENCE, AS_LEAST, AS_MOST, AS_FLOOR, AS_CEILING = range(8)
 
 # A set of pairs of a group and a key's number is a list, or else a bitmap for each group.
 PAIRS, PAIR_COUNT, PAIR_ROOM, BITMAPS, WORDS, GROUP_SHIFT, PAIR_SET_SIZE = range(7)

@@ -43,7 +43,7 @@ class Measures:
         self._places: dict[object, int] = {}
         self._windows: dict[int, object] = {}
         self._has_squares = False
-        for each in sorted(measures, key=lambda each: each.function in ("min", "max")):
+        for each in sorted(measures, key=lambda each: each.function in ("count", "min", "max")):
             self._add(each.place, each.function, each.argument)
 
     def columns(self, totals: Int64s) -> Columns:
@@ -67,7 +67,7 @@ class Measures:
         if function in ("min", "max"):
             self._extreme(i, function, formula)
             return
-        value = lowering.lower(code, formula)
+        value = (lowering.presence if function == "count" else lowering.lower)(code, formula)
         if function == "squares":
             self._has_squares = True
             for part, op in ("square", m.FLOAT_TIMES), ("error", m.PRODUCT_ERROR):
@@ -105,7 +105,7 @@ class Measures:
         self._readers.append(partial(_read_floats, stem, place - first, range(first, last + 3)))
 
     def _extreme(self, i: int, function: str, formula: Formula) -> None:
-        """The other planes of a wide column are read only if its first might beat some group."""
+        """A column is read only while its bounds might beat some group: first head, then plane."""
         code, place, flip = self._code, self.width, m.BOTTOM if function == "max" else m.TOP
 
         def keep(op: int, value: Value) -> Value:
@@ -114,16 +114,21 @@ class Measures:
                 raise Unsupported("the one value that stands for none")
             return Value(code.emit(op, rank, x=place, y=flip), is_float=value.is_float)
 
-        column = code.source.columns[formula.columns[0]] if formula.kind == "Column" else None
-        if column and formula not in code.known:
-            code.slot(column)
-            domain = code.source.shelf.domain(column)
-            column = column if domain.is_ordered and not domain.has_one_plane else None
-        if column and formula not in code.known:
-            beats = keep(m.BEATS, code.load(column, m.AS_MOST if function == "max" else m.AS_LEAST))
-            code.if_any(beats, lambda: keep(m.BEST, lowering.lower(code, formula)))
-        else:
-            keep(m.BEST, lowering.lower(code, formula))
+        def keep_if_beats(modes: list[int]) -> Value:
+            if not modes:
+                return keep(m.BEST, lowering.lower(code, formula))
+            beats = keep(m.BEATS, code.load(code.source.columns[formula.columns[0]], modes[0]))
+            return code.if_any(beats, partial(keep_if_beats, modes[1:]))
+
+        bounds = []
+        if formula.kind == "Column" and formula not in code.known:
+            code.slot(column := code.source.columns[formula.columns[0]])
+            if (domain := code.source.shelf.domain(column)).is_ordered:
+                bounds = (
+                    [m.AS_CEILING, m.AS_MOST] if function == "max" else [m.AS_FLOOR, m.AS_LEAST]
+                )
+                bounds = bounds[:1] if domain.has_one_plane else bounds
+        keep_if_beats(bounds)
         self.width += 1
         self.extremes.append(place)
         self._readers.append(partial(self._read_extreme, function, i, place, flip))

@@ -63,8 +63,7 @@ class ShardScan:
         self._program = program_of(query.program or translate(engine, plan, query.layout))
         columns = {c.name: c for c in query.layout.columns if c.name in plan.columns}
         self._source = Source(shelf, list(self._selections.values()), query.chunks, columns, meter)
-        segments = (s for each in self._source.selections for s in each.segments.values())
-        key = next((segment.footer.key for segment in segments), None)
+        key = self._source.key
         self._begin = partial(Pass, self._source, plan, self._program, key, query.owns_keys, states)
         self._passes: dict[int | None, Pass] = {}
         """This is empty once the loop has declined the plan."""

@@ -5,9 +5,11 @@ and nothing for each segment or leaf.
 """
 
 import os
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from time import time_ns
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary, proxy
 
@@ -17,7 +19,7 @@ import pyarrow as pa
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Error
-from foresum.model.shards import segment_id
+from foresum.model.shards import Extent, segment_id
 from foresum.model.table import Column
 from foresum.native import Int64s, address_of
 from foresum.scan.decode import Texts, Unsupported, from_arrow
@@ -29,7 +31,7 @@ from foresum.synopses.shards.segments import machine as m
 from foresum.synopses.shards.segments.file import Damaged, Segment, Stored
 from foresum.synopses.shards.segments.keys import Keys
 
-USUAL_ROOM = 1 << 29
+USUAL_ROOM, CLOCK_TICK = 1 << 29, 20_000_000
 MOST_TEXTS, MOST_TEXT_BYTES = 2**18, 2**24
 """A column with more is decoded for the kernel, unless it is the key."""
 MOST_SELECTIONS, SEGMENT_BYTES = 256, 32 << 10
@@ -51,6 +53,8 @@ class Domain:
     low: int = m.TOP
     high: int = m.BOTTOM
     """These two bound its values if they are whole, or their numbers in `texts`."""
+    largest: float = 0.0
+    """No float has a greater magnitude. A NaN counts as infinity."""
     rows: int = 0
     nulls: int = 0
     has_one_plane: bool = True
@@ -62,8 +66,9 @@ class Domain:
     """No segment has more codes than this, of those whose codes are not in order."""
     texts: Texts = field(default_factory=Texts)
 
-    def widen(self, stored: Stored, rows: int) -> None:
+    def widen(self, stored: Stored, rows: int, extent: Extent) -> None:
         self.rows, self.nulls = self.rows + rows, self.nulls + stored.nulls
+        self.largest = max(self.largest, -extent.low, extent.high)
         self.most_shuffled = max(self.most_shuffled, stored.codes * stored.is_shuffled)
         if stored.codes and stored.kind != "VARCHAR":
             self.low, self.high = min(self.low, stored.least), max(self.high, stored.most)
@@ -71,7 +76,7 @@ class Domain:
             is_even = unit == minute or (len(stored.planes) == 1 and not unit % minute)
             self.has_minutes &= stored.form == m.WHOLE and is_even and not stored.origin % minute
             self.has_one_plane &= len(stored.planes) == 1
-            self.is_ordered &= stored.form != m.BITS
+            self.is_ordered &= stored.form != m.BITS and not stored.is_shuffled
 
     def admit(self, stored: Stored) -> None:
         self.is_vast |= max(stored.codes, len(self.texts)) > MOST_TEXTS
@@ -170,7 +175,8 @@ class Shard:
         if stored is None or stored.kind != column.type:
             raise Lacking(self.number)
         if mode == m.AS_CODE:
-            domain.widen(stored, segment.footer.facts.rows)
+            facts = segment.footer.facts
+            domain.widen(stored, facts.rows, facts.columns.get(column.name, Extent()))
             fields = [stored.form, stored.is_float, stored.origin, stored.least, stored.most]
             fields += [stored.scale, stored.codes, stored.nulls > 0, len(stored.planes)]
             fields += [0, 0, 0, stored.dictionary.size, 0, 0]
@@ -251,7 +257,8 @@ class Shelf:
         """Closes the segments whose files have been removed or replaced."""
         changed_at = _identity(self._folder)[1]
         if changed_at != self._changed_at:
-            self._changed_at = changed_at
+            is_settled = time_ns() - changed_at > CLOCK_TICK  # or it may change again, unseen
+            self._changed_at = changed_at if is_settled else -1
             for shard in self._shards.values():
                 for place, (segment, _) in list(shard.open.items()):
                     if _identity(segment.path) != segment.identity:
@@ -265,7 +272,7 @@ class Shelf:
 def _identity(path: Path | str) -> tuple[int, int]:
     try:
         status = os.stat(path)  # noqa: PTH116
-    except FileNotFoundError:
+    except OSError:
         return 0, 0
     return status.st_ino, status.st_mtime_ns
 
@@ -281,14 +288,23 @@ def shelf_of(engine: Engine, folder: Path, generation: str, room: int = USUAL_RO
     shelves = _shelves.setdefault(engine, {})
     if own := shelves.pop((folder, generation), None):
         shelves[folder, generation] = own
+    _refresh([shelves])
     for shelf in shelves.values():
-        shelf.refresh()
         if shelf.table_bytes + shelf.texts.size > room // 8 // len(shelves):
             shelf.forget_tables()
-    for name, shelf in list(shelves.items()):
-        if shelf.is_empty or sum(each.size for each in shelves.values()) > room:
+    for name in list(shelves):
+        if sum(each.size for each in shelves.values()) > room:
             del shelves[name]
     if (folder, generation) not in shelves:
         shelves[folder, generation] = Shelf(engine, folder, generation)
     shelves[folder, generation].room = room
     return shelves[folder, generation]
+
+
+def _refresh(all_shelves: Iterable[dict[tuple[Path, str], Shelf]]) -> None:
+    """A deleted file keeps its room on the disk for as long as it is mapped."""
+    for shelves in all_shelves:
+        for name, shelf in list(shelves.items()):
+            shelf.refresh()
+            if shelf.is_empty:
+                del shelves[name]

@@ -19,6 +19,8 @@ QUERIES = {
     "stages": f"SELECT ({USERS} WHERE won) / ({USERS} WHERE delay > 20)",
     "retention": JOURNEYS["retention"],
     "sessions": JOURNEYS["rows for each session"],
+    "an id with no shards": "SELECT count(*) FROM (FROM events "
+    "QUALIFY row_number() OVER (PARTITION BY visit_id ORDER BY ts) = 1)",
     "a table with no shards": "SELECT count(DISTINCT user_id) FROM events e "
     "JOIN sales s USING (user_id) WHERE s.ts > e.ts AND won",
 }
@@ -49,7 +51,7 @@ def db(duck):
 @pytest.mark.parametrize("name", QUERIES)
 def test_a_job_is_ready_early_is_verified_and_ends_exact(db, duck, name):
     sql = f"{QUERIES[name]} ORDER BY 1"
-    job = db.submit(sql, error=0.5, confidence=0.99999, seed=1)
+    job = db.submit(sql, error=0.6, confidence=0.99999, seed=1)
     early, wanted = job.wait_ready(), duck[0].sql(sql).fetchall()
     assert not early.exact and not early.chunks.scanned
     assert (

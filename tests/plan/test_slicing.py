@@ -72,6 +72,16 @@ PAIRS = "(SELECT DISTINCT u, g FROM {})".format
         f"SELECT n > 7, count(*) c FROM {BY_USER('a')} GROUP BY 1 HAVING c > 1 ORDER BY 1 LIMIT 1",
         "SELECT count(*), sum(x) FROM a WHERE NOT EXISTS (FROM b WHERE b.u = a.u AND b.g = a.g)",
         "SELECT count(*) FROM a WHERE u IN (SELECT u FROM b WHERE x > 0)",
+        *(
+            f"SELECT {key}, count(*), sum(x) FROM (FROM a QUALIFY row_number() "
+            f"OVER (PARTITION BY {by} ORDER BY t) {test}) GROUP BY 1"
+            for key, by, test in [
+                ("g", "u, g", "= 1"),
+                ("x < 9", "u, g", "= 1"),
+                ("x < 9", "u", "<= 3"),
+            ]
+        ),
+        "SELECT sum(m[1] - m[2]) FROM (SELECT max(x, 2) m FROM a GROUP BY u)",
         "SELECT sum(r), sum(l), sum(w) FROM (SELECT row_number() OVER o r, lag(x, 1, 9) OVER o l, "
         "sum(x) OVER o w FROM a WINDOW o AS (PARTITION BY u ORDER BY t))",
         "SELECT g, sum(x), count(DISTINCT u) FROM (FROM a UNION ALL FROM b) GROUP BY 1",

@@ -51,7 +51,7 @@ LEAST_GAIN = 3
 """A job has waves only if its exact answer costs so many times as much as the first would."""
 WAVE_DELAY, SAMPLES_DELAY = 1, 4
 """A wave, and reads of samples, pay only if the exact answer takes so many of `quick_scan`."""
-DISTINCT_EFFORT = 16
+DISTINCT_EFFORT = 50
 """With the merging of its ids, a distinct count may take so many times its predicted reads. If
 those are quick, it has one wave and holds nothing back."""
 SAMPLES_SECONDS = 0.1

@@ -28,18 +28,18 @@ def significant(plan: Plan, catalog: Shards) -> ChunkSet:
     extremes = range(0 if plan.keys or plan.filter else len(plan.aggregates))
     scores = (best_scores(plan, i, catalog) for i in extremes)
     holders = [int(each.argmax()) for each in scores if each is not None][:MOST_EXTREMES]
-    return swollen(known, catalog.sharding.count) | ChunkSet(holders)
+    return swollen(known, min(MOST_FIRST, catalog.sharding.count // 8)) | ChunkSet(holders)
 
 
 @np.errstate(all="ignore")
-def swollen(facts: list[Floats], count: int) -> ChunkSet:
-    """Each of `facts` gives the largest key of each of `count` shards, by some measure."""
-    excess = np.zeros(count)
+def swollen(facts: list[Floats], most: int) -> ChunkSet:
+    """Each of `facts` gives the largest key of each shard, by some measure."""
+    excess = np.zeros(1)
     for peaks in facts:
-        excess = np.fmax(excess, peaks / max(np.sort(peaks)[count // 2], 1e-200))
+        excess = np.fmax(excess, peaks / max(np.sort(peaks)[len(peaks) // 2], 1e-200))
     found = np.flatnonzero(excess > SWOLLEN)
     found = found[np.argsort(-excess[found], kind="stable")]
-    return ChunkSet(found[: min(MOST_FIRST, count // 8)].tolist())
+    return ChunkSet(found[:most].tolist())
 
 
 def best_scores(plan: Plan, i: int, catalog: Shards) -> Floats | None:

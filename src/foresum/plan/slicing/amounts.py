@@ -57,8 +57,10 @@ def either(amounts: Iterable[Amount]) -> Amount:
 def amount_of(x: Expr, columns: Mapping[Expr, Amount], rows: float) -> Amount:
     if x.type == "BOOLEAN":
         return columns.get(x, Amount())._replace(low=0.0, high=1.0).in_rows(rows)
-    if not is_numeric(x.type):
+    if not is_numeric(x.type.removesuffix("[]") if x.is_column else x.type):
         return Amount()
+    if x.name in ("array_extract", "list_extract"):  # as of `max(x, 2)`
+        return columns.get(x.args[0], Amount()).in_rows(rows)
     if x.is_column:
         return columns.get(x, Amount()).in_rows(rows)
     return _computed(x, [amount_of(arg, columns, rows) for arg in x.args]).in_rows(rows)

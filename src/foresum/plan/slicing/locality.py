@@ -1,7 +1,7 @@
 """Whether an operator's rows for a key follow from that key's rows alone, and how many they are."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from math import inf, prod
 from typing import NamedTuple
 
@@ -62,6 +62,8 @@ class Local:
     """No two rows of one key agree in all these columns."""
     masked: frozenset[Expr] = frozenset()
     """These columns are the key or else null, as that of an outer join's padded side is."""
+    numbers: Mapping[Expr, frozenset[Expr]] = field(default_factory=dict)
+    """Each of these columns numbers the rows of a key that agree in some other columns."""
 
     def is_key(self, x: Expr) -> bool:
         is_widened = x.form.startswith("CAST({}") and {x.type, x.args[0].type} <= INTEGERS
@@ -107,7 +109,9 @@ class Localizer:
                 return replace(local, rel=replace(rel, names=names))
             case Project():
                 return self.projected(self.of(rel.inputs[0]), rel.items)
-            case Filter() | Sort():
+            case Filter():
+                return _filter(rel, self.of(rel.inputs[0]))
+            case Sort():
                 below = self.of(rel.inputs[0])
                 return replace(below, rel=rel.over(below.rel))
             case Window():
@@ -128,8 +132,15 @@ class Localizer:
         grain = None
         if below.grain is not None and below.grain <= names.keys():
             grain = frozenset(names[x] for x in below.grain)
+        numbers = {
+            names[number]: frozenset(names[x] for x in within)
+            for number, within in below.numbers.items()
+            if names.keys() >= {number, *within}
+        }
         masked = frozenset(column for column, x in items.items() if below.is_key_or_null(x))
-        return Local(Project([below.rel], items), key, aliases, below.rows, amounts, grain, masked)
+        return Local(
+            Project([below.rel], items), key, aliases, below.rows, amounts, grain, masked, numbers
+        )
 
     def _scan(self, scan: Scan) -> Local:
         facts = self._facts[scan.table]
@@ -215,11 +226,29 @@ def _matches_once(join: Join) -> bool:
     return join.is_asof or join.kind in ("SEMI", "ANTI", "MARK", "SINGLE")
 
 
+def _filter(rel: Filter, below: Local) -> Local:
+    """A condition on a row's number leaves few rows of each key, as a deduplication does."""
+    rows, grain = below.rows, below.grain
+    for x in rel.conditions:
+        if (
+            x.name in ("=", "<=", "<")
+            and x.args[0] in below.numbers
+            and x.args[1].name == "constant"
+        ):
+            within = below.numbers[x.args[0]]
+            kept = 1.0 if x.name == "=" else max(below.amount(x.args[1]).high, 1.0)
+            rows, grain = rows if within else min(rows, kept), within if kept == 1 else grain
+    return replace(below, rel=rel.over(below.rel), rows=rows, grain=grain)
+
+
 def _window(window: Window, below: Local) -> Local:
     if not any(map(below.is_key, window.partition)):
         raise NoSlice("a window is not partitioned by the key of the table's shards")
     own = {c: amount_of_call(call, below.amounts, below.rows) for c, call in window.calls.items()}
-    return replace(below, rel=window.over(below.rel), amounts={**below.amounts, **own})
+    within = frozenset(x for x in window.partition if not below.is_key(x))
+    numbers = {c: within for c, call in window.calls.items() if call.name == "row_number"}
+    amounts = {**below.amounts, **own}
+    return replace(below, rel=window.over(below.rel), amounts=amounts, numbers=numbers)
 
 
 def _most_values(column: Expr, amount: Amount) -> float:

@@ -36,6 +36,9 @@ QUERIES = {
     "a lateral list": """SELECT n, count(*) AS items
         FROM (SELECT [device, region] AS list FROM events),
         unnest(list) WITH ORDINALITY v(item, n) GROUP BY n""",
+    "a pivot with no list": """WITH pairs AS (SELECT e.device, o.region, hour(e.ts) // 12 AS half,
+        o.price_micros FROM events e JOIN older o USING (user_id))
+        PIVOT pairs ON device, half USING sum(price_micros) GROUP BY region ORDER BY region""",
     "no row": "SELECT e.ts FROM events e JOIN older USING (user_id) WHERE false",
 }
 
@@ -45,6 +48,12 @@ def test_the_answer_is_duckdbs_and_verifies(check, name):
     job = check(QUERIES[name])
     assert job.snapshot().manifest.fragments
     assert job.verify() == []
+
+
+def test_a_pivot_with_no_list_is_refused_where_ties_could_choose_its_values(db):
+    rows = "FROM events QUALIFY row_number() OVER (PARTITION BY user_id) = 1"
+    with pytest.raises(foresum.QueryError, match="List its values with IN"):
+        db.submit(f"PIVOT ({rows}) ON device USING count(*) GROUP BY region").result(60)
 
 
 def test_the_snapshot_lists_each_tables_chunks(check):

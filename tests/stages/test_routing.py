@@ -30,7 +30,8 @@ def folder(tmp_path_factory):
     [
         (TWICE.format("visitor", "", ""), 256, True),
         (TWICE.format("visitor", "WHERE visitor <> 0 AND site IS NOT NULL", ""), 256, True),
-        (TWICE.format("visitor", "WHERE site = 7", ""), 256, False),
+        (TWICE.format("visitor", "WHERE site = 7", ""), 256, True),
+        (THEN_EARLY.replace("hits)", "hits WHERE site = 7)"), 256, False),
         (TWICE.format("site", "", ""), 256, False),
         ("SELECT visitor, count(*) FROM hits GROUP BY 1", 1, False),
         (THEN_EARLY, 256, True),
@@ -55,5 +56,8 @@ def test_such_a_query_is_described_and_answered(db, folder):
     job = db.submit("FROM busiest")
     assert job.result(120).to_pylist() == [{"n": routing.LEAST_ROWS}]
     assert job.snapshot().manifest.fragments
+    unforeseen = db.submit(THEN_EARLY.replace("hits)", "hits WHERE sign(site) = 1)"))
+    assert unforeseen.result(120)[0].to_pylist() == [0]
+    assert unforeseen.snapshot().manifest.fragments
     db.submit("DROP VIEW busiest").result(60)
     table.drop()

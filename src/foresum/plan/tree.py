@@ -269,6 +269,8 @@ class Tree:
     """Whether the analyst wrote a `first` or `last` with no ORDER BY. DuckDB adds some itself."""
     has_distinct_picks: bool = False
     """The same, but with DISTINCT, which a plan no longer shows."""
+    lists_values: bool = False
+    """Whether it is not yet the query, but finds the next list of values that a PIVOT lacks."""
 
     def rewritten(self, rule: Callable[[Rel], Rel]) -> "Tree":
         """The rule must keep each operator's columns."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from foresum.engine import Engine, quote
 from foresum.model.api import Outline
 from foresum.model.codec import ChunkSet
+from foresum.model.errors import QueryError
 from foresum.model.exchange import ShardRows
 from foresum.model.fragments import FragmentGraph, TableRead
 from foresum.model.job import ColumnsByTable, Job, Request
@@ -22,9 +23,10 @@ from foresum.model.types import INTEGERS
 from foresum.model.versions import reusable
 from foresum.plan import Binder, TableFacts, Tree, lookup_facts, plan_tree
 from foresum.plan.slicing import NoSlice
-from foresum.planner.scripts import Question, headline_of, reads_of
+from foresum.planner.scripts import UNKNOWN_COLUMNS, Question, headline_of, reads_of
 from foresum.planner.slicing import SlicePlan, plan_slices
 from foresum.sql.compile import check_targets
+from foresum.sql.pivot import Values
 from foresum.sql.staging import blank
 from foresum.sql.summary import Summaries
 from foresum.synopses.access import pruned_by_summaries
@@ -64,13 +66,21 @@ class PreparedGraph(NamedTuple):
     graph: FragmentGraph
     scans: list[ChunkScan]
     reads: ColumnsByTable
-    outline: Outline
+    own_outline: Outline
     sharded: dict[int, ShardRows]
     """By fragment, the part of its scan that shards can give."""
     slices: "tuple[SlicePlan, PreparedGraph] | None" = None
     """The job's early answers come from these."""
     no_slices: str = ""
     """Or this is why it has none."""
+    lists_values: bool = False
+    """As `Tree` has it."""
+
+    @property
+    def outline(self) -> Outline:
+        if self.lists_values:
+            raise QueryError(UNKNOWN_COLUMNS)
+        return self.own_outline
 
 
 def prepare_graph(
@@ -79,21 +89,24 @@ def prepare_graph(
     tables: Sequence[PinnedTable],
     lookups: dict[str, pa.Table],
     floors: Floors,
+    pivots: Sequence[Values] = (),
 ) -> PreparedGraph:
     """Plan the query, and prune each scan. Raises `QueryError` if the query is refused."""
     by_name = {each.table.name: each for each in tables}
     facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
     facts |= {name: _facts(job, each) for name, each in by_name.items()}
     tree = Binder(facts, job.request.time_zone, job.submitted).bind(
-        job.request.sql, job.request.params
+        job.request.sql, job.request.params, pivots
     )
     graph = plan_tree(job.request, tree, is_unloaded=bool(job.unloads))
-    check_targets(job.request, [column.name for column in graph.columns])
-    if job.unloads:
+    if not tree.lists_values:
+        check_targets(job.request, [column.name for column in graph.columns])
+    if job.unloads and not tree.lists_values:
         job.unloads.require_fit(graph.columns)
     engine.use_time_zone(graph.time_zone)
     reads = reads_of(engine, Question.of(job, (each.table for each in tables), lookups))
-    slices = _slices(job, tree, by_name)
+    is_pivoted = tree.lists_values or pivots
+    slices = "it has a PIVOT with no list" if is_pivoted else _slices(job, tree, by_name)
     outputs = () if isinstance(slices, str) else slices.outer.plan.outputs
     measures = [i for i, output in enumerate(outputs) if output.is_measure]
     outline = Outline([c.name for c in graph.columns], measures, blank(engine, graph.columns))
@@ -103,7 +116,7 @@ def prepare_graph(
         return PreparedGraph(graph, scans, reads, outline, sharded)
 
     if isinstance(slices, str):
-        return prepared(graph)._replace(no_slices=slices)
+        return prepared(graph)._replace(no_slices=slices, lists_values=tree.lists_values)
     return prepared(graph)._replace(slices=(slices, prepared(slices.graph)))
 
 

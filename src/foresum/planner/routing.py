@@ -10,6 +10,7 @@ from contextlib import suppress
 from math import inf, sqrt
 
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from foresum.engine import Engine, quote
 from foresum.model.errors import QueryError
@@ -51,7 +52,9 @@ def has_bulky_result(course: Course, tables: Sequence[Table], lookup_bytes: int)
     by_name = {table.name: table for table in tables}
     for stage, plan in zip(stages, course.plans, strict=True):
         if plan is not last or rest is not None or last.outer is not None:
-            size = _key_bytes(plan, table := by_name[plan.table], lookup_bytes)
+            # With nothing to lose, a filter is not trusted to keep few rows.
+            judged = plan if is_early or is_listed or plan.steps[1:] else replace(plan, filter=None)
+            size = _key_bytes(judged, table := by_name[plan.table], lookup_bytes)
             is_most = (
                 size and not is_listed and _is_most_of_the_work(table, size, by_name[last.table])
             )

@@ -29,6 +29,7 @@ from foresum.sql.staging import Script, Stage, blank, cut_up, plans_of
 
 T = TypeVar("T")
 Results = Mapping[str, pa.Table]
+UNKNOWN_COLUMNS = "The columns of this PIVOT are known only once it runs: list them with IN."
 
 
 class Question(NamedTuple):
@@ -191,7 +192,5 @@ def early_answer(
 
 def outline_of(engine: Engine, course: Course) -> Outline:
     if course.script.columns is None:
-        raise QueryError(
-            "The columns of this PIVOT are known only once it runs: list them with IN."
-        )
+        raise QueryError(UNKNOWN_COLUMNS)
     return Outline(course.names, course.measures, blank(engine, course.script.columns))

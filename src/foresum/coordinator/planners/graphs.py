@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from foresum.coordinator.planners.pivoting import PivotExecution
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.config import Config
 from foresum.model.control import Conclude, Publish, Start, Story, access_column
@@ -102,11 +103,14 @@ class GraphJobs:
         load = self._process.load
         return [PinnedTable(pin.table, *await load(pin.table, pin.synopsis)) for pin in job.pins]
 
+    async def _lookups(self, job: Job) -> dict[str, pa.Table]:
+        return {name: await self._process.lookup(blob) for name, blob in job.lookups.items()}
+
     async def prepare(
         self, job: Job, tables: list[PinnedTable], floors: Floors, key: str = ""
     ) -> PreparedGraph:
         """Raises `QueryError` if the query is refused."""
-        lookups = {name: await self._process.lookup(blob) for name, blob in job.lookups.items()}
+        lookups = await self._lookups(job)
         reused = *(part for each in tables for part in each.reused), *lookups.values()
         args = prepare_graph, job, tables, lookups, floors
         prepared: PreparedGraph | QueryError
@@ -120,10 +124,11 @@ class GraphJobs:
         job, tables = order.job, await self.tables(order.job)
         floors = order.last.by_table() if order.last else {}
         prepared = await self.prepare(job, tables, floors, f"{job.id}/{order.epoch}")
+        question = job, tables, await self._lookups(job), floors
         require_wanted()
         if order.retry_after and any(scan.wanted for scan in prepared.scans):
             raise Overloaded.of("the workers have more scans than they can do", order.retry_after)
-        self._host(order, tables, prepared)
+        self._host(order, question, prepared)
         return prepared.reads
 
     async def rerun(self, job: Job, basis: bytes = b"") -> pa.Table:
@@ -139,13 +144,17 @@ class GraphJobs:
         replay = (
             slices_in(basis, prepared.slices[0] if prepared.slices else None) if basis else None
         )
+
+        def checking(prepared: PreparedGraph) -> PreparedGraph:
+            slices = prepared.slices if replay else None
+            return prepared._replace(graph=digested(prepared.graph), sharded={}, slices=slices)
+
         request = replace(job.request, deadline=None, max_cost=None)
         job = replace(job, id=f"{uuid4().hex}{STAGE_MARK}0", request=request)
+        question = job, tables, await self._lookups(job), floors
         self._reruns[job.id] = checksums = asyncio.Future[pa.Table]()
         try:
-            checking = prepared._replace(graph=digested(prepared.graph), sharded={})
-            checking = checking if replay else checking._replace(slices=None)
-            self._host(Start(job, 1), tables, checking, replay)
+            self._host(Start(job, 1), question, prepared, checking, replay)
             return await checksums
         finally:
             del self._reruns[job.id]
@@ -179,17 +188,32 @@ class GraphJobs:
     def _host(
         self,
         order: Start,
-        tables: list[PinnedTable],
+        question: tuple[Job, list[PinnedTable], dict[str, pa.Table], Floors],
         prepared: PreparedGraph,
+        change: Callable[[PreparedGraph], PreparedGraph] = lambda same: same,
         replay: list[Slice] | None = None,
     ) -> None:
-        job, last, graph = order.job, order.last, prepared.graph
+        """`question` is what was prepared, and `change` is applied to the graph of its answer."""
+        (job, tables, *_), last = question, order.last
+        most, is_resumed = self._process.config.limits.lookup_mb << 20, order.epoch > 1
         by_version = {each.version: each.table for each in tables}
         own, key = by_version.get(job.table, NO_TABLE), (job.id, job.submitted)
         wanted = ChunkSet().union(*(s.wanted for s in prepared.scans if s.version == job.table))
         self._chunks[key] = own, ChunkStates(ChunkSet(), ChunkSet(), own.everything - wanted)
 
         def execution(host: Host) -> Execution:
+            def run_list(own: PreparedGraph, then: Callable[[Answer], None]) -> Execution:
+                scans = _scans(job, own, tables)
+                return FragmentExecution(host.dispatcher, own.graph, scans, job.lookups, most, then)
+
+            def run_query(own: PreparedGraph) -> Execution:
+                return answering(host, change(own))
+
+            if prepared.lists_values:
+                return PivotExecution(host, prepared, question, run_list, run_query)
+            return run_query(prepared)
+
+        def answering(host: Host, prepared: PreparedGraph) -> Execution:
             def finish(answer: Answer) -> None:
                 host.finish(manifest := manifest_of(job, prepared, answer))
                 self._chunks[key] = own, manifest.chunks
@@ -197,7 +221,7 @@ class GraphJobs:
             def exact() -> Execution:
                 return FragmentExecution(
                     host.dispatcher,
-                    graph,
+                    prepared.graph,
                     scans,
                     job.lookups,
                     most,
@@ -213,7 +237,6 @@ class GraphJobs:
             def publish(answer: Answer, slices: list[Slice]) -> None:
                 host.publish(manifest_of(job, early, answer, encode(slices)))
 
-            most, is_resumed = self._process.config.limits.lookup_mb << 20, order.epoch > 1
             scans = _scans(job, prepared, tables)
             if prepared.slices is None:
                 host.dispatcher.note(f"it has no early answer, as {prepared.no_slices}")
@@ -228,6 +251,6 @@ class GraphJobs:
 
         age = max(time.time() - job.submitted, last.elapsed if last else 0.0)
         inputs = Inputs(job, order.epoch, last, own, None, {}, age, order.spent)
-        brief = fragment_brief(job.user, job.submitted, graph.time_zone)
+        brief = fragment_brief(job.user, job.submitted, prepared.graph.time_zone)
         self._planner.host(inputs, brief, execution)
         self._process.wake()

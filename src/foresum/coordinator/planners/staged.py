@@ -33,7 +33,7 @@ from foresum.model.errors import Error, Fenced, JobStopped, Overloaded, QueryErr
 from foresum.model.job import EDITION, STAGE_MARK, Job
 from foresum.model.snapshot import Answer, ChunkStates, Manifest, StageSnapshot
 from foresum.model.table import Table
-from foresum.planner import computations, scripts
+from foresum.planner import computations, routing, scripts
 from foresum.planner.budget import Budget
 from foresum.planner.partials import Kept
 from foresum.planner.publisher import Publisher
@@ -50,6 +50,8 @@ KEPT_BYTES = 64 << 10
 EARLY_ROWS = 100_000
 """No early answer is made of a stage's exact one that is longer."""
 MOST_NARROWINGS = 8
+GROUP_BYTES = 1000
+"""A small pool scans about so many stored bytes in the time that passing on one group takes."""
 log = logging.getLogger(__name__)
 
 
@@ -311,6 +313,7 @@ class StagedJob:
                 cells, pages = manifest.answer.cells, manifest.answer.pages
                 held = sum(rows.nbytes for rows in self._results.values())
                 self._require_room(stage.name, held + cells.nbytes + sum(p.size for p in pages))
+                await self._require_few(stage, len(cells) + sum(page.rows for page in pages))
                 pieces = [
                     table_from_bytes(await self._patiently(self._host.fetch, page.blob))
                     for page in pages
@@ -320,6 +323,15 @@ class StagedJob:
                     "finishing", scripts.result_of, stage, rows
                 )
         return len(self._results) > count
+
+    async def _require_few(self, stage: Stage, groups: int) -> None:
+        """One executor may take longer over so many groups than the pool takes to begin again."""
+        if groups < routing.LEAST_ROWS or any(plan.listing for plan in self._course.plans):
+            return
+        tables = [await self._patiently(self._host.table, pin.table) for pin in self._job.pins]
+        is_bulky = groups * GROUP_BYTES > sum(table.sizes.sum() for table in tables)
+        if is_bulky and await self._compute(COMPILING, routing.can_be_graph, self._question):
+            raise _Outgrown(f"the result of {stage.name} has {groups:,} rows, which is too many")
 
     def _require_room(self, name: str, size: int, is_lookup: bool = False) -> None:
         limits = self._host.config.limits

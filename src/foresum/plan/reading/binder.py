@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from functools import cache
@@ -14,13 +14,14 @@ from foresum.model.parameters import Parameters
 from foresum.model.table import Column
 from foresum.plan.expressions import listed
 from foresum.plan.reading.fields import Node
+from foresum.plan.reading.pivots import LIST_THEM, with_values
 from foresum.plan.reading.reader import STAND_IN, Reader
 from foresum.plan.reading.text import prepare
 from foresum.plan.tree import Filter, Project, TableFacts, Tree
 from foresum.plan.trimming import trim
 from foresum.sql.functions import CLOCKS
 from foresum.sql.mistake import pointing_into, unsupported
-from foresum.sql.pivot import MOST_COLUMNS
+from foresum.sql.pivot import MOST_COLUMNS, Values
 
 PASSES = (
     "expression_rewriter",
@@ -44,12 +45,24 @@ class Binder:
         """`now` is the Unix time for which `now()` and its like stand."""
         self._tables, self._time_zone, self._now = tables, time_zone, now
 
-    def bind(self, sql: str, params: Parameters | None = None) -> Tree:
-        """The query's views must have been spelled out. Raises `QueryError` if it is refused."""
+    def bind(
+        self, sql: str, params: Parameters | None = None, pivots: Sequence[Values] | None = None
+    ) -> Tree:
+        """The query's views must have been spelled out. Raises `QueryError` if it is refused.
+
+        `pivots` has the values found so far for PIVOTs with no list, or None to refuse those.
+        """
         with self._engine() as engine:
             text = prepare(engine, sql, params or [], self._tables)
             tables = {name: self._tables[name] for name in text.tables}
             engine.show(tables)
+            is_whole = True
+            if text.has_unlisted_pivots:
+                with pointing_into(text.named):
+                    if pivots is None:
+                        raise unsupported("This PIVOT of a large table", hint=LIST_THEM)
+                    sql, is_whole = with_values(engine, text.named, pivots)
+                text = prepare(engine, sql, [], self._tables)
             with pointing_into(text.filled), _stopped_clock(engine, text.filled, self._now):
                 plan = _plan_of(engine, text.bound, text.filled)
                 columns = engine.describe(text.named)
@@ -58,7 +71,9 @@ class Binder:
             rel, scope = reader.read(plan)
             root = Project([rel], {reader.fresh(column.type): column for _, column in scope})
             picks = text.has_bare_picks, text.has_distinct_picks
-            tree = trim(Tree(root, columns, reader.ctes, tables, reader.fresh, *picks))
+            tree = trim(
+                Tree(root, columns, reader.ctes, tables, reader.fresh, *picks, not is_whole)
+            )
             self._check_constants(tree)
             return tree
 

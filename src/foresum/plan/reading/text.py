@@ -38,6 +38,7 @@ class Text(NamedTuple):
     """The tables that it names, as they were spelled to `prepare`."""
     has_bare_picks: bool
     has_distinct_picks: bool
+    has_unlisted_pivots: bool
 
 
 def prepare(engine: Engine, sql: str, params: Parameters, tables: Collection[str]) -> Text:
@@ -55,15 +56,21 @@ def prepare(engine: Engine, sql: str, params: Parameters, tables: Collection[str
         check(query)
         used = _tables_named(query, tables)
         nodes = list(walk(query))
-        if any(node.get("pivot_enum") for node in nodes):
-            raise unsupported("This PIVOT of a large table", hint="List its values with IN.")
         is_shared = _share_ctes(nodes)
         if is_shared:
             inline(deepcopy(query))  # It refuses CTEs whose uses multiply without bound.
         is_changed = _settle_modes(engine, query, nodes) or is_shared
         bound = unparse(engine, query) if is_changed else filled
         are_distinct = {node["distinct"] for node in filter(_is_bare_pick, nodes)}
-        return Text(filled, named, bound, used, False in are_distinct, True in are_distinct)
+        return Text(
+            filled,
+            named,
+            bound,
+            used,
+            False in are_distinct,
+            True in are_distinct,
+            any(node.get("pivot_enum") for node in nodes),
+        )
 
 
 def _is_bare_pick(node: Node) -> bool:

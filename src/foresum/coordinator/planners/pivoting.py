@@ -1,0 +1,49 @@
+"""Running a query whose graph can be planned only once a PIVOT's values have been found."""
+
+from collections.abc import Callable
+from math import inf
+
+from foresum.model.errors import QueryError
+from foresum.model.snapshot import Answer
+from foresum.planner.graphs import PreparedGraph, prepare_graph
+from foresum.scheduler import Execution, Host
+from foresum.scheduler.pool import Machine
+from foresum.sql.pivot import Values
+
+
+class PivotExecution:
+    def __init__(
+        self,
+        host: Host,
+        first: PreparedGraph,
+        question: tuple[object, ...],
+        run_list: Callable[[PreparedGraph, Callable[[Answer], None]], Execution],
+        run_query: Callable[[PreparedGraph], Execution],
+    ) -> None:
+        """`question` has the arguments of `prepare_graph` that come before the values."""
+        self._host, self._question, self._known = host, question, list[Values]()
+        self._run_list, self._run_query = run_list, run_query
+        self._running: Execution | None = run_list(first, self._take)
+
+    def step(self, now: float) -> float:
+        return self._running.step(now) if self._running else inf
+
+    def lose(self, machine: Machine, now: float) -> None:
+        if self._running:
+            self._running.lose(machine, now)
+
+    def progress(self) -> str:
+        return self._running.progress() if self._running else ""
+
+    def _take(self, answer: Answer) -> None:
+        if answer.pages:
+            raise QueryError("The values of this PIVOT are too long to be the names of columns.")
+        self._known.append(answer.cells[0].to_pylist())
+        self._running = None
+        self._host.call("compiling", prepare_graph, (*self._question, self._known), self._go_on)
+
+    def _go_on(self, prepared: PreparedGraph) -> None:
+        if prepared.lists_values:
+            self._running = self._run_list(prepared, self._take)
+        else:
+            self._running = self._run_query(prepared)

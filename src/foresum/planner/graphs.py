@@ -125,10 +125,8 @@ def _slices(job: Job, tree: Tree, by_name: Mapping[str, PinnedTable]) -> SlicePl
     request, tables = job.request, {name: each[1:] for name, each in by_name.items()}
     if job.unloads or job.makes:
         return "only its exact answer is wanted"
-    if not any(synopsis and synopsis.shards for _, synopsis in tables.values()):
-        return "its tables have no shards"
     try:
-        return plan_slices(tree, tables, request.time_zone)[1]
+        return plan_slices(tree, tables, request)[1]
     except NoSlice as refusal:
         return str(refusal)
 

@@ -73,9 +73,12 @@ async def test_a_worker_may_die_at_any_step(pool, monkeypatch, step):
 async def test_writers_in_a_large_pool_ask_only_relays(pool, monkeypatch):
     monkeypatch.setattr(dealing, "MOST_DIRECT", 1)
     await pool.update()
-    for call in pool.served(calls.Write):
-        assert len(call.sources.parcels) <= 2
-        assert all("-" in id for ids in call.sources.parcels.values() for id in ids)
+    relayed, written = (
+        {id for call in pool.served(kind) for ids in call.sources.parcels.values() for id in ids}
+        for kind in (calls.Relay, calls.Write)
+    )
+    assert relayed and written.isdisjoint(relayed)
+    assert all(len(call.sources.parcels) <= 2 for call in pool.served(calls.Write))
 
 
 async def test_only_the_shards_that_lost_both_copies_are_dealt_again(pool):

@@ -29,6 +29,7 @@ from foresum.pieces import LeasedPieces, LocalPiece
 from foresum.pieces.fetching import Caller, Wanted
 from foresum.pieces.sinks import Spool
 from foresum.scan.source import ChunkSource
+from foresum.synopses.samples.layers import cut
 from foresum.synopses.samples.staging import Staging
 from foresum.synopses.shards.building import calls, choosing, dealer, records, writer
 from foresum.synopses.shards.segments import Damaged
@@ -51,6 +52,11 @@ class _Parcels(LeasedPieces):
         self._with_room(0, (path := self.folder / uuid4().hex).touch)
         return path
 
+    def put(self, label: bytes, parts: Iterable[records.Part]) -> tuple[str, int]:
+        with self.draft() as draft:
+            draft.extend(parts)
+            return draft.commit(uuid4().hex[-12:], label).id, draft.size
+
 
 def _choose(
     engine: Engine, source: ChunkSource, call: calls.Choose, packs: list[memoryview], path: Path
@@ -62,19 +68,13 @@ def _choose(
 def _deal(
     engine: Engine, source: ChunkSource, parcels: _Parcels, call: calls.Deal
 ) -> calls.Parcels:
-    def put(label: bytes, parts: Iterable[records.Part]) -> tuple[str, int]:
-        with parcels.draft() as draft:
-            draft.extend(parts)
-            return draft.commit(uuid4().hex[-12:], label).id, draft.size
-
-    return dealer.deal(engine, source, call, put)
+    return dealer.deal(engine, source, call, parcels.put)
 
 
-def _relay(_: Engine, parcels: _Parcels, fetched: list[LocalPiece], ending: str) -> None:
-    for each in fetched:
-        with parcels.draft() as draft:
-            draft.extend(each.stretches())
-            draft.commit(each.piece.id + ending, each.piece.label)
+def _relay(_: Engine, parcels: _Parcels, fetched: list[LocalPiece]) -> tuple[str, int]:
+    forms, count = [_form_of(each.piece.label) for each in fetched], len(fetched)
+    parts = [(n // count, forms[n % count], data) for n, data in _interleaved(fetched, 0).parts()]
+    return parcels.put(*records.repack(parts))
 
 
 def _write(
@@ -143,12 +143,13 @@ class ShardBuilder:
         except Crashed as error:
             raise ChunkError(f"cannot read {first.path}: {error}", first.id) from error
 
-    async def _relay(self, link: Link, call: calls.Relay) -> bool:
+    async def _relay(self, link: Link, call: calls.Relay) -> calls.Parcels:
         written, parcels = self._builds.join(link, call.build), self._parcels(call.build)
-        async with self._fetched(call.build, written, call.sources) as (fetched, failed):
-            if not failed:
-                await self._host.background(_relay, parcels, fetched, call.ending)
-        return not failed
+        async with self._fetched(call.build, written, call.sources) as (fetched, _):
+            fetched = [each for each in fetched if each.size]
+            runs = cut(np.array([each.size for each in fetched], np.float64), CHORE_BYTES / 2)
+            made = [await self._host.background(_relay, parcels, fetched[run]) for run in runs]
+        return calls.Parcels(dict(made), is_refused=not made)
 
     async def _write(self, link: Link, call: calls.Write) -> calls.Written:
         written, facts = self._builds.join(link, call.build), list[Facts]()

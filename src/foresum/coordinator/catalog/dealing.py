@@ -2,8 +2,8 @@
 
 Each worker deals its chunks into parcels, whose parts are numbered so that each writer's shards lie
 together. A writer then asks each dealer once. In a large pool that would be a million small calls,
-so dealers form teams, and each member first gathers a stretch of the parts from its whole team.
-Writers then ask one relay of each team, and n workers make about 2 n √n calls.
+so dealers form teams, and each member first gathers a stretch of the parts from its whole team,
+into a few parcels. Writers then ask one relay of each team, and n workers make about 2 n √n calls.
 
 A relay is only a short cut: without it, writers ask its dealers. The chunks of a dealer that is
 lost are dealt again.
@@ -11,6 +11,7 @@ lost are dealt again.
 
 import logging
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import accumulate, pairwise
 from math import isqrt
@@ -49,7 +50,25 @@ class _Dealt(NamedTuple):
 class _Relay(NamedTuple):
     worker: Worker
     parts: Parts
-    ids: frozenset[str]
+    ids: list[str]
+
+
+class _Team(NamedTuple):
+    dealt: list[_Dealt]
+    relays: list[_Relay]
+    """Each has some parts of just the parcels that are `dealt`."""
+
+    def without(self, is_lost: Callable[[Worker], bool]) -> "_Team":
+        dealt = [each for each in self.dealt if not is_lost(each.worker)]
+        relays = [each for each in self.relays if not is_lost(each.worker)]
+        return _Team(dealt, relays if len(dealt) == len(self.dealt) else [])
+
+    def holders(self, parts: Parts) -> list[tuple[Worker, Iterable[str]]]:
+        """Gives the workers to ask for these parts, each with the ids of its parcels."""
+        for worker, own, ids in self.relays:
+            if own.first <= parts.first < own.end:
+                return [(worker, ids)]
+        return [(each.worker, each.parcels.sizes) for each in self.dealt]
 
 
 class Exchange:
@@ -63,27 +82,30 @@ class Exchange:
         self.rows = 0
         self._batches = batches
         self._starts = list(accumulate(map(len, batches), initial=0))
-        self._dealt: list[_Dealt] = []
-        self._relays: list[_Relay] = []
+        self._teams: list[_Team] = []
+        self._size, self._is_whole = 0, False
         self._stored = defaultdict[str, list[str]](list)
         """By worker, the ids of all the parcels that it has made."""
 
     async def deal(self, may_shrink: bool) -> None:
         """Deals the chunks that have no parcels on a live worker. Raises `Incomplete`."""
-        is_first = not self._stored
-        self._dealt = [each for each in self._dealt if not each.worker.link.closed.done()]
+        self._teams = [
+            team.without(lambda worker: worker.link.closed.done()) for team in self._teams
+        ]
+        self._teams.append(_Team([], []))
         await self._deal([self._table.by_id[id] for id in self.span.chunks - self._chunks()])
-        chunks, has_parcels = self._chunks(), any(each.parcels.sizes for each in self._dealt)
-        if not has_parcels or (chunks != self.span.chunks and not may_shrink):
+        dealt, chunks = [each for team in self._teams for each in team.dealt], self._chunks()
+        if not any(e.parcels.sizes for e in dealt) or (
+            chunks != self.span.chunks and not may_shrink
+        ):
             raise Incomplete
-        self.span = replace(self.span, chunks=chunks)
-        self.rows = sum(each.parcels.rows for each in self._dealt)
-        self._dealt.sort(key=lambda each: each.chunks)
-        if is_first and len(self._stored) > MOST_DIRECT:
-            await self._crew.assign(self._relaying())
+        self.span, self._is_whole = replace(self.span, chunks=chunks), True
+        self.rows, self._size = sum(each.parcels.rows for each in dealt), _size(dealt)
+        if len(self._teams) == 1 and len(self._stored) > MOST_DIRECT:
+            await self._crew.assign(self._relaying(dealt))
 
     def _chunks(self) -> ChunkSet:
-        return ChunkSet(id for each in self._dealt for id in each.chunks)
+        return ChunkSet(id for team in self._teams for each in team.dealt for id in each.chunks)
 
     async def _deal(self, chunks: list[Chunk]) -> None:
         def ask(some: list[Chunk]) -> calls.Deal:
@@ -93,12 +115,13 @@ class Exchange:
 
         def collect(some: list[Chunk], worker: Worker, parcels: calls.Parcels) -> None:
             if not parcels.is_refused:
-                self._dealt.append(_Dealt(worker, [chunk.id for chunk in some], parcels))
+                dealt.append(_Dealt(worker, [chunk.id for chunk in some], parcels))
                 self._stored[worker.hello.name] += parcels.sizes
             elif len(some) == 1:
                 self.refused |= ChunkSet([some[0].id])
 
         crew, table, bundler = self._crew, self._table, Bundler(self._table)
+        dealt = self._teams[-1].dealt
         shards = np.concatenate(self._batches).astype(np.uint16).tobytes()
         runs = bundler.with_runs(table, PARCEL_ROWS)
         await crew.for_bundles(runs, chunks, bundler.__contains__, ask, calls.Parcels, collect)
@@ -111,52 +134,49 @@ class Exchange:
         )
         for chunk, error in errors:
             log.warning("%s is left without shards: %s", chunk.path, error)
-        if not self._dealt and (full := [e for _, e in errors if isinstance(e, DiskFull)]):
+        if not self._chunks() and (full := [e for _, e in errors if isinstance(e, DiskFull)]):
             raise full[0]
 
-    def _relaying(self) -> list[Errand]:
-        """Teams are alike in speed, and a member relays a stretch that suits its own."""
+    def _relaying(self, dealt: list[_Dealt]) -> list[Errand]:
+        """Forms teams that are alike in speed. A member relays a stretch that suits its own."""
 
-        async def run(team: list[_Dealt], parts: Parts, worker: Worker) -> None:
-            sources, ending = self._sources(team, parts, []), f"-{parts.first}"
-            if await self._crew.call(worker, calls.Relay(self._crew.build, sources, ending), bool):
-                ids = frozenset(id for each in team for id in each.parcels.sizes)
-                self._relays.append(_Relay(worker, parts, ids))
-                self._stored[worker.hello.name] += [id + ending for id in ids]
+        async def run(team: _Team, parts: Parts, size: int, worker: Worker) -> None:
+            call = calls.Relay(
+                self._crew.build, self._sources([_Team(team.dealt, [])], parts, size)
+            )
+            if ids := list((await self._crew.call(worker, call, calls.Parcels)).sizes):
+                team.relays.append(_Relay(worker, parts, ids))
+                self._stored[worker.hello.name] += ids
 
-        workers = sorted({e.worker.hello.name: e.worker for e in self._dealt}.values(), key=speed)
-        errands, count = [], isqrt(len(workers))
+        workers = sorted(
+            {each.worker.hello.name: each.worker for each in dealt}.values(), key=speed
+        )
+        errands, count, self._teams = [], isqrt(len(workers)), []
         for members in (workers[first::count] for first in range(count)):
-            names = [worker.hello.name for worker in members]
-            team = [each for each in self._dealt if each.worker.hello.name in names]
-            shares = np.cumsum([0, *map(speed, members)])
+            names = dict.fromkeys(worker.hello.name for worker in members)
+            self._teams.append(
+                team := _Team([e for e in dealt if e.worker.hello.name in names], [])
+            )
+            shares, size = np.cumsum([0, *map(speed, members)]), _size(team.dealt)
             cuts = np.rint(shares / shares[-1] * len(self._batches)).astype(int).tolist()
             for name, (first, end) in zip(names, pairwise(cuts), strict=True):
-                parts = Parts(self._starts[first], self._starts[end])
-                seconds = CHUNK_SECONDS + self._sources(team, parts, []).size / BUILD_BYTES_S
-                errand = Errand(partial(run, team, parts), (), name, seconds, "relaying shards")
-                errands += [errand] if first < end else []
+                relay = partial(run, team, Parts(self._starts[first], self._starts[end]), size)
+                seconds = CHUNK_SECONDS + size * (end - first) / cuts[-1] / BUILD_BYTES_S
+                errands += [Errand(relay, (), name, seconds, "relaying shards")] * (first < end)
         return errands
 
-    def _sources(self, dealt: list[_Dealt], parts: Parts, relays: list[_Relay]) -> calls.Sources:
-        """Names each parcel once. A relay may also have some whose chunks were dealt again."""
-        able = (r for r in relays if r.parts.first <= parts.first < r.parts.end)
-        relayed = {id: r for r in able if not r.worker.link.closed.done() for id in r.ids}
-        parcels, size = defaultdict[str, list[str]](list), 0
-        for worker, _, made in dealt:
-            size += sum(made.sizes.values())
-            for id in made.sizes:
-                if relay := relayed.get(id):
-                    parcels[relay.worker.hello.address].append(f"{id}-{relay.parts.first}")
-                else:
-                    parcels[worker.hello.address].append(id)
+    def _sources(self, teams: list[_Team], parts: Parts, size: int) -> calls.Sources:
+        """`size` is that of all the parts of these teams' parcels."""
+        parcels = defaultdict[str, list[str]](list)
+        for worker, ids in (pair for team in teams for pair in team.holders(parts)):
+            parcels[worker.hello.address] += ids
         return calls.Sources(parts, parcels, size * (parts.end - parts.first) // self._starts[-1])
 
     async def write(self, batch: int, worker: Worker) -> calls.Written:
         """If some parcels cannot be had, their chunks are left for `deal` to deal again."""
-        if sum(len(each.chunks) for each in self._dealt) < len(self.span.chunks):
+        if not self._is_whole:
             return calls.Written()
-        sources = self._sources(self._dealt, Parts(*self._starts[batch : batch + 2]), self._relays)
+        sources = self._sources(self._teams, Parts(*self._starts[batch : batch + 2]), self._size)
         shards, crew = self._batches[batch], self._crew
         call = calls.Write(crew.build, self._sharding, self.span, shards, sources)
         if failed := set((reply := await crew.call(worker, call, calls.Written)).failed):
@@ -166,10 +186,16 @@ class Exchange:
                 {names[a] for a in names.keys() & s} for s in (sources.parcels, failed)
             )
             crew.blame(worker, asked, silent)
-            self._dealt = [e for e in self._dealt if e.worker.hello.address not in failed]
-            self._relays = [r for r in self._relays if r.worker.hello.address not in failed]
+            self._teams = [
+                t.without(lambda each: each.hello.address in failed) for t in self._teams
+            ]
+            self._is_whole = self._chunks() == self.span.chunks
         return reply
 
     async def release(self) -> None:
         lease = Lease("build", self._crew.build)
         await self._crew.tell({name: Release(lease, ids) for name, ids in self._stored.items()})
+
+
+def _size(dealt: list[_Dealt]) -> int:
+    return sum(size for each in dealt for size in each.parcels.sizes.values())

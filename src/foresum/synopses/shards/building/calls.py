@@ -72,14 +72,13 @@ class Sources(Struct, frozen=True):
 
 
 class Relay(Struct, frozen=True):
-    """Keep these parts of each parcel as a parcel, whose id then has this ending.
+    """Keep these parts of many parcels as a few parcels, with the same numbers for their parts.
 
-    Reply: whether they could all be had.
+    Reply: `Parcels`, which is refused if some could not be had.
     """
 
     build: str
     sources: Sources
-    ending: str
 
 
 class Write(Struct, frozen=True):

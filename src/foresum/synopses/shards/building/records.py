@@ -125,6 +125,7 @@ class Form:
     def __init__(self, label: bytes) -> None:
         own = decode(label, _Label)
         self.stride, self.plain = own.stride, own.plain
+        self.width = 1 + max(field.column for field in own.fields)
         self.nullable = {field.column for field in own.fields if field.is_validity}
         rows = [
             (2 * f.column + f.is_validity, f.word, f.shift, (1 << f.bits) % 2**64 - 1, f.base)
@@ -143,6 +144,15 @@ class Form:
             return [data]
         sizes = np.frombuffer(part[-8 * (len(self.plain) + 1) :], np.int64).tolist()
         return [data[start:end] for start, end in pairwise(accumulate(sizes, initial=0))]
+
+
+def repack(parts: Sequence[tuple[int, Form, memoryview]]) -> tuple[bytes, Iterator[Part]]:
+    """Gives one parcel with the rows of these parts, each of which comes after its number."""
+    first, numbers = parts[0][1], np.array([number for number, _, _ in parts], np.uint32)
+    counts = [len(form.split(data)[0]) // (8 * form.stride) for _, form, data in parts]
+    texts = {column: Texts() for column in sorted([*first.listed, *first.plain])}
+    vectors = unpack([(form, data) for _, form, data in parts], first.width, texts)
+    return pack([(numbers.repeat(counts), vectors)], texts, int(numbers.max()) + 1)
 
 
 def unpack(

@@ -338,7 +338,11 @@ class _Executor:
         call, error = self.call, reply.error
         self.set_paused(call, False)  # the order may have crossed the reply
         self.call, self.clock = None, reply.clock
-        if error is not None and (isinstance(error, Crashed) or not isinstance(error, Error)):
+        is_odd = isinstance(error, Crashed) or not isinstance(error, Error | None)
+        # A job's files are deleted as it ends, while its cancelled calls still have their grace.
+        if is_odd and not (
+            isinstance(error, FileNotFoundError) and call and call.result.cancelled()
+        ):
             log.warning("a call failed in its executor", exc_info=error)
         if isinstance(error, Crashed) and KILLED in str(error):
             self._on_killed()

@@ -2,11 +2,13 @@
 
 import os
 import pickle
+import select
 import shutil
 import socket
 import tempfile
 import time
 import traceback
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -24,6 +26,10 @@ DISK_FAULT, LOST_STATE = "IO Error", "FATAL Error"
 query that breaks it does so every time, so that counts as a crash and is not waited out."""
 SPILL_LIMIT = "Out of Memory Error: failed to offload data block"
 """How DuckDB's message begins once it has spilled to 90% of the room on the disk."""
+TIDY_MS = 1000
+
+when_idle: list[Callable[[], None]] = []
+"""An executor calls each of these whenever it has waited `TIDY_MS` for a call."""
 
 
 class Preface(NamedTuple):
@@ -53,10 +59,15 @@ def serve(end: socket.socket, engine: Engine, scratch: Path, memory_mb: int) -> 
     tempfile.tempdir = str(scratch)  # which is removed however the process ends
     engine.confine(scratch)
     known: dict[int, object] = {}
+    calls = select.poll()
+    calls.register(end, select.POLLIN)
     while True:
         with suppress(OSError):  # on a full disk, calls that need no scratch still work
             if not scratch.exists():
                 scratch.mkdir(parents=True, exist_ok=True)
+        while when_idle and not calls.poll(TIDY_MS):
+            for tidy in when_idle:
+                tidy()
         _answer(end, engine, known)
 
 

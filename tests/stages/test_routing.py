@@ -21,7 +21,7 @@ def folder(tmp_path_factory):
     ids = np.random.default_rng(0).integers(2**62, size=routing.LEAST_ROWS)
     path = tmp_path_factory.mktemp("hits")
     rows = pa.table({"visitor": ids, "site": ids[ids % 5000], "visit": np.arange(len(ids)) // 3})
-    pq.write_table(rows, path / "0.parquet")
+    pq.write_table(rows.append_column("is_new", [ids % 99 == 0]), path / "0.parquet")
     return path
 
 
@@ -36,6 +36,8 @@ def folder(tmp_path_factory):
         ("SELECT visitor, count(*) FROM hits GROUP BY 1", 1, False),
         (THEN_EARLY, 256, True),
         (THEN_EARLY, 1, True),
+        (THEN_EARLY.replace("hits)", "hits WHERE is_new)"), 1, False),
+        (THEN_EARLY.replace("hits)", "hits WHERE site > 7)"), 256, False),
         (THEN_EARLY.replace("hits)", "hits WHERE site > 7)"), 1, True),
         (THEN_EARLY.replace("visitor", "visit"), 256, False),
         (THEN_EARLY.replace("visitor", "visit"), 1, True),

@@ -1,7 +1,7 @@
 """Whether a query that stages could answer is better run as a graph of fragments.
 
 A stage's result passes through the coordinator, which is slow for a row for each user. Only a query
-that would have no early answer is moved, and only for keys that are too many for a rollup.
+that no early answer would serve sooner is moved, and only for keys that are too many for a rollup.
 """
 
 import re
@@ -27,7 +27,8 @@ WIDE_BYTES = 5
 """A column that takes more for each row has many values. A dictionary's codes take under half."""
 _NOT_NULL = re.compile(r'NOT \(t\."[^"]*" IS NULL\)')
 _RANGE = re.compile(r" (?:[<>]=?|BETWEEN) ")
-_SELECTIVE = re.compile(r"(?<![<>])=|~| (IN|LIKE|IS NULL)\b|\w(?<!CAST)\(")
+_FLAG = r'(^|\(|AND |OR |NOT )t\."[^"]*"($|\)| AND| OR)'
+_SELECTIVE = re.compile(rf"(?<![<>])=|~| (IN|LIKE|IS)\b|\w(?<!CAST)\(|{_FLAG}")
 """Anything in a filter but ranges, `<>` and `IS NOT NULL`, which are taken to keep many rows."""
 RANGE_KEEPS = 0.5
 UNIQUE_BYTES = 7.5
@@ -55,9 +56,8 @@ def has_bulky_result(course: Course, tables: Sequence[Table], lookup_bytes: int)
             # With nothing to lose, a filter is not trusted to keep few rows.
             judged = plan if is_early or is_listed or plan.steps[1:] else replace(plan, filter=None)
             size = _key_bytes(judged, table := by_name[plan.table], lookup_bytes)
-            is_most = (
-                size and not is_listed and _is_most_of_the_work(table, size, by_name[last.table])
-            )
+            is_sure = size and not (is_listed or _RANGE.search(plan.filter or ""))
+            is_most = is_sure and _is_most_of_the_work(table, size, by_name[last.table])
             is_in_the_way = stage.name in needed and (size > lookup_bytes or is_most)
             if size and (not (is_early or is_listed) or is_in_the_way):
                 return True

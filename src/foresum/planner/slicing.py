@@ -72,9 +72,8 @@ class SlicePlan(NamedTuple):
         return KeySlice(self.keys[table], self.bits, ranges, self.heavy, has_heavy)
 
 
-def plan_slices(tree: Tree, tables: Tables, request: Request | str) -> tuple[Tree, SlicePlan]:
+def plan_slices(tree: Tree, tables: Tables, request: Request) -> tuple[Tree, SlicePlan]:
     """`tables` has the large ones. Raises `NoSlice` if the query can have no early answer."""
-    request = Request("", time_zone=request) if isinstance(request, str) else request
     names: dict[str, set[str]] = {}
     for scan in tree.walk():
         if isinstance(scan, Scan) and scan.table in tables:

@@ -1,0 +1,70 @@
+# Bounds from waves of shards
+
+A few shards are a simple random sample of keys. The estimator scales their totals, and takes the variance from the differences between
+batches. It then uses the same gamma bounds, formulas, doubt and readiness as the row samples. Three things had to be chosen: how to allow for
+stopping, what to do with heavy keys, and how to bound the most that one unseen key adds, τ.
+
+## Stopping at the first wave that looks ready
+
+A first wave has 7 degrees of freedom, and a job stops when its variance happens to look small. `experiments/wave_stopping.py` plays that
+with normal totals and no τ. This is how often 95% bounds held at ready, for a job that truly needs so many of 1,024 shards:
+
+| The variance is raised to | 4 | 8 | 16 | 32 | 100 | 400 | 600 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Nothing | 91.1 | 90.5 | 91.0 | 92.6 | 93.3 | 91.3 | 81.7 |
+| Student's equivalent | 94.8 | 93.7 | 94.0 | 94.7 | 95.0 | 92.4 | 81.6 |
+| **Its upper 85% limit, if that is more** | 97.0 | 96.4 | 96.8 | 97.2 | 97.3 | 93.7 | 82.9 |
+
+The last costs 193 shards where 100 are needed, against 154 for Student's. A 95% limit held about 98.5% and cost 235.
+
+No rule mends the last two columns. A job gives up at half the shards, so there only the lucky runs are ready early: 24% and 1% of them.
+The others are ready when exact, so over all runs the bounds at ready still hold more than 95% of the time.
+
+## Heavy keys are spread, and new ones are counted first
+
+To count the heavy keys first would read their rows in every job. The reference table's 1,000 largest have 5.6% of its rows, which is as much as
+57 of 1,024 shards. A first wave is 8. So the build deals their rows over all shards, and each such row is a key of its own.
+
+A bot that comes later is in one shard, whose largest key then stands out in the catalog. Such *swollen* shards are counted in the first wave. On the
+`users` suite's table, at ±10% and over 20 seeds, this share of the shards was read by ready. 1 means only when exact.
+
+| Case | As built | With no shard counted first | With one heavy key spread |
+| --- | --- | --- | --- |
+| Rows by kind | 0.20 | 1 | 0.30 |
+| Users who differ | 0.21 | 1 | 0.24 |
+| Rare large spenders | 0.23 | 1 | 0.23 |
+| The top 2 sites | 0.11 | 1 | 0.26 |
+| Each day | 0.09 | 1 | 0.19 |
+| Distinct users | 0.07 | 0.06 | 0.15 |
+| Distinct users beside a count | 0.08 | 1 | 0.19 |
+
+That table is built to have late bots. On one with none, no shard is swollen and this gains nothing.
+
+## Peaks
+
+With only each shard's largest key, τ for one publisher or one hour is that of the whole table. So each span also keeps the most that one
+key has in each value of each label and id, and in each chunk.
+
+The figures below are forecasts, not timings. Eight real shards of the reference table at 2,000 chunks were counted, with 1,000 heavy keys, for 400
+jobs of its traffic. The estimator then said how many of the 1,024 each would need. They give the share of jobs that need at most a quarter.
+
+| Jobs | Shards' facts alone | With peaks |
+| --- | --- | --- |
+| Distinct counts | 0.65 | 0.81 |
+| Plain sums and counts | 0.23 | 0.57 |
+| Extremes and quantiles | 0 | 0.23 |
+| Many groups | 0 | 0.07 |
+| One entity | 0 | 0.06 |
+| The 50 heaviest that are not plain | 0.20 | 0.34 |
+
+By bytes, distinct counts read 0.22 of their shards without peaks and 0.06 with them. The 50 heaviest still read 0.65. **So the aims were missed:** a tenth of
+the machine time, and two thirds of slow jobs ready in a third of the time. Only distinct counts meet them. Sums of skewed prices over narrow groups have too
+much variance at ±2%, whatever τ is. No sample bounds a group's maximum.
+
+To follow every key cost the build 530 ns a row, or 240 when vectorised. To follow only the largest keys, which have a quarter of the rows,
+costs 70 to 100 on top of 315 to 380 for writing. It loses almost nothing: distinct counts read 0.06 and not 0.05. A span's peaks take 3 to 13 KB.
+
+## What an estimate costs
+
+On a loaded machine a wave's estimate took a median of 23 ms of an executor's time, and 42 at p90. A distinct count that is ready takes 9 to 20.
+From 2,000 chunks to 20,000 that grows by about 10 ms. The aim was a few milliseconds and no growth.

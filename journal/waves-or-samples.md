@@ -1,0 +1,25 @@
+# Waves of shards, or the stored samples
+
+The plan was to delete key samples, the layout's bands and the deep levels of row samples once shards gave early answers. Only the bands went.
+
+This is the cost to ready in microdollars, on throttled workers on one machine, with a small reference table:
+
+| Jobs | From samples, as in 0.3.0 | From a wave |
+| --- | --- | --- |
+| A distinct count of a few large groups | 84 to 121 | 248 to 525 |
+| A skewed sum | 30 to 48 | 300 to 740 |
+| A distinct count of many groups | 1,200 to 4,700, in 0.6 to 1.5 s | 370 to 750, in 0.14 to 0.33 s |
+
+A first wave is a fixed number of whole shards, which is far more than a coarse job needs. Row samples are also weighted by their measures,
+and shards cannot be. So a job with a few large groups tries the samples first, and goes on to waves if they fail. After any wave, the
+estimator forecasts what each route would need, and the job takes the samples if they cost under half as much.
+
+A job whose exact answer is quick has no early answer. On six throttled workers and 32 chunks, these had one:
+
+| Job | Ready, s | Exact, s |
+| --- | --- | --- |
+| Users by day | 0.13 | 0.57 |
+| Users by country | 0.22 | 0.61 |
+| Users and wins | 0.13 | 0.27 |
+| Spend by device | 0.16 | 0.36 |
+| A 95th percentile | 0.15 | 0.29 |

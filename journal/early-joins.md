@@ -24,6 +24,6 @@ the heavy keys first, which took 40 to 45% of the time of the exact run.
 
 ## What has no early answer
 
-- **Inner joins of rows by the user.** One key may add the product of its rows on each side. Six such cases of the `journeys` suite are never ready early.
+- **Inner joins of rows by the user.** One key may add the product of its rows on each side.
 - **Click and win rates by the auction.** Shards by the user do not prove that an auction stays in one. By calculation, row samples of one side would
   give about ±3.6% at best. That was not built.

@@ -30,7 +30,7 @@ def db(tmp_path_factory):
     folder = tmp_path_factory.mktemp("log")
     for number in range(LOG.chunks):
         LOG.write(folder, number)
-    rollups = RollupTuning(least_layout_rows=0, total_budget=100)
+    rollups = RollupTuning(least_layout_rows=0, total_budget=100, key_budget=0)
     planner = PlannerTuning(quick_scan=0)  # so that even this table is estimated
     tuning = Tuning(planner, rollups=rollups, state=StateTuning(sent_pairs=1000))
     with foresum.LocalCluster(workers=3, planners=1, tuning=tuning) as cluster:

@@ -90,7 +90,7 @@ def prepare(cluster, options):
                 for job in warming:
                     threads.submit(load.run_in_turn, cluster.url, job, stop_when_ready=True)
             table.wait()
-    load.run_load(cluster.url, arrivals(options.traffic[0], 1, "plain", 48), 2)
+    load.run_load(cluster.url, arrivals(options.traffic[0], 1, "all", options.warm), 2)
 
 
 def main():

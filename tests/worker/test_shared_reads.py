@@ -6,7 +6,7 @@ from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.machine import CLASSES
 from foresum.model.pieces import FetchHeavy
-from foresum.model.tasks import Failed, Forget, Reduce, ShardRead, ShardsCounted
+from foresum.model.tasks import Failed, Forget, Recall, Reduce, ShardRead, ShardsCounted
 from foresum.worker.work import Prepare
 from foresum.worker.yielding import kind_of_fetch
 from tests.worker.rig import Rig, scan
@@ -63,3 +63,14 @@ def test_the_small_folds_of_a_large_job_give_way():
     rig.assign("job", "sweep", Reduce(0, []), urgent=True, need=0.05)
     [prepare] = [each for each in rig.given if isinstance(each, Prepare)]
     assert kind_of_fetch(prepare.work) is FetchHeavy
+
+
+def test_a_read_that_loses_a_race_does_not_have_the_others_done_again():
+    rig = Rig()
+    rig.read_cpu = 0.1
+    numbers = {job: rig.assign(job, "early", READ, user=job) for job in JOBS[:20]}
+    rig.run(0.15)
+    loser = rig.steps[-1].works[-1].job.name
+    rig.send(Recall(loser, numbers[loser], 1))
+    rig.run()
+    assert sum(len(step.works) for step in rig.steps) == len(numbers) > len(rig.steps)

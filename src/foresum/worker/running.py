@@ -16,7 +16,7 @@ from foresum.executors import Call, Executors
 from foresum.executors.pool import GRACE
 from foresum.model.errors import Unavailable
 from foresum.model.pieces import PiecesMissing
-from foresum.model.tasks import Scan
+from foresum.model.tasks import Read, RollupRead, Scan, ShardRead
 from foresum.synopses.samples.loan import PackLoan, UnreadablePack
 from foresum.tables import s3
 from foresum.worker.host import WorkerHost
@@ -36,6 +36,9 @@ from foresum.worker.work import (
 
 SPARE_EXECUTORS = 2
 """One for a scan, and one for the read that passes it."""
+LOSERS_GRACE = 0.5
+"""One read at a time that another worker has won may go on for so long. To kill its executor would
+lose that one's caches, which would make later reads late, and so have more of them raced."""
 NICENESS = 3
 """Executors yield the core to the worker's own process, whose silence would have work redone.
 At 10, they had a tenth of the core or less whenever it was sending packs or runs."""
@@ -80,8 +83,14 @@ class Runner:
             call.result.add_done_callback(lambda _: self._hear(begun, call))
 
     def steer(self, order: Pause | Resume | Abort) -> None:
-        if call := self._calls.get(order.slice):
-            {Pause: call.pause, Resume: call.resume, Abort: call.cancel}[type(order)]()
+        if (call := self._calls.get(order.slice)) is None:
+            return
+        if not isinstance(order, Abort):
+            (call.pause if isinstance(order, Pause) else call.resume)()
+        elif _lost_a_race(order.slice) and not any(map(_lingers, self._calls.values())):
+            call.cancel(LOSERS_GRACE)
+        else:
+            call.cancel()
 
     def _call(self, begun: Slice) -> Call[Any]:
         start = partial(self._executors.start, _within, self._memory.engine_mb)
@@ -97,7 +106,7 @@ class Runner:
 
     def _hear(self, begun: Slice, call: Call[Any]) -> None:
         if call.result.cancelled():  # for a while, the executor could still write files
-            asyncio.get_running_loop().call_later(4 * GRACE, self._finish, begun, call)
+            asyncio.get_running_loop().call_later(call.grace + 3 * GRACE, self._finish, begun, call)
         else:
             self._finish(begun, call)
 
@@ -126,6 +135,16 @@ class Runner:
         store.remove(error.pack_id)
         lacking = [pack.id for pack in kind_of(task).packs(task) if not store.has(pack.id)]
         return PiecesMissing(str(error), lacking)
+
+
+def _lost_a_race(aborted: Slice) -> bool:
+    """Whether its reads were all recalled, though their jobs go on."""
+    reads = (w for w in aborted.works if isinstance(w.task, Read | RollupRead | ShardRead))
+    return sum(w.state == "over" and not w.job.is_forgotten for w in reads) == len(aborted.turns)
+
+
+def _lingers(call: Call[Any]) -> bool:
+    return call.grace > GRACE and call.executor is not None and call.executor.call is call
 
 
 def _order(work: Work, begun: Slice, is_behind: bool) -> Order[Any]:

@@ -181,7 +181,9 @@ class Tasks:
         if not others:
             self._time.end(left)  # what it owes is forgiven, as a slow machine would have stopped
         elif left.result is None and not any(each.was_restarted for each in others):
-            left.abort_at = min(left.abort_at, self._queue.now + self._tuning.cancel_delay)
+            is_recalled = not (left.chunks or work.job.is_forgotten)  # so it is probably short
+            due = inf if is_recalled else self._queue.now + self._tuning.cancel_delay
+            left.abort_at = min(left.abort_at, due)
 
     def _assign(self, origin: int, job: Job | None, order: Assign, now: float) -> None:
         if job is None:

@@ -195,7 +195,9 @@ class Timeshare:
         return each.result is not None and is_covered
 
     def is_overdue(self, each: Slice) -> bool:
-        limit = max(self._tuning.overdue, self._tuning.overdue_factor * each.predicted)
+        is_shared_read = len(each.works) > 1 and not each.chunks  # which cuts itself short
+        least = self._tuning.overdue * (MUCH_LONGER if is_shared_read else 1)
+        limit = max(least, self._tuning.overdue_factor * each.predicted)
         return each.result is None and each.paid > limit
 
     def end(self, ended: Slice) -> float:

@@ -27,6 +27,7 @@ from foresum.system import usable_cores
 from foresum.wire.tls import node_context
 
 CONFIG = "foresum.toml"
+MANY_WORKERS = 16
 STARTUP_SECONDS, DYING_SECONDS = 180.0, 2.0
 
 
@@ -100,6 +101,7 @@ class LocalCluster:
         outputs: Sequence[str | os.PathLike[str]] | None = None,
     ) -> None:
         workers = usable_cores() if workers is None else workers
+        self._has_many = workers >= MANY_WORKERS
         with ExitStack() as stack:
             self.folder = _claim(folder, stack)
             path = self.folder / CONFIG
@@ -165,7 +167,8 @@ class LocalCluster:
                 time.sleep(0.02)
 
     def _start(self, name: str, machine: MachineClass | None) -> Node:
-        return Node(self._nursery, Launch(self.config, name, str(self.folder / name), machine))
+        launch = Launch(self.config, name, str(self.folder / name), machine, self._has_many)
+        return Node(self._nursery, launch)
 
     def _health(self, member: Member) -> Health | None:
         tls = node_context(self.config.certificates, server=False)

@@ -77,7 +77,8 @@ def _become(launch: Launch, lifeline: tuple[int, int]) -> NoReturn:
         if launch.machine is None:
             run_coordinator(launch.config, launch.name, folder)
         else:
-            threading.Thread(target=_step_back, daemon=True).start()
+            if launch.is_outnumbering:
+                threading.Thread(target=_step_back, daemon=True).start()
             run_worker(launch.config, launch.name, folder, launch.machine)
     except Error as error:
         print(error, file=sys.stderr)

@@ -26,6 +26,8 @@ class Launch(msgspec.Struct, frozen=True):
     folder: str
     machine: MachineClass | None
     """None for a coordinator."""
+    is_outnumbering: bool = False
+    """Whether the workers are so many that they could starve the coordinators."""
 
 
 class Nursery:

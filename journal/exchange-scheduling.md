@@ -10,6 +10,8 @@ Figures marked *simulated* come from `python -m simulation exchange`, which runs
 over modelled workers. All others are from one shared 32-core machine with a load of 20 to 90, so
 CPU times are inflated, and each was run once.
 
+`join-speed.md` has the later rules for the width of a fragment and for broadcasts.
+
 ## Splits never change
 
 A scan of large state may regroup its chunks when it is retried. A fragment's split is fixed once it
@@ -78,12 +80,21 @@ now does in bursts. The rest named thousands of sources, or listed 20,000 output
 That job still takes about 20 s of one planner's CPU, at 0.45 ms a task, where its workers need
 under 8 s. Cells that make their members' tasks would mend that. They were not built.
 
+## Deleting outputs
+
+Once an output is deleted, a later loss reaches back to the scans. So only a stage of over 192 MB for each worker is deleted when
+its readers are done, and only in a job that has lost nothing. The ids ride on each worker's next task, which needs no new message:
+a worker with no next task needs no room. A job with one exchange gains nothing.
+
+## A hot key in an ASOF join
+
+A row that wins among all the right rows wins in any share that has it. So shares of the key are first joined to the left rows, and
+keep only their winners. The unchanged fragment then reads those. To merge the shares' results instead would need a number on each
+left row. A key that is large on both sides is still named.
+
 ## Not done
 
-- Outputs stay until the job ends. Releasing each once its readers are done would save disk, but a
-  later loss would then reach back to the scans.
-- A key that is small on both sides but makes very many pairs is not seen as hot.
-- The right side of an `ASOF` join could keep only each chunk's winners. It is named instead.
+A key that is small on both sides but makes very many pairs is not seen as hot.
 
 ## Faults that the tests found
 

@@ -14,6 +14,10 @@ a lookup's rows keep their files' order, so `row_number() OVER ()` would have ch
 **Listing the chunks.** Each scan is listed as a stage of the snapshot. A new field for other tables would have needed changes in
 every client, the withholding of hidden views, and the checks of a stream. The stages needed none.
 
+**A PIVOT with no list.** A first graph finds the values, and the query is then planned in the same job. To wait for them at submit
+would have held the reply for a whole join. Ties are broken by the columns that are read, so over a window or a `LIMIT` the first
+graph could keep other rows than the second, and a column would be lost. Those stay refused.
+
 **Verifying.** Only the last option was built.
 
 | Option | Verdict |

@@ -26,6 +26,20 @@ too large for a lookup. That exception matters only where `lookup_mb` is small.
 
 On 8 chunks the funnel lost a little, from 1.7 to 2.2 seconds of CPU, in the same wall time.
 
+## Widening the rule
+
+The first rule missed five kinds of query. Times are wall seconds, from single runs on a busy machine.
+
+| Missed | Now | Before | After |
+| --- | --- | --- | --- |
+| Retention, whose last stage could be early. It was ready only when exact. | It is moved if the ids come from its largest table, unfiltered. | 18.2 | 4.5 |
+| Outer aggregations of groups with a text id | They are moved. Integer ids stay, as the kernel took 3.9 s of CPU and fragments 5.5. | 6.9 | 1.8 |
+| A lookup joined `ASOF` to groups under `device = 'phone'` | With no early answer to lose, no filter is trusted. | 56 | 7 |
+| Serial ids, which take few bytes, as in TPC-H 4 | A range of values that is dense counts too. | 2.3 | 0.4 |
+| A result that no footer foretold | The job begins again if it has two million rows, and one for each 1,000 bytes of its tables. | | |
+
+The rule at first took `WHERE clicked` for no filter, and moved a query that had an early answer. A test of resuming stages found it.
+
 ## Limits
 
 A writer that uses neither dictionaries nor compression makes every key look wide. Such a query then scans, though a rollup might

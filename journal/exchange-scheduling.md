@@ -70,6 +70,10 @@ On real processes, with one of 20 cheap workers replaced every 1.2 s, a join of 
 37.0 s against 23.0, and a sessionization 31.2 s against 19.6. That is 1.6 times, and the aim was
 1.5. A real replacement takes a second or more to start, which the model leaves out.
 
+A loss delays a stage by one task, which is the whole stage if each worker has only one. So a job that has lost two workers cuts its
+later stages four times as fine. With 40 cheap workers and a loss every 0.6 s, 80 chunks of 32 MB took 8.3 s in place of 9.3, and
+5.5 when calm. For 160 chunks those were 11.7, 12.6 and 10.4 (simulated). To copy from the first loss on gained nothing.
+
 ## Short steps
 
 Planning is written as generators, which reads as plain code and lets a step end anywhere. Readers

@@ -24,6 +24,8 @@ on different workers, and the smaller side moves.
 | Conversions with no impression | 232 | 6 | 4.2 | 2.7 | 2.5 |
 | Overlap of audiences | 209 | 83 | 4.2 | 2.2 | 2.8 |
 
+The figures from files were taken before the writer's loops were made faster, which is worth up to a tenth of them.
+
 ## What went wrong
 
 - DuckDB converts a batch's whole dictionary. With 82,000 ids to a shard, the first pass cost as much as the second. Cutting

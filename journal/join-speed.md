@@ -59,4 +59,5 @@ one-core machines. Workers in different network namespaces still fetch, so the s
 - Aggregation before a join was not built. It needs counts of distinct values after filters, which the catalog lacks.
 - Narrow encodings were not built. They would save a network's bytes, but no time on one machine.
 - An exact sum of floats still costs 3 to 6 times DuckDB's CPU over rows in memory, and a variance 15 to 21 times (it was 16 to
-  59). What is left is six sums in SQL for each exact one. Only an aggregate of our own would remove that.
+  59). What is left is six sums in SQL for each exact one. Sharing their common steps saved a tenth. The two sums of
+  BIGNUMs cost 15 ns a row each, even when every value is null. Only an aggregate of our own would remove them.

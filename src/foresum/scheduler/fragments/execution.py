@@ -72,6 +72,7 @@ class FragmentExecution:
         return now if self._copies.step(now) or has_moved else inf
 
     def lose(self, machine: Machine, now: float) -> None:
+        self._outputs.lost_workers += 1
         self._outputs.lineage.lose(machine.name)
 
     def progress(self) -> str:

@@ -30,6 +30,7 @@ from foresum.model.shards import Sharding
 from foresum.model.snapshot import Answer
 from foresum.scheduler.dispatch import Dispatcher
 from foresum.scheduler.fragments.colocating import colocations
+from foresum.scheduler.fragments.copying import STEADY_LOSSES
 from foresum.scheduler.fragments.datasets import Dataset, Read, Relation
 from foresum.scheduler.fragments.forecast import Forecast, TableScan
 from foresum.scheduler.fragments.programs import (
@@ -241,7 +242,9 @@ class Shaper:
 
     def _tasks(self, pipeline: Pipeline, more_shared: int = 0) -> int:
         shared = pipeline.shared + more_shared
-        return self._sizing.tasks(pipeline.size, shared, is_scan=bool(pipeline.scan))
+        tasks = self._sizing.tasks(pipeline.size, shared, is_scan=bool(pipeline.scan))
+        is_losing = self._outputs.lost_workers >= STEADY_LOSSES
+        return self._sizing.finer(tasks, pipeline.size, shared) if is_losing else tasks
 
     def _wholes(
         self, fragment: Fragment, wholes: Sequence[Relation], tasks: int

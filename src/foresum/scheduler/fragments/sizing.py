@@ -7,6 +7,7 @@ from foresum.model.tuning import ExchangeTuning
 
 MOST_WAVES = 3
 """A worker gets no more of a fragment's tasks, unless they would then be too large."""
+FINER = 4
 REPAID, STREAMED = 16, 4
 """A scan holds few of its rows at once, so its task may pass `task_bytes` to repay its hash tables.
 These are the most that it reads, in multiples of those tables and of that limit."""
@@ -32,6 +33,11 @@ class Sizing:
         if max(count, least) < 0.75 * workers:
             return max(1, round(count), ceil(least))
         return workers * max(round(count / workers), ceil(least / workers))
+
+    def finer(self, tasks: int, size: float, shared: float) -> int:
+        """The count for a job that keeps losing workers. Each loss delays a stage by one task."""
+        worth = size / (2 * self.tuning.grain_bytes + shared)
+        return max(tasks, int(min(FINER * tasks, FINER * self.workers, worth)))
 
     def broadcasts(self, small: float, shared: float, large: float, *, has_filter: bool) -> bool:
         """Whether the large side's tasks should each read the small one, beside `shared` bytes."""

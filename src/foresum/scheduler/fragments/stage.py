@@ -78,6 +78,7 @@ class Outputs:
     answers: dict[Output, Reduced] = field(default_factory=dict)
     workers: int = 0
     """The size of pool for which the splits are made. Each id has it, for the job's next owner."""
+    lost_workers: int = 0
     chunks_read: float = 0
     effort: int = 0
     """What the current step has spent of `MOST_EFFORT`."""

@@ -1,7 +1,7 @@
 """A rebuild keeps a made table's grants just if no new private column goes into it."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -92,7 +92,7 @@ def test_a_new_column_is_followed_through_a_table_between(ann, name):
 async def test_an_answer_that_outruns_its_jobs_record_is_kept_with_what_the_job_reads():
     job = Job("j", "ann", 0.0, Request("FROM staff"), "", None, makes=Mock())
     tenure = SimpleNamespace(job=job, epoch=1, turn=asyncio.Lock())
-    ownership = AsyncMock(moves=None, _tenure=lambda *_: tenure)
+    ownership = AsyncMock(moves=None, _tenure=lambda *_: tenure, _failing=nullcontext)
     ownership._persist.return_value = "", None
     manifest = Manifest(**dict.fromkeys(Manifest.__struct_fields__) | {"exact": True})
     async with tenure.turn:

@@ -100,7 +100,7 @@ async def test_an_answer_that_outruns_its_jobs_record_is_kept_with_what_the_job_
         await asyncio.sleep(0)
         tenure.job = replace(job, reads={"staff": ("desk",)})
     await publishing
-    assert ownership._make_table.call_args.args[-1].args[0] is tenure.job
+    assert ownership._commit.call_args.args[-1].args[0] is tenure.job
 
 
 @pytest.mark.parametrize("change", ["DROP TABLE {}", "CREATE OR REPLACE TABLE {} AS SELECT 1 AS x"])

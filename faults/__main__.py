@@ -33,27 +33,12 @@ from faults.statements import Definer
 
 PLANTS = ["double_count", "stale_read", "early_ack", "late_write", "departed_rows", "blind"]
 CLASSES = ["slow", "slow", "cheap", "cheap", "cheap"]
-SHARDS = """[tuning.rollups]
-least_layout_rows = 0
-total_budget = 10
-"""
-EXCHANGE = """[tuning.exchange]
-task_bytes = 1000000
-most_sources = 8
-"""
-CELLS = """[tuning.groups]
-size = 3
-least_groups = 2
-"""
-HELD = """[tuning.planner]
-sent_rows = 20000
-kept_rows = 2000
-planner_rows = 1000
-[tuning.state]
-sent_pairs = 2000
-task_bytes = 500000
-thinned_rows = 1000
-"""
+SHARDS = ["rollups.least_layout_rows = 0", "rollups.total_budget = 10"]
+WAVES = ["planner.quick_scan = 0", "rollups.key_budget = 0"]
+CELLS = ["groups.size = 3", "groups.least_groups = 2"]
+EXCHANGE = ["exchange.task_bytes = 1000000", "exchange.most_sources = 8"]
+HELD = ["planner.sent_rows = 20000", "planner.kept_rows = 2000", "planner.planner_rows = 1000"]
+HELD += ["state.sent_pairs = 2000", "state.task_bytes = 500000", "state.thinned_rows = 1000"]
 FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 data_option = click.option(
     "--data", type=FOLDER, required=True, help="Chunks from `foresum generate`, for the oracle."
@@ -119,6 +104,7 @@ def watch(
 @click.option("--only", type=click.Choice(list(KINDS)), multiple=True, help="Just these kinds.")
 @click.option("--plant", type=click.Choice(PLANTS), help="Give the nodes a bug, to see it caught.")
 @click.option("--shards", is_flag=True, help="Give the tables shards, however small they are.")
+@click.option("--waves", is_flag=True, help="Have those shards give early answers too.")
 @click.option("--cells", is_flag=True, help="Form cells of three, given six workers or more.")
 @click.option("--held", is_flag=True, help="Hold and reduce state on workers, though it is small.")
 @click.option("--others", is_flag=True, help="Add row queries, lookup joins and a Postgres client.")
@@ -139,6 +125,7 @@ def run(
     only: tuple[str, ...],
     plant: str | None,
     shards: bool,
+    waves: bool,
     cells: bool,
     held: bool,
     others: bool,
@@ -168,7 +155,7 @@ def run(
         [CLASSES[number % len(CLASSES)] for number in range(workers)],
         sandboxed=sandboxed,
         settings=f"planners = {1 + seed % 2}\naudit.batch = 100\noutputs = ['{out}/copies']\n"
-        f"{HELD * held}{SHARDS * shards}{CELLS * cells}{EXCHANGE * joins}",
+        + _tuned(HELD * held + SHARDS * shards + WAVES * waves + CELLS * cells + EXCHANGE * joins),
         environment={"PYTHONPATH": path, "FORESUM_PLANT": plant} if plant else {},
     )
     record = Record(out)
@@ -181,6 +168,7 @@ def run(
             for table in changes.TABLES
         ]
         load = Load(cluster.access, record, TABLES, seed, out / "written", changers)
+        load.errors += [0.3, 0.3] * waves
         scene, backups = Scene(cluster, load), Backups(cluster, record, restores, seed)
         definers = [Definer(cluster.access, record, data, n, seed) for n in range(4 * statements)]
         clients = {name: client for each in definers for name, client in each.clients().items()}
@@ -231,7 +219,7 @@ def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
 @seed_option
 def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], seed: int) -> None:
     """Kill nodes as shards are built, read, merged and repaired, and in an exchange."""
-    settings = f"planners = 1\ngateways = 1\n{HELD}{SHARDS}{EXCHANGE}"
+    settings = "planners = 1\ngateways = 1\n" + _tuned(HELD + SHARDS + EXCHANGE)
     cluster = Cluster(out, 3, 4 * ["standard"], sandboxed=sandbox.enter(), settings=settings)
     record = Record(out)
     record.begin()
@@ -331,6 +319,10 @@ def slow_coordinator(
 def check_again(out: Path, data: Path) -> None:
     """Check the record that an earlier command left in OUT."""
     _judge(out, data)
+
+
+def _tuned(settings: list[str]) -> str:
+    return "\n".join(f"tuning.{setting}" for setting in settings)
 
 
 def _read_back(readers: Sequence[Definer | Load]) -> None:

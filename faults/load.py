@@ -52,6 +52,8 @@ class Load:
         """Set whenever a client receives a version that none had seen."""
         self.open_jobs: dict[str, str] = {}
         """The query of each job that an analyst is following."""
+        self.errors = [0.005, 0.02, 0.1]
+        """Each job's target is one of these."""
         self._access, self._record, self._changers, self._seed = access, record, changers, seed
         self._tables = [*tables, changes.PINNED] if changers else tables
         self._coordinators = access.coordinators()
@@ -153,7 +155,7 @@ class Load:
         self._submitted.add(seed := next(self._seeds))
         return {
             "sql": QUERIES[query].sql(table),
-            "error": dice.choice([0.005, 0.02, 0.1]),
+            "error": dice.choice(self.errors),
             "order": dice.choice(["significance", "significance", "random"]),
             "reuse": dice.random() < 0.1,
             "seed": seed,

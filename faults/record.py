@@ -25,7 +25,11 @@ from faults.raw import Failure
 STEPS = {
     "reduced on workers": r"rows in \d+ parts",
     "shrunk on workers": "shrinking the state",
-    "granted through groups": r"granted through \d+ groups",
+    "granted through cells": r"granted through \d+ cells",
+    "read shards through cells": "reading shards through cells",
+    "asked for a wave of shards": r"asking \d+ workers for \d+ of \d+ shards",
+    "met a missing or damaged shard": "shards are missing or damaged",
+    "left its shards for the files": "chunks from their files, as",
 }
 """What a job's log says of each."""
 EXCUSED = {"Silence", "Unavailable", "Refused", "Overloaded"}

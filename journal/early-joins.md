@@ -27,3 +27,5 @@ the heavy keys first, which took 40 to 45% of the time of the exact run.
 - **Inner joins of rows by the user.** One key may add the product of its rows on each side.
 - **Click and win rates by the auction.** Shards by the user do not prove that an auction stays in one. By calculation, row samples of one side would
   give about ±3.6% at best. That was not built.
+- **Deduplication by an id that has no shards.** One slice of a sixteenth, cut from the files, was built and taken out again. Its bounds held 98.9% of the time. But
+  it must read every row, at about 70 ns each. One query was ready in 1.6 s and exact in 4.4, where it had been exact in 2.9. Another was not ready, and took 6.4 s and not 3.4.

@@ -19,8 +19,8 @@ QUERIES = {
     "stages": f"SELECT ({USERS} WHERE won) / ({USERS} WHERE delay > 20)",
     "retention": JOURNEYS["retention"],
     "sessions": JOURNEYS["rows for each session"],
-    "an id with no shards": "SELECT count(*) FROM (FROM events "
-    "QUALIFY row_number() OVER (PARTITION BY visit_id ORDER BY ts) = 1)",
+    "first touches": "SELECT count(*) FROM (FROM events "
+    "QUALIFY row_number() OVER (PARTITION BY user_id ORDER BY ts) = 1)",
     "a table with no shards": "SELECT count(DISTINCT user_id) FROM events e "
     "JOIN sales s USING (user_id) WHERE s.ts > e.ts AND won",
 }

@@ -33,7 +33,7 @@ class SlicedRehearsal:
     ) -> None:
         self._engine, self._dealt, self._request, self._lookups = engine, dealt, request, lookups
         facts = {name: lookup_facts(rows) for name, rows in lookups.items()}
-        facts["events"] = TableFacts(table.layout.columns, 10**9, is_large=True)
+        facts["events"] = TableFacts(table.layout.columns, 10**6, is_large=True)
         tree = Binder(facts).bind(request.sql)
         self._tree, self.slices = plan_slices(tree, {"events": (table, dealt.synopsis)}, request)
         self.plan = self.slices.outer.plan

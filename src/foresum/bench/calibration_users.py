@@ -50,7 +50,6 @@ def _chunk(number: int) -> pa.Table:
             "value": pa.array(value, mask=~is_sale),
             "net": np.where(person % 10 == 0, -3, 1) * (100 * price).astype(np.int64),
             "delay": (50 * delay[person] * chance.lognormal(0, 0.1, rows)).astype(np.int32),
-            "visit_id": pa.array((number * ROWS + np.arange(rows)) * 9 // 10, mask=lot < 0.03),
         }
     )
 

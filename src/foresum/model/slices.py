@@ -8,7 +8,7 @@ from msgspec import Struct
 from foresum.model.codec import ChunkSet
 from foresum.model.shards import Sharding
 
-HEAVY_SHARE, UNSHARDED_SHARE = 0.2, 0.25
+HEAVY_SHARE = 0.2
 
 
 class KeySlice(Struct, frozen=True):
@@ -18,23 +18,20 @@ class KeySlice(Struct, frozen=True):
     bits: int
     ranges: ChunkSet
     """The slice has each light key whose hash has one of these as its top `bits`."""
-    heavy: bytes | None
-    """These keys, and null, are not light. The list is as in a `Sharding`. With none, every key is
-    light, and null has the hash 0."""
+    heavy: bytes
+    """These keys, and null, are not light. The list is as in a `Sharding`."""
     has_heavy: bool = False
     """Whether the slice also has every key that is not light."""
 
     @property
     def share(self) -> float:
-        """Guesses its work, as a share of that of all keys."""
-        if self.heavy is None:
-            return UNSHARDED_SHARE
+        """Guesses its share of a table's rows."""
         return len(self.ranges) / (1 << self.bits) + HEAVY_SHARE * self.has_heavy
 
     def shards(self, sharding: Sharding) -> Sequence[int]:
         """Gives the shards that may have its rows. A heavy key has some in every shard."""
         is_spread = self.has_heavy or _marks(sharding.heavy) - _marks(self.heavy)
-        return range(sharding.count) if is_spread or self.heavy is None else self.homes(sharding)
+        return range(sharding.count) if is_spread else self.homes(sharding)
 
     def homes(self, sharding: Sharding) -> list[int]:
         """Gives the shards of those of its keys that the sharding does not spread."""
@@ -48,5 +45,5 @@ class KeySlice(Struct, frozen=True):
         return sorted(homes)
 
 
-def _marks(heavy: bytes | None) -> set[int]:
-    return set(array("I", heavy or b""))
+def _marks(heavy: bytes) -> set[int]:
+    return set(array("I", heavy))

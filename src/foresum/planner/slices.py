@@ -85,10 +85,9 @@ class SlicedExecution:
         self._run_slice, self._publish, self._run_all = run_slice, publish, run_all
         self._running: dict[Slice | None, Execution] = {}
         self._totals: dict[Slice, Totals | None] = {}
-        first, count = plan.first if plan.needs_heavy else (), 1 << plan.bits
+        first, count = () if plan.counts_keys else plan.first, 1 << plan.bits
         frame = [number for number in range(count) if number not in first]
-        most = 1 if plan.heavy is None else int(MOST_SHARE * count)
-        self._unread = random.Random(seed).sample(frame, most)
+        self._unread = random.Random(seed).sample(frame, int(MOST_SHARE * count))
         self._begin(replay or [self._draw(min(max(count // 64, 1), MOST_FIRST_RANGES))])
 
     def step(self, now: float) -> float:
@@ -122,13 +121,13 @@ class SlicedExecution:
         if None in self._totals.values():
             self._end("it has too many groups to estimate")
             return
-        unread = 0 if plan.needs_heavy or plan.heavy is None else len(plan.heavy) // 4 + SPARE_KEYS
+        unread = len(plan.heavy) // 4 + SPARE_KEYS if plan.counts_keys else 0
         args = plan.outer, self._request, plan.bits, list(self._totals.values()), unread
         self._host.call("estimating", estimate_slices, args, self._go_on)
 
     def _go_on(self, found: tuple[Answer, int]) -> None:
         (answer, more), slices = found, list(self._totals)
-        lacks_heavy = self._plan.needs_heavy and not any(each.has_heavy for each in slices)
+        lacks_heavy = not (self._plan.counts_keys or any(each.has_heavy for each in slices))
         if not lacks_heavy:
             self._publish(answer, slices)
         waves = sum(not each.has_heavy for each in slices)

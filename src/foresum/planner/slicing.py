@@ -1,9 +1,8 @@
 """Which slices of its keys a job of fragments may be estimated from, by its tables' shards.
 
-If the largest table has shards by the query's key, a slice is cheap to read, and their facts say
-what one key can add. The other tables are sliced by the same hash: from their own shards if those
-have that key, and else by reading them whole. With no such shards, a job has at most one slice, for
-which it reads every row. The query itself must then bound what a key adds, as a deduplication does.
+One large table must have shards by the query's key, so that a slice of it is cheap to read. The
+other tables are sliced by the same hash: from their own shards if those have that key, and else by
+reading them whole.
 """
 
 from collections.abc import Iterator, Mapping
@@ -22,14 +21,13 @@ from foresum.model.job import Request
 from foresum.model.shards import Shards
 from foresum.model.slices import KeySlice
 from foresum.model.synopsis import Synopsis
-from foresum.model.table import Column, Table
+from foresum.model.table import Table
 from foresum.model.types import INTEGERS
-from foresum.plan import TableFacts, Tree, cut
+from foresum.plan import Tree, cut
 from foresum.plan.slicing import Amount, KeyFacts, NoSlice, Outer, slice_tree
 from foresum.plan.tree import Scan
 from foresum.sql.mistake import pointing_into
 from foresum.sql.summary import Summaries
-from foresum.synopses.shards.dealing import KEY_TYPES
 from foresum.synopses.shards.segments import can_store
 
 Tables = Mapping[str, tuple[Table, Synopsis | None]]
@@ -45,10 +43,7 @@ MOST_UNSHARDED = 0.2
 MINOR_SHARE = 0.05
 """A table with under this share of the largest one's rows is read whole. Its own heavy keys, which
 may be thousands more, are then sampled like any others."""
-LEAST_UNSHARDED, UNSHARDED_BITS = 300_000, 4
-"""With no shards, the slice is one of `2**UNSHARDED_BITS` ranges. It is read only if the table has
-so many rows over the error's square, so that it should make a hundred groups ready."""
-LEAST_KEYS, MOST_TRIES = 1000, 8
+MOST_TRIES = 32
 
 
 class SlicePlan(NamedTuple):
@@ -58,15 +53,15 @@ class SlicePlan(NamedTuple):
     keys: dict[str, str]
     """By large table, the column that has the key."""
     bits: int
-    heavy: bytes | None
-    """The keys that are heavy in any of the tables, as in a `KeySlice`."""
+    heavy: bytes
+    """The keys that are heavy in any of the tables, as in a `Sharding`."""
     first: ChunkSet
     """The ranges that are counted with the heavy keys, as they have an outsize key."""
 
     @property
-    def needs_heavy(self) -> bool:
-        """Whether the heavy keys must be counted. Otherwise none adds more than any other key."""
-        return self.heavy is not None and not self.outer.counts_keys
+    def counts_keys(self) -> bool:
+        """Whether a heavy key adds no more than any other, and so need not be read."""
+        return self.outer.counts_keys
 
     def slice_of(self, table: str, ranges: ChunkSet, has_heavy: bool) -> KeySlice:
         return KeySlice(self.keys[table], self.bits, ranges, self.heavy, has_heavy)
@@ -74,44 +69,40 @@ class SlicePlan(NamedTuple):
 
 def plan_slices(tree: Tree, tables: Tables, request: Request) -> tuple[Tree, SlicePlan]:
     """`tables` has the large ones. Raises `NoSlice` if the query can have no early answer."""
-    names: dict[str, set[str]] = {}
+    read: dict[str, set[str]] = {}
     for scan in tree.walk():
         if isinstance(scan, Scan) and scan.table in tables:
-            names.setdefault(scan.table, set()).update(scan.names.values())
-    ids = {name: _ids(tree.tables[name], own) for name, own in names.items()}
-    if (largest := max(ids, key=lambda name: tree.tables[name].rows, default=None)) is None:
-        raise NoSlice("it reads no large table")
+            read.setdefault(scan.table, set()).update(scan.names.values())
+    largest = max(read, key=lambda name: tree.tables[name].rows, default=None)
+    shards = _shards_of(tables[largest]) if largest else None
+    if not (shards and (key := shards.sharding.key) and shards.sharding.count >= LEAST_SHARDS):
+        raise NoSlice("its largest table has no shards by an id")
 
-    def alike(key: Column, name: str) -> list[str]:
-        found = (c.name for c in ids[name] if c.type == key.type or {c.type, key.type} <= INTEGERS)
-        return [key.name] if name == largest else sorted(found, key=lambda n: n != key.name)
+    def candidates(name: str) -> list[str]:
+        kinds = INTEGERS - {"HUGEINT", "UHUGEINT"} if key.type in INTEGERS else {key.type}
+        alike = [
+            c.name for c in tree.tables[name].columns if c.type in kinds and c.name in read[name]
+        ]
+        return [key.name] if name == largest else sorted(alike, key=lambda n: n != key.name)
 
-    tries, shards = list[tuple[Column, int]](), _shards_of(tables[largest])
-    if shards and shards.sharding.key and shards.sharding.count >= LEAST_SHARDS:
-        tries.append((shards.sharding.key, min(shards.sharding.bits + FINER_BITS, MOST_BITS)))
-    if tree.tables[largest].rows * request.error**2 >= LEAST_UNSHARDED:
-        tries += [(column, 0) for column in ids[largest]]
     refusals = []
-    for key, bits in tries:
-        for columns in islice(product(*(alike(key, name) for name in ids)), MOST_TRIES):
-            try:
-                return _plan(tree, tables, dict(zip(ids, columns, strict=True)), bits, request)
-            except NoSlice as found:
-                refusals.append(found)
-    raise refusals[0] if refusals else NoSlice("its tables have no shards by an id that it reads")
-
-
-def _ids(facts: TableFacts, names: set[str]) -> list[Column]:
-    able = (c for c in facts.columns if c.name in names and c.type in KEY_TYPES)
-    return [column for column in able if facts.distinct.get(column.name, inf) > LEAST_KEYS]
+    for columns in islice(product(*map(candidates, read)), MOST_TRIES):
+        try:
+            keys, bits = (
+                dict(zip(read, columns, strict=True)),
+                min(shards.sharding.bits + FINER_BITS, MOST_BITS),
+            )
+            return _plan(tree, tables, keys, bits, request.time_zone)
+        except NoSlice as refusal:
+            refusals.append(refusal)
+    raise refusals[0] if refusals else NoSlice(f"its tables do not meet by {largest}.{key.name}")
 
 
 def _plan(
-    tree: Tree, tables: Tables, keys: dict[str, str], bits: int, request: Request
+    tree: Tree, tables: Tables, keys: dict[str, str], bits: int, zone: str
 ) -> tuple[Tree, SlicePlan]:
-    """With no `bits`, the slice does without shards."""
-    least, zone = MINOR_SHARE * max(tree.tables[name].rows for name in keys), request.time_zone
-    major = (name for name in keys if bits and tree.tables[name].rows >= least)
+    least = MINOR_SHARE * max(tree.tables[name].rows for name in keys)
+    major = (name for name in keys if tree.tables[name].rows >= least)
     dealt = {name: each for name in major if (each := _shards_of(tables[name], keys[name]))}
     largest_keys = [_by_range(each.fact("key_rows"), bits) for each in dealt.values()]
     first = swollen(largest_keys, int(MOST_FIRST * (1 << bits)))
@@ -123,12 +114,12 @@ def _plan(
     except QueryError as error:
         raise NoSlice(str(error)) from None
     whole, unsharded = map(sum, zip(*_rows_read(graph, tree, tables, dealt), strict=True))
-    if not bits:
-        return totals, SlicePlan(graph, outer, keys, UNSHARDED_BITS, None, first)
     if unsharded > MOST_UNSHARDED * whole:
         raise NoSlice("too many of its rows or columns are not in shards by its key")
-    marks = np.concatenate([np.frombuffer(s.sharding.heavy, np.uint32) for s in dealt.values()])
-    return totals, SlicePlan(graph, outer, keys, bits, np.unique(marks).tobytes(), first)
+    marks = [np.frombuffer(each.sharding.heavy, np.uint32) for each in dealt.values()]
+    return totals, SlicePlan(
+        graph, outer, keys, bits, np.unique(np.concatenate(marks)).tobytes(), first
+    )
 
 
 def _shards_of(pinned: tuple[Table, Synopsis | None], column: str = "") -> Shards | None:

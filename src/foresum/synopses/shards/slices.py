@@ -30,14 +30,8 @@ class Slicer:
 
     def _are_in(self, keys: pa.Array) -> dealing.Flags:
         wanted, hashed = self._wanted, dealing.hashes(keys)
-        is_listed = self._is_listed.take((hashed >> np.uint64(64 - wanted.bits)).view(np.int64))
-        if wanted.heavy is None:
-            return (
-                np.where(keys.is_null(), self._is_listed[0], is_listed)
-                if keys.null_count
-                else is_listed
-            )
         is_heavy = dealing.is_heavy(Sharding("", None, 0, wanted.heavy), hashed)
+        is_listed = self._is_listed.take((hashed >> np.uint64(64 - wanted.bits)).view(np.int64))
         return np.where(is_heavy | np.asarray(keys.is_null()), wanted.has_heavy, is_listed)
 
 

@@ -61,7 +61,7 @@ class PartitionWriter:
                 self._places.append(routing.by_range(route, rows[route.key]))
         self._buffer.append(rows)
         self._rows += len(rows)
-        self._buffered += rows.get_total_buffer_size()
+        self._buffered += rows.nbytes
         if self._buffered >= self._buffer_bytes:
             self._flush()
 

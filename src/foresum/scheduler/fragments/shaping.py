@@ -177,8 +177,8 @@ class Shaper:
         for read in fragment.inputs:
             if read.is_whole:
                 wholes.append((yield from self._relation(fragment, read, *self._cap(fragment))))
-        staying: dict[str, Program] = {}
-        for read in self._staying.get(fragment.id, ()) if not large else ():
+        stayers, staying = self._staying.get(fragment.id, ()), dict[str, Program]()
+        for read in () if large else stayers:
             producer = self._graph.fragments[read.fragments[0]]
             below = yield from self._pipeline(producer)
             staying[name_of(fragment, read.relation)] = below.program
@@ -197,13 +197,11 @@ class Shaper:
                 return replace(below, program=program)
             yield from self._launch(producer, below)
             sides.append((yield from self._relation(fragment, large)))
-            if fragment.id in self._staying:
+            if stayers:
                 staying[name_of(fragment, large.relation)] = below.program
         scan = self._work.scans[fragment.id] if fragment.scan else None
         size = self._forecast.sizes[fragment.id] if scan else sum(side.size for side in sides)
-        size += sum(
-            self._forecast.sizes[r.fragments[0]] for r in self._staying.get(fragment.id, ())
-        )
+        size += sum(self._forecast.sizes[read.fragments[0]] for read in stayers)
         reads = yield from self._wholes(fragment, wholes, self._sizing.tasks(size))
         program = program_of(self._work, fragment, reads, {})
         hashed = [read for read in fragment.inputs if not read.is_whole]
@@ -221,11 +219,8 @@ class Shaper:
             return None
         below = yield from self._pipeline(producer := self._graph.fragments[tail.fragments[0]])
         most = min(TAIL_GRAINS * self._tuning.grain_bytes, self._cap(fragment)[0])
-        if (
-            below.scan
-            or below.staying
-            or sum(side.whole_size for side in below.sides) + below.shared > most
-        ):
+        size = sum(side.whole_size for side in below.sides) + below.shared
+        if below.scan or below.staying or size > most:
             yield from self._launch(producer, below)
             return None
         sides = yield from self._wholes(producer, below.sides, 1)
@@ -338,10 +333,10 @@ class Shaper:
             return self._work.answer
         if output.kind == "hash":
             count = self._forecast.partitions[fragment.id]
-            few = self._tuning.task_bytes / (8 * len(fragment.columns)) / tasks
-            whole_rows = (
-                int(2 * few) if fragment.id in self._forecast.read_whole else FRAME_ROWS * count
-            )
+            whole_rows = FRAME_ROWS * count
+            if fragment.id in self._forecast.read_whole:
+                width = sum(24 if column.type == "VARCHAR" else 8 for column in fragment.columns)
+                whole_rows = int(2 * self._tuning.task_bytes / width / tasks)
             dealt = self._dealt.get(fragment.id)
             by = (output.keys[dealt[0]], dealt[1]) if dealt else None
             return ByHash(output.keys, count, output.spreads_nulls, whole_rows=whole_rows, dealt=by)

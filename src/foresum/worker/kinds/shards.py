@@ -18,8 +18,8 @@ from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffl
 from foresum.worker.work import Job, Product, ShardRuns
 
 ROW_CPU = 2e-9
-SHARED_CPU = 0.25
-"""A slice that has computed for so long leaves its other reads in the worker's queue."""
+SHARED_SECONDS = 0.25
+"""A slice that has lasted so long leaves its other reads in the worker's queue."""
 MEMORY_PART = 16
 """State is cut as it is made once it takes this part of the executor's memory."""
 
@@ -36,10 +36,10 @@ class ShardKind(Kind[ShardRead]):
     def perform_all(
         self, engine: Engine, context: Context, orders: list[Order[ShardRead]]
     ) -> list[Product]:
-        meter, made, began = segments.Meter(), list[Product](), time.process_time()
+        meter, made, began = segments.Meter(), list[Product](), time.monotonic()
         for order in orders:
             made.append(_read(engine, context, order, meter))
-            if time.process_time() - began > SHARED_CPU:
+            if time.monotonic() - began > SHARED_SECONDS:
                 break
         context.bytes_read += meter.bytes_read
         return made

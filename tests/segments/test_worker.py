@@ -1,12 +1,14 @@
 """A worker counts the shards whose segments are all here and sound, and leaves out the others."""
 
 import os
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from foresum import fold
+from foresum.executors import Executors
 from foresum.model.codec import ChunkSet
 from foresum.model.tasks import Brief, Gather, ShardRead
 from foresum.model.units import units_of
@@ -16,6 +18,7 @@ from foresum.worker.kinds import Context, Order, perform, shards
 from foresum.worker.kinds.base import shuffle_of
 from foresum.worker.work import Inputs
 from tests.segments.rig import Sharded
+from tests.waiting import eventually
 
 SQL = "SELECT n % 500, sum(n), count(DISTINCT k) FROM events GROUP BY 1"
 
@@ -65,6 +68,24 @@ def test_a_segment_that_is_removed_is_missed_until_it_is_back(worker):
     assert worker.counted() == [units_of(range(3))]
     path.write_bytes(data)
     assert worker.read().runs == before
+
+
+async def test_an_idle_executor_lets_go_of_a_deleted_segment(worker, tmp_path):
+    worker.prepare()
+    executors, path = Executors(tmp_path / "spill", 1024, 256, spare=1), worker.path("s0", 0)
+    try:
+        maps = Path(f"/proc/{await executors.run(read_there, worker.context, worker.order)}/maps")
+        assert str(path) in maps.read_text()
+        path.unlink()
+        eventually(lambda: str(path) not in maps.read_text())
+        assert str(worker.path("s0", 1)) in maps.read_text()
+    finally:
+        executors.close()
+
+
+def read_there(engine, context, order):
+    perform(engine, context, [order])
+    return os.getpid()
 
 
 @pytest.mark.parametrize("lacks", ["chunk", "column"])

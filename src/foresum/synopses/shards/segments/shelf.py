@@ -17,6 +17,7 @@ import numpy as np
 import pyarrow as pa
 
 from foresum.engine import Engine
+from foresum.executors.executor import when_idle
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import Error
 from foresum.model.shards import Extent, segment_id
@@ -308,3 +309,6 @@ def _refresh(all_shelves: Iterable[dict[tuple[Path, str], Shelf]]) -> None:
             shelf.refresh()
             if shelf.is_empty:
                 del shelves[name]
+
+
+when_idle.append(lambda: _refresh(_shelves.values()))

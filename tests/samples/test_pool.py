@@ -159,6 +159,15 @@ def waves(pool, monkeypatch):
     return partial(coordinator.build_synopsis, pool.workers, pool.lab.table, Wanted(1), sizes=SMALL)
 
 
+async def test_a_long_build_stores_its_samples_before_it_reads_for_views(pool, waves, monkeypatch):
+    monkeypatch.setattr(coordinator, "LONG_SECONDS", 0)
+    shown = []
+    last = await waves(None, commit=lambda synopsis: asyncio.sleep(0, shown.append(synopsis)))
+    assert not next(each for each in shown if each.recipe == last.recipe).views
+    assert last.has_rollups and last.recipe == pool.lab.build().recipe
+    assert all(len(chunks_of(last.packs_of(name))) == 16 for name in last.views)
+
+
 async def test_each_part_is_committed_when_it_exists_newest_chunks_first(pool, waves):
     async def commit(synopsis):
         for pack in synopsis.packs:

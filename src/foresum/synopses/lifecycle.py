@@ -130,7 +130,7 @@ class _Build:
         if unread and (is_first or is_review):
             self._pilot(unread)
         is_long = self._executor.is_long([table.by_id[chunk] for chunk in unread])
-        defers_views = is_review and is_first and is_long and not old.views
+        defers_views = is_review and is_first and is_long and self._wanted.rollups and not old.views
         if is_review:
             is_wanted = self._wanted.rollups
             self._ranged = ranged_columns(table.layout, self._now.summaries) if is_wanted else None

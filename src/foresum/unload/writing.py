@@ -36,9 +36,14 @@ def write_files(
         f"CAST(#{n} AS {_STORED_AS.get(column.type, column.type)}) AS {quote(column.name)}"
         for n, column in enumerate(columns, 1)
     )
+    # DuckDB marks a column as required if it can prove that this task's rows have no null there.
+    # All the files must have one schema, so it is shown a row of nulls that never comes.
+    never = f"SELECT {', '.join(['NULL'] * len(columns))} WHERE random() < 0"
     with TemporaryDirectory() as scratch:
         folder, staged = Path(scratch, "files"), []
-        _copy(engine, f"SELECT {select} FROM ({sql})", tables, destination, folder)
+        _copy(
+            engine, f"SELECT {select} FROM ({sql}) UNION ALL {never}", tables, destination, folder
+        )
         files = sorted(folder.rglob("data_*.parquet"), key=lambda f: (f.parent, len(f.name), f))
         with using(destination) as store:
             for file in filter(Path.is_file, files):

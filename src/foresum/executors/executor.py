@@ -10,7 +10,7 @@ import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cache
+from functools import cache, lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
@@ -27,6 +27,8 @@ query that breaks it does so every time, so that counts as a crash and is not wa
 SPILL_LIMIT = "Out of Memory Error: failed to offload data block"
 """How DuckDB's message begins once it has spilled to 90% of the room on the disk."""
 TIDY_MS = 1000
+SIZING_CPU = 0.05
+"""An executor reads its own size once in so many seconds of its work."""
 
 when_idle: list[Callable[[], None]] = []
 """An executor calls each of these whenever it has waited `TIDY_MS` for a call."""
@@ -93,13 +95,18 @@ def _answer(end: socket.socket, engine: Engine, known: dict[int, object]) -> Non
 def _reply(
     engine: Engine, began: float, value: object, error: Exception | None, cause: object = None
 ) -> Reply:
-    private_mb = _anonymous_mb() - _inherited_mb()
+    private_mb = _private_mb(time.process_time() // SIZING_CPU)
     is_unexpected = error is not None and not isinstance(error, Error | OSError)
     is_spent = is_unexpected or isinstance(error, OutOfMemory)
     is_spent |= str(error).startswith((DISK_FAULT, LOST_STATE))
     is_spent |= isinstance(cause, OutOfMemory)  # DuckDB measures the disk only once
     clock = time.process_time()
     return Reply(value, error, clock - began, is_spent, engine.readable, private_mb, clock)
+
+
+@lru_cache(maxsize=1)
+def _private_mb(_spell: float) -> int:
+    return _anonymous_mb() - _inherited_mb()
 
 
 def _anonymous_mb() -> int:

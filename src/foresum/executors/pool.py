@@ -117,7 +117,7 @@ class Executors:
         self._numbers = count()
         self._readable: tuple[str, ...] = ()
         self.is_busy = asyncio.Event()
-        """Set by each call, and cleared by a `shed` that finds none."""
+        """Set by each call, and cleared once `shed` or `has_calls` finds none."""
 
     async def run(
         self, function: Callable[..., T], /, *args: object, reused: Iterable[object] = ()
@@ -166,9 +166,14 @@ class Executors:
                 freed += size
                 if call:
                     call.put_off()
-        if not any(executor.call for executor in self._all):
-            self.is_busy.clear()
+        self.has_calls()
         return freed
+
+    def has_calls(self) -> bool:
+        """If there are none, this clears `is_busy`."""
+        if not (found := any(executor.call for executor in self._all)):
+            self.is_busy.clear()
+        return found
 
     def fill(self) -> None:
         """Start the spares, so that no call waits for a new executor's first query."""

@@ -133,6 +133,8 @@ class Memory:
         self._neighbours = Neighbours(self._cgroup)
         self._own_at_rest = anonymous_bytes(os.getpid())
         self._trimmed_at = self._own_at_rest
+        self._room = 0
+        """The bytes that are surely left, however fast calls have grown since the last check."""
         self.share, self.task_mb = 0, most_task_mb
         """In bytes, for all that the worker adds to its size at rest; and for one task."""
 
@@ -162,8 +164,14 @@ class Memory:
     async def _guard(self) -> None:
         while True:
             await self._executors.is_busy.wait()
-            room = self._make_room()
-            await asyncio.sleep(min(max(room / FASTEST_GROWTH, CHECK_GAPS[0]), CHECK_GAPS[1]))
+            await asyncio.sleep(CHECK_GAPS[0])
+            self._room -= int(FASTEST_GROWTH * CHECK_GAPS[0])
+            if (
+                self._executors.has_calls() or self._room < 0
+            ):  # a check costs more than a short call
+                gap = min(self._make_room() / FASTEST_GROWTH, CHECK_GAPS[1])
+                await asyncio.sleep(gap - CHECK_GAPS[0])
+                self._room = 0
 
     async def _trim(self) -> None:
         """A build passes gigabytes through this process, and malloc would keep the peak."""
@@ -187,6 +195,7 @@ class Memory:
         most_mb = int(self.task_mb * PACK_PART)
         fitting = most_mb if is_lent else (self._packs.size + room) // MB
         self._packs.resize(min(most_mb, max(fitting, most_mb // 4)))
+        self._room = room
         return room
 
     def _available(self) -> int:

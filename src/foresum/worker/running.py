@@ -102,7 +102,8 @@ class Runner:
         orders = [_order(each, begun, self._is_behind(each.job)) for each in begun.works]
         briefs, lookups = [order.brief for order in orders], work.inputs.lookups.values()
         reused = [*loan.reused, *briefs, work.job.brief.layout, *lookups]
-        return start(perform, self._host.context(loan), orders, reused=reused)
+        context = self._host.context(loan)
+        return start(perform, context, orders, reused=[*reused, context.source, context.folder])
 
     def _hear(self, begun: Slice, call: Call[Any]) -> None:
         if call.result.cancelled():  # for a while, the executor could still write files

@@ -67,3 +67,20 @@ That run still fails. Clients give up after a few silent seconds and make new ha
 process must do itself, and new jobs were still slow 30 s later.
 
 **Tests.** `tests/durability/test_slow.py`, `tests/client/test_slow.py` and `tests/ledger/test_busy_loop.py`.
+
+## Clients that cannot move
+
+A Postgres or plain HTTP client stays with its coordinator. A redirect would lose the token, and would fail a client that can reach no
+other. To refuse new Postgres connections would move only clients that list several hosts. So a slow coordinator's gateways now pass
+queries to a quick coordinator's front process, and `/health?quick=true` serves load balancers.
+
+`python -m experiments.slow_clients`, one run each, on a machine with a load of about 40. The figures are p95 seconds to the exact
+answer, before the fault and then from 15 s into it. The first is probably inflated by cold caches.
+
+| | HTTP | Postgres | Either, behind a load balancer |
+| --- | --- | --- | --- |
+| Before | 0.42, 2.54 | 0.39, 2.21 | 0.42 to 0.49, 2.5 to 2.6 |
+| With the detour | 0.49, 0.58 | 0.48, 0.55 | 0.50, 0.26 to 0.28 |
+
+Each call still crosses the stalled machine twice, and waits up to 95 ms each time. So without a load balancer, a job that usually
+takes under 0.3 s is not back within twice that.

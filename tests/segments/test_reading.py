@@ -160,6 +160,7 @@ def test_a_row_fails_a_job_only_if_the_filter_keeps_it(tmp_path, measure):
     "values",
     [
         [1e-300, -1e300, 1e300, 5e-324, 0.1, 0.0, None],
+        [1.7e308, -1.7e308, 1.0],
         [1e-100, -3e-90, 1e100, 2.5],
         [np.nan, np.inf, -np.inf, 1 / 3, -1 / 3, None],
         [-0.0, 1 / 3, -2.0, 2.0, np.nextafter(2, 3)],
@@ -183,6 +184,15 @@ def test_arithmetic_in_a_filter_rounds_as_it_does_for_each_row(tmp_path, kind):
         for test in "> 30", ">= 1", "< 0.3", "<= -26", "= 1", "<> 1", "= 0", "= 1e17":
             plan = events.plan(f"SELECT count(*), sum(x) FROM events WHERE {left} {test}")
             assert events.from_shards(plan)[0] == events.from_files(plan), (left, test)
+
+
+def test_whole_numbers_at_their_ends_keep_their_meaning(tmp_path):
+    events = table_of(tmp_path, n=[2**63 - 1, -(2**63), -1, 0, None], k=[0, 1, 0, 1, 2])
+    selects = "k, min(n), max(n)", "n, sum(n)", "sum(k % 10000000000000000000)", "sum(n // 7)"
+    for select in selects:
+        for where in "true", f"n > {2**63 - 1}", f"n < {-(2**63)}", f"n >= {2**63 - 1}", "n <= -1":
+            plan = events.plan(f"SELECT {select} FROM events WHERE {where} GROUP BY ALL")
+            assert events.from_shards(plan)[0] == events.from_files(plan), (select, where)
 
 
 def test_a_nan_is_greatest_whatever_its_sign(tmp_path):

@@ -12,8 +12,10 @@ from foresum.executors import Executors
 from foresum.model.codec import ChunkSet
 from foresum.model.tasks import Brief, Gather, ShardRead
 from foresum.model.units import units_of
+from foresum.native.library import libraries
 from foresum.synopses.samples.loan import PackLoan
 from foresum.synopses.shards import segments
+from foresum.synopses.shards.segments import loop
 from foresum.worker.kinds import Context, Order, perform, shards
 from foresum.worker.kinds.base import shuffle_of
 from foresum.worker.work import Inputs
@@ -68,6 +70,11 @@ def test_a_segment_that_is_removed_is_missed_until_it_is_back(worker):
     assert worker.counted() == [units_of(range(3))]
     path.write_bytes(data)
     assert worker.read().runs == before
+
+
+def test_a_new_machine_leaves_its_shards_to_others_until_the_loop_is_compiled(worker, monkeypatch):
+    monkeypatch.setattr(libraries[loop.__name__], "is_ready", lambda: False)
+    assert worker.counted() == []
 
 
 async def test_an_idle_executor_lets_go_of_a_deleted_segment(worker, tmp_path):

@@ -171,6 +171,11 @@ def is_ready() -> bool:
     return {library.module for library in wanted if not library.is_ready()} <= _unawaited
 
 
+def has_loaded(module: str) -> bool:
+    """As `is_ready`, for one module."""
+    return libraries[module].is_ready()
+
+
 def wait() -> None:
     """Until `is_ready`. Raises if the code cannot be compiled or kept."""
     is_ready()

@@ -120,7 +120,7 @@ class Translator:
             raise Unsupported(name)
         if name in ("+", "-", "*", "/") and len(args) == 2:
             return self._arithmetic(x)
-        if name in ("%", "//") and args[1].is_whole and int(args[1].text) > 0:
+        if name in ("%", "//") and args[1].is_whole and 0 < int(args[1].text) < 2**63:
             kind = self._kind_of(x)
             if kind in INTEGERS:
                 operands = self._all_as(args[:1], kind)

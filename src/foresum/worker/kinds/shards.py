@@ -7,6 +7,7 @@ from itertools import chain
 
 import pyarrow as pa
 
+from foresum import native
 from foresum.engine import Engine
 from foresum.estimate.shards import digest
 from foresum.model.plan import Plan
@@ -14,6 +15,7 @@ from foresum.model.snapshot import Run
 from foresum.model.tasks import Held, Outcome, ShardRead, ShardsCounted
 from foresum.model.units import units_of
 from foresum.synopses.shards import segments
+from foresum.synopses.shards.segments import loop
 from foresum.worker.kinds.base import Context, Kind, Order, send_or_hold, shuffle_of
 from foresum.worker.work import Job, Product, ShardRuns
 
@@ -25,7 +27,10 @@ MEMORY_PART = 16
 
 
 class ShardKind(Kind[ShardRead]):
-    """A shard that lacks a segment is left out, and a damaged segment is removed."""
+    """A shard that lacks a segment is left out, and a damaged segment is removed.
+
+    A new machine leaves out every shard until it has compiled the loop, so no job waits for that.
+    """
 
     def cost(self, task: ShardRead, job: Job) -> tuple[float, float]:
         return task.rows * ROW_CPU, task.size
@@ -58,7 +63,7 @@ def _read(
     shelf = segments.shelf_of(engine, context.folder / "packs", task.generation, room)
     what = brief.plan, brief.layout, task.spans, task.chunks, task.program
     query = segments.Query(*what, order.inputs.lookups, owns_keys=bool(task.sole_key))
-    left = list(task.shards)
+    left = list(task.shards) if native.has_loaded(loop.__name__) else []
     while left:
         try:
             states = len(left) if task.is_apart else 1

@@ -7,8 +7,9 @@
 
 | Modules | Job |
 | --- | --- |
-| `writing`, `forms`, `tree`, `pages`, `file` | Rows are coded, sorted into leaves and packed. |
-| `shelf` | A process keeps segments open. |
+| `writing`, `forms`, `coding`, `dictionaries` | Values become small codes. |
+| `tree`, `pages`, `file` | Rows are sorted into leaves, and packed. |
+| `shelf`, `keys` | A process keeps segments open, and numbers each shard's keys. |
 | `programs` | A planner translates a plan into formulas. |
 | `assembly`, `conditions`, `tabulating`, `lowering` | Formulas become tests and instructions. |
 | `totalling`, `grouping`, `measures`, `pairs` | Groups and totals are set up, and become state. |

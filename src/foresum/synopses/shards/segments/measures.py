@@ -56,7 +56,7 @@ class Measures:
     def widen(self) -> None:
         """After `OUT_OF_WINDOW`, this has the next measures that are made take a wider one."""
         for op, _, _, low, high, place, first, last in self._code.instructions.tolist():
-            if op == m.FLOAT_SUM and high < 2**7:  # until then, they are addresses
+            if op == m.FLOAT_SUM and high < 2**8:  # until then, they are addresses
                 if self._has_squares and low < _LEAST_SQUARED:
                     raise Unsupported("a square that is too small")
                 low = min(first, max(low - 1, _LEAST_SQUARED if low >= _LEAST_SQUARED else 0))

@@ -47,7 +47,7 @@ def write(
     that filter by each column. They compare those that are `ranged` by order, and not for equality.
     Raises `Unsupported` if a value needs more than 64 bits.
     """
-    loop.wait()  # so that no job ever has to
+    loop.wait()  # so that the segment can be read as soon as it is stored
     kinds = {column.name: column.type for column in columns}
     is_spread = rows[SPREAD].to_numpy()
     owners, keys = (~is_spread).astype(np.uint32), 1  # a key that is not stored could be just one

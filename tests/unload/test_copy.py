@@ -86,6 +86,7 @@ def test_sorted_rows_are_written_in_order_and_only_once(db, place):
     sql = f"COPY (SELECT id, kind FROM t WHERE id >= ? ORDER BY id DESC) TO '{place.url}/'"
     (report,) = db.query(sql, [5]).values.to_pylist()
     assert place.read()["id"].to_pylist() == list(range(CHUNKS * ROWS - 1, 4, -1))
+    assert all(field.nullable for field in place.read().schema)
     assert report["rows"] == CHUNKS * ROWS - 5 and report["path"] == place.url
     eventually(place.is_tidy)
     assert report["files"] == sum(name.endswith(".parquet") for name in place.files()) > 1
@@ -96,6 +97,7 @@ def test_sorted_rows_are_written_in_order_and_only_once(db, place):
 def test_partitions_keep_their_values(db, place):
     db.query(f"copy t to '{place.url}' (format parquet, partition_by (KIND), compression 'zstd')")
     assert place.read().sort_by("id")["kind"].to_pylist() == KINDS * (CHUNKS * ROWS // 3)
+    assert place.read().schema.field("id").nullable
     db.add_table("back", place.url, samples=False, replace=True)
     sql = "SELECT kind, sum(id) FROM {} GROUP BY 1 ORDER BY 1"
     assert db.submit(sql.format("back")).result() == db.submit(sql.format("t")).result()

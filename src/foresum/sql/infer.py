@@ -254,7 +254,8 @@ class Inference:
             return self.assume(x.args[0], y == TRUE, facts)
         is_plain = x.is_column() and y.kind == "literal"
         if is_plain and y.string is not None and not self._summaries.is_number(x.text):
-            return self._boost(x, [y], self._have(x, facts))  # only a probe can tell more
+            facts = self._have(x, facts)  # only a probe can tell more
+            return self._boost(x, [y], facts) if symbol == "=" else facts
         a = span.loosen(self.value(x, facts))
         b = span.loosen(self.value(y, _ANY_CHUNK if is_plain else facts))
         facts = facts._replace(weight=np.maximum(a.weight, b.weight))

@@ -47,7 +47,8 @@ Three runs each on a quiet machine, with 32 chunks. The second row has this chan
 | After | 2.6, 3.1, 3.6 | 600, 628, 643 | 4.8, 5.0, 5.2 | 6.0, 6.3, 6.5 | 11.2, 12.3, 13.0 |
 
 I had expected plain jobs to gain. They did not, as the crowd is 115 s of CPU on 32 cores, and two thirds of that is the workers'.
-The submits that are still repeated are probably left in the first 0.2 s, before any coordinator knows of the crowd.
+The submits that were still repeated were left in the first moments, before any coordinator knew of the crowd. So a process now also
+counts 32 of its own submits at once as a crowd.
 
 **Not built.** A gateway could send `100 Continue` as a heartbeat, for no request at all, but proxies may drop those.
 

@@ -186,7 +186,8 @@ class Transport:
                     own, *rivals = (partial(self._is_crowded, n) for n in (number, *others))
                     patiently = partial(ask, silence=CROWDED * SILENCE)
                     is_crowded = partial(crowds.is_crowded, self.url)
-                    data = race((self.url, number), patiently, own, rivals, silence, is_crowded)
+                    with crowds.submitting(self.url):
+                        data = race((self.url, number), patiently, own, rivals, silence, is_crowded)
                 else:
                     data = sheltered(ask)
                 while data is None:

@@ -122,7 +122,7 @@ class Worker:
         raw = scan.scan(self.engine, plan, self.table.layout, self.table.chunks, {}, self.source)
         runs = run, fold.run_of(self.engine, plan, ChunkSet(), raw)
         ours, theirs = (fold.finish(self.engine, plan, each, Request("")).cells for each in runs)
-        assert ours == theirs, plan
+        assert ours == theirs or str(ours.to_pylist()) == str(theirs.to_pylist()), plan  # NaN
 
 
 def traffic(args, seed):

@@ -23,9 +23,9 @@ BINS, MOST_DIMENSIONS, GLANCE = 256, 12, 8192
 MOST_ROWS, LEAST_ROWS = m.LEAF_ROWS, m.LEAF_ROWS // 8
 RARE_SHARE, MOST_RARE, MOST_SPARSE = 0.03, 6, 2
 """So many columns may part off their few unusual rows, and so many their many nulls."""
-POINT_REACH, FLAT_SHARE, WINDOW_DAYS = 0.001, 0.5, 2
+POINT_REACH, FLAT_SHARE, WINDOW_DAYS = 0.001, 0.5, 1
 """A filter is taken to cover this share of an id's values, and this share of filters to favour the
-small ids. A window is taken to cover so many days."""
+small ids. A window is taken to cover about so many days."""
 LEAST_TAIL, HIGH_SHARE = 0.02, 0.8
 """A filter on a measure is taken to keep a tail of its values, of any order of size down to this
 share of the rows. This share of them keep the high tail."""

@@ -51,3 +51,13 @@ bounds for early answers 110. Moving the bytes took the rest. Blocks took about 
 Views could be derived in the reading that deals shards, which would save about 130 ns and 34 bytes a row. The rollups that
 are guessed before any job has run cost about 550 ns a row, and traffic often replaces them. Without both, a build would
 take about 1,400. Samples in 30 s would need summaries from part of the rows, and those could not prune.
+
+## On 100 machines
+
+One run had 3.0 billion rows in 130 GB. Samples were stored 46 s after the table was added: 4 s for the pilot, 20 to read,
+7 to draw and 12 to pack. That reading is at its roofline of 19 s. Everything took 258 s more, of which about 70 were a
+second choice of rollups. Each of four spans took 4 s to deal, 22 to write and 6 to 10 to copy, where its CPU needs about 16.
+
+So spans after the first now go three at a time, and a fast holder is given less of the writing, as it fetches no faster
+than a cheap one. Neither change has been measured on such a pool. On 10 local workers, three at a time stored shards 23 s
+after the samples in place of 29. The whole build was no shorter there, and staged 117% of the table's bytes in place of 52%.

@@ -70,6 +70,16 @@ async def test_a_worker_may_die_at_any_step(pool, monkeypatch, step):
     assert len(pool.up()) == 3
 
 
+async def test_later_spans_are_dealt_together_though_a_worker_dies(pool, monkeypatch):
+    async def commit(synopsis):
+        if synopsis.shards:
+            pool.hosts["a"].before[calls.Write] = pool.hosts["a"].die
+
+    monkeypatch.setattr(spans, "SEGMENT_ROWS", ROWS // 8)
+    assert [len(span.chunks) for span in (await pool.update(commit=commit)).spans] == [1] * 4
+    assert len(pool.up()) == 3
+
+
 async def test_writers_in_a_large_pool_ask_only_relays(pool, monkeypatch):
     monkeypatch.setattr(dealing, "MOST_DIRECT", 1)
     await pool.update()

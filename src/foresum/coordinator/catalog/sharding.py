@@ -35,6 +35,8 @@ BATCH_ROWS = 8_000_000
 """One call writes the segments of about so many rows at most."""
 ROW_SECONDS = 4e-7
 """A full core is first expected to need so long to write a row."""
+FETCH_COST = 0.6
+"""On any machine, fetching a row is taken to need this share of a full core's time to write it."""
 COPY_SECONDS = 5.0
 """A copy is no longer waited for once its worker has been silent for so long."""
 log = logging.getLogger(__name__)
@@ -47,6 +49,8 @@ class Wait(Protocol):
 
 class PoolShards:
     """The workers as a `ShardExecutor`."""
+
+    spans_at_once = 3
 
     def __init__(self, crew: Crew, table: Table, wait: Wait) -> None:
         self._crew, self._table, self._wait = crew, table, wait
@@ -141,10 +145,11 @@ class _Making:
         """Shares out the writing of these shards, or of all, among their holders by speed."""
         wanted, live = only or list(range(len(self.holders))), self._live
         await self._place(wanted)
+        cost = {name: 1 / speed(worker) + FETCH_COST for name, worker in live.items()}
         load, own = Counter[str](), defaultdict[str, list[int]](list)
         for shard in wanted:
             able = filter(live.__contains__, self.holders[shard])
-            name = min(able, key=lambda name: (load[name] + 1) / speed(live[name]), default="")
+            name = min(able, key=lambda name: (load[name] + 1) * cost[name], default="")
             load[name] += 1
             own[name].append(shard)
         step = max(1, int(BATCH_ROWS / (self._rows + 1)))

@@ -57,14 +57,15 @@ MOST_GROWTH = 4
 """A table is dealt afresh once its shards have so many times their planned rows."""
 REKEYING_JOBS, REKEYING_RATIO = 6, 3
 """Or once so many jobs have counted another id, and so many times as many as counted its key."""
-LEAST_GAIN, LEAST_SHIFT, LEAST_JOBS = 0.05, 0.4, 10
+LEAST_GAIN, LEAST_SHIFT, LEAST_JOBS = 0.03, 0.4, 10
 """Spans are made again for columns that would serve this share more of the jobs, or if the shares
 that filter by each column have moved so far in all. There must be so many jobs' worth of evidence.
 """
 NOISE = 5
 """Two samples of n jobs from the same traffic seldom differ by more than this over √n."""
-DENSITY = 0.92
-"""A whole segment takes about this share of the bytes a row that the sample does."""
+DENSITY = 0.8
+"""A whole segment is hoped to take this share of the bytes a row that the sample does. To err so is
+cheap, as a column is dropped without reading any file."""
 _BY_ORDER = re.compile(r" ([<>]=?|BETWEEN) ")
 
 
@@ -119,7 +120,7 @@ def choose(
     kept = _pick(sizes, fixed, room := lesson.room / choice.rows, jobs, needs)
     if old:
         gain = _served(jobs, kept) - _served(jobs, had)
-        is_due = gain > LEAST_GAIN * max(sum(job.weight for job in jobs), 2 * LEAST_JOBS)
+        is_due = gain > LEAST_GAIN * max(sum(job.weight for job in jobs), 4 * LEAST_JOBS)
         if not is_due and sum(map(sizes.__getitem__, had)) <= LEEWAY * room:
             kept = had
         order = order if _has_shifted(old.order, order, kept, jobs) else old.order

@@ -24,6 +24,8 @@ from foresum.synopses.shards.building.upkeep import Stored
 class LocalShards:
     """A `ShardExecutor` that keeps a span's parcels in memory."""
 
+    spans_at_once = 1
+
     def __init__(
         self, engine: Engine, source: ChunkSource, table: Table, store: PackStore, scratch: Path
     ) -> None:

@@ -6,14 +6,17 @@
 4. Deal again each span that lacks a column of the design.
 5. Merge small spans. Write again, on their holders, those that are mostly masked or badly sorted.
 
-Each span is published as soon as it is stored. So jobs are served throughout, the disks hold one
-span's parcels at most, and a build that is cut off loses only the span that it was at.
+Each span is published as soon as it is stored. So jobs are served throughout, the disks hold a
+few spans' parcels at most, and a build that is cut off loses only the spans that it was at.
 """
 
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from itertools import chain
 from math import inf
 from typing import NamedTuple, Protocol
 
@@ -57,6 +60,9 @@ class ShardExecutor(Protocol):
     Its methods raise `DiskFull` if a shard's holders have no room, and `OutOfMemory` if a segment
     is too large to write.
     """
+
+    spans_at_once: int
+    """So many threads may call `deal` together."""
 
     def choose(self, chunks: list[Chunk], choice: Choice, lesson: Lesson) -> Chosen | None:
         """Makes the choice on a few of these chunks."""
@@ -158,13 +164,17 @@ class _Keeper:
     def _advance(self, most_row_bytes: float) -> bool:
         """Takes steps 3 to 5. If a span is too large for memory, it lowers the limit and fails."""
         try:
-            for chunks in spans.to_deal(self._shards, self.rows):
-                self._add(chunks)
+            waiting, step = spans.to_deal(self._shards, self.rows), 1
+            while (
+                waiting
+            ):  # the first span goes alone, as it places the shards and shows their size
+                self._add(waiting[:step])
                 if spans.row_bytes(self._shards) > most_row_bytes:
                     return True
+                waiting, step = waiting[step:], self._executor.spans_at_once
             for span in reversed(self._shards.spans):
                 if spans.is_to_deal_again(self._shards, span):
-                    self._add(self._live([span]), instead_of=span)
+                    self._add([self._live([span])], instead_of=span)
             for parts in spans.to_merge(self._shards, self.rows):
                 self._merge(parts)
         except OutOfMemory:
@@ -194,14 +204,17 @@ class _Keeper:
                     continue
             self._exchange([span], None, {})
 
-    def _add(self, chunks: ChunkSet, instead_of: Span | None = None) -> None:
-        span = self._begin(chunks)
-        stored = self._executor.deal(self._shards, span)
-        refused = self._shards.refused | stored.refused
-        self._take(replace(self._shards, holders=stored.holders, refused=refused))
-        if stored.chunks:
-            old = [instead_of] if instead_of else []
-            self._exchange(old, replace(span, chunks=stored.chunks), stored.facts)
+    def _add(self, sets: list[ChunkSet], instead_of: Span | None = None) -> None:
+        """Deals some spans side by side, so that each fills the others' waits."""
+        deal, begun = partial(self._executor.deal, self._shards), list(map(self._begin, sets))
+        with ThreadPoolExecutor(len(begun)) as threads:
+            others = threads.map(deal, begun[1:])
+            for span, stored in zip(begun, chain([deal(begun[0])], others), strict=True):
+                refused = self._shards.refused | stored.refused
+                self._take(replace(self._shards, holders=stored.holders, refused=refused))
+                if stored.chunks:
+                    old = [instead_of] if instead_of else []
+                    self._exchange(old, replace(span, chunks=stored.chunks), stored.facts)
 
     def _merge(self, parts: Sequence[Span]) -> None:
         span = self._begin(self._live(parts))

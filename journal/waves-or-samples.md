@@ -23,3 +23,12 @@ A job whose exact answer is quick has no early answer. On six throttled workers 
 | Users and wins | 0.13 | 0.27 |
 | Spend by device | 0.16 | 0.36 |
 | A 95th percentile | 0.15 | 0.29 |
+
+## What 100 machines showed
+
+In the first run at 2,000 chunks, none of 300 warming jobs was ready early. 67 of them read shards, and only three of those were distinct counts. Their logs showed three faults:
+
+- Every first wave had 24 shards. The keys just past the heavy list made 16 look swollen, though the next 16 were as large. A shard must now stand out from those that would be left.
+- Hopeless jobs held their other shards back for 0.4 to 8 s. In the forecasts of [shard-bounds.md](shard-bounds.md), waves made ready about half of the jobs that were guessed to need under 1% of the
+  rows. Of the rest, less distinct counts, they made ready about one in eight. Those now hold nothing back.
+- A job that was late went on to read samples which its wave had shown could not make it ready. It no longer does.

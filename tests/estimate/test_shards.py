@@ -13,6 +13,7 @@ from foresum.bench.calibration_cases import SUITES
 from foresum.bench.calibration_job import Rehearsal
 from foresum.engine import Engine
 from foresum.estimate.shards import ShardEstimator, can_estimate, digests, significant
+from foresum.estimate.shards.significance import swollen
 from foresum.estimate.shards.tally import ShardTally
 from foresum.model.codec import ChunkSet, decode, encode
 from foresum.model.errors import QueryError
@@ -75,6 +76,12 @@ def test_the_shard_of_a_late_bot_is_counted_first(bench):
     shard = int(dealing.hashes(pa.array([-2]))[0]) >> 64 - catalog.sharding.bits
     assert shard in (first := significant(bench.jobs["rows by kind"].plan, catalog))
     assert len(first) < 4
+
+
+def test_the_tail_of_a_full_list_of_heavy_keys_swells_no_shard():
+    tail = 1e7 / np.arange(200, 712)
+    assert not swollen([tail], 16)
+    assert list(swollen([np.append(1e6, tail[1:])], 16)) == [0]
 
 
 @pytest.mark.parametrize("dimension", ["site_id", "kind", "_chunk"])

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from foresum.estimate import Estimate
-from foresum.estimate.shards import Forecast
+from foresum.estimate.shards import Forecast, Prospect
 from foresum.model.shards import Facts, tabulate
 from foresum.model.snapshot import Answer, Run
 from foresum.model.tasks import ShardsCounted
@@ -85,6 +85,15 @@ def test_a_job_that_no_wave_can_make_ready_counts_all_the_shards(monkeypatch, ha
         rig.answer(name, has_digests)
     rig.require_exact()
     assert rig.estimates == [8] * has_digests
+
+
+@pytest.mark.parametrize(("stops", "asked"), [(False, 128), (True, 8)])
+def test_a_long_shot_has_its_wave_beside_the_other_shards(monkeypatch, stops, asked):
+    monkeypatch.setattr(shard_waves, "prospect_of", lambda *_: Prospect(100, 0.02))
+    rig = WaveRig(monkeypatch, needs=20).start(stop_when_ready=stops)
+    tasks = [order.task for order in rig.reads("fast") + rig.reads("cheap")]
+    assert sum(len(task.shards) for task in tasks) == asked
+    assert sum(len(task.shards) for task in tasks if task.digest) == 8
 
 
 def test_a_cheap_job_has_no_waves(monkeypatch):

@@ -87,6 +87,8 @@ class ShardWaves:
         self._asked = self._missing = self._first = ChunkSet()
         self._digests: list[Run] = []
         self._waves, self._is_computing = 0, False
+        self._outdoes = False
+        """Whether a wave has been shown, and the samples could not make the job ready either."""
         self._until = inf
         """The samples have until then to make the job ready."""
         self._known: tuple[object, dict[str, Machine]] = None, {}
@@ -123,9 +125,9 @@ class ShardWaves:
             self._estimate(now)
 
     def _begin(self, now: float) -> None:
-        context, shards = self._context, self._shards
+        context, shards, request = self._context, self._shards, self._request
         delay = WAVE_DELAY / (DISTINCT_EFFORT if context.plan.counts_distinct else 1)
-        may_stop = self._request.deadline or self._request.max_cost  # and then needs some answer
+        may_stop = request.deadline or request.max_cost  # and then needs some answer
         if shards.done or context.source.job.is_input:
             self._end(now, "")
         elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, delay):
@@ -135,7 +137,7 @@ class ShardWaves:
         elif self._is_quick(now, WAVE_DELAY / 2):
             if self._can_estimate:
                 self._begin_waves(now)
-                shards.release()
+                self._release(now)
             else:
                 self._end(now, "shards cannot bound this query")
         elif (synopsis := context.source.synopsis) and prospect.suits_samples(
@@ -144,6 +146,8 @@ class ShardWaves:
             self._sample(now, "they should make it ready for less than shards")
         elif self._can_estimate:
             self._begin_waves(now)
+            if prospect.is_long_shot(context.plan) and not (may_stop or request.stop_when_ready):
+                self._release(now)
         elif self._is_quick(now, SAMPLES_DELAY) or not context.plan.aggregates:
             self._end(now, "shards cannot bound this query")
         else:
@@ -188,6 +192,7 @@ class ShardWaves:
             return
         if estimate.answer.cells.nbytes <= context.shared.limits.result_mb << 20:
             self._listener.on_estimate(estimate, exact.chunks | units_of(self._asked), exact)
+            self._outdoes = inf in forecast.samples and len(estimate.answer.cells) > 0
         if context.life.is_in("stopping"):
             return
         machines, shards = list(sample(self._holders(now), WEIGHED, 0).values()), self._shards
@@ -217,11 +222,15 @@ class ShardWaves:
         context, tuning = self._context, self._context.shared.tuning.planner
         late = tuning.direct_wait + tuning.deferral * self._exact_seconds(now)
         late *= 1 + context.shared.crowd() / tuning.crowd
-        self._rounds.resting = inf if self._publisher.is_ready else now + late
-        self._phase, self._digests, context.dispatcher.need = "over", [], self._shards.need(now)
-        self._shards.release()
+        self._rounds.resting = inf if self._publisher.is_ready or self._outdoes else now + late
+        self._phase, self._digests = "over", []
+        self._release(now)
         if why:
             context.life.note(f"counting all the shards, as {why}")
+
+    def _release(self, now: float) -> None:
+        self._context.dispatcher.need = self._shards.need(now)
+        self._shards.release()
 
     # Costs
 

@@ -21,6 +21,8 @@ SCORE = 2
 SHARDS_MARGIN, SAMPLES_MARGIN, SUM_EFFORT = 6, 4, 3
 """The shards, or the samples, must have so many times the rows that a count is guessed to need.
 Shards are not weighted, so a sum needs so many times more again."""
+LONG_SHOT = 0.01
+"""Of the jobs that are guessed to need over this share, waves make about one in eight ready."""
 FEW_GROUPS = 64
 USUAL_VALUES = 8
 """A key that the summaries do not tell of is guessed to have so many values."""
@@ -51,8 +53,10 @@ class Prospect(NamedTuple):
     """A sample of this share of the rows should make a count ready in every headline group."""
 
     def suits_shards(self, plan: Plan) -> bool:
-        has_sum = any(term.power != COUNT for term in terms_of(plan).totals)
-        return self.share * SHARDS_MARGIN * (SUM_EFFORT if has_sum else 1) <= 1
+        return self.share * _effort(plan) * SHARDS_MARGIN <= 1
+
+    def is_long_shot(self, plan: Plan) -> bool:
+        return self.share * _effort(plan) > LONG_SHOT and not plan.counts_distinct
 
     def suits_samples(self, plan: Plan, synopsis: Synopsis) -> bool:
         """Whether the stored samples should do with room to spare. They then cost the least."""
@@ -92,6 +96,10 @@ def prospect_of(
     rows /= prod(values(sql) for sql in fixed) ** 0.5
     error = min((each.relative or 1.0 for each in targets_of(plan, request).values()), default=1.0)
     return Prospect(groups, (SCORE / error) ** 2 / max(rows, 1))
+
+
+def _effort(plan: Plan) -> int:
+    return SUM_EFFORT if any(term.power != COUNT for term in terms_of(plan).totals) else 1
 
 
 def _may_be_won_unseen(plan: Plan) -> bool:

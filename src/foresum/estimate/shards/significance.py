@@ -13,8 +13,9 @@ from foresum.model.plan import Plan
 from foresum.model.shards import Shards
 from foresum.sql.expression import column
 
-SWOLLEN = 2
-"""A shard is swollen if its largest key is so many times the usual shard's."""
+SWOLLEN, LEAST_GAIN = 2, 1.5
+"""A shard is swollen if its largest key is so many times the usual shard's, and so many times the
+largest that would be left if as many shards as allowed were counted first."""
 MOST_FIRST = 16
 """No more than so many swollen shards are counted first, nor more than one in 8."""
 MOST_EXTREMES = 4
@@ -36,8 +37,9 @@ def swollen(facts: list[Floats], most: int) -> ChunkSet:
     """Each of `facts` gives the largest key of each shard, by some measure."""
     excess = np.zeros(1)
     for peaks in facts:
-        excess = np.fmax(excess, peaks / max(np.sort(peaks)[len(peaks) // 2], 1e-200))
-    found = np.flatnonzero(excess > SWOLLEN)
+        usual, left = np.sort(peaks)[[len(peaks) // 2, -most - 1]]
+        excess = np.fmax(excess, peaks / max(SWOLLEN * usual, LEAST_GAIN * left, 1e-200))
+    found = np.flatnonzero(excess > 1)
     found = found[np.argsort(-excess[found], kind="stable")]
     return ChunkSet(found[:most].tolist())
 

@@ -13,6 +13,17 @@ from foresum.bench.adlog import AdLog
 from foresum.bench.oracle import Oracle
 
 AD_LOG = AdLog(chunks=24, rows=20_000)
+LONGEST = [
+    "faults/test_harness",
+    "faults/test_plants",
+    "differential/test_differential",
+    "estimate/test_calibration",
+    "purge/test_purge",
+    "simulation/test_schedules",
+    "purge/test_returning",
+    "stages/test_promises",
+    "upgrade/test_releases",
+]
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -21,7 +32,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """The longest files go first, so that they run beside the others."""
-    items.sort(key=lambda item: item.path.name not in ("test_harness.py", "test_plants.py"))
+    places = {f"tests/{name}.py": place for place, name in enumerate(LONGEST)}
+    items.sort(key=lambda item: places.get(item.nodeid.partition("::")[0], len(places)))
 
 
 @pytest.hookimpl(wrapper=True)

@@ -107,6 +107,16 @@ def test_keys_keep_their_numbers_as_more_spans_are_opened(tmp_path):
             events.compare(f"SELECT {select} FROM events GROUP BY ALL", owns_keys=False, **some)
 
 
+def test_a_segment_that_another_job_opened_is_not_touched(tmp_path):
+    for number in range(2):
+        pq.write_table(pa.table({"s": ["a", "b", None] * 9}), tmp_path / f"{number}.parquet")
+    events = Sharded(tmp_path, span_chunks=1)
+    events.compare("SELECT count(s) FROM events")  # which opens no dictionary
+    events.place = events.table.layout, events.table.chunks[1:]
+    last = {"spans": events.spans[1:], "chunks": ChunkSet([events.chunks.max()])}
+    events.compare("SELECT count(*) FROM events WHERE s = 'a'", **last)
+
+
 def test_other_chunks_are_masked(ads, monkeypatch):
     layout, chunks = ads.place
     monkeypatch.setattr(ads, "place", (layout, kept := [chunks[0], chunks[3], chunks[4]]))

@@ -29,10 +29,9 @@ def run(at: int, only_counts: int) -> int:
     state, met = int64s_at(at), 0
     while state[m.SEGMENT] < state[m.SEGMENT_COUNT]:
         segment = int64s_at(state[m.SEGMENTS] + 8 * m.SEGMENT_SIZE * state[m.SEGMENT])
-        leaves, starts = (
-            segment[m.LEAVES] * selecting.enter_segment(at),
-            codes_at(segment[m.STARTS]),
-        )
+        leaves, starts = segment[m.LEAVES], codes_at(segment[m.STARTS])
+        if leaves and not selecting.enter_segment(at):  # one with none may have no records
+            leaves = 0
         leaf = selecting.next_leaf(at, state[m.LEAF], leaves)
         while leaf < leaves:
             state[m.LEAF], state[m.NEXT_LEAF] = leaf, selecting.next_leaf(at, leaf + 1, leaves)

@@ -30,6 +30,8 @@ from foresum.scheduler.pool import Cell
 
 GRANT_EFFORT = 8
 """To send a grant takes as long as to place so many chunks."""
+FEW_CHUNKS = 8
+"""A job with no more left is like a short read: only how soon they end matters."""
 BEGUN_SHARE = 0.75
 """Of a batch that is found to have begun, about so much is taken to be left."""
 

@@ -4,7 +4,8 @@ Work is stolen for machines that have run dry, from the grants that would end la
 begun and is overdue is duplicated as `speculation` allows.
 
 On a busy pool no machine runs dry, and a job that is not ready would wait for the longest queue.
-So its last grants are *rescued* by machines that have done their own part of it.
+So its last grants are *rescued* by machines that have done their own part of it. Its last few
+chunks then wait on both machines: one that moved to and fro might never reach the front of a queue.
 
 A cell's scheduler runs this same code over its members, so here a cell is never late: work is
 only stolen from it, by cells that have none.
@@ -18,7 +19,7 @@ from math import ceil, inf
 from pyroaring import AbstractBitMap
 
 from foresum.model.tasks import Lane
-from foresum.planner.scans import Scans
+from foresum.planner.scans import FEW_CHUNKS, Scans
 from foresum.scheduler.pool import NEARLY_IDLE, Cell, Machine
 from foresum.scheduler.tasks import SHORTLIST
 
@@ -86,6 +87,7 @@ class Stragglers:
                 work = sum(map(scans.cost, stranded))
                 ends.append(work / speed if (speed := self._help_beyond(chunks, spare)) else inf)
             if max(ends) <= overdue:
+                grant.is_begun |= len(scans.uncounted) <= FEW_CHUNKS  # so it is not recalled
                 scans.duplicate(grant, placement.assignments, now)
                 spare = {n: m for n, m in spare.items() if n not in placement.assignments}
 

@@ -20,7 +20,7 @@ from foresum.planner.computations import Quick
 from foresum.planner.context import Context
 from foresum.planner.publisher import Publisher
 from foresum.planner.rounds import EstimationRounds
-from foresum.planner.scans import Reporting, Scans
+from foresum.planner.scans import FEW_CHUNKS, Reporting, Scans
 from foresum.scheduler.pacing import Steps
 from foresum.scheduler.pool import NEARLY_IDLE, Machine
 
@@ -90,7 +90,8 @@ class Sweep:
         scans.recall("early")
         yield from self._pause()
         chosen, self._context.dispatcher.need = self._allotment.sweepers(now), self.need(now)
-        if not chosen or self._allotment.is_set or not is_busy(chosen, now):
+        is_few = len(scans.waiting) <= FEW_CHUNKS and context.dispatcher.is_urgent
+        if is_few or not chosen or self._allotment.is_set or not is_busy(chosen, now):
             return
         yield from self._pause()
         affinity = yield from context.shared.affinity.finding(

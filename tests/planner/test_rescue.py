@@ -21,7 +21,7 @@ def test_a_stuck_chunk_is_soon_scanned_elsewhere(holders):
         assert rig.now < 1.0
         rig.wait(0.02)
     [second] = others
-    assert rig.recalls(first)
+    assert not rig.recalls(first)
     rig.scanned(second, [0])
     rig.wait()
     assert rig.last.exact and rig.counted == [0]
@@ -39,3 +39,12 @@ def test_a_small_job_goes_to_fast_workers_whose_long_work_it_will_pass():
     rig.report("busy")
     rig.start()
     assert len(rig.assignments("busy")[0]) > 4
+
+
+def test_a_few_chunks_go_to_their_fastest_holder_on_a_busy_pool():
+    others = {f"w{n}": "cheap" for n in range(40)}
+    rig = Rig(4, ("fast", *others), fast="fast", **others)
+    rig.exact_work = 30.0
+    for name in rig.backlogs:
+        rig.report(name)
+    assert rig.start().assignments("fast") == [[0, 1, 2, 3]]

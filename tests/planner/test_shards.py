@@ -195,3 +195,15 @@ def test_a_job_that_cannot_pay_for_the_shards_reads_samples_first():
     rig.report("a", Measured(moments, job=KEY, number=order.number))
     rig.wait()
     assert rig.last.answer.ready and not rig.last.shards
+
+
+def test_files_are_scanned_though_the_state_so_far_is_not_worth_a_round():
+    rig = pair(chunks=40, unsharded=20)
+    rig.load.queries["q"] = Query(needs=None, rows=5000, groups=10**6)
+    usual = rig.load.compile
+    rig.load.compile = lambda *asked: replace(usual(*asked), outer="")
+    rig.start().count("a")
+    rig.count("b")
+    rig.wait()
+    rig.scan_all()
+    rig.require_exact()

@@ -394,6 +394,8 @@ class RunningStage:
         is_futile = self._has_no_estimate and self.accumulator.size > self._tuning.resume_bytes
         is_wanted = is_eager or life.age >= self._publisher.due
         is_wanted &= not is_futile  # a round would merge the state, and then show or keep none
+        if is_futile and life.is_in("sampling", "ranked"):
+            life.move("queued", "it can be ready only when it is exact")
         if is_wanted and rounds.is_due(now, is_enough, is_last=not self.scans.grants):
             rounds.begin(now)
         elif life.age >= self._publisher.due and rounds.is_caught_up:

@@ -40,10 +40,10 @@ _QUERIES = {
     "WHERE user_id IN (SELECT user_id FROM events WHERE value > 0) GROUP BY 1",
     "sales after a win": "SELECT count(*) FROM (FROM events WHERE value > 0) s "
     "ASOF JOIN (FROM events WHERE won) w ON w.user_id = s.user_id AND s.ts > w.ts",
-    "first touches": "SELECT kind, count(*), sum(price) FROM (FROM events "
+    "first touches": "SELECT won, count(*), avg(team) FROM (FROM events "
     "QUALIFY row_number() OVER (PARTITION BY user_id ORDER BY ts, price) = 1) GROUP BY 1",
-    "the largest sales of each user": "SELECT avg(top[1] - coalesce(top[2], 0)), count(*) "
-    "FROM (SELECT max(value, 2) AS top FROM events GROUP BY user_id)",
+    "the top two of each user": "SELECT sum(top[1] + top[2]), count(*) "
+    "FROM (SELECT max(team, 2) AS top FROM events GROUP BY user_id)",
     "a key with millions of matches": "SELECT count(*) FROM (FROM events WHERE team = 1) a "
     "JOIN (FROM events WHERE team = 2) b USING (user_id)",
 }

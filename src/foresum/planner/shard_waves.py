@@ -27,6 +27,7 @@ from foresum.estimate.shards import (
     significant,
 )
 from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
+from foresum.estimate.shards.prospects import MANY_GROUPS
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
@@ -128,6 +129,7 @@ class ShardWaves:
         context, shards, request = self._context, self._shards, self._request
         delay = WAVE_DELAY / (DISTINCT_EFFORT if context.plan.counts_distinct else 1)
         may_stop = request.deadline or request.max_cost  # and then needs some answer
+        is_thrifty = may_stop or request.stop_when_ready
         if shards.done or context.source.job.is_input:
             self._end(now, "")
         elif shards.total < LEAST_GAIN * FIRST_WAVE or self._is_quick(now, delay):
@@ -146,12 +148,15 @@ class ShardWaves:
             self._sample(now, "they should make it ready for less than shards")
         elif self._can_estimate:
             self._begin_waves(now)
-            if prospect.is_long_shot(context.plan) and not (may_stop or request.stop_when_ready):
+            if prospect.is_long_shot(context.plan) and not is_thrifty:
                 self._release(now)
         elif self._is_quick(now, SAMPLES_DELAY) or not context.plan.aggregates:
             self._end(now, "shards cannot bound this query")
         else:
             self._sample(now, "shards cannot bound this query")
+            if prospect.groups > MANY_GROUPS and not is_thrifty:
+                self._phase = "over"
+                self._release(now)
 
     @property
     def _can_estimate(self) -> bool:

@@ -24,10 +24,11 @@ Shards are not weighted, so a sum needs so many times more again."""
 LONG_SHOT = 0.01
 """Of the jobs that are guessed to need over this share, waves make about one in eight ready."""
 FEW_GROUPS = 64
-USUAL_VALUES = 8
-"""A key that the summaries do not tell of is guessed to have so many values."""
+USUAL_VALUES, USUAL_TIMES = 8, 100
+"""A key that the summaries do not tell of may have so many values, or hours or minutes."""
 MANY_GROUPS = 2_000
 """Of so many possible groups, some are taken to stay unseen."""
+_SHORT_TIME = re.compile(r"date_trunc\('(hour|minute|second)")
 _EQUALITY = re.compile(r'\((t\."[^"]*") = ')
 
 
@@ -85,7 +86,8 @@ def prospect_of(
     names = {column("t", name).sql: name for name in plan.columns}
 
     def values(sql: str) -> float:
-        return (values_of(names[sql]) if sql in names else None) or USUAL_VALUES
+        usual = USUAL_TIMES if _SHORT_TIME.match(sql) else USUAL_VALUES
+        return (values_of(names[sql]) if sql in names else None) or usual
 
     fixed = set() if " OR " in (where := plan.filter or "") else set(_EQUALITY.findall(where))
     groups = prod(values(key.sql) for key in plan.keys if key.sql not in fixed)

@@ -3,16 +3,18 @@
 from types import SimpleNamespace
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
 from foresum import tables
 from foresum.engine import Engine
 from foresum.model.job import Request
+from foresum.model.table import Column
 from foresum.plan import TableFacts, plan_query
 from foresum.planner.graphs import PinnedTable, _facts
 from simulation.exchanges import Job, sources_of
-from tests.exchange.graphs import ROW, SMALL, Logs, rows_of
+from tests.exchange.graphs import ROW, SMALL, Logs, rows_of, table_scan
 from tests.exchange.rig import Rig
 
 CHAIN = """SELECT sum(hash(n, a, b, c))::TEXT FROM (
@@ -78,3 +80,17 @@ def test_a_text_table_whose_rows_are_not_counted_is_not_taken_for_small(tmp_path
     sql = "SELECT max(a.n - b.n) FROM log a JOIN log b USING (id)"
     graph = plan_query(Request(sql), {"log": facts}, 0.0)
     assert [each.output.kind for each in graph.fragments if each.scan] == ["hash", "hash"]
+
+
+@pytest.mark.parametrize("kind", ["FLOAT", "DOUBLE"])
+def test_the_greatest_float_is_not_the_nan_that_a_footer_might_have_left_out(tmp_path, kind):
+    paths, columns = [tmp_path / f"{n}.parquet" for n in range(2)], (Column("x", kind),)
+    for path, values in zip(paths, ([1.0, 3.0, 0.5, 0.25], [2.0, None]), strict=True):
+        pq.write_table(pa.table({"x": pa.array(values, kind.lower())}), path, row_group_size=2)
+    sql = """SELECT max(x), min(x), max(DISTINCT x), (FROM t ORDER BY x DESC LIMIT 1),
+        (SELECT max(x, 1)[1] FROM t), (SELECT max(x) OVER () FROM t LIMIT 1) FROM t"""
+    graph = plan_query(Request(sql), {"t": TableFacts(columns, 10**9, is_large=True)}, 0.0)
+    scans = {each.id: table_scan(paths, columns, 6) for each in graph.fragments if each.scan}
+    assert rows_of(Rig(Engine(), tmp_path, Job(graph, scans), SMALL).result()) == [
+        (3, 0.25, 3, 3, 3, 3)
+    ]

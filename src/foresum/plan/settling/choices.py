@@ -91,7 +91,9 @@ class Choices(Lowering):
                     return self._pick(replace(call, name="first"), order, needed)
                 return self._pick(call, total([SortKey(by)], shown), needed)
             case name, _ if name in _BLIND_TO_REPEATS and len(call.args) == 1:
-                return unsigned(self.use(replace(call, order=(), is_distinct=False)))
+                # DuckDB would take a bare column's maximum to be the NaN that a footer may omit.
+                args = (unsigned(call.args[0]),)
+                return self.use(replace(call, args=args, order=(), is_distinct=False))
             case name, _ if name in _ORDERLESS:
                 return unsigned(self.use(replace(call, order=())))
             case _ if is_made_exact(call):

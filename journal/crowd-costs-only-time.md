@@ -54,3 +54,14 @@ counts 32 of its own submits at once as a crowd.
 
 **Tests.** `tests/client/test_crowds.py`, `tests/ledger/test_batcher.py`, and `test_slow_ledger.py`, `test_verdicts.py` and
 `test_admission.py` in `tests/durability`.
+
+## A window's edge, on 100 machines
+
+In a burst of 600, jobs that were rollups and up to four scanned chunks were ready at a median of 19 s, against 3.6 s for rollups alone.
+Their scans already ranked as closing work, and I had taken that for enough. But a scan also waited for any slice that three users
+shared, and the whole crowd then joined its own slice. On made-up time, behind 60 scans on a cheap worker, an edge took 17 s. It now
+does neither, and takes under 0.5 s there. `tests/worker/test_shared_reads.py` has that case.
+
+Submits took up to 3.7 s in that run, but a job was recorded about 0.13 s after its coordinator had pinned it, and the coordinators used
+under half of their cores. A twentieth of the clients' threads started 3 s late, so at least part of the delay was the load generator's.
+Its threads now wake before the clock starts.

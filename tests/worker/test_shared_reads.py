@@ -74,3 +74,14 @@ def test_a_read_that_loses_a_race_does_not_have_the_others_done_again():
     rig.send(Recall(loser, numbers[loser], 1))
     rig.run()
     assert sum(len(step.works) for step in rig.steps) == len(numbers) > len(rig.steps)
+
+
+@pytest.mark.parametrize("report_every", [100.0, 0.0], ids=["first", "duplicate"])
+def test_a_windows_edge_neither_waits_for_a_crowds_scan_nor_carries_it(report_every):
+    rig = Rig(CLASSES["cheap"])
+    for job in JOBS:
+        rig.assign(job, "sweep", scan(range(12)), user=job, urgent=True, need=2.0)
+    rig.run(3.0)
+    rig.assign("edge", "sweep", scan([11], report_every), user="bob", urgent=True, need=0.01)
+    rig.run()
+    assert rig.ended("edge") - 3.0 < 0.5

@@ -37,6 +37,8 @@ def next_slice(machine: MachineClass, tuning: WorkerTuning, queue: Queue, leader
     near = queue.place(leader)[0] + log2(tuning.sharing_factor)
     runnable = queue.runnable(is_urgent=leader.is_urgent)
     scans = [w for w in runnable if isinstance(w, Work) and w.queue and w.slice is None]
+    if leader.is_closing:  # a crowd that joined it would make it many times as long
+        scans = [work for work in scans if work.is_closing]
     if suspect := next((work for work in scans if work.is_suspect), None):
         leader, near = suspect, inf  # out of turn, so that the cleared rejoin the others soon
     places = {work: queue.place(work) for work in able_sharers(tuning, leader, scans)}

@@ -157,6 +157,8 @@ class Core:
             return first.slice
         length = costs.shortest_slice(self._machine, first)
         is_scan = isinstance(first, Work) and first.is_scan
+        if is_scan and first.is_closing and not first.least_length:  # it passes as a read does
+            is_scan, length = False, min(length, self._tuning.short_cpu)
         if is_scan and (common := self._time.common_scan(is_urgent=first.is_urgent)):
             return common
         while not self._time.has_room(length, is_scan=is_scan):

@@ -54,7 +54,7 @@ from foresum.worker.work import (
     Work,
 )
 
-EDGE_CHUNKS = 2
+EDGE_CHUNKS = 4
 """A sweep of so few, by a job that needs little of the pool, is closing work. It is usually the
 edge of a window whose other chunks come from a rollup."""
 
@@ -199,14 +199,13 @@ class Tasks:
             demand = job.folding = job.folding or demand
         if isinstance(task, Reduce | RunFragment):
             demand.need = order.need  # these come a few at a time, and must not pass for small
-        is_edge = isinstance(task, Scan) and not is_early and len(task.chunks) <= EDGE_CHUNKS
         work = job.works[order.number] = Work(
             user=job.brief.user,
             demand=demand,
             is_urgent=is_early if job.is_urgent is None else job.is_urgent,
             order=(job.brief.submitted, not is_early, order.number),
             is_early=is_early,
-            is_closing=kind.is_closing or (is_edge and 0 < order.need <= self._tuning.short_cpu),
+            is_closing=kind.is_closing or self._is_edge(order),
             job=job,
             number=order.number,
             task=task,
@@ -224,6 +223,15 @@ class Tasks:
         else:
             work.state = "queued"
         self.review(work, now)
+
+    def _is_edge(self, order: Assign) -> bool:
+        if not isinstance(task := order.task, Scan) or len(task.chunks) > EDGE_CHUNKS:
+            return False
+        return (
+            order.lane == "sweep"
+            and bool(order.urgent)
+            and 0 < order.need <= self._tuning.short_cpu
+        )
 
     def _set_urgency(self, job: Job, is_urgent: bool, need: float, now: float) -> None:
         if job.is_urgent and not is_urgent:

@@ -6,9 +6,9 @@ A stage is `add`, `first` (the time until the table gives a ready answer), `samp
 stored), `wait` (for all its synopses), `scan` (chunks scanned a second, with no synopses), `idle`,
 or a file of traffic with options, as in `steady.jsonl,patience=90,jobs=50`. Traffic is lines of
 JSON with `at_seconds`, `analyst`, `kind` and `sql`. The options are `patience` in seconds, `jobs`,
-`speed` (a multiple of the rate), `at_once` and `stop_when_ready`. Each job's record is kept in
-FOLDER. Exact answers are checked against truth.py's digests in FOLDER/truth.jsonl, if it is there,
-and bounds against exact answers.
+`speed` (a multiple of the rate), `clients` (processes), `connected` (beforehand), `at_once` and
+`stop_when_ready`. Each job's record is kept in FOLDER. Exact answers are checked against truth.py's
+digests in FOLDER/truth.jsonl, if it is there, and bounds against exact answers.
 """
 
 import json
@@ -54,10 +54,14 @@ def arrivals_of(path, jobs=None, speed=1.0, at_once=False):
     return [Arrival(a["at_seconds"] / speed, a["analyst"], a["kind"], a["sql"]) for a in lines]
 
 
-def play(db, folder, path, patience=300, stop_when_ready=False, **options):
+def play(
+    db, folder, path, patience=300, stop_when_ready=False, connected=False, clients=0, **options
+):
     arrivals, url = arrivals_of(path, **options), os.environ["FORESUM_URL"]
-    clients, stop = os.cpu_count(), bool(stop_when_ready)
-    jobs = load.run_load(url, arrivals, min(16, clients), patience=patience, stop_when_ready=stop)
+    clients, stop = int(clients) or min(16, os.cpu_count()), bool(stop_when_ready)
+    jobs = load.run_load(
+        url, arrivals, clients, bool(connected), patience=patience, stop_when_ready=stop
+    )
     say(Path(path).stem, event="played")
     with ThreadPoolExecutor(32) as threads:
         list(threads.map(lambda job: note_access(db, job), jobs))

@@ -25,6 +25,7 @@ def log():
         counters = {
             "clock": round(time.time(), 1),
             "cpu": round(cpu.user + cpu.nice + cpu.system + cpu.softirq, 1),
+            "stolen": round(cpu.steal, 1),
             "in_mb": round(max([0, *(link.bytes_recv for link in links.values())]) / 1e6, 1),
             "kills": int(re.findall(r"oom_kill (\d+)", Path("/proc/vmstat").read_text())[0]),
             "memory": psutil.virtual_memory().percent,
@@ -44,8 +45,8 @@ def summary(machines, begin, end):
         if len(lines) < 2:
             continue
         seconds = np.diff([line["clock"] for line in lines])
-        for name in ("cpu", "in_mb", "kills"):
-            steps = np.diff([line[name] for line in lines])
+        for name in ("cpu", "stolen", "in_mb", "kills"):
+            steps = np.diff([line.get(name, 0) for line in lines])
             totals[name] += steps.sum()
             peaks[f"peak_{name}_s"] = max(peaks[f"peak_{name}_s"], *steps / seconds)
         peaks["peak_memory"] = max(peaks["peak_memory"], *(line["memory"] for line in lines))

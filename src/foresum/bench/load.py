@@ -27,10 +27,19 @@ from foresum.system import spawning
 
 PERCENTILES = (50, 95, 99)
 START_TIMEOUT = 120.0
+WAKING_SECONDS = 0.3
+"""An event wakes its threads one after another, which takes seconds if some are at work."""
 
 
-def run_load(url: str, arrivals: list[Arrival], clients: int, **options: object) -> list[Record]:
-    """A record for each job, with its answers."""
+def run_load(
+    url: str,
+    arrivals: list[Arrival],
+    clients: int,
+    is_connected: bool = False,
+    /,
+    **options: object,
+) -> list[Record]:
+    """A record for each job, with its answers. An analyst who `is_connected` needs no handshake."""
     clients = min(clients, len(arrivals))
     with (
         spawning() as context,
@@ -39,7 +48,7 @@ def run_load(url: str, arrivals: list[Arrival], clients: int, **options: object)
     ):
         start = manager.Barrier(clients, timeout=START_TIMEOUT)
         shares = [
-            processes.submit(_run_client, url, arrivals[n::clients], start, options)
+            processes.submit(_run_client, url, arrivals[n::clients], start, is_connected, options)
             for n in range(clients)
         ]
         return sorted((job for share in shares for job in share.result()), key=lambda j: j["at"])
@@ -64,7 +73,11 @@ def warm_up(url: str, arrivals: list[Arrival]) -> None:
 
 
 def _run_client(
-    url: str, arrivals: list[Arrival], start: Barrier, options: dict[str, object]
+    url: str,
+    arrivals: list[Arrival],
+    start: Barrier,
+    is_connected: bool,
+    options: dict[str, object],
 ) -> list[Record]:
     def run(arrival: Arrival) -> tuple[float, Trial]:
         started.wait()
@@ -74,12 +87,15 @@ def _run_client(
     with ExitStack() as stack:
         users = {arrival.user for arrival in arrivals}
         dbs = {user: stack.enter_context(foresum.connect(url, user)) for user in users}
+        for db in dbs.values() if is_connected else ():
+            for _ in url.split(","):  # calls go to the coordinators in turn
+                db.table("events")
         threads = stack.enter_context(ThreadPoolExecutor(len(arrivals)))
         stack.callback((started := Event()).set)
         # To start a thread takes long once others are at work, and analysts do not take turns.
         running, began = [threads.submit(run, arrival) for arrival in arrivals], -inf
         start.wait()
-        began = time.monotonic()
+        began = time.monotonic() + WAKING_SECONDS
         started.set()
         results = [job.result() for job in running]
     return [_record(arrival, *result) for arrival, result in zip(arrivals, results, strict=True)]

@@ -31,7 +31,7 @@ def db(tmp_path_factory):
     for number in range(LOG.chunks):
         LOG.write(folder, number)
     rollups = RollupTuning(least_layout_rows=0, total_budget=100, key_budget=0)
-    planner = PlannerTuning(quick_scan=0)  # so that even this table is estimated
+    planner = PlannerTuning(quick_scan=0, sent_rows=100_000)  # so that even this table is estimated
     tuning = Tuning(planner, rollups=rollups, state=StateTuning(sent_pairs=1000))
     with foresum.LocalCluster(workers=3, planners=1, tuning=tuning) as cluster:
         db = foresum.connect(cluster.url)
@@ -52,6 +52,14 @@ def test_shards_give_the_same_bits_as_the_files(db, sql):
     last = job.wait_exact().manifest
     last = last.stages[0].manifest if last.stages else last
     assert last.shards.chunks == last.scanned and len(last.shards.counted) == last.shards.total
+
+
+def test_a_top_of_keys_needs_no_shuffle(db):
+    sql = f"SELECT user_id, ts, {CAPPED} FROM events GROUP BY 1, 2 ORDER BY bids DESC LIMIT 10"
+    job = db.submit(sql, reuse=False)
+    assert rows_of(job) == rows_of(db.submit(sql.replace("events", "files")))
+    assert not [event for event in job.log() if "merging groups" in event.text]
+    assert job.wait_exact().manifest.shards and job.verify() == []
 
 
 def test_an_estimate_lists_its_shards_and_is_verified_from_the_files(db):

@@ -185,7 +185,7 @@ class ShardRead(Struct, frozen=True, tag=True):
     shards: list[int] = []
     sole_key: str = ""
     """The sharding's key, if the job counts nothing but these spans. A light key's rows are then
-    all in one unit, so a distinct count need not list it."""
+    all in one unit, so a distinct count need not list it, and a top N may drop it."""
     is_apart: bool = False
     """Whether each shard is to be a run of its own. Otherwise there is one run."""
     digest: Sharding | None = None

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from foresum.engine import Engine
+from foresum.fold import race_of
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan
@@ -112,7 +113,9 @@ def _path(inquiry: Inquiry, shards: Shards, met: dict[str, float], chunks: Chunk
         rows += share * span.rows
         size += share * span.size * table.layout.share(plan.columns) / (stored or 1.0)
     is_alone = len(chunks) + len(inquiry.pruned) == len(table.chunks)
-    key = sharding.key.name if sharding.key and is_alone and plan.counts_distinct else ""
+    key = sharding.key.name if sharding.key and is_alone else ""
+    is_grouped = any(each.sql == column("t", key).sql for each in plan.keys)
+    key = key if plan.counts_distinct or (is_grouped and race_of(plan)) else ""
     listed = chunks.union(*(span.chunks & inquiry.pruned for span in spans))
     read = ShardRead(
         sharding.name, tuple(met), listed, sole_key=key, size=int(size), rows=int(rows)

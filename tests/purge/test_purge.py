@@ -210,7 +210,11 @@ def test_another_table_and_its_jobs_keep_no_rollup_that_quotes_a_purged_job(
 
 @pytest.mark.filterwarnings("ignore:.*(may differ from its files|is waiting|bounds are void)")
 @pytest.mark.parametrize(
-    "rest", ["WHERE hash(email, tags) % 3 = 1", "WHERE spend > (SELECT avg(spend) FROM events)"]
+    "rest",
+    [
+        "WHERE hash(email, tags) % 3 = 1",
+        "WHERE spend > (SELECT avg(spend + len(tags)) FROM events)",
+    ],
 )
 def test_a_job_that_waits_for_a_worker_holds_up_no_purge_of_another_table(lone, db, rest):
     for number in range(4):  # shards cannot store a list, so they do not stand in for these files

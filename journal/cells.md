@@ -1,0 +1,51 @@
+# Cells: relays and tunnels in place of each planner's groups
+
+## The problem
+
+Every worker dialled every planner and beat to it. At 3,000 simulated workers that took 23% of a planner's core with no job
+running, and 12 planners would have had 36,000 links. Each planner also cut the pool into groups of its own, whose schedulers
+dialled their members again. A read of shards calls every worker, and groups could not carry one.
+
+## Options
+
+Only the chosen ones were built. The others were weighed on paper.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Who has the map | A versioned map in the ledger. It needs a quorum to replace a relay, and an owner. | Each coordinator computes it from its live workers: a jump hash of the name, and the two fastest members. A worker relays for whoever asks, so two maps that differ cost only links. It takes 4 ms for 3,000 workers. |
+| Links | Keep every link, and only quieten it. That is the least code, but a planner that starts still has 3,000 handshakes. Or dial on demand, but a wide join would then dial them all. | Tunnels through the relay, so a planner has 188 links. |
+| A lost relay | Treat its members as having left and joined again. A relay's loss would then cost 32 workers' tasks and held runs, and so would each change of the map. | Both ends number and keep their messages, and send them again by the new route. A move is then so cheap that a member moves after one slow ping. |
+| Shards' copies | Both in one cell, so that a relay could hedge by itself. But shards would then move with the map, and a cell would be a failure domain. | Anywhere. The planner hedges what a cell reports to be late. |
+| Placement and repair | By cell | Central. Placing 8,192 shards on 3,000 workers takes 0.15 s, and choosing repairs among 164,000 segments 0.7 s, in a thread and only after a change. |
+
+Hashed cells are uneven: 16 to 45 members at 3,000 workers. Even cells would need a map with a history.
+
+## Measured
+
+These are single runs of `python -m simulation scale --coordinators 1 --planners 1` at 3,000 workers and 20,000 chunks, on a host
+with a load of about 50 on 32 cores.
+
+FIGURES
+
+The meter was corrected on the way. It had charged the executors' work, which it runs in line, to the planner's steps. It had also
+counted as heartbeats the joining of the pool, and all of a job's work outside its steps. By the old meter, which gave the 23%, cells
+take 6.1%.
+
+## What went wrong
+
+- **A storm of duplicates.** A cell's read of shards was first judged late by the other cells', as a worker's is. Under eight jobs
+  that sent 3,091 tasks for each job, and the planner's longest step was 503 ms, as each outcome searched all open attempts. Now a cell
+  is late only once it has reported a part, and a check helps two cells. With a quarter of the data, a job then sent 115 tasks.
+- **Lost workers used up a read's tries.** When a cell of nine died, a pack with 32 holders was given up after four tries, all on the
+  dead, and the first answer took 8 s. Workers that have left or are silent no longer count. A host with many workers had the same fault.
+- **A dead cell was excused.** A planner forgives the silence of over a quarter of its pool, which one cell can be. A relay's word is now
+  exempt, and relays have a budget of their own.
+- **A tunnel took a stranger's messages.** A late copy of its first parcel can open a second end at the planner. The worker checked
+  only that a parcel was addressed to it, and now checks the sender too. The tunnel's own test found this, and 400 schedules had not.
+- Relays first beat once a second when idle. But a relay cannot see that its tunnels are busy, so all beat twice a second.
+
+## Left open
+
+- Each coordinator's front process still has a link to every worker, and pings it once a second.
+- Gathers, reduces and fragments go through tunnels one by one, so a planner still pays for each.
+- One relay carries all planners' traffic for its cell, on a core that it shares with its executors.

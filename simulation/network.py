@@ -211,7 +211,8 @@ def encode(message: object) -> bytes:
 def decode(ticket: memoryview, _: object) -> object:
     node: Process = this_node()
     message, sender = node.network.messages[number := TICKET.unpack_from(ticket)[0]]
-    if not isinstance(message, Hello):  # a tunnel may greet a planner and then its successor
+    # A tunnel may greet a planner, and say that it drains, and then do so again to a new end.
+    if not (isinstance(message, Hello) or getattr(message, "draining", False)):
         del node.network.messages[number]
     if node.world.trace is not None and message is not None:
         node.world.log(sender, ">", node.name, repr(message))

@@ -55,7 +55,8 @@ class RunCollector:
             then(rows)
 
         held, self._fresh, self.chunks = self._fresh, [], 0
-        parts = [Partial(run, [run]) for run in held if run.id in self._accumulator.held]
+        once = {run.id: run for run in held}  # a run is offered again if it is lost and then found
+        parts = [Partial(run, [run]) for id, run in once.items() if id in self._accumulator.held]
         self._tree = MergeTree(self._dispatcher, None, self._most, take, self._most)
         self._tree.start(parts, now)
 

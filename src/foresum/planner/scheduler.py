@@ -132,13 +132,19 @@ class Scheduler:
         elif isinstance(order, Urgency):
             job.dispatcher.demote(order.need)
         else:
-            del self.jobs[order.job], client.jobs[order.job]
-            job.dispatcher.dismiss(is_over=order.is_over)
+            self._forget(client, order.job, is_over=order.is_over)
 
     def dismiss(self, client: Client) -> None:
         """Drop a planner's jobs. The members keep their runs for a while."""
-        while client.jobs:
-            self.jobs.pop(client.jobs.popitem()[0]).dispatcher.dismiss(is_over=False)
+        for name in list(client.jobs):
+            self._forget(client, name, is_over=False)
+
+    def _forget(self, client: Client, name: str, *, is_over: bool) -> None:
+        """All members are told at once, as the job may be begun again on the same links."""
+        del self.jobs[name]
+        client.jobs.pop(name).dispatcher.dismiss(is_over=is_over)
+        while self.pool.chores:
+            self.pool.do_chore()
 
     def hear(self, member: str, report: Report) -> None:
         machine, now = self.pool.machines[member], self.clock()
@@ -196,7 +202,7 @@ class Scheduler:
             job.step(self.clock())
             if self.clock() - began > self.tuning.planner.step:
                 break
-        return min([self.pool.do_chore(), *(job.wake for job in self.jobs.values())])
+        return min([inf, *(job.wake for job in self.jobs.values())])
 
 
 def _begin(client: Client, site: Site, order: Assign, delegation: Delegation) -> Delegated:

@@ -20,8 +20,9 @@ import os
 import random
 import shutil
 import signal
+import threading
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from functools import partial
 from itertools import islice
@@ -38,8 +39,8 @@ from foresum.model.machine import CLASSES
 from foresum.model.tuning import GroupTuning, Tuning
 
 QUESTIONS, USERS, PATIENCE = 40, 16, 120
-ROUND = 3 * QUESTIONS
-"""The pool idles while a round's last job ends, so a round must be far longer than that."""
+ROUND, BUSY_JOBS = 3 * QUESTIONS, 2
+"""A busy pool has so many jobs open for each worker of its full size."""
 NOTICE_SECONDS, WAVE_SHARE, SETTLING_SECONDS = 30, 0.3, 20
 SETTLED = "from foresum.coordinator.catalog import traffic; traffic.LEAST_NEW = 10**9"
 """A large table's synopses rest for hours between two choices. This one's are made to do so."""
@@ -166,40 +167,58 @@ def waves(bench):
     in_turns(bench, "waves", at_once, 1.5 * NOTICE_SECONDS, lambda _: NOTICE_SECONDS)
 
 
-def in_rounds(bench, jobs, seconds):
-    """The jobs a second of each round. One asks every question, or short jobs would crowd it."""
-    rates, end = [], time.monotonic() + seconds
-    with ThreadPoolExecutor(USERS) as threads:
-        while (began := time.monotonic()) < end:
-            jobs.extend(threads.map(lambda n: bench.ask(n, time.monotonic()), range(ROUND)))
-            rates.append(round(ROUND / (time.monotonic() - began), 2))
-    return rates
+@contextmanager
+def kept_busy(bench):
+    """Gives the jobs, and a function that waits for some seconds and gives their jobs a second.
+
+    No job is asked until the one a round before it has ended, or short jobs would take over.
+    """
+
+    def ask_all():
+        while not is_over.is_set():
+            wait(jobs[-ROUND : 1 - ROUND])
+            room.acquire()
+            jobs.append(threads.submit(bench.ask, len(jobs), time.monotonic()))
+            jobs[-1].add_done_callback(lambda _: room.release())
+
+    def rate_over(seconds):
+        """It times whole sets of the questions."""
+        first, began = len(jobs), time.monotonic()
+        time.sleep(seconds)
+        count = -(-(len(jobs) - first) // QUESTIONS) * QUESTIONS
+        while len(jobs) < first + count:
+            time.sleep(0.02)
+        return round(count / (time.monotonic() - began), 2)
+
+    most, jobs, is_over = BUSY_JOBS * bench.options.workers, [], threading.Event()
+    room = threading.Semaphore(most)
+    with ThreadPoolExecutor(1 + most) as threads:
+        asking = threads.submit(ask_all)
+        try:
+            rate_over(2 * SETTLING_SECONDS)
+            yield jobs, rate_over
+        finally:
+            is_over.set()
+            asking.result()
 
 
 def whole(bench):
     with bench.pool(bench.options.workers):
-        rates = in_rounds(bench, jobs := [], bench.options.calm)
-        bench.report("whole", jobs, rates=rates)
+        with kept_busy(bench) as (jobs, rate_over):
+            rate = rate_over(bench.options.calm)
+        bench.report("whole", [job.result() for job in jobs], rate=rate)
 
 
 def doubling(bench):
-    rounds = partial(in_rounds, bench, jobs := [])
     with bench.pool(bench.options.workers // 2) as workers:
-        before = rounds(bench.options.calm)
-        began = time.monotonic()
-        for _ in workers:
-            bench.add_worker()
-        at_first, after = rounds(SETTLING_SECONDS), rounds(bench.options.calm)
-        gain = round(float(np.median(after) / np.median(before)), 2)
-        bench.report(
-            "doubling",
-            jobs,
-            before=before,
-            at_first=at_first,
-            after=after,
-            gain=gain,
-            seconds=round(time.monotonic() - began),
-        )
+        with kept_busy(bench) as (jobs, rate_over):
+            before, began = rate_over(bench.options.calm), time.monotonic()
+            for _ in workers:
+                bench.add_worker()
+            at_first, after = rate_over(2 * SETTLING_SECONDS), rate_over(bench.options.calm)
+            rates = {"before": before, "at_first": at_first, "after": after}
+            rates |= {"gain": round(after / before, 2), "seconds": round(time.monotonic() - began)}
+        bench.report("doubling", [job.result() for job in jobs], **rates)
 
 
 def main():

@@ -2,19 +2,24 @@
 
 from collections import Counter
 from itertools import cycle
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from foresum.coordinator.cells import relays_of
 from foresum.model.cells import CellReport
+from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.machine import CLASSES, Hello
 from foresum.model.placement import host_of
 from foresum.model.synopsis import Synopsis
-from foresum.model.tasks import Report
+from foresum.model.tasks import Held, Report
 from foresum.model.tuning import GroupTuning, Tuning
 from foresum.planner import shard_cells
+from foresum.planner.collecting import RunCollector
+from foresum.planner.merging import MergeTree
 from foresum.planner.scheduler import CellJob
 from foresum.synopses.samples.holders import spread
 from foresum.wire import Link
@@ -257,3 +262,14 @@ def test_a_bug_in_a_scheduler_costs_time_and_not_the_job(pool, monkeypatch):
     monkeypatch.setattr(CellJob, "step", fail_once)
     monkeypatch.setattr("foresum.worker.relay.log.exception", logged.append)
     assert cluster.finish("scan").exact and logged
+
+
+def test_a_run_that_is_lost_and_found_again_is_merged_only_once(monkeypatch):
+    run, started = Held("r", "w", ChunkSet([1]), 1), []
+    monkeypatch.setattr(MergeTree, "start", lambda _, parts, now: started.extend(parts))
+    runs = SimpleNamespace(on_held=[], held={run.id: run})
+    collector = RunCollector(Mock(tuning=Tuning(), machines=range(100)), runs)
+    for offer in 2 * runs.on_held:
+        offer(run)
+    collector.collect(print, 0.0)
+    assert [part.value for part in started] == [run]

@@ -31,7 +31,8 @@ With the first four, 600 plain jobs on three shared cores, with no gateway proce
 | Changes of owner; quorum losses | 44; 0 | 0; 0 | 0; 0 |
 | Seconds to recover | over 30 | **over 30** | 3.9 |
 
-The middle run still fails its test. It let in 319 jobs, which were 200 s of that one core's work.
+The wait is counted in beats, which stretch with the lag. So its cap has since been halved to 30 beats, and a coordinator whose port
+refuses connections gets none. The middle run still fails its test. It let in 319 jobs, which were 200 s of that one core's work.
 
 ## On one machine, niceness did nothing
 

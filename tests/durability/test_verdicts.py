@@ -56,3 +56,11 @@ def test_coordinators_whose_loops_run_late_are_given_longer(lag, is_longer):
     assert (verdicts.patience("c") > usual) == is_longer
     verdicts.hear("b", WELL)
     assert verdicts.patience("c") == usual
+
+
+def test_lag_does_not_excuse_a_coordinator_whose_port_is_closed():
+    verdicts = Verdicts("a", list("abc"))
+    usual = verdicts.patience("c")
+    verdicts.hear("a", Beat(True, True, lag=1.0))
+    verdicts.gone.add("c")
+    assert verdicts.patience("c") == usual < verdicts.patience("b")

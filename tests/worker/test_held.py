@@ -60,7 +60,7 @@ def own(tmp_path, peer):
 def fetch(peer, own):
     async def fetch(ids, first, span=1, holder="peer"):
         runs = [Held(id, holder, ChunkSet([n]), 6) for n, id in enumerate(ids)]
-        job = SimpleNamespace(name=JOB, brief=SimpleNamespace(lookups={}))
+        job = SimpleNamespace(name=JOB, brief=SimpleNamespace(lookups={}), demand=Demand(0.0))
         task, peers = Reduce(first, runs, span), {"peer": "address"}
         work = SimpleNamespace(
             job=job,

@@ -10,7 +10,8 @@ was paused or cut off, or a ledger that stalls, accuses nobody. A wrong verdict 
 But it also adds load, as the moved jobs start again, and load makes beats late. So wrong verdicts
 have a budget. A coordinator that is back just after it was found unfit has had a lapse. A few are
 forgiven, and each further one doubles the time that it is given, until they have worn off. Nor can
-coordinators whose event loops run late answer each other in time, so that too gives them longer.
+coordinators whose event loops run late answer each other in time, so that too gives them longer,
+unless their port refuses connections.
 
 A coordinator can be fit and yet slow. Each beat names those that its writer finds far slower than
 the rest (see `ledger.pace`). One that a majority has named for a while is *slow*: another takes its
@@ -47,7 +48,7 @@ LAPSE_SECONDS = 15.0
 """Each counts against a coordinator for so long, after those before it have."""
 SUSPECT_SECONDS, RECOVERY_SECONDS = 1.5, 15.0
 """For how long a coordinator must be named to become slow, and then go unnamed to be quick."""
-LEAST_LAG, LAGS_ALLOWED, LONGEST_GRACE = 0.15, 40, 30.0
+LEAST_LAG, LAGS_ALLOWED, LONGEST_GRACE = 0.15, 40, 15.0
 """While a loop runs later than the first, verdicts wait so many times its lag, up to the last."""
 log = logging.getLogger(__name__)
 
@@ -75,6 +76,8 @@ class Verdicts:
         self._beats: dict[str, Beat] = {}
         self._last_unnamed = dict.fromkeys(names, 0.0)
         self._slow_until = dict.fromkeys(names, 0.0)
+        self.gone: set[str] = set()
+        """The coordinators whose ports refuse connections, which load does not cause."""
 
     def hear(self, name: str, beat: Beat) -> None:
         if name == self._me:
@@ -106,7 +109,11 @@ class Verdicts:
         """For how long it may be unfit before its jobs are taken."""
         lapses = ceil((self._clear_at.get(name, 0.0) - self._now) / LAPSE_SECONDS)
         lag = max(self._beats[each].lag if each in self._beats else 0 for each in (name, *self.fit))
-        grace = min(LAGS_ALLOWED * lag, LONGEST_GRACE) if lag > LEAST_LAG else 0.0
+        grace = (
+            min(LAGS_ALLOWED * lag, LONGEST_GRACE)
+            if lag > LEAST_LAG and name not in self.gone
+            else 0.0
+        )
         return FAILOVER_SECONDS * float(2 ** max(lapses - FORGIVEN, 0)) + grace
 
     def unfit_for(self, name: str) -> float:
@@ -153,7 +160,7 @@ class FailureDetector:
         self._names = [member.name for member in config.coordinators]
         self.verdicts = Verdicts(me.name, self._names)
         tls = node_context(config.certificates, server=False)
-        self._peers = [Channel(m.address, tls) for m in config.coordinators if m != me]
+        self._peers = {m.name: Channel(m.address, tls) for m in config.coordinators if m != me}
         self._own_beat = -inf
         mirror.listeners.append(self._follow)
 
@@ -203,14 +210,18 @@ class FailureDetector:
             lags.append(time.monotonic() - due)
 
     async def _reaches_majority(self) -> bool:
-        async def answers(peer: Channel) -> bool:
-            with suppress(Unavailable):
-                await peer.call(Ping(), type(None), 2 * BEAT_SECONDS)
-                return True
-            return False
+        async def answers(name: str) -> bool:
+            try:
+                await self._peers[name].call(Ping(), type(None), 2 * BEAT_SECONDS)
+            except Unavailable as error:
+                if isinstance(error.__cause__, ConnectionRefusedError):
+                    self.verdicts.gone.add(name)
+                return False
+            self.verdicts.gone.discard(name)
+            return True
 
         lacking = len(self._names) // 2
-        for answer in asyncio.as_completed([answers(peer) for peer in self._peers]):
+        for answer in asyncio.as_completed([answers(name) for name in self._peers]):
             if not (lacking := lacking - await answer):
                 break
         return not lacking

@@ -59,6 +59,12 @@ Of 4,000 random queries, five differed from DuckDB, all in the sign of a zero or
 meets first, so the test now ignores that sign. Work on joins found a text column with no value, which broke a table. Reading the
 code found that a double above 2^1012 made the totals widen for ever.
 
+An independent test of a growing table crashed the loop once. It tested the bounds of every open segment, even those that the job
+had not selected, whose dictionaries might not be open. No random query had met that, as each read all the spans. They now read
+some, mask chunks, and have segments replaced under them. Of 6,000 more, one differed, in the sign of a NaN.
+
+The run on 100 machines showed that a top N of keys was still shuffled. The planner promised a sole key only for distinct counts.
+
 ## Lone jobs against ClickHouse
 
 One run, on a quiet machine of 32 cores, with 96 million rows. 160 drill-downs of a new seed ran in turn, and all were right.

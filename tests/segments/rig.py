@@ -53,9 +53,9 @@ class Sharded(Events):
         return self.rows(plan, fold.merge(self.engine, plan, runs)), scan.is_compiled
 
     def rows(self, plan, run):
-        """A group of both zeros, or of both NaNs, is shown with the sign that was met first."""
+        """A group of both zeros, or one of several NaNs, has whichever sign was met first."""
         rows = super().rows(plan, run)
-        return sorted(re.sub(r"('k\d': )-(0\.0|nan)\b", r"\1\2", row) for row in rows)
+        return sorted(re.sub(r"(?<='k\d': )-(?=0\.0\b)|-(?=nan\b)", "", row) for row in rows)
 
     def from_files(self, plan):
         return self.groups(plan, self.by_duckdb(plan))[1]

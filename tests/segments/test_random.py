@@ -1,13 +1,15 @@
 """Segments give the bits that DuckDB's scan of the files gives, for any schema and query."""
 
 import os
+import shutil
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
-from foresum.synopses.shards.segments import grouping, pairs, totalling, tree
+from foresum.synopses.shards.segments import Segment, grouping, pairs, totalling, tree
 from tests.scan.files import random_table
 from tests.scan.test_kernel import ZONES, Queries
 from tests.segments.rig import Sharded
@@ -37,6 +39,17 @@ def with_parents(rows):
     return rows
 
 
+def some_chunks(events, chance):
+    """Narrows the table, as pruning or a removal would. A segment may be copied anew meanwhile."""
+    chunks = chance.sample(events.table.chunks, chance.choice([1, 2, 3, 3]))
+    events.place, ids = (events.table.layout, chunks), ChunkSet(chunk.id for chunk in chunks)
+    if chance.random() < 0.3:
+        path = events.path(chance.choice(events.spans), chance.choice(events.shards))
+        shutil.copy(path, path.with_suffix(".draft")).replace(path)
+    spans = [span for span in events.spans if Segment(events.path(span, 0)).footer.chunks & ids]
+    return {"chunks": ids, "spans": tuple(spans)}
+
+
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatch, seed):
     random, chance = np.random.default_rng(seed), KeyedQueries(seed)
@@ -56,6 +69,7 @@ def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatc
         [],
     )
     while len(compiled) < 40:
+        some = some_chunks(events, chance)
         try:
             plan = events.plan(sql := chance.query(), ZONES[seed % len(ZONES)])
             want = events.from_files(plan)
@@ -63,7 +77,7 @@ def test_random_queries_on_random_segments_get_duckdbs_bits(tmp_path, monkeypatc
             continue
         how = {"is_apart": chance.random() < 0.3, "owns_keys": chance.random() < 0.7}
         print(sql, how)
-        got, is_compiled = events.from_shards(plan, **how)
+        got, is_compiled = events.from_shards(plan, **how, **some)
         assert got == want, sql
         compiled.append(is_compiled)
     assert sum(compiled) >= 10

@@ -122,7 +122,7 @@ class ShardWaves:
                 self._begin_waves(now)
             elif has_failed:
                 self._end(now, "the samples have not made it ready")
-        elif not (self._missing or self._is_computing):
+        elif not (self._missing - self._shards.done or self._is_computing):  # a found run is done
             self._estimate(now)
 
     def _begin(self, now: float) -> None:

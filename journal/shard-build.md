@@ -54,6 +54,10 @@ were needed. So the first choice is now hopeful, and the first span's real size 
 no file. Keeping times to the minute would have saved about 3 bytes, but every reader would have had to prove that minutes
 will do. A smaller format made it unnecessary.
 
+That left a cliff. On 250 chunks a copy took 0.477 of the table's bytes. Traffic grew the rollups from 0.03 to 0.07, and
+`bid_cpm` was dropped from every chunk. Letting stored shards overrun by 6% only moved the cliff, and broke the budget. Now
+the oldest span is split on its holders, and just enough of its chunks shed the column.
+
 A table of bids in 9.4 bytes a row of Parquet needs 16.5 as shards, and gets none. One copy would fit its main columns.
 That was not built, as placement and repair assume two.
 

@@ -12,6 +12,7 @@ import foresum
 from foresum.bench.adlog import AdLog
 from foresum.bench.oracle import is_same
 from foresum.cli import main
+from foresum.model.tuning import RollupTuning, Tuning
 from foresum.synopses.shards import segments
 from tests.waiting import eventually
 
@@ -34,9 +35,15 @@ def data(files, tmp_path):
 
 
 @pytest.fixture
-def cluster(monkeypatch):
+def tuning():
+    """Every column fits in every chunk, so the table is one span."""
+    return Tuning(rollups=RollupTuning(total_budget=2))
+
+
+@pytest.fixture
+def cluster(monkeypatch, tuning):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1] / "tables/hasty"))
-    with foresum.LocalCluster(workers=2, planners=1) as cluster:
+    with foresum.LocalCluster(workers=2, planners=1, tuning=tuning) as cluster:
         yield cluster
 
 
@@ -66,10 +73,17 @@ def packs(cluster, pattern="shard*"):
     return sorted(path for node in cluster.nodes for path in node.folder.glob(f"packs/{pattern}"))
 
 
+def bytes_of(paths):
+    with suppress(FileNotFoundError):
+        return sum(path.stat().st_size for path in paths)
+    return float("inf")
+
+
+@pytest.mark.parametrize("tuning", [None])
 def test_a_new_table_gets_shards_that_jobs_read_and_verify_does_not(cluster, db, data):
     job = ask_layout(db, data)
-    size = sum(path.stat().st_size for path in packs(cluster, "*"))
-    assert size <= db.table("events").info.bytes
+    eventually(lambda: bytes_of(packs(cluster, "*")) <= db.table("events").info.bytes)
+    stored = packs(cluster)
     run = CliRunner(env={"FORESUM_URL": cluster.url}).invoke
     told = run(main, ["explain", "--job", job.id]).output
     assert "12 chunks come from the shards" in told
@@ -81,7 +95,7 @@ def test_a_new_table_gets_shards_that_jobs_read_and_verify_does_not(cluster, db,
     for path in packs(cluster):  # to read one now would be to find it damaged, and remove it
         path.write_bytes(b"no segment")
     assert run(main, ["verify", job.id]).exit_code == 0
-    assert len(packs(cluster)) == 2 * 32
+    assert packs(cluster) == stored
 
     db.add_table("events", data, rollups=False, replace=True, pinned=True).wait()
     scanned, paths = ask(db, data)

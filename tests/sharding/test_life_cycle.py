@@ -28,6 +28,11 @@ def names(columns):
     return {column.name for column in columns}
 
 
+def share_taken(rig):
+    packs, spans = rig.synopsis.packs, rig.synopsis.shards.spans
+    return (sum(p.size for p in packs) + 2 * sum(s.size for s in spans)) / rig.table.sizes.sum()
+
+
 def test_the_hash_is_fixed_and_ignores_the_width_of_integers():
     assert dealing.hashes(pa.array([-7, 0])).tolist() == [
         17078761530627714749,
@@ -155,9 +160,19 @@ def test_the_key_changes_only_for_an_id_that_is_counted_far_more(rig):
 
 def test_a_design_that_proves_too_large_is_cut_to_the_budget(rig, dealt, monkeypatch):
     monkeypatch.setattr(choosing, "DENSITY", 0.01)
-    (span,) = rig.update(total_budget=1.2).spans
-    assert 2 * span.size <= 1.2 * rig.table.sizes.sum() and len(span.columns) < 9
+    assert len(rig.update(total_budget=1.2).design.columns) < 9 and share_taken(rig) <= 1.2
     assert len(dealt) == 3
+
+
+def test_a_small_overrun_takes_a_column_from_the_oldest_chunks_alone(tmp_path, dealt):
+    rig = Rig(tmp_path, 6)
+    rig.update(least_shards=1)
+    budget = 0.98 * share_taken(rig)
+    old, new = (shards := rig.update(total_budget=budget)).spans
+    assert share_taken(rig) <= budget and len(dealt) == 6
+    assert len(old.shed) == 1 and not new.shed and old.chunks.max() < new.chunks.min()
+    assert rig.update([], total_budget=budget, least_shards=1).spans == shards.spans
+    assert not any(span.shed for span in rig.update().spans)
 
 
 def test_a_tight_budget_keeps_the_columns_that_jobs_use(rig):
@@ -166,4 +181,4 @@ def test_a_tight_budget_keeps_the_columns_that_jobs_use(rig):
     budget = (taken + 1.4 * whole.spans[0].size) / size
     lean = rig.update([job("score", "ts")] * 40, total_budget=budget)
     assert {"user_id", "score", "ts"} <= names(lean.design.columns) < names(whole.design.columns)
-    assert taken + 2 * lean.spans[0].size <= 1.15 * budget * size
+    assert share_taken(rig) <= budget

@@ -65,6 +65,8 @@ class Span(Struct, frozen=True):
     """Finer bounds on what one key adds, as `synopses.shards.peaks` makes and reads them."""
     ranged: tuple[str, ...] = ()
     """Jobs were taken to filter these columns by order, and not for equality."""
+    shed: tuple[str, ...] = ()
+    """It goes without these columns of the design, to keep the table within its budget."""
 
 
 class Design(Struct, frozen=True):
@@ -75,6 +77,11 @@ class Design(Struct, frozen=True):
     row_bytes: float = 0.0
     """A stored row takes about so many bytes."""
     ranged: tuple[str, ...] = ()
+    spare: tuple[tuple[str, float], ...] = ()
+    """The oldest chunks shed these columns in turn if room is short. Each has its bytes a row."""
+
+    def without(self, shed: tuple[str, ...]) -> tuple[Column, ...]:
+        return tuple(column for column in self.columns if column.name not in shed)
 
 
 class Footprint(Struct, frozen=True, array_like=True):

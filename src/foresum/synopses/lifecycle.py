@@ -31,6 +31,7 @@ from msgspec.structs import replace
 
 from foresum.model.codec import ChunkSet, encode
 from foresum.model.errors import Unavailable
+from foresum.model.placement import COPIES
 from foresum.model.rollup import Demand
 from foresum.model.synopsis import Choice, Pack, Recipe, Synopsis, View
 from foresum.model.table import EDITION, Table
@@ -155,6 +156,10 @@ class _Build:
 
         shard = partial(self._shard, shards, self._now, self._choice(size), is_review)
         self._side_by_side(finish_views, shard)
+        taken = sum(pack.size for pack in self._now.packs)
+        taken += COPIES * sum(s.size for each in self._sharded.generations for s in each.spans)
+        if self._sharded.shards and taken > self._wanted.tuning.total_budget * size:
+            self._shard(shards, self._whole(), self._choice(size), False)  # the views proved larger
         return self._whole()
 
     def _read_all(self, readings: dict[int, Reading], shows_samples: bool) -> None:

@@ -8,7 +8,7 @@ until the rest fit. Whatever the table has now stays, unless the new choice is a
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from math import ceil, log2, prod, sqrt
 from pathlib import Path
@@ -31,7 +31,7 @@ from foresum.synopses.shards import dealing, segments
 from foresum.synopses.shards.building import writer
 from foresum.synopses.shards.building.calls import Chosen, Lesson
 from foresum.synopses.shards.building.spans import new_name
-from foresum.synopses.shards.building.upkeep import LEEWAY, SAMPLE_ROWS
+from foresum.synopses.shards.building.upkeep import SAMPLE_ROWS, STRETCH
 
 MOST_COLUMNS, MOST_HEAVY = 48, 256
 """Each heavy key adds a row of state to every group of a distinct count, so there are few."""
@@ -117,18 +117,27 @@ def choose(
     had = fixed.union(column.name for column in (old.columns if old else ()) if column in columns)
     scale = lesson.row_bytes / sum(map(sizes.__getitem__, had)) if old else 0
     sizes = {name: size * (scale or DENSITY) for name, size in sizes.items()}
-    kept = _pick(sizes, fixed, room := lesson.room / choice.rows, jobs, needs)
+    room = STRETCH * lesson.room / choice.rows
+    kept = _pick(sizes, fixed, room if scale else room / STRETCH, jobs, needs)
     if old:
-        gain = _served(jobs, kept) - _served(jobs, had)
-        is_due = gain > LEAST_GAIN * max(sum(job.weight for job in jobs), 4 * LEAST_JOBS)
-        if not is_due and sum(map(sizes.__getitem__, had)) <= LEEWAY * room:
+        is_due = _is_gain(_served(jobs, kept) - _served(jobs, had), jobs)
+        if not is_due and sum(map(sizes.__getitem__, had)) <= room:
             kept = had
         order = order if _has_shifted(old.order, order, kept, jobs) else old.order
     if not (stored := tuple(column for column in columns if column.name in kept)):
         return None
     order = {name: share for name, share in order.items() if name in kept}
     ranged = tuple(column.name for column in stored if _is_ranged(column, jobs))
-    return Chosen(sharding, Design(stored, order, sum(map(sizes.__getitem__, kept)), ranged))
+    names = list(_least_useful(kept, sizes, fixed, jobs, needs))
+    if old and kept == had and (before := [name for name, _ in old.spare if name in kept]):
+        lost, instead = (_served(jobs, kept - set(each[:1])) for each in (before, names))
+        names = names if _is_gain(instead - lost, jobs) else before
+    spare = tuple((name, sizes[name] / (1 if scale else DENSITY)) for name in names)
+    return Chosen(sharding, Design(stored, order, sum(map(sizes.__getitem__, kept)), ranged, spare))
+
+
+def _is_gain(gain: float, jobs: list[_Job]) -> bool:
+    return gain > LEAST_GAIN * max(sum(job.weight for job in jobs), 4 * LEAST_JOBS)
 
 
 def _weighed(lesson: Lesson) -> list[_Job]:
@@ -298,16 +307,32 @@ def _pick(
 
     An id that never repeats is large and seldom used, so it is stored only once a job has used it.
     """
+    used = fixed.union(*(job.columns for job in jobs))
+    kept = {name for name in sizes if name in used or needs[name] > RARE_NEED}
+    spare = _least_useful(set(kept), sizes, fixed, jobs, needs)
+    while sum(map(sizes.__getitem__, kept)) > room:
+        if (name := next(spare, None)) is None:
+            return set()
+        kept.remove(name)
+    return kept
+
+
+def _least_useful(
+    kept: set[str],
+    sizes: dict[str, float],
+    fixed: set[str],
+    jobs: list[_Job],
+    needs: dict[str, float],
+) -> Iterator[str]:
+    """Gives in turn the column that loses the fewest jobs for its bytes, until one is left."""
 
     def worth(names: set[str]) -> float:
         guessed = prod(1 - needs[name] for name in sizes.keys() - names)
         return _served(jobs, names) + GUESSED_JOBS * guessed
 
-    used = fixed.union(*(job.columns for job in jobs))
-    kept = {name for name in sizes if name in used or needs[name] > RARE_NEED}
-    while sum(map(sizes.__getitem__, kept)) > room:
-        if len(kept - fixed) <= 1:
-            return set()
-        now = worth(kept)
-        kept.remove(min(sorted(kept - fixed), key=lambda n: (now - worth(kept - {n})) / sizes[n]))
-    return kept
+    while len(kept - fixed) > 1:
+        jobs, now = [job for job in jobs if job.columns <= kept], worth(kept)
+        yield (
+            name := min(sorted(kept - fixed), key=lambda n: (now - worth(kept - {n})) / sizes[n])
+        )
+        kept = kept - {name}

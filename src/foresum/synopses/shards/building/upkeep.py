@@ -5,6 +5,7 @@
 3. Deal the chunks that no span has, the newest first.
 4. Deal again each span that lacks a column of the design.
 5. Merge small spans. Write again, on their holders, those that are mostly masked or badly sorted.
+6. If the shards overrun their room, take the least useful column from the oldest chunks.
 
 Each span is published as soon as it is stored. So jobs are served throughout, the disks hold a
 few spans' parcels at most, and a build that is cut off loses only the spans that it was at.
@@ -38,8 +39,8 @@ SAMPLE_ROWS = 250_000
 MERGED_SHARE, VIEWS_SHARE = 0.5, 0.04
 """Merged rollups are guessed to add the first share to the views' bytes. Views that may yet be
 built are guessed to take the second share of the table's."""
-LEEWAY = 1.06
-"""Stored columns may stay though they take this much of their room."""
+STRETCH = 1.15
+"""A design may need this much of the room. The oldest chunks then shed a column to fit."""
 log = logging.getLogger(__name__)
 
 
@@ -97,11 +98,12 @@ def keep_shards(
     sampled = sum(pack.size for pack in now.packs if pack.part in SAMPLES)
     views = (1 + MERGED_SHARE) * sum(pack.size for pack in now.packs if pack.part in now.views)
     taken = sampled + max(views, min(tuning.budget, VIEWS_SHARE) * choice.size)
+    taken = max(taken, sum(pack.size for pack in now.packs))
     room = (tuning.total_budget * choice.size - taken) / COPIES
     if now.ranged is None or room <= 0 or choice.rows < max(tuning.least_layout_rows, 1):
         return replace(now, shards=None, next_shards=None)
-    keeper = _Keeper(executor, table.everything, now, publish)
-    shards, most = now.next_shards or now.shards, LEEWAY * room / choice.rows
+    keeper = _Keeper(executor, table.everything, now, room, publish)
+    shards, most = now.next_shards or now.shards, STRETCH * room / choice.rows
     if not (shards or is_review or choice.size > 2 * now.unsharded_at):
         return now
     for limit in (most, inf):  # a design that proves too large is chosen once more
@@ -139,12 +141,13 @@ class _Keeper:
         executor: ShardExecutor,
         everything: ChunkSet,
         now: Synopsis,
+        room: float,
         publish: Callable[[Synopsis], object],
     ) -> None:
         self._executor, self.now, self._publish = executor, now, publish
         ids, rows = (now.summaries[name].to_pylist() for name in ("id", "rows"))
         self.rows = {id: count for id, count in zip(ids, rows, strict=True) if id is not None}
-        self._everything = everything
+        self._everything, self._room = everything, room
         self._shards: Shards
         self._begun: Span
         self._published = now
@@ -162,7 +165,7 @@ class _Keeper:
         return self._shards
 
     def _advance(self, most_row_bytes: float) -> bool:
-        """Takes steps 3 to 5. If a span is too large for memory, it lowers the limit and fails."""
+        """Takes steps 3 to 6. If a span is too large for memory, it lowers the limit and fails."""
         try:
             waiting, step = spans.to_deal(self._shards, self.rows), 1
             while (
@@ -173,10 +176,12 @@ class _Keeper:
                     return True
                 waiting, step = waiting[step:], self._executor.spans_at_once
             for span in reversed(self._shards.spans):
-                if spans.is_to_deal_again(self._shards, span):
+                if spans.is_to_deal_again(self._shards, span, self.rows, self._room):
                     self._add([self._live([span])], instead_of=span)
             for parts in spans.to_merge(self._shards, self.rows):
-                self._merge(parts)
+                self._merge(parts, {parts[0].shed: self._live(parts)})
+            while (due := spans.to_shed(self._shards, self.rows, self._room)) and self._shed(*due):
+                pass
         except OutOfMemory:
             shards, span = self._shards, self._begun
             refused = shards.refused | span.chunks if len(span.chunks) == 1 else shards.refused
@@ -185,9 +190,9 @@ class _Keeper:
             return False
         return True
 
-    def _begin(self, chunks: ChunkSet) -> Span:
+    def _begin(self, chunks: ChunkSet, shed: tuple[str, ...] = ()) -> Span:
         self._show()
-        self._begun = spans.planned(self._shards.design, chunks, self.rows)
+        self._begun = spans.planned(self._shards.design, chunks, self.rows, shed)
         return self._begun
 
     def _restore(self) -> None:
@@ -216,10 +221,17 @@ class _Keeper:
                     old = [instead_of] if instead_of else []
                     self._exchange(old, replace(span, chunks=stored.chunks), stored.facts)
 
-    def _merge(self, parts: Sequence[Span]) -> None:
-        span = self._begin(self._live(parts))
-        if facts := self._executor.merge(self._shards, span, parts):
+    def _shed(self, span: Span, oldest: ChunkSet, column: str) -> bool:
+        rest = self._live([span]) - oldest
+        return self._merge([span], {(*span.shed, column): oldest, span.shed: rest})
+
+    def _merge(self, parts: Sequence[Span], into: dict[tuple[str, ...], ChunkSet]) -> bool:
+        """Replaces the parts by a span for each set of shed columns, and says whether it could."""
+        new = [self._begin(chunks, shed) for shed, chunks in into.items() if chunks]
+        made = [self._executor.merge(self._shards, span, parts) or {} for span in new]
+        for span, facts in zip(new, made, strict=True) if all(made) else ():
             self._exchange(parts, span, facts)
+        return all(made)
 
     def _exchange(self, old: Sequence[Span], new: Span | None, facts: dict[int, Facts]) -> None:
         """The old spans' facts stay in the bounds until the next tally."""

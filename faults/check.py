@@ -85,6 +85,7 @@ def _check(record: Record, events: Sequence[Event], contents: "_Contents") -> Ve
     findings = list(_submits(calls))
     findings += [("recovers", f"{m.node} stayed unfit") for m in mishaps if m.kind == "unfit"]
     findings += [("recovers", f"{m.node} exited unasked") for m in mishaps if m.kind == "exited"]
+    findings += [("recovers", f"{m.node} had a segfault") for m in mishaps if m.kind == "crashed"]
     findings += [("overload", m.node) for m in mishaps if m.kind == "collapsed"]
     stopped = {(job.id, "JobStopped") for job in jobs if job.has_failed}  # judged by their endings
     odd = (c for c in calls if c.error not in ("", *EXCUSED) and (c.job, c.error) not in stopped)

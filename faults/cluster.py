@@ -188,7 +188,7 @@ class Cluster:
 
     @contextlib.contextmanager
     def running(self, record: Record | None = None) -> Iterator["Cluster"]:
-        """In the end, the nodes that have exited by themselves go into `record`."""
+        """In the end, the nodes that have exited or crashed by themselves go into `record`."""
         for node in self.nodes:
             node.start()
         try:
@@ -198,6 +198,8 @@ class Cluster:
             for node in self.nodes:
                 if record and node.has_exited():
                     record.add(Mishap("exited", node.name, time.monotonic()))
+                if record and b"Segmentation fault" in node.log.read_bytes():
+                    record.add(Mishap("crashed", node.name, time.monotonic()))
         finally:
             kill(self.nodes)
             shutil.rmtree(self.folder / "disks", ignore_errors=True)

@@ -211,10 +211,11 @@ class Fault(msgspec.Struct, tag=True):
 class Mishap(msgspec.Struct, tag=True):
     """A node did something of its own accord: it `exited`, or stayed `unfit` with no fault on.
 
-    Or the cluster `collapsed` under load, and then `node` says how.
+    Or one of its processes `crashed` in compiled code, which a retry would hide. Or the cluster
+    `collapsed` under load, and then `node` says how.
     """
 
-    kind: Literal["exited", "unfit", "collapsed"]
+    kind: Literal["exited", "unfit", "crashed", "collapsed"]
     node: str
     at: float
 

@@ -7,7 +7,7 @@ prove that the key is kept, and carry up the tree the most that one key can add.
 ## Ranges are finer than shards
 
 At first a range was a whole shard. With 192 chunks on 16 workers, a retention query was ready in 3.4 s and exact in 9.4, where with no slices it was
-exact in 3.5. A few workers joined whole shards while the others waited. Now a shard has 16 ranges, and slices take at most 15% of the keys.
+exact in 3.5. A few workers joined whole shards while the others waited. Now a shard has 16 ranges, and a job goes on from its first slice only if 15% of the keys should do.
 
 With 48 chunks on 3 to 6 workers of a loaded machine, at ±20%:
 
@@ -24,6 +24,7 @@ the heavy keys first, which took 40 to 45% of the time of the exact run.
 
 ## What has no early answer
 
+- **A series.** Every row of it is a headline row, and nothing tells which days a join can give. So a slice cannot show that it has them all.
 - **Inner joins of rows by the user.** One key may add the product of its rows on each side.
 - **Click and win rates by the auction.** Shards by the user do not prove that an auction stays in one. By calculation, row samples of one side would
   give about ±3.6% at best. That was not built.

@@ -9,16 +9,17 @@ stopping, what to do with heavy keys, and how to bound the most that one unseen 
 A first wave has 7 degrees of freedom, and a job stops when its variance happens to look small. `experiments/wave_stopping.py` plays that
 with normal totals and no τ. This is how often 95% bounds held at ready, for a job that truly needs so many of 1,024 shards:
 
-| The variance is raised to | 4 | 8 | 16 | 32 | 100 | 400 | 600 |
+| The variance is raised to | 8 | 32 | 100 | 300 | 400 | 600 | 800 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Nothing | 91.1 | 90.5 | 91.0 | 92.6 | 93.3 | 91.3 | 81.7 |
-| Student's equivalent | 94.8 | 93.7 | 94.0 | 94.7 | 95.0 | 92.4 | 81.6 |
-| **Its upper 85% limit, if that is more** | 97.0 | 96.4 | 96.8 | 97.2 | 97.3 | 93.7 | 82.9 |
+| Student's equivalent | 93.7 | 94.7 | 94.9 | 94.3 | 92.3 | 83.1 | 62.9 |
+| Its upper 85% limit | 96.5 | 97.2 | 97.2 | 96.2 | 93.8 | 83.6 | |
+| **That, and a 95% limit in later waves, which seldom give up** | 97.4 | 98.5 | 98.6 | 97.7 | 97.0 | 96.2 | 95.3 |
 
-The last costs 193 shards where 100 are needed, against 154 for Student's. A 95% limit held about 98.5% and cost 235.
+Only the runs that were ready early are counted. Under the first two rules a job gave up whenever it needed over half the shards. Of the jobs that need
+about so many, only the lucky ones were then ready. So now only the first wave's forecast is held to a half, and later waves may go on to 95% of the shards.
+Slices have the same rule, with 15% and 75% of the keys, and held 95.1% at the lowest.
 
-No rule mends the last two columns. A job gives up at half the shards, so there only the lucky runs are ready early: 24% and 1% of them.
-The others are ready when exact, so over all runs the bounds at ready still hold more than 95% of the time.
+The price is 235 shards where 100 are needed, against 154 for Student's and 193 for the second rule. The shares of shards below were measured under the second.
 
 ## Heavy keys are spread, and new ones are counted first
 

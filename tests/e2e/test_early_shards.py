@@ -72,6 +72,15 @@ def test_a_join_stops_when_it_is_ready_if_asked_to(db):
     assert last.ready and not last.exact
 
 
+@pytest.mark.parametrize("headline", [None, 3])
+def test_a_series_over_a_join_is_ready_early_only_for_its_largest_rows(db, headline):
+    firsts = "SELECT user_id, min(ts) AS first FROM events GROUP BY user_id"
+    sql = f"SELECT ts::DATE, count(DISTINCT user_id) FROM events JOIN ({firsts}) USING (user_id)"
+    sql += " WHERE ts > first GROUP BY 1"
+    job = db.submit(sql, error=0.5, headline=headline, reuse=False)
+    assert job.wait_ready().exact == (headline is None)
+
+
 def test_the_log_says_why_a_join_has_no_early_answer(db):
     job = db.submit("SELECT count(DISTINCT e.team) FROM events e JOIN sales USING (user_id, ts)")
     assert job.wait_ready().exact

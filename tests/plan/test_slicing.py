@@ -141,6 +141,24 @@ def test_what_keys_do_not_add_up_to_is_refused(engine, sql):
         sliced(engine, sql)
 
 
+@pytest.mark.parametrize(
+    ("keys", "where", "expected"),
+    [
+        ("seen::DATE", "true", True),
+        ("hour(seen), b.g", "b.g IN (1, 2)", True),
+        ("seen::DATE - DATE '2020-01-01'", "true", True),
+        ("h", "h = 1 OR h IS NULL", True),
+        ("h", "h = 1 OR x = 1", False),
+        ("seen::DATE, b.g", "true", False),
+        ("date_diff('day', first, seen)", "true", False),
+    ],
+)
+def test_a_series_is_known_through_joins(engine, keys, where, expected):
+    sql = "WITH c AS (SELECT u, g + 1 h, epoch_ms(t) seen, min(seen) OVER (PARTITION BY u) AS first"
+    sql += f" FROM a) SELECT {keys}, count(*) FROM c JOIN b USING (u) WHERE {where} GROUP BY ALL"
+    assert sliced(engine, sql)[1].is_series == expected
+
+
 @pytest.mark.parametrize("kind", [pa.int32(), pa.string(), pa.dictionary(pa.int32(), pa.string())])
 def test_slices_have_each_row_once(kind):
     keys = pa.array([None, *range(200)] * 2, pa.int32())

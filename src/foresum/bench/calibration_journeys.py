@@ -32,7 +32,7 @@ _QUERIES = {
     "rows by frequency": f"SELECT n > 20, sum(n) FROM {_USERS} GROUP BY 1",
     "mean rows of a user": f"SELECT avg(n) FROM {_USERS}",
     "spend of returning users": f"SELECT sum(spent) FROM {_USERS} WHERE n > 1",
-    "sessions of each day": f"SELECT ts::DATE, {_SESSIONS} FROM {_GAPS} GROUP BY 1",
+    "sessions by outcome": f"SELECT won, {_SESSIONS} FROM {_GAPS} GROUP BY 1",
     "rows for each session": f"SELECT count(*) / {_SESSIONS} FROM {_GAPS}",
     "rows past a daily cap": "SELECT count(*), sum(price) FROM (FROM events QUALIFY "
     "row_number() OVER (PARTITION BY user_id, ts::DATE ORDER BY ts) > 3)",

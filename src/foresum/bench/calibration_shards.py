@@ -18,7 +18,8 @@ from msgspec.structs import replace
 from foresum import fold
 from foresum.bench.calibration_job import Rehearsal
 from foresum.estimate.shards import ShardEstimator, digest, significant
-from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
+from foresum.estimate.shards.estimator import NEW_BATCHES
+from foresum.estimate.shards.tally import FIRST_WAVE
 from foresum.model.codec import ChunkSet
 from foresum.model.shards import SPREAD, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Answer, Run

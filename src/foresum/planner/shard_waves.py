@@ -26,8 +26,9 @@ from foresum.estimate.shards import (
     prospect_of,
     significant,
 )
-from foresum.estimate.shards.estimator import FIRST_WAVE, NEW_BATCHES
+from foresum.estimate.shards.estimator import NEW_BATCHES
 from foresum.estimate.shards.prospects import MANY_GROUPS
+from foresum.estimate.shards.tally import FIRST_WAVE
 from foresum.model import costs
 from foresum.model.codec import ChunkSet
 from foresum.model.plan import Plan

@@ -26,12 +26,13 @@ from foresum.scheduler.pool import Machine
 ROW_CPU, QUICK_SCANS = 4e-7, 10
 """A join or a window is taken to cost so many seconds a row. A job is sliced if it should take as
 long as so many of `quick_scan`."""
-MOST_FIRST_RANGES, MOST_WAVES = 32, 3
+MOST_FIRST_RANGES, MOST_WAVES = 32, 4
 SPARE_KEYS = 16
 """These stand for null, which a FULL JOIN may keep once for each side, and for the few keys that
 share a heavy key's mark."""
-MOST_SHARE = 0.15
-"""The exact answer reads every slice again, so no more than this share of the keys are sliced."""
+MOST_SHARE, MOST_LATER = 0.15, 0.75
+"""The exact answer reads every slice again, so a job has a second only if this share of the keys
+should do. It then seldom gives up, or the runs that were ready would be just the lucky ones."""
 
 
 class Slice(Struct, frozen=True):
@@ -87,7 +88,7 @@ class SlicedExecution:
         self._totals: dict[Slice, Totals | None] = {}
         first, count = () if plan.counts_keys else plan.first, 1 << plan.bits
         frame = [number for number in range(count) if number not in first]
-        self._unread = random.Random(seed).sample(frame, int(MOST_SHARE * count))
+        self._unread = random.Random(seed).sample(frame, int(MOST_LATER * count))
         self._begin(replay or [self._draw(min(max(count // 64, 1), MOST_FIRST_RANGES))])
 
     def step(self, now: float) -> float:
@@ -132,6 +133,7 @@ class SlicedExecution:
             self._publish(answer, slices)
         waves = sum(not each.has_heavy for each in slices)
         can_go_on = 0 < more <= len(self._unread) and waves < MOST_WAVES
+        can_go_on &= waves > 1 or len(slices[0].ranges) + more <= MOST_SHARE * 2**self._plan.bits
         if self._run_all and (lacks_heavy if answer.ready else can_go_on):
             heavy = [Slice(self._plan.first, True)] * lacks_heavy
             self._begin(heavy if answer.ready else [*heavy, self._draw(more)])

@@ -92,14 +92,14 @@ def plan_slices(tree: Tree, tables: Tables, request: Request) -> tuple[Tree, Sli
                 dict(zip(read, columns, strict=True)),
                 min(shards.sharding.bits + FINER_BITS, MOST_BITS),
             )
-            return _plan(tree, tables, keys, bits, request.time_zone)
+            return _plan(tree, tables, keys, bits, request)
         except NoSlice as refusal:
             refusals.append(refusal)
     raise refusals[0] if refusals else NoSlice(f"its tables do not meet by {largest}.{key.name}")
 
 
 def _plan(
-    tree: Tree, tables: Tables, keys: dict[str, str], bits: int, zone: str
+    tree: Tree, tables: Tables, keys: dict[str, str], bits: int, request: Request
 ) -> tuple[Tree, SlicePlan]:
     least = MINOR_SHARE * max(tree.tables[name].rows for name in keys)
     major = (name for name in keys if tree.tables[name].rows >= least)
@@ -107,7 +107,9 @@ def _plan(
     largest_keys = [_by_range(each.fact("key_rows"), bits) for each in dealt.values()]
     first = swollen(largest_keys, int(MOST_FIRST * (1 << bits)))
     facts = {n: _key_facts(*tables[n], dealt.get(n), keys[n], bits, first) for n in keys}
-    totals, outer = slice_tree(tree, facts, zone)
+    totals, outer = slice_tree(tree, facts, zone := request.time_zone)
+    if outer.is_series and not isinstance(request.headline, int):
+        raise NoSlice("every row of a series is a headline row, and a slice may miss one")
     try:
         with pointing_into(""):
             graph = cut(totals, zone)

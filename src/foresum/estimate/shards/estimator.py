@@ -23,7 +23,7 @@ from foresum.estimate.reach import Design
 from foresum.estimate.shards.digests import as_totals, key_counts
 from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.shards.significance import best_scores
-from foresum.estimate.shards.tally import Sample, ShardTally
+from foresum.estimate.shards.tally import FIRST_WAVE, Sample, ShardTally
 from foresum.estimate.tally import Contest, Scanned, floats, is_number
 from foresum.estimate.terms import COUNT, aggregates_in
 from foresum.model.codec import ChunkSet, encode
@@ -37,9 +37,9 @@ from foresum.model.table import Table
 from foresum.model.units import shards_in
 from foresum.scan.columns import value_numbers
 
-FIRST_WAVE = 8
-MOST_SHARE = 0.5
-"""A job that needs more of its shards to be ready had better count them all."""
+MOST_SHARE, MOST_LATER = 0.5, 0.95
+"""A job that needs more of its shards to be ready had better count them all. One that has gone on
+past its first wave seldom gives up, or the runs that were ready would be just the lucky ones."""
 NEW_BATCHES = 8
 """A further wave comes in at least so many batches."""
 HOPE = 1.5
@@ -171,7 +171,7 @@ class ShardEstimator(Question):
         """Widths fall as a power of the odds against a shard's being read: a half where variance
         rules them, and more where the unseen key does. One trial further on measures the power."""
         frame, now = int(sample.frame.sum()), int(sample.sizes.sum())
-        most = int(MOST_SHARE * frame)
+        most = int(frame * (MOST_SHARE if now <= FIRST_WAVE else MOST_LATER))
 
         def odds(shards: float) -> float:
             return frame / shards - 1

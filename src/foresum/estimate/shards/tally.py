@@ -26,8 +26,10 @@ from foresum.estimate.shards.reach import KeyReach
 from foresum.estimate.tally import Scanned, Tally, floats
 from foresum.estimate.terms import COUNT
 
-LUCKY = 0.15
-"""The estimated variance is taken to be as low as it is this often."""
+FIRST_WAVE = 8
+LUCKY, LUCKY_LATER = 0.15, 0.05
+"""The estimated variance is taken to be as low as it is this often. A job that has more batches
+than a first wave may have gone on only because that wave was lucky."""
 HEAVY_SCORE = 5.0
 """The heavy ids of a group are bounded at this score, so that this bound all but never misses."""
 CANCELLED = 100
@@ -102,7 +104,8 @@ class ShardTally(Tally):
     def at(self, z: Floats) -> "ShardTally":
         scores, places = np.unique(np.maximum(z, 0.1), return_inverse=True)
         student = (stdtrit(self._freedom, ndtr(-scores)) / scores) ** 2
-        unlucky = self._freedom / chdtri(self._freedom, 1 - LUCKY)
+        lucky = LUCKY if self._freedom < FIRST_WAVE else LUCKY_LATER
+        unlucky = self._freedom / chdtri(self._freedom, 1 - lucky)
         tally = copy(self)
         tally._set_moments(np.maximum(student, unlucky)[places])
         return tally

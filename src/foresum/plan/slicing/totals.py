@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from foresum.model import plan as model
 from foresum.model.table import Column
-from foresum.model.types import is_numeric
+from foresum.model.types import is_moment, is_numeric
 from foresum.plan.expressions import (
     Call,
     Expr,
@@ -20,7 +20,18 @@ from foresum.plan.expressions import (
 )
 from foresum.plan.slicing.amounts import Amount
 from foresum.plan.slicing.locality import KeyFacts, Local, Localizer, NoSlice
-from foresum.plan.tree import Aggregate, Filter, Join, Limit, Project, Rel, SetOperation, Sort, Tree
+from foresum.plan.tree import (
+    Aggregate,
+    Filter,
+    Join,
+    Limit,
+    Project,
+    Rel,
+    SetOperation,
+    Shared,
+    Sort,
+    Tree,
+)
 
 BATCH_BITS = 4
 """A slice's keys are cut into `2**BATCH_BITS` batches, by another hash."""
@@ -45,6 +56,7 @@ class Outer(NamedTuple):
     """The most that one key adds to one group's `_rows`."""
     counts_keys: bool
     """Whether every aggregate is a count to which a key adds at most 1, however many its rows."""
+    is_series: bool
 
 
 class _Measure(NamedTuple):
@@ -109,9 +121,8 @@ def slice_tree(tree: Tree, facts: Mapping[str, KeyFacts], time_zone: str) -> tup
     )
     ctes = tree.ctes | {number: local.rel for number, local in localizer.ctes.items()}
     totals, most = _totals(replace(tree, ctes=ctes), arms, is_distinct)
-    return totals, Outer(
-        [c.name for c in totals.columns], most, plan, amounts, key_rows, counts_keys
-    )
+    names, has_series = [c.name for c in totals.columns], _is_series(tree, arms[0].keys)
+    return totals, Outer(names, most, plan, amounts, key_rows, counts_keys, has_series)
 
 
 class _Reader:
@@ -214,3 +225,58 @@ def _totals(tree: Tree, arms: list[_Arm], counts_keys: bool) -> tuple[Tree, int]
     most = MOST_CELLS // len(named)
     root = Project([Limit([rel], most)], {fresh(x.type): x for x in named.values()})
     return replace(tree, root=root, columns=[Column(n, x.type) for n, x in named.items()]), most
+
+
+def _is_series(tree: Tree, keys: list[Expr]) -> bool:
+    """Whether the keys are time buckets or listed values. An age, of two times, is no bucket."""
+    sources, conditions = dict[Expr, Expr](), list[Expr]()
+    for rel in tree.walk():
+        match rel:
+            case Project():
+                sources |= rel.items
+            case Shared():
+                sources |= rel.names
+            case SetOperation():
+                sources.update(zip(rel.outputs, rel.arms[0], strict=True))
+            case Filter():
+                conditions += rel.conditions
+            case Join():
+                conditions += rel.rest
+
+    def source(x: Expr) -> Expr:
+        while sources.get(x, x) != x:
+            x = sources[x]
+        return x
+
+    listed = {source(term) for each in conditions for term in _listed(each)}
+
+    def is_fixed(key: Expr) -> bool:
+        left, seen, times = [key], set(listed), 0
+        while left:
+            if (x := source(left.pop())) in seen:
+                continue
+            seen.add(x)
+            if is_moment(x.type):
+                times += not _is_constant(x)
+            elif x.is_column:
+                return False
+            else:
+                left += x.args
+        return times < 2
+
+    return bool(keys) and all(map(is_fixed, keys))
+
+
+def _listed(condition: Expr) -> set[Expr]:
+    """The terms that must equal one of some constants, for `condition` to be true."""
+    if condition.name in ("AND", "OR"):
+        join = set.union if condition.name == "AND" else set.intersection
+        return join(*map(_listed, condition.args))
+    terms = {x for x in condition.args if not _is_constant(x)}
+    is_list = condition.name.endswith(("contains", "_has"))
+    is_list |= condition.name in ("=", "IN", "IS NULL", "IS NOT DISTINCT FROM")
+    return terms if is_list and len(terms) == 1 else set()
+
+
+def _is_constant(x: Expr) -> bool:
+    return not any(part.is_column for part in x.walk())

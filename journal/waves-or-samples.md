@@ -24,9 +24,23 @@ A job whose exact answer is quick has no early answer. On six throttled workers 
 | Spend by device | 0.16 | 0.36 |
 | A 95th percentile | 0.15 | 0.29 |
 
+## By significance, or in random order
+
+With `order="random"` a wave counts no shard first, and takes all machines to be alike. Five distinct counts ran 8 times each way, at ±10%. The pool was 10 throttled
+workers on a busy machine, and the table had 32 chunks in 128 shards, with no key sample.
+
+| Order | Mean time to ready, s | Mean cost to ready, µ$ |
+| --- | --- | --- |
+| Significance | 0.15 | 244 |
+| Random | 0.23 | 175 |
+
+So the choice of machines buys time, and **costs more**, as fast machines are dearer for the same work. Significance saves money only where a shard is swollen. There a job in
+random order is [not ready until it is exact](shard-bounds.md).
+
 ## What 100 machines showed
 
-In the first run at 2,000 chunks, none of 300 warming jobs was ready early. 67 of them read shards, and only three of those were distinct counts. Their logs showed three faults:
+In the first run at 2,000 chunks, 44 steady jobs took over a second to be exact, and 13 of them were ready in a third of their time. Of 22 distinct counts over shards, 15 were ready early, and
+in all they cost 29% as much to be ready as to be exact. Only one of the 41 other jobs over shards was ready early. The logs showed three faults:
 
 - Every first wave had 24 shards. The keys just past the heavy list made 16 look swollen, though the next 16 were as large. A shard must now stand out from those that would be left.
 - Hopeless jobs held their other shards back for 0.4 to 8 s. In the forecasts of [shard-bounds.md](shard-bounds.md), waves made ready about half of the jobs that were guessed to need under 1% of the

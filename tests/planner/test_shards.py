@@ -5,13 +5,16 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from foresum.estimate import Estimate
 from foresum.model.codec import ChunkSet
 from foresum.model.control import Conclude
 from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
+from foresum.model.snapshot import Answer
 from foresum.model.synopsis import Synopsis
 from foresum.model.tasks import Assign, Failed, Measured, ShardRead, ShardsCounted
+from foresum.model.units import units_of
 from simulation.cluster import layer_of
-from simulation.counting import Query
+from simulation.counting import Cells, Query
 from tests.planner.rig import KEY, Rig
 
 
@@ -207,3 +210,15 @@ def test_files_are_scanned_though_the_state_so_far_is_not_worth_a_round():
     rig.wait()
     rig.scan_all()
     rig.require_exact()
+
+
+def test_a_chunk_that_is_pruned_during_a_wave_is_not_also_sampled():
+    rig = pair(rows=10**10)
+    rig.load.queries["q"] = Query(needs=0)
+    rig.start()
+    with rig.load.installed():
+        rig.stage.on_pruned(ChunkSet([0, 1]))
+        estimate = Estimate(Answer(Cells([]), [], True), rig.stage.shards.chunks, b"", False, 1)
+        rig.stage.on_estimate(estimate, units_of([3]), None)
+    assert (list(rig.last.pruned), list(rig.last.sampled)) == ([0, 1], [2, 3, 4, 5, 6, 7])
+    assert list(rig.last.shards.counted) == [3]

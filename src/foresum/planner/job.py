@@ -218,7 +218,7 @@ class AggregateJob(RunningJob):
         outputs, shards, listed = stage.plan.outputs, stage.shards, None
         if counted := shards_in(scanned):
             scanned, listed = scanned - units_of(counted), shards.listed(counted)
-            sampled |= shards.chunks - stage.empty
+            sampled = (sampled | shards.chunks) - stage.empty
         elif shards.chunks and shards.chunks <= scanned:
             listed = shards.listed(shards.wanted)
         return Manifest(

@@ -90,6 +90,8 @@ def jobs(rows: int, workers: int, machine: str, memory_mb: int, loss_gap: float)
             live.pop(random.randrange(len(live))).kill()
             live.append(cluster.add_worker(CLASSES[machine]))
 
+        if loss_gap:  # Otherwise the first calm run would also pay for the workers' first tasks.
+            db.submit(JOIN, reuse=False).result()
         for name, (sql, truth) in cases.items():
             for gap in sorted({0.0, loss_gap}):
                 watch()

@@ -51,6 +51,16 @@ the other 21 queries, turning its pass off changed nothing: 1.66 times DuckDB's 
 **Neighbours.** Spark reads a shuffle's files in the same way. The gain is for machines of many cores, and there is none between
 one-core machines. Workers in different network namespaces still fetch, so the sandboxed fault runs test that path.
 
+## Results
+
+Each is one run, with 16 workers and 16 of DuckDB's threads on 32 cores, `lookup_mb` at 1, and synopses built. Ratios are of the time to the exact answer.
+
+| Queries | Geometric mean | Worst | Remarks |
+| --- | --- | --- | --- |
+| 30 journeys, 192 chunks | 1.61 | 2.9 | This was before shards were levelled, and while short stages still spread a broadcast by a tree. |
+| The same, from another seed | 1.24 | 2.5 | The host was contended, and DuckDB took 1.4 times as long as above. Three queries that are no joins also gained from other work on shards and rollups, which is worth 13%. |
+| TPC-H, scale 10 | 1.82 | 4.2 | Queries 1 and 6 are no joins, and take a third of DuckDB's time. The other twenty take 2.16 times. |
+
 ## What did not help, or was not built
 
 - Letting DuckDB's allocator keep freed memory saved about 5% in one run, and would undo the cap on an executor's memory.

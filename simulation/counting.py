@@ -161,7 +161,7 @@ class Counting:
     def _prepare(self, usual: Any, *args: Any) -> computations.Prepared:
         engine, source, plan, scanned, quick = args
         if self.synopsis and self.synopsis.shards:
-            pruned = ChunkSet(self.table.ids[: self.query(plan).pruned].tolist())
+            pruned = self._pruned_at_once(plan)
             wanted = self.table.everything - pruned - scanned
             inquiry = Inquiry(engine, plan, self.table, self.synopsis, wanted, pruned)
             if path := access.choose(inquiry, wanted)[0]:
@@ -284,9 +284,13 @@ class Counting:
         query, ids = self.query(plan), tuple(chunk.id for chunk in chunks)
         return Run(ChunkSet(ids), State(ids, min(query.rows * len(ids), query.groups)))
 
+    def _pruned_at_once(self, plan: Plan) -> ChunkSet:
+        query = self.query(plan)
+        return ChunkSet(self.table.ids[: 0 if query.is_covered else query.pruned].tolist())
+
     def count_shards(self, plan: Plan, task: ShardRead, shards: list[int]) -> Run:
         query = self.query(plan)
-        chunks = task.chunks - ChunkSet(self.table.ids[: query.pruned].tolist())
+        chunks = task.chunks - self._pruned_at_once(plan)
         rows = query.rows * len(chunks) * len(shards) // self._shard_count
         return Run(units_of(shards), State(parts_of(shards, chunks), min(rows + 1, query.groups)))
 
@@ -338,7 +342,8 @@ class Counting:
             require(counted == listed, "it lists {} but counted {}", listed, counted)
         empty = self.table.ids[: self.queries[sql].pruned].tolist()
         require(manifest.pruned <= ChunkSet(empty), "it pruned {}", manifest.pruned)
-        sampled = sorted(cells.sampled)
+        late = manifest.pruned & manifest.shards.chunks if manifest.shards else ()
+        sampled = sorted(chunk for chunk in cells.sampled if chunk not in late)
         require(sampled == list(manifest.sampled), "its samples are of {}", sampled)
 
 

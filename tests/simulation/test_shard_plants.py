@@ -19,3 +19,8 @@ def test_a_planted_bug_is_caught(bug):
     with PLANTS[bug].planted():
         seed = next(seed for seed in range(1, 1000) if play(seed, sharded=True).problem)
     assert play(seed, sharded=True).problem is None
+
+
+def test_no_schedule_breaks_an_invariant_when_sharded_chunks_are_pruned_late():
+    outcomes = [play(seed, sharded=True, covered=True) for seed in range(1, 60)]
+    assert {o.seed: o.problem for o in outcomes if o.problem} == {}

@@ -25,7 +25,7 @@ cannot come under about twice DuckDB's time. The way to 1.5 is to move no rows.
 | --- | --- | --- | --- |
 | Workers of one machine read each other's pieces in place | Win rates, in the workers' own processes | 11.5 | 0.4 |
 | | Bid density, which is large state | 13.7 | 0.6 |
-| A side is broadcast by its cost, and not only under `lookup_mb` | Click rate by a left join | 5.9 | 1.7 |
+| A side is broadcast by its cost, where `lookup_mb` allows | Click rate by a left join | 5.9 | 1.7 |
 | | TPC-H 8 | 3.1 | 1.7 |
 | A task keeps the plan's join order, with the last change | TPC-H 5 | 17.7 | 1.6 |
 | Rows are gathered within cached blocks, and not scattered | ns for an integer, into 145 places | 8.5 | 3.7 |
@@ -33,8 +33,9 @@ cannot come under about twice DuckDB's time. The way to 1.5 is to move no rows.
 | The groups that a `HAVING` keeps are measured before a join | TPC-H 18 | 3.9 | 3.2 |
 | Variances are rounded 2,048 groups to a call | The last fragment of a `stddev` of 400,000 groups | 7.6 | 1.6 |
 
-**Broadcast.** `lookup_mb` limits what passes through a coordinator. A measured side never does, and any task may already hold
-48 MB. So a side is broadcast if it fits in that, and if loading it in every task costs less than moving the large side. The
+**Broadcast.** A side is broadcast if it fits in a task and in `lookup_mb`, and if loading it in every task costs less than moving the
+large side. For a while `lookup_mb` was ignored here, as if it limited only what passes through a coordinator. That was wrong: it is the
+operator's limit on what goes whole to every worker. So the gains from broadcasts need a limit that admits the side, as the default does. The
 large side's filter is not known then, so the bar is four times as high where a Bloom filter could serve instead.
 
 A small side that was hashed into 256 parts took longer to read whole than to join, and its frames' headers made it look large.
@@ -53,7 +54,8 @@ one-core machines. Workers in different network namespaces still fetch, so the s
 
 ## Results
 
-Each is one run, with 16 workers and 16 of DuckDB's threads on 32 cores, `lookup_mb` at 1, and synopses built. Ratios are of the time to the exact answer.
+Each is one run, with 16 workers and 16 of DuckDB's threads on 32 cores, and synopses built. Ratios are of the time to the exact answer.
+**These three ran while broadcasts and Bloom filters ignored `lookup_mb`**, which was 1. They show tables that are no lookups, with broadcasts of up to 48 MB.
 
 | Queries | Geometric mean | Worst | Remarks |
 | --- | --- | --- | --- |

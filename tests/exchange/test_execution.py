@@ -87,6 +87,12 @@ def test_a_small_side_is_broadcast_and_the_large_one_does_not_move(logs, check, 
     assert all(bool(task.broadcasts) == (workers == 1) for task in views)
 
 
+def test_nothing_over_the_limit_on_lookups_is_broadcast_by_choice(logs, check):
+    job, truth = join(logs, "views", "rare", "INNER", filters=True)
+    job.lookup_bytes = 100
+    assert not any(task.reads for _, task in check((job, truth)).ran if task.scan)
+
+
 def test_a_side_that_does_not_fit_in_a_task_is_not_broadcast(logs, check):
     played = check(join(logs, "views", "clicks"), workers=1)
     assert all(isinstance(task.route, ByHash) for _, task in played.ran if task.scan)

@@ -26,7 +26,7 @@ class Work(NamedTuple):
     lookups: Mapping[str, str]
     """Each small table's blob id, by its name."""
     lookup_bytes: int
-    """No broadcast within this size is refused."""
+    """Nothing larger is broadcast by choice."""
     answer: ToAnswer
 
 

@@ -190,7 +190,8 @@ class Shaper:
             producer = self._graph.fragments[large.fragments[0]]
             below = yield from self._pipeline(producer)
             small, has_filter = sum(side.whole_size for side in sides), bool(producer.output.filter)
-            if self._sizing.broadcasts(small, below.shared, below.size, has_filter=has_filter):
+            pays = self._sizing.broadcasts(small, below.shared, below.size, has_filter=has_filter)
+            if pays and small <= self._work.lookup_bytes:
                 tasks = self._tasks(below, small)
                 reads = yield from self._wholes(fragment, [*wholes, *sides], tasks)
                 program = program_of(self._work, fragment, reads, {large.relation: below.program})
@@ -349,7 +350,7 @@ class Shaper:
     ) -> Planning[Read | None]:
         """A Bloom filter of the rare side's keys, if they are few enough to make one pay."""
         rare = yield from self._relation(fragment, Input("rare_side", keys.fragments, True))
-        room = 8 * MOST_FILTER_BYTES
+        room = 8 * min(self._work.lookup_bytes, MOST_FILTER_BYTES)
         if rare.rows * FILTERED_BYTES > size or rare.rows * LEAST_FILTER_BITS > room:
             return None
         if rare.size > 4 * self._tuning.task_bytes:

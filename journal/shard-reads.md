@@ -57,3 +57,36 @@ they added 1.4%, 0.8% and 0.6% to the shards read, in three runs of 150 jobs.
 Pruned chunks are not masked, as they have no matching row and a mask costs a column. The guess was that masks would win back the
 pruning that files get from being cut by region. They did not: 150 jobs read 3,020 MB with masks and 2,965 without.
 
+## A window's edges
+
+A few chunks are read from their files if a call to every holder would cost more. On 100 machines, such jobs took 17 s at the median in a
+burst, against 1.1 s for rollups alone. On a busy pool each chunk went to its usual worker, whatever its class. Logs of another burst also
+showed chunks moving to and fro between their two holders, since each rescue recalled the last grant. These are seconds to exact for 25
+jobs of four chunks among 83 large ones, on 20 simulated workers, as means over four seeds:
+
+| | p50 | p95 |
+| --- | --- | --- |
+| Before | 0.93 | 2.13 |
+| A rescue leaves the first grant in its queue | 0.93 | 2.14 |
+| And up to eight urgent chunks go to their fastest holders | 0.67 | 1.31 |
+
+The simulation never reproduced the 17 s, so its cause is not known. The first change is kept for the logs' sake alone.
+
+## What it gains
+
+`benchmarks/misses.py` ran 0.3.0 and this code side by side, each on ten throttled workers of one busy machine. Each table has 32
+chunks, and learned from 200 jobs of one seed. All 150 answers of another seed matched DuckDB's. These are costs to be exact, as shares of
+0.3.0's, with the number of jobs that rollups missed:
+
+| | All | Distinct | Entity | Many groups | Extreme | Plain | Wide |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Ads, 48 million rows | 0.59 (81) | 0.28 (12) | 0.78 (49) | 0.73 (4) | 0.54 (5) | 0.50 (7) | 0.95 (4) |
+| Parcels, 32 million rows | 0.60 (93) | 0.29 (5) | 0.52 (63) | 0.63 (8) | 1.42 (7) | 1.10 (6) | 1.41 (4) |
+
+**The aim was 0.25, and it is missed.** The jobs that rollups mostly answer cost 1.3 and 1.75 times as much as before, and are a
+seventh and a fifth of the total. Blocks had served their edges for less. A top N by the key has since stopped shuffling.
+
+Earlier runs on a third seed showed where the cost lies. That seed has more distinct counts, and gave 0.69 at first and 0.41 once
+the shards had every column and shorter keys. Of its last 46 units, reads of shards took 32 and reduces 8. The bytes of those reads would
+alone have been billed 23, which is 0.21 of 0.3.0's cost. So the throttle's roofline for this format is about the aim itself, and fewer
+bytes are the only way to pass it. Two medians over a million groups took 27% of the total, as much as they had from blocks.

@@ -76,6 +76,7 @@ def test_the_shard_of_a_late_bot_is_counted_first(bench):
     shard = int(dealing.hashes(pa.array([-2]))[0]) >> 64 - catalog.sharding.bits
     assert shard in (first := significant(bench.jobs["rows by kind"].plan, catalog))
     assert len(first) < 4
+    assert shard in significant(bench.jobs["users by kind"].plan, catalog)  # for unseen groups
 
 
 def test_the_tail_of_a_full_list_of_heavy_keys_swells_no_shard():

@@ -23,8 +23,6 @@ MOST_EXTREMES = 4
 
 def significant(plan: Plan, catalog: Shards) -> ChunkSet:
     """Gives the swollen shards, and those that hold an extreme of the whole table."""
-    if {each.function for each in plan.aggregates} == {"count_distinct"}:
-        return ChunkSet()  # no key adds more than another
     summed = " ".join(term.argument for term in terms_of(plan).totals if term.power != COUNT)
     facts = [catalog.fact("peak", name) for name in plan.columns if column("t", name).sql in summed]
     known = [peaks for peaks in (catalog.fact("key_rows"), *facts) if peaks is not None]

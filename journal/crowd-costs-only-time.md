@@ -33,6 +33,7 @@ With the first four, 600 plain jobs on three shared cores, with no gateway proce
 
 The wait is counted in beats, which stretch with the lag. So its cap has since been halved to 30 beats, and a coordinator whose port
 refuses connections gets none. The middle run still fails its test. It let in 319 jobs, which were 200 s of that one core's work.
+One run with the halved cap passed, and recovered in 22.5 s, though 91 of its 995 users met `Unavailable`. So that case is marginal.
 
 ## On one machine, niceness did nothing
 
@@ -55,6 +56,12 @@ counts 32 of its own submits at once as a crowd.
 
 **Tests.** `tests/client/test_crowds.py`, `tests/ledger/test_batcher.py`, and `test_slow_ledger.py`, `test_verdicts.py` and
 `test_admission.py` in `tests/durability`.
+
+## Against ClickHouse
+
+On 112 chunks and a quiet machine, ClickHouse ran 600 drill-downs from its own sorted table in 25.2 s, 16 at a time, in one run. Foresum had
+them all exact in 13.5, 14.1 and 14.6 s, and with four planners a coordinator in 13.2, 14.5 and 11.1 s. The aim was 6.3 s. That leaves
+335 ms of CPU a job, and the workers alone took 390 to 780, with any building that the traffic set off. More planners are no cure.
 
 ## A window's edge, on 100 machines
 

@@ -63,6 +63,9 @@ Each is one run, with 16 workers and 16 of DuckDB's threads on 32 cores, and syn
 | The same, from another seed | 1.24 | 2.5 | The host was contended, and DuckDB took 1.4 times as long as above. Three queries that are no joins also gained from other work on shards and rollups, which is worth 13%. |
 | TPC-H, scale 10 | 1.82 | 4.2 | Queries 1 and 6 are no joins, and take a third of DuckDB's time. The other twenty take 2.16 times. |
 
+With `lookup_mb` at 1 and honoured, five workers on a busy machine took 1.56 times DuckDB's time for the journeys on 48 chunks, and
+at worst 5.0, for the click rate. TPC-H at scale 3 took 2.55 times. The first figures of this entry had no synopses, and these do.
+
 ## What did not help, or was not built
 
 - Letting DuckDB's allocator keep freed memory saved about 5% in one run, and would undo the cap on an executor's memory.

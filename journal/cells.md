@@ -2,8 +2,8 @@
 
 ## The problem
 
-Every worker dialled every planner and beat to it. At 3,000 simulated workers that took 23% of a planner's core with no job
-running, and 12 planners would have had 36,000 links. Each planner also cut the pool into groups of its own, whose schedulers
+Every worker dialled every planner and beat to it. At 3,000 simulated workers that took 23% of a planner's core,
+and 12 planners would have had 36,000 links. Each planner also cut the pool into groups of its own, whose schedulers
 dialled their members again. A read of shards calls every worker, and groups could not carry one.
 
 ## Options
@@ -25,7 +25,19 @@ Hashed cells are uneven: 16 to 45 members at 3,000 workers. Even cells would nee
 These are single runs of `python -m simulation scale --coordinators 1 --planners 1` at 3,000 workers and 20,000 chunks, on a host
 with a load of about 50 on 32 cores.
 
-FIGURES
+| Load | Heartbeats, of a core | Longest step | Steps over 10 ms | Messages a job |
+| --- | --- | --- | --- | --- |
+| Groups: `--chunk-mb 64 --jobs 8 --rate 2 --copies 2` | 23% | 23.5 ms | 8 of 6,326 | 925 |
+| Cells: the same | 1.0% | 10.4 ms | 2 of 8,148 | 1,018 |
+| The same, with `--shards 8192 --only broad` | 1.3% | 9.8 ms | 0 of 5,899 | 843 |
+| That, with `--chunk-mb 16` | 1.2% | 7.7 ms | 0 of 3,868 | 476 |
+| `--chunk-mb 64 --jobs 1 --only wide --no-peers` | 1.3% | 11.8 ms | 1 of 13,494 | 29,340 |
+
+So three steps still miss the aim of 10 ms. Two changes shortened steps. A table no longer indexes its chunks by holder, which
+was the step of 23 ms. A wave of shards weighs only a sample of a large pool, which took the longest step from 16.5 to 8.0 ms.
+
+`experiments/relay_cost.py` ran once on 32 real workers. A job that read every shard took 120 ms with two cells and with none. It cost
+the busier relay's process 5.4 ms, and a plain worker's 1.8 ms.
 
 The meter was corrected on the way. It had charged the executors' work, which it runs in line, to the planner's steps. It had also
 counted as heartbeats the joining of the pool, and all of a job's work outside its steps. By the old meter, which gave the 23%, cells
@@ -35,13 +47,18 @@ take 6.1%.
 
 - **A storm of duplicates.** A cell's read of shards was first judged late by the other cells', as a worker's is. Under eight jobs
   that sent 3,091 tasks for each job, and the planner's longest step was 503 ms, as each outcome searched all open attempts. Now a cell
-  is late only once it has reported a part, and a check helps two cells. With a quarter of the data, a job then sent 115 tasks.
+  is late only once it has reported a part, and a check helps two cells. The same load then sent 270 tasks a job.
 - **Lost workers used up a read's tries.** When a cell of nine died, a pack with 32 holders was given up after four tries, all on the
   dead, and the first answer took 8 s. Workers that have left or are silent no longer count. A host with many workers had the same fault.
 - **A dead cell was excused.** A planner forgives the silence of over a quarter of its pool, which one cell can be. A relay's word is now
   exempt, and relays have a budget of their own.
 - **A tunnel took a stranger's messages.** A late copy of its first parcel can open a second end at the planner. The worker checked
   only that a parcel was addressed to it, and now checks the sender too. The tunnel's own test found this, and 400 schedules had not.
+- **A late farewell killed new work.** A relay told its members of a job's end a few at a time, as a planner does. If the planner
+  came back and began the job again, the rest of those messages then dropped the new tasks. Of 1,500 schedules, 6 broke before this
+  and the next two were mended, and none after. One of the six was a fault of the simulation's network.
+- **Runs that were found again** after a link had closed broke two things outside cells. One was offered twice to a merge, which
+  failed its job. One was a shard with no digest, for which a wave waited for good.
 - Relays first beat once a second when idle. But a relay cannot see that its tunnels are busy, so all beat twice a second.
 
 ## Left open

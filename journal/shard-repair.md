@@ -32,7 +32,28 @@ in its place if no other worker can take one.
 
 ## Measured
 
-FIGURES
+These are single runs of `benchmarks/churn.py --own-disks`, on real processes. Every exact answer was checked against DuckDB's. None
+was wrong, no job failed, and at the end no file or shard was short.
+
+| Two jobs a second, on slow workers | Jobs | p95 to ready: calm, and meanwhile |
+| --- | --- | --- |
+| 40 replaced in 330 s, half with no notice; 40 million rows | 661 | 1.05 and 1.24 s |
+| 40 replaced in waves of 12, with notice | 382 | 0.79 and 1.18 s |
+| 12 in cells of three, replaced in waves of 4; 12 million rows | 292 | 0.51 and 0.45 s |
+
+The slowest drain took 6 s.
+
+| Doubling | Rows for each worker, after | Load | Jobs a second | Gain |
+| --- | --- | --- | --- | --- |
+| 4 to 8 slow | 3.2 million | Rounds of 120, by 16 clients | 9.1 to 16.5 | 1.81 |
+| 20 to 40 cheap | 1 million | The same | 10.7 to 16.0 | **1.49** |
+| 8 to 16 cheap, twice | 0.75 million | 32 jobs open | 15.0 to 20.0; 12.3 to 18.2 | **1.33; 1.48** |
+| 8 to 16 standard | 8 million | 32 jobs open | 8.0 to 14.4 | 1.80 |
+
+I first blamed the second row on too few clients, and made the load follow the pool. The third row shows that this was not enough.
+In its second run the workers were 91% busy both before and after, so the new ones did their full part. But a job's cost rose from
+0.61 to 0.78 s of a worker. A read of shards calls every worker, and groups merge less on each. So the aim of 1.7 is met only where
+workers have some millions of rows each. The later load counts whole sets of 40 questions, so its rates are good to about a tenth.
 
 ## What the simulation found
 
@@ -45,3 +66,8 @@ now waits for the new span, and a source is not let go. None of 1,500 schedules 
 The fault harness's logs had `FileNotFoundError` from `blocks_in`. Cancelling 180 jobs with large state gave 123 of them. A job's
 pieces are deleted as it ends, while its cancelled reduce still has its moment of grace. No result was affected. It is no longer logged,
 and 58 cancelled jobs gave none.
+
+## Large state, measured again
+
+`experiments/state_under_churn.py` ran on 40 cheap workers, beside the last doubling. A job that lost its owner at 80% did 19%, 8%
+and 0% more work. A fourth ended before its owner was lost. With a worker lost every 0.6 s, jobs took 1.42, 1.50 and 1.42 times as long.

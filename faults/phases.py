@@ -52,10 +52,10 @@ class Trial:
         with self._striking("writing segments", SEGMENTS):
             self._link(chunks[FILES:])
             self._db.table(TABLE).refresh()
-        with self._striking("a read of shards", PIECES) as jobs:
-            jobs += self._submit("users", "reach")
-        with self._striking("an exchange", PIECES) as jobs:
-            jobs += self._submit("join")
+        with self._striking("a read of shards", PIECES) as queries:
+            queries += ["users", "reach"]
+        with self._striking("an exchange", PIECES) as queries:
+            queries += ["join"]
         with self._striking("a merge", SEGMENTS):
             for chunk in chunks[::2]:
                 (self._folder / chunk.name).unlink()
@@ -69,17 +69,24 @@ class Trial:
         self._expect("nothing is left", lambda: not left(), lambda: str(list(left())[:5]))
 
     @contextmanager
-    def _striking(self, phase: str, sign: str) -> Iterator[list[foresum.Job]]:
-        """The block sets the phase going, and lists any jobs that it begins."""
-        workers, jobs = self._cluster.workers, list[foresum.Job]()
+    def _striking(self, phase: str, sign: str) -> Iterator[list[str]]:
+        """The block sets the phase going, or lists queries that do.
+
+        Those are asked each second until the phase is met, as a job may end before its submit does.
+        """
+        workers, jobs, queries = self._cluster.workers, list[foresum.Job](), list[str]()
         old, new = _files(workers, sign), {}
 
         def has_begun() -> bool:
             new.update(each for each in _files(workers, sign).items() if each[0] not in old)
             return bool(new)
 
-        yield jobs
-        is_met = wait_until(has_begun, PATIENCE / 3, 0.002)
+        def provoke() -> bool:
+            jobs.extend(self._submit(*queries))
+            return wait_until(has_begun, 1, 0.002)
+
+        yield queries
+        is_met = wait_until(provoke, PATIENCE / 3, 0)
         nodes = [next(iter(new.values()), workers[0])]
         nodes = nodes if "worker" in self._victim else self._cluster.coordinators
         time.sleep(self._dice.choice([0, 0, 0.02, 0.1]))

@@ -63,6 +63,10 @@ On 112 chunks and a quiet machine, ClickHouse ran 600 drill-downs from its own s
 them all exact in 13.5, 14.1 and 14.6 s, and with four planners a coordinator in 13.2, 14.5 and 11.1 s. The aim was 6.3 s. That leaves
 335 ms of CPU a job, and the workers alone took 390 to 780, with any building that the traffic set off. More planners are no cure.
 
+With the last loop above ended, and with cheaper shards too, twelve rounds over six starts of the cluster took 7.9 to 10.5 s, and the median
+was 8.6. No job failed, no submit was repeated, and no coordinator logged a warning. The 60 answers that were checked were right. Plain jobs had
+a p95 to ready of 2.3, 2.6 and 2.5 s, where 2 were wanted. Ten more rounds on four shared cores, with a smaller table, had no failure either.
+
 ## A window's edge, on 100 machines
 
 In a burst of 600, jobs that were rollups and up to four scanned chunks were ready at a median of 19 s, against 3.6 s for rollups alone.

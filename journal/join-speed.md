@@ -66,6 +66,9 @@ Each is one run, with 16 workers and 16 of DuckDB's threads on 32 cores, and syn
 With `lookup_mb` at 1 and honoured, five workers on a busy machine took 1.56 times DuckDB's time for the journeys on 48 chunks, and
 at worst 5.0, for the click rate. TPC-H at scale 3 took 2.55 times. The first figures of this entry had no synopses, and these do.
 
+A last run with the limit honoured, on 16 workers of a quiet machine, gave 1.31 for the journeys on 192 chunks. The click rate and the semi join to clicks
+each took 5.0. TPC-H at scale 10 gave 2.00, or 2.4 without queries 1 and 6.
+
 ## What did not help, or was not built
 
 - Letting DuckDB's allocator keep freed memory saved about 5% in one run, and would undo the cap on an executor's memory.

@@ -64,7 +64,8 @@ class RecountAnswers:
     async def _recount(self, visit: Visit, ask: RunRecount) -> bytes:
         job, inputs = await self._load(visit, ask.id, ask.stage)
         self._access.require_whole(ask.caller, job)
-        if not ask.stage and (await self._last(ask.id)).fragments:
+        has_published = self._store.status(ask.id).progress.version > 0
+        if has_published and not ask.stage and (await self._last(ask.id)).fragments:
             return bytes(table_to_bytes(await self._planners.rerun(job, ask.task)))
         if (plan := inputs.compiled.plan) is None:
             raise QueryError("bad request: name one of the job's stages")

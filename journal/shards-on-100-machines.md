@@ -6,3 +6,31 @@ limits p95 to ready? Fewer machines cannot hold that table at the measured 20 ch
 
 **The second question.** The first run's tail had three causes that one machine did not reproduce: a column that the shards lacked, scans of windows' edges that
 waited behind large reads, and slow submits. Do the fixes remove them?
+
+## What the runs showed
+
+Both had 3.0 billion rows in 130 GB, two copies, TLS, and three coordinators of eight cores with three planners each. Each load ran once. The two runs had different
+seeds of data and of traffic, so they differ by more than the code. No machine was lost. Times are seconds to ready, as p50 and p95.
+
+| | 9d8f240d | 3228907c | Aim |
+| --- | --- | --- | --- |
+| Adding; then samples; then all the rest, s | 18; 46; 259 | 17; 46; 295 | 30 to samples, 120 in all |
+| The rebuild after 300 jobs, s | 177 | 228 | |
+| Two jobs a second | 0.22, 2.3 | 0.23, 3.7 | p95 1 |
+| Their cost | 3.7 | 1.9 | |
+| Those that rollups miss and that took over 1 s, ready in a third of that | 13 of 44 | 7 of 41 | two thirds |
+| 600 at once; all exact | 6.1, 47; 85 | 6.5, 46; 65 | 2, 15; 60 |
+| 600 plain jobs at once | 3.8, 6.5 | 3.3, 6.9 | p95 2 |
+| Exact answers held against DuckDB's, all right | 83 | 91 | |
+| Bounds that held at ready | 5,818 of 5,947 | 5,500 of 5,688 | 95% |
+
+**The fixes did not remove the tail.** With the missing column stored, the cost of steady traffic halved and p95 did not fall. Submits in a burst fell from 3.7 to 1.5 s, partly by a change to the load
+generator, and plain jobs were no sooner ready. With 24 client processes that were connected beforehand, their p95 was 5.4 s, so the client is not the limit.
+
+**What limits it now**
+
+- In a burst, about 100 jobs need only rollups and a few files at a window's edges. They are 3% of the cost, and their median is 18 s, against 3.3 for rollups alone. It was 19 s before two fixes
+  that worked in simulation, so the real cause is not known. Their logs were gone by the time they were asked for.
+- Some jobs that must count every shard take 7 to 10 s, though their cost is that of about one second of the pool. The slowest take `min` of a time by groups. A few slow calls are the likely cause.
+- Groups by two ids shuffle their state. One job merged 209 million rows, in 9 of its 16 s. A worker's shards share few groups with each other.
+- A job may still spend 1.7 s on samples, or 2.3 s on a first wave, that cannot make it ready.

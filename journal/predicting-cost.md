@@ -1,0 +1,13 @@
+# Predicting a job's cost
+
+**Problem.** `EXPLAIN` should be within a factor of two of the cost of nine drill-downs in ten, without reading anything.
+
+**From the catalog alone.** The access paths give rows and bytes, and `model/costs.py` prices them. On four unthrottled workers of a busy machine, the real cost over
+the predicted one had a median of 0.8 for entity jobs on shards, 1.5 for many groups, 3.5 for distinct counts and 1.8 for plain rollup reads. Within a kind it spread about
+sixfold from p5 to p95. Two constants were set from that: values that must be kept cost four times a plain read, and a rollup read has a call's cost more.
+
+**Corrected by like jobs.** Constants would go stale with each change to the loops, and differ between machines. So the front predicts the ten recent jobs with the likest texts too, and scales
+by the median error of the first three that take the same route. The same jobs give the share of the time that passes until ready. With no such job, ready is predicted to be exact.
+Predicting every job as it starts would give more history, but would add to each job's fixed cost.
+
+`python -m benchmarks.forecast` measures it.

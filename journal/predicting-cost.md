@@ -11,3 +11,6 @@ by the median error of the first three that take the same route. The same jobs g
 Predicting every job as it starts would give more history, but would add to each job's fixed cost.
 
 `python -m benchmarks.forecast` measures it.
+Three runs on a quiet machine had 20 workers, about 26 chunks and 300 drill-downs each. By hundreds, the cost was within a factor of two for 76, 78 and 83%, then 80, 78 and 90%,
+and on throttled workers 83, 73 and 76%. So the aim is missed. The time to exact was that near for 83 to 94% unthrottled. Throttled, it was twice too long at the median, and that near for 46 to 57%.
+The correction's gain by itself was not measured.

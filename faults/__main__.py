@@ -219,9 +219,7 @@ def at_peak(data: Path, out: Path, jobs: int, seed: int) -> None:
 @seed_option
 def in_each_phase(data: Path, out: Path, victim: tuple[str, ...], seed: int) -> None:
     """Kill nodes as shards are built, read, merged and repaired, and in an exchange."""
-    # A join of a table within `lookup_mb` would run on a coordinator, with no exchange.
-    settings = "planners = 1\ngateways = 1\nlimits.lookup_mb = 1\n"
-    settings += _tuned(HELD + SHARDS + EXCHANGE)
+    settings = "planners = 1\ngateways = 1\n" + _tuned(HELD + SHARDS + EXCHANGE)
     cluster = Cluster(out, 3, 4 * ["standard"], sandboxed=sandbox.enter(), settings=settings)
     record = Record(out)
     record.begin()

@@ -30,8 +30,8 @@ from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.shards import SPREAD, segment_id
 from foresum.model.tasks import Brief, ShardRead
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.synopses.samples.loan import PackLoan
 from foresum.synopses.shards import dealing, segments
 from foresum.tables import survey_here

@@ -12,8 +12,8 @@ from foresum.bench.suite import queries
 from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.tables import survey_here
 
 NAMES = ("total_spend", "spend_by_country", "top_publishers", "one_advertiser", "spend_by_user")

@@ -14,10 +14,11 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from foresum import native, scan, sql
+from foresum import native, scan
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.model.job import Request
+from foresum.plan import compile_query
 from foresum.scan import decode
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
@@ -78,7 +79,7 @@ for name, options in WAYS.items():
     if decode.can_read(table.layout, table.chunks[0], COLUMNS):
         costs = {"first": cost(1, table, read_all, table), "again": cost(5, table, read_all, table)}
     for title, text in QUERIES.items():
-        plan = sql.compile_query(engine, Request(text), "t", table.layout, {}, 0.0)
+        plan = compile_query(engine, Request(text), "t", table.layout, {}, 0.0)
         arguments = engine, [plan], table.layout, table.chunks, source
         costs[title] = cost(5, table, scan.scan_many, *arguments)
     print(f"{name:10}", *(f"{title} {each}" for title, each in costs.items()), sep="   ")

@@ -15,9 +15,9 @@ from foresum import native, scan
 from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.model.job import Request
+from foresum.plan import compile_query
 from foresum.scan import decode, fuse, query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.tables import survey_here
 
 MEASURES = """count(*), sum(price_micros), count(price_micros), sum(bid_cpm), max(bid_cpm),

@@ -22,6 +22,7 @@ from foresum.engine import Engine
 from foresum.executors.confinement import cap_memory
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.tables import survey_here
 
@@ -34,7 +35,7 @@ layout, chunks, rows = table.layout, table.chunks, sum(table.summaries["rows"].t
 
 def wanted():
     for kind, text in Drilldowns(jobs=0, rate=1, schema=schema).questions(random.Random(1)):
-        plan = sql.compile_query(engine, Request(text), "events", layout, {}, 0.0)
+        plan = compile_query(engine, Request(text), "events", layout, {}, 0.0)
         is_pruned = sql.limits(engine, plan, layout, table.summaries, None).pruned.any()
         if kind not in ("distinct", "wide") and not is_pruned:
             yield kind, text, plan

@@ -23,8 +23,8 @@ from foresum.model.pieces import Fetch, RunRows, job_lease
 from foresum.model.tasks import Gather, Reduce
 from foresum.model.tuning import StateTuning
 from foresum.pieces import PieceStore
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.tables import survey_here
 from foresum.worker.held import HeldRuns, extents_of
 

@@ -21,8 +21,8 @@ from foresum.model.codec import decode, encode
 from foresum.model.job import Request
 from foresum.model.rollup import Rollup
 from foresum.model.synopsis import Synopsis
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.synopses import kinds
 from foresum.synopses.access import access_paths, pruned_by_summaries
 from foresum.synopses.lifecycle import Wanted

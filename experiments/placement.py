@@ -26,8 +26,8 @@ from foresum.bench.trial import run_trial
 from foresum.engine import Engine
 from foresum.model.costs import machine_seconds
 from foresum.model.job import Request
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 
 WORKERS, REPEATS, LOOSE = 16, 5, 600
 CONCENTRATED = [query for query in queries() if query.kind == "concentrated"]

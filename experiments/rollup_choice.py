@@ -19,8 +19,9 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.synopsis import Choice, Pack, Synopsis
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query, prune
+from foresum.sql import prune
 from foresum.synopses.access import access_paths
 from foresum.synopses.kinds import pack_of
 from foresum.synopses.rollups import building, choosing

@@ -19,8 +19,8 @@ import polars as pl
 from foresum import fold, scan
 from foresum.engine import Engine, literal
 from foresum.model.job import Request
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.tables import survey_here
 
 

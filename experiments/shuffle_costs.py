@@ -22,8 +22,8 @@ from foresum.model.job import Request
 from foresum.model.pieces import Fetch, RunRows, job_lease
 from foresum.model.tasks import Reduce, Reduced
 from foresum.pieces import PieceStore
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.tables import survey_here
 from foresum.worker.held import HeldRuns
 

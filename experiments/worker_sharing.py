@@ -16,7 +16,8 @@ from foresum.model.config import Config, Member
 from foresum.model.job import Request
 from foresum.model.machine import UNTHROTTLED
 from foresum.model.tasks import Assign, Brief, Scan
-from foresum.sql import compile_query, prune
+from foresum.plan import compile_query
+from foresum.sql import prune
 from foresum.tables import survey_here
 from foresum.worker import batching
 from foresum.worker.node import Worker

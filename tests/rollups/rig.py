@@ -7,8 +7,8 @@ from foresum import fold, scan
 from foresum.engine import quote
 from foresum.model.job import Request
 from foresum.model.rollup import WHOLE, Measure, Rollup
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.synopses import kinds
 from foresum.synopses.access import access_paths
 from foresum.synopses.lifecycle import Wanted

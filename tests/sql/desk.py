@@ -9,9 +9,10 @@ from foresum.engine import Engine
 from foresum.model.codec import ChunkSet
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
+from foresum.plan import compile_query
 from foresum.planner import scripts
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query, table_names
+from foresum.sql import table_names
 from tests.sql.messy import NOW
 
 

@@ -10,8 +10,9 @@ from foresum.model.codec import ChunkSet
 from foresum.model.job import Request
 from foresum.model.parameters import portable
 from foresum.model.plan import Plan
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query, prune
+from foresum.sql import prune
 from foresum.synopses.samples.summary import summarise
 from tests.sql.messy import LOOKUPS, NOW, Oracle, difference
 

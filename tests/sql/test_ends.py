@@ -8,7 +8,8 @@ from foresum.engine import Engine
 from foresum.model.errors import QueryError
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.sql import compile_query, ends, read_expressions
+from foresum.plan import compile_query
+from foresum.sql import ends, read_expressions
 from foresum.sql.summary import Summaries
 
 TYPES = ["TIMESTAMP", "TIMESTAMP WITH TIME ZONE", "TIMESTAMP_NS", "TIMESTAMP_MS"]

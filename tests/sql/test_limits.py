@@ -11,7 +11,8 @@ from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.synopsis import Recipe
 from foresum.model.table import Column, Layout
-from foresum.sql import Limits, compile_query, limits, prune
+from foresum.plan import compile_query
+from foresum.sql import Limits, limits, prune
 from tests.sql.harness import Bench
 from tests.sql.messy import LOOKUPS
 

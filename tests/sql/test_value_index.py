@@ -8,7 +8,8 @@ import pytest
 from foresum.engine import Engine
 from foresum.model.job import Request
 from foresum.model.table import Column, Layout
-from foresum.sql import compile_query, prune, value_index
+from foresum.plan import compile_query
+from foresum.sql import prune, value_index
 from foresum.sql.summary import Summaries
 
 LAYOUT = Layout("parquet", (Column("id", "INTEGER"), Column("word", "VARCHAR")))

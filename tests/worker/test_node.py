@@ -22,7 +22,7 @@ from foresum.model.job import Request
 from foresum.model.lookups import GetLookup, Located
 from foresum.model.machine import CLASSES, UNTHROTTLED, Hello
 from foresum.model.tasks import Assign, Brief, Forget, Gather, Reduce, Report, Scan
-from foresum.sql import compile_query
+from foresum.plan import compile_query
 from foresum.tables import survey_here
 from foresum.wire import listen
 from foresum.worker.node import Worker, serve_worker

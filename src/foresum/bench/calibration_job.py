@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from foresum import fold, scan, sql
+from foresum import fold, scan
 from foresum.engine import Engine
 from foresum.estimate import Estimate, Estimator, choose_blocks, measure
 from foresum.estimate.excerpt_measure import list_keys, read_excerpt
@@ -23,6 +23,7 @@ from foresum.model.snapshot import Run
 from foresum.model.synopsis import Synopsis
 from foresum.model.table import Table
 from foresum.model.tasks import CoverRead, ExtremesRead, KeyProbe, KeyRead, Probe, Read
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
 from foresum.synopses.rollups import covers
 from foresum.synopses.samples import PackStore
@@ -50,7 +51,7 @@ class Rehearsal:
     lookups: dict[str, pa.Table] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        self.plan = sql.compile_query(
+        self.plan = compile_query(
             self.engine, self.request, self.table.name, self.table.layout, self.lookups, 0.0
         )
         self._runs: dict[int, Run] = {}

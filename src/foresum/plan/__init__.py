@@ -9,11 +9,13 @@ from foresum.plan.printer import tree_sql
 from foresum.plan.query import lookup_facts, plan_query, plan_tree
 from foresum.plan.reading.binder import Binder
 from foresum.plan.tree import TableFacts, Tree
+from foresum.sql import compile_query
 
 __all__ = [
     "Binder",
     "TableFacts",
     "Tree",
+    "compile_query",
     "cut",
     "lookup_facts",
     "plan_query",

@@ -25,12 +25,13 @@ from foresum.model.plan import Plan
 from foresum.model.snapshot import Answer, Run
 from foresum.model.table import OPENING_BYTES, Chunk, Column, Layout, Table
 from foresum.model.tasks import Probe, Read
+from foresum.plan import compile_query
 from foresum.planner import checkpoint, partials
 from foresum.planner.checkpoint import Checkpoint
 from foresum.planner.inputs import Source
 from foresum.planner.lineup import Lineup, line_up
 from foresum.planner.partials import Recorder
-from foresum.sql import compile_query, table_names
+from foresum.sql import table_names
 from foresum.sql.reads import columns_read, named_in
 from foresum.synopses.access import Paths, access_paths, pruned_by_summaries
 

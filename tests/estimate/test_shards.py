@@ -21,8 +21,8 @@ from foresum.model.job import Request, Tolerance
 from foresum.model.shards import Facts, Sharding, Shards, Span, tabulate
 from foresum.model.snapshot import Run
 from foresum.model.units import units_of
+from foresum.plan import compile_query
 from foresum.scan.source import ChunkSource
-from foresum.sql import compile_query
 from foresum.synopses.shards import dealing, peaks
 from foresum.tables import survey_here
 from tests.differential.queries import Analysts

@@ -48,10 +48,20 @@ def test_a_lookup_may_be_named_groups(db, true_answer, sql):
     lookup.drop()
 
 
-def test_a_lookup_named_like_an_inner_relation_is_refused(ad_log):
-    """It has its own cluster, as a job with a later epoch is answered by fragments instead."""
-    with foresum.LocalCluster(workers=1, planners=1) as cluster, foresum.connect(cluster.url) as db:
-        db.add_table("events", ad_log, samples=False)
-        db.upload("_packs", LABELS)
-        with pytest.raises(foresum.QueryError, match="begins with an underscore"):
-            db.submit("SELECT count(*) FROM events JOIN _packs USING (device)")
+def test_a_lookup_named_like_an_inner_relation_is_refused(db):
+    lookup = db.upload("_packs", LABELS)
+    with pytest.raises(foresum.QueryError, match="begins with an underscore"):
+        db.submit("SELECT count(*) FROM events JOIN _packs USING (device)")
+    lookup.drop()
+
+
+def test_every_coordinator_refuses_that_name_alike(ad_log):
+    """Only the first gives a new job epoch 1, so an epoch does not show that a job is resumed."""
+    with foresum.LocalCluster(None, 3, 1, planners=1) as cluster:
+        with foresum.connect(cluster.url) as db:
+            db.add_table("events", ad_log, samples=False)
+            db.upload("_packs", LABELS)
+        for member in reversed(cluster.config.coordinators):
+            refused = pytest.raises(foresum.QueryError, match="begins with an underscore")
+            with foresum.connect(f"http://{member.host}:{member.port}") as db, refused:
+                db.submit("SELECT count(*) FROM events JOIN _packs USING (device)")

@@ -63,6 +63,8 @@ class Start(Struct, frozen=True):
     """If the job may take runs from an earlier one, and is to keep its own."""
     spent: float = 0.0
     """By its earlier owners."""
+    is_adopted: bool = False
+    """Its epoch does not tell, as coordinators take turns in those."""
 
 
 class Compile(Struct, frozen=True):

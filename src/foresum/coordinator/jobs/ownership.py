@@ -332,7 +332,8 @@ class Ownership:
         planner.jobs.add(tenure.job.id)
         async with planner.turn_to_start(tenure.job.user):
             self._require(tenure)
-            order = Start(tenure.job, tenure.epoch, last, retry_after, tenure.kept, tenure.carried)
+            past = tenure.kept, tenure.carried, tenure.is_recorded
+            order = Start(tenure.job, tenure.epoch, last, retry_after, *past)
             reply = planner.link.begin_call(order, ColumnsByTable)
             ends: list[asyncio.Future[Any]] = [reply, tenure.dropped]
             await asyncio.wait(ends, timeout=LONGEST_TURN, return_when=asyncio.FIRST_COMPLETED)

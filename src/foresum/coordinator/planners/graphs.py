@@ -195,7 +195,7 @@ class GraphJobs:
     ) -> None:
         """`question` is what was prepared, and `change` is applied to the graph of its answer."""
         (job, tables, *_), last = question, order.last
-        most, is_resumed = self._process.config.limits.lookup_mb << 20, order.epoch > 1
+        most, is_resumed = self._process.config.limits.lookup_mb << 20, order.is_adopted
         by_version = {each.version: each.table for each in tables}
         own, key = by_version.get(job.table, NO_TABLE), (job.id, job.submitted)
         wanted = ChunkSet().union(*(s.wanted for s in prepared.scans if s.version == job.table))

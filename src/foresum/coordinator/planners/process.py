@@ -231,7 +231,7 @@ class PlannerProcess:
 
     async def _may_run_whole(self, order: Start) -> bool:
         """Whether its one table may yet prove to be a lookup, whose rows keep their order."""
-        if order.job.whole is not None or order.job.others or order.epoch > 1:
+        if order.job.whole is not None or order.job.others or order.is_adopted:
             return False
         table = await self.table(order.job.table)
         return bool(table.sizes.sum() <= self.config.limits.lookup_mb << 20)

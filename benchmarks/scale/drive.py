@@ -22,6 +22,7 @@ from contextlib import contextmanager, suppress
 from math import inf
 from pathlib import Path
 
+import timings
 import truth
 
 import foresum
@@ -38,7 +39,6 @@ TIMES = [
     ("exact", 50),
     ("exact", 100),
 ]
-LOGS_KEPT = 24
 SOURCE = "workers:*.parquet"
 PLAIN = "SELECT country, sum(price_micros) AS spend FROM {} GROUP BY 1"
 
@@ -65,19 +65,18 @@ def play(
     say(Path(path).stem, event="played")
     with ThreadPoolExecutor(32) as threads:
         list(threads.map(lambda job: note_access(db, job), jobs))
-    for job in sorted(jobs, key=lambda job: -(job["ready"] or inf))[:LOGS_KEPT]:
-        with suppress(foresum.Error):
-            events = db.job(job["id"]).log() if job["id"] else []
-            job["log"] = [f"{e.age:.2f} {e.state}: {e.text}" for e in events]
     check(folder, jobs)
     records = "".join(json.dumps(job) + "\n" for job in jobs)
     (folder / f"{Path(path).stem}-{time.time():.0f}.jobs").write_text(records)
     report(jobs)
+    timings.report(jobs)
 
 
 def note_access(db, job):
-    """The dearest path that any of its chunks took."""
+    """Its log, and the dearest path that any of its chunks took."""
     with suppress(foresum.Error):
+        events = db.job(job["id"]).log() if job["id"] else []
+        job["log"] = [f"{e.age:.2f} {e.state}: {e.text}" for e in events]
         paths = Counter(db.job(job["id"]).story()["access"].to_pylist() if job["id"] else [])
         job["chunks"] = dict(paths)
         job["access"] = next((p for p in ("scan", "layout", "rollup") if paths[p]), "pruned")

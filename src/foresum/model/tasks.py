@@ -347,6 +347,11 @@ class Outcome(Struct, frozen=True, kw_only=True, tag=True):
     number: int
     seconds: float = 0.0
     """The machine time that it took, throttling included."""
+    waited: float = 0.0
+    """The rest of its time on the worker: in the queue, paused, or fetching and storing."""
+    cpu: float = 0.0
+    bytes_read: int = 0
+    """These two are its share of what its slices used, before any throttling."""
 
 
 class Scanned(Outcome, frozen=True):

@@ -46,7 +46,8 @@ class RunningJob(ABC):
         self.account = Account(shared, job.id, inputs.epoch)
         self.wake = 0.0
         """When `step` next has something to do. Never, once the job is over."""
-        self.stepped = shared.clock()
+        self.stepped = self.woken = shared.clock()
+        """When it last had a turn, and when it first had news since."""
 
     @abstractmethod
     def step(self) -> None: ...
@@ -55,8 +56,11 @@ class RunningJob(ABC):
     def lose(self, machine: Machine) -> None: ...
 
     def hear(self, machine: Machine, outcome: Outcome) -> None:
-        self.wake = 0.0
-        self.dispatcher.hear(machine, outcome, self._shared.clock())
+        self.rouse(now := self._shared.clock())
+        self.dispatcher.hear(machine, outcome, now)
+
+    def rouse(self, now: float) -> None:
+        self.wake, self.woken = 0.0, min(self.woken, now)
 
     def join(self, name: str) -> None:  # noqa: B027
         """A worker has connected, perhaps not for the first time."""
@@ -78,6 +82,10 @@ class RunningJob(ABC):
         self.publisher.end(Conclude(self.inputs.job.id, self.inputs.epoch, state, message, loss))
 
     def release(self, why: str, *, is_over: bool = True) -> None:
+        for line in (
+            () if self.life.is_in("over") else self.dispatcher.timings.lines(self.life.born)
+        ):
+            self.life.note(line)
         self.dispatcher.dismiss(is_over=is_over)
         self._dismiss("over", why)
         self.wake = inf

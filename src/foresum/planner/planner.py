@@ -32,7 +32,7 @@ from foresum.planner.sweep import quick_bulk
 from foresum.scheduler import Execution, Host
 from foresum.scheduler.pool import Machine, Pool
 
-ENDED_KEPT, ACCOUNTS_KEPT = 128, 8192
+ENDED_KEPT, ACCOUNTS_KEPT = 512, 8192
 PASSED_SECONDS = 60.0
 log = logging.getLogger(__name__)
 
@@ -107,7 +107,9 @@ class Planner:
 
     def computed(self, computation: Computation, result: object, error: Exception | None) -> None:
         if (job := self.jobs.get(computation.job)) and computation in job.compute.open:
-            job.wake = 0.0
+            job.rouse(now := self._shared.clock())
+            seconds = now - job.compute.open[computation].since
+            job.dispatcher.timings.note_planning(computation.purpose, seconds)
             with self._turn(job):
                 if error is not None:
                     raise error
@@ -145,7 +147,9 @@ class Planner:
         self.pool.do_chore()
         due = [job for job in self.jobs.values() if job.wake <= began]
         for job in sorted(due, key=lambda job: self._priority(job, began)):
-            self._served[job.inputs.job.user] = clock()
+            now = self._served[job.inputs.job.user] = clock()
+            job.dispatcher.timings.note_planning("waiting", max(0.0, now - job.woken))
+            job.woken = inf
             job.dispatcher.is_behind = False
             with self._turn(job):
                 job.step()

@@ -26,6 +26,7 @@ from foresum.scheduler.blame import Blame
 from foresum.scheduler.pacing import Steps, step_on
 from foresum.scheduler.pool import Cell, Machine, Pool, Queue
 from foresum.scheduler.speculation import Speculation
+from foresum.scheduler.timings import Timings
 
 T = TypeVar("T")
 WorkerOrder = Order | CustodyOrder | Delegation
@@ -82,7 +83,7 @@ class Dispatcher:
         self.is_behind = False
         """Whether work was put off to keep a step short, so that the next is due at once."""
         self.blame = Blame(tuning, pool.machines, note)
-        self.bars = self.blame.bars
+        self.bars, self.timings = self.blame.bars, Timings()
 
     @property
     def machines(self) -> dict[str, Machine]:
@@ -104,6 +105,7 @@ class Dispatcher:
 
     def hear(self, machine: Machine, outcome: Outcome, now: float) -> None:
         """The outcome of a task that is no longer awaited is dropped."""
+        self.timings.note_outcome(machine, outcome, now)
         if isinstance(outcome, Failed):
             self.note(f"a task failed on {machine.name} ({outcome.kind}): {outcome.message}")
         if owner := self.owners.get(outcome.number):
@@ -146,7 +148,7 @@ class Dispatcher:
     def send(
         self, machine: Machine, lane: Lane, task: Task, now: float, peers: Iterable[str] = ()
     ) -> int:
-        order = self._assign(machine, lane, task, peers)
+        order = self._assign(machine, lane, task, peers, now)
         self._outlet.to_worker(machine.name, order)
         machine.take_task(now, self.pool.silence)
         self.blame.began = min(self.blame.began, now)
@@ -176,7 +178,7 @@ class Dispatcher:
         files: dict[str, list[Chunk]] | None = None,
     ) -> int:
         """The arguments are as in a `Delegation`."""
-        order = self._assign(cell, lane, task, peers)
+        order = self._assign(cell, lane, task, peers, now)
         delegation = Delegation(cell.relay, order, shares, self.table, pace, files or {})
         self._outlet.to_worker(cell.relay, delegation)
         cell.take_task(now, self.tuning.groups.silence)
@@ -194,6 +196,7 @@ class Dispatcher:
     def close(self, number: int) -> None:
         self.open.pop(number).tasks -= 1
         self.owners.pop(number, None)
+        self.timings.note_closed(number)
 
     def abandon(self, number: int, chunks: int = 0) -> None:
         """Stop waiting for a task, and save the worker what it has not begun."""
@@ -213,8 +216,12 @@ class Dispatcher:
         self._keepers.clear()
         self._briefed.clear()
 
-    def _assign(self, machine: Machine, lane: Lane, task: Task, peers: Iterable[str]) -> Assign:
+    def _assign(
+        self, machine: Machine, lane: Lane, task: Task, peers: Iterable[str], now: float
+    ) -> Assign:
         number, addresses = self.enlist(machine), self.addresses_of(peers)
+        kind = type(task).__name__ + ("" if self.is_urgent else " after ready")
+        self.timings.note_sent(number, kind, machine, now)
         brief = None if machine in self._briefed else self._brief
         self._briefed.add(machine)
         stretch = self.pool.stretch

@@ -231,7 +231,9 @@ class Core:
         self._discard_strays(ended)
         products = dict(zip(ended.works, result.products, strict=False))
         cpu, part = result.cpu, 1 / len(ended.turns)
+        size = int(result.size * part)
         for work in works:
+            work.cpu, work.bytes_read = work.cpu + cpu * part, work.bytes_read + size
             if result.error is not None:
                 self._tasks.recover(work, ended, result.error)
             elif work in products:  # a shared read that runs long leaves its last ones undone

@@ -164,8 +164,16 @@ class Tasks:
             self._queue.put(work)
 
     def report(self, work: Work, outcome: Callable[..., Outcome]) -> None:
-        stamped = outcome(job=work.job.name, number=work.number, seconds=work.seconds)
-        work.seconds = 0.0
+        now = self._queue.now
+        stamped = outcome(
+            job=work.job.name,
+            number=work.number,
+            seconds=work.seconds,
+            waited=max(0.0, now - work.since - work.seconds),
+            cpu=work.cpu,
+            bytes_read=work.bytes_read,
+        )
+        work.seconds, work.cpu, work.bytes_read, work.since = 0.0, 0.0, 0, now
         self._out.append(Send(work.job.origin, stamped))
 
     def end(self, work: Work) -> None:
@@ -210,6 +218,7 @@ class Tasks:
             number=order.number,
             task=task,
             peers=order.peers,
+            since=now,
         )
         if isinstance(task, Scan):
             work.queue = {chunk.id: chunk for chunk in task.chunks}

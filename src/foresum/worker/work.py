@@ -111,7 +111,10 @@ class Work(Turn):
     run: Run | None = None
     """What has been scanned and paid for, but not reported."""
     seconds: float = 0.0
-    """Machine time not yet reported."""
+    cpu: float = 0.0
+    bytes_read: int = 0
+    since: float = 0.0
+    """It has used these three since that time, and has yet to report them."""
     report_at: float = 0.0
     is_reporting: bool = False
     """Whether its slice must leave a run that can be reported: small enough, or held."""

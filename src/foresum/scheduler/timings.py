@@ -1,0 +1,83 @@
+"""Where a job's time went. The totals become the last lines of its log."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from math import inf
+
+from foresum.model.tasks import Outcome, Released
+from foresum.scheduler.pool import Machine
+
+
+@dataclass(slots=True)
+class _Calls:
+    """The tasks of one kind. Times are in seconds."""
+
+    began: float = inf
+    ended: float = -inf
+    count: int = 0
+    machines: set[Machine] = field(default_factory=set)
+    waited: float = 0.0
+    ran: float = 0.0
+    cpu: float = 0.0
+    size: int = 0
+    slowest: tuple[float, Machine, Outcome] | None = None
+
+    def describe(self, born: float) -> str:
+        text = f"{self.count} on {len(self.machines)} workers from {self.began - born:.2f}"
+        if self.slowest is None:
+            return f"{text} s, with no reply"
+        seconds, machine, last = self.slowest
+        return (
+            f"{text} to {self.ended - born:.2f} s, "
+            f"{_effort(self.waited, self.ran, self.cpu, self.size)}; "
+            f"slowest {seconds:.3f} s on {machine.name} ({machine.hello.machine.name}), "
+            f"{_effort(last.waited, last.seconds, last.cpu, last.bytes_read)}"
+        )
+
+
+class Timings:
+    def __init__(self) -> None:
+        self._calls = defaultdict[str, _Calls](_Calls)
+        self._open: dict[int, tuple[_Calls, float]] = {}
+        self._planning = defaultdict[str, float](float)
+
+    def note_sent(self, number: int, kind: str, machine: Machine, now: float) -> None:
+        calls = self._calls[kind]
+        calls.began, calls.count = min(calls.began, now), calls.count + 1
+        calls.machines.add(machine)
+        self._open[number] = calls, now
+
+    def note_outcome(self, machine: Machine, outcome: Outcome, now: float) -> None:
+        if outcome.number in self._open and not isinstance(outcome, Released):
+            calls, sent = self._open[outcome.number]
+            calls.ended = now
+            calls.waited += outcome.waited
+            calls.ran += outcome.seconds
+            calls.cpu += outcome.cpu
+            calls.size += outcome.bytes_read
+            if calls.slowest is None or now - sent > calls.slowest[0]:
+                calls.slowest = now - sent, machine, _figures_of(outcome)
+
+    def note_closed(self, number: int) -> None:
+        self._open.pop(number, None)
+
+    def note_planning(self, purpose: str, seconds: float) -> None:
+        """The job has waited so long for its planner, or for a call in one of its executors."""
+        self._planning[purpose] += seconds
+
+    def lines(self, born: float) -> Iterator[str]:
+        for kind, calls in self._calls.items():
+            yield f"time in {kind}: {calls.describe(born)}"
+        if self._planning:
+            parts = (f"{purpose} {seconds:.3f} s" for purpose, seconds in self._planning.items())
+            yield f"time in the planner: {', '.join(parts)}"
+
+
+def _figures_of(outcome: Outcome) -> Outcome:
+    """Its run may be large, and is not kept."""
+    return Outcome(**{name: getattr(outcome, name) for name in Outcome.__struct_fields__})
+
+
+def _effort(waited: float, ran: float, cpu: float, size: int) -> str:
+    return f"waited {waited:.3f} ran {ran:.3f} CPU {cpu:.3f} s, {size / 1e6:.1f} MB"
